@@ -69,6 +69,7 @@ impl Message {
             Body::Vote { .. } => "vote",
             Body::AskRecoveryVote { .. } => "ask-recovery-vote",
             Body::RecoveryVote => "recovery-vote",
+            Body::Pledge => "pledge",
             Body::TimeoutNow { .. } => "timeout-now",
             Body::Chunk(_) => "chunk",
             Body::WantChunk { .. } => "want-chunk",
@@ -119,12 +120,14 @@ pub(crate) enum Body {
     Removed {
         version: LogIndex,
     },
+    /// The sender's disk has the position of this term's first entry, and it votes as if its log ended there.
+    Pledge,
 }
 
 impl Body {
     /// Whether it counts only from the lineage that last rejoined. A recovery election is open to any.
     pub(crate) fn needs_lineage(&self) -> bool {
-        matches!(self, Self::Vote { .. } | Self::Ack(_) | Self::Mismatch { .. } | Self::WantChunk { .. })
+        matches!(self, Self::Vote { .. } | Self::Pledge | Self::Ack(_) | Self::Mismatch { .. } | Self::WantChunk { .. })
     }
 
     /// Whether it tells of a vote, the sender's own as a candidate included, which must be on the disk first.
@@ -132,7 +135,7 @@ impl Body {
         match self {
             Self::AskVote { kind, .. } => *kind != Ballot::Pre,
             Self::Vote { pre, granted } => !pre && *granted,
-            Self::AskRecoveryVote { .. } | Self::RecoveryVote => true,
+            Self::AskRecoveryVote { .. } | Self::RecoveryVote | Self::Pledge => true,
             _ => false,
         }
     }
@@ -151,6 +154,8 @@ pub struct Append {
     /// Lets a recovering replica acknowledge in this term. It may vote once it holds the entry with this index,
     /// committed.
     pub rejoin_grant: Option<LogIndex>,
+    /// Asks for a [pledge](Body::Pledge) to the term's first entry, which has this index.
+    pub(crate) asks_pledge: Option<LogIndex>,
     pub(crate) succession: Succession,
     /// Whether the shard can spare the receiver, should it still have a bad sector.
     pub(crate) may_give_up: bool,

@@ -33,6 +33,7 @@ pub(crate) struct HardState {
     pub(crate) members_version: LogIndex,
     /// The base of the last snapshot that this replica gave up its log for. It votes for nobody whose log is worse, as
     /// it would not have with that log: a candidate with an old membership may not have to ask anyone who knows better.
+    /// Or else the first entry of a recovery election's winner, if it had to pledge that before it could take it.
     pub(crate) least_candidate: Position,
 }
 

@@ -139,6 +139,7 @@ impl Disorder {
             committed: self.index(),
             settled_version: self.index(),
             rejoin_grant,
+            asks_pledge: rejoin_grant.filter(|_| self.one_in(30)),
             succession,
             may_give_up: false,
         }
@@ -163,6 +164,7 @@ impl Disorder {
             6..=8 => Body::Mismatch { previous: self.index(), hint: last },
             9 | 10 => Body::WantChunk { snapshot: self.random.below(3), number: self.random.below(3), credit: 1 << 20 },
             11..=18 => Body::Vote { pre: self.one_in(2), granted: !self.one_in(5) },
+            19 if self.one_in(2) => Body::Pledge,
             19..=23 => Body::RecoveryVote,
             24..=33 => Body::Ack(Ack {
                 credit: 1 << 20,

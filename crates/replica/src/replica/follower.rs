@@ -80,6 +80,9 @@ impl Replica {
                 self.clear(now);
             }
         }
+        if let Some(index) = append.asks_pledge {
+            self.give_pledge(from, Position { term, index });
+        }
         if !self.may_acknowledge() {
             self.send_status(from, false);
         } else if self.contents == Contents::Whole {

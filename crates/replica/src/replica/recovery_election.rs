@@ -2,7 +2,8 @@
 //!
 //! A recovering replica may have forgotten entries and votes, so no majority that includes one proves anything. But as
 //! long as no more disks are lost than the group tolerates, *some* replica has each committed entry. So the candidate
-//! asks every replica and needs every answer, and commits nothing until all hold its first entry.
+//! asks every replica and needs every answer, and commits nothing until all hold its first entry, or have
+//! [pledged](super::pledge) it.
 
 use loom_units::{LogIndex, Moment, NodeId, Term};
 

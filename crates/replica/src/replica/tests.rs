@@ -122,6 +122,7 @@ fn append(previous: Position, terms: &[u64], committed: u64, rejoin_grant: Optio
         committed,
         settled_version: LogIndex::NONE,
         rejoin_grant,
+        asks_pledge: None,
         succession: Succession::None,
         may_give_up: false,
     })
@@ -199,6 +200,7 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
                 committed: LogIndex(2),
                 settled_version: LogIndex::NONE,
                 rejoin_grant: Some(LogIndex(2)),
+                asks_pledge: None,
                 succession: Succession::None,
                 may_give_up: false,
             }),
@@ -252,7 +254,7 @@ fn the_formats_stay_as_they_are() {
         lineage: 9,
         body,
     };
-    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 9, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0]);
+    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 9, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0]);
 }
 
 /// Stores nothing, and can't read its log just now.

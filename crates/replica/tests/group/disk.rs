@@ -8,7 +8,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use loom_replica::audit::Audit;
 use loom_replica::{
-    Disk, DiskError, FlushMark, LogEntry, LogJob, PageJob, Place, Reader, SavedReplica, SegmentId, SideJob,
+    Budget, Disk, DiskError, FlushMark, LogEntry, LogJob, PageJob, Place, Reader, SavedReplica, SegmentId, SideJob,
+    Space,
 };
 use loom_units::{LogIndex, ShardId, Term};
 
@@ -34,6 +35,10 @@ pub(crate) struct MemoryDisk {
     pub(crate) log_jobs: RefCell<VecDeque<LogJob>>,
     pub(crate) page_jobs: RefCell<VecDeque<PageJob>>,
     pub(crate) side_jobs: RefCell<VecDeque<SideJob>>,
+    /// What it says of its space, whatever it holds.
+    pub(crate) space: Cell<Option<Space>>,
+    /// That of its present replica.
+    pub(crate) budget: RefCell<Rc<Budget>>,
     /// The copies that it was asked to keep.
     pub(crate) preserved: RefCell<Vec<DataDirectory>>,
     /// The length of each segment when the page store was last flushed.
@@ -194,6 +199,10 @@ impl Reader for MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn space(&self) -> Option<Space> {
+        self.space.get()
+    }
+
     fn saved_replicas(&self) -> Result<Vec<SavedReplica>, DiskError> {
         let directory = self.directory.borrow();
         let ends = directory.entries.first_key_value().zip(directory.entries.last_key_value());

@@ -3,6 +3,7 @@
 mod disk;
 mod elections;
 mod lineages;
+mod pledges;
 mod random;
 mod repair;
 mod restarts;

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use loom_pages::{Batch, Write};
 use loom_replica::{
-    Completion, Disk, FlushMark, Host, KeptPages, Members, Message, Outcome, RecoveryStatus, Replica, Settings, View,
+    Completion, Disk, FlushMark, Host, KeptPages, Members, Message, Outcome, RecoveryStatus, Replica, Settings, Space,
+    View,
 };
 use loom_units::{LogIndex, Moment, NodeId, Random, ShardId, Term};
 
@@ -163,10 +164,12 @@ impl World {
     }
 
     pub(crate) fn host(&self, node: usize) -> Host {
+        let disk = &self.nodes[node].disk;
+        disk.budget.take();
         Host {
             node: id(node),
-            disk: self.nodes[node].disk.clone(),
-            budget: Rc::default(),
+            disk: disk.clone(),
+            budget: disk.budget.borrow().clone(),
             settings: self.settings.clone(),
         }
     }
@@ -219,6 +222,12 @@ impl World {
         disk.page_jobs.take();
         disk.side_jobs.take();
         self.nodes[node] = Node { disk, flush_steps, is_full, is_down: true, ..Node::default() };
+    }
+
+    /// Has the node's disk say that it is used up, or that it has plenty of room. Writes succeed either way.
+    pub(crate) fn use_up_disk(&mut self, node: usize, is_used_up: bool) {
+        let free_bytes = if is_used_up { 0 } else { 1 << 29 };
+        self.nodes[node].disk.space.set(Some(Space { bytes: 1 << 30, free_bytes, log_bytes: 0 }));
     }
 
     /// Tells the others that this node's port refuses connections.
@@ -437,6 +446,10 @@ impl World {
         let leader = self.leader().and_then(|leader| self.nodes[leader].replica.as_ref());
         let healthy = self.hearsay.unwrap_or(leader.map_or(0, Replica::healthy_replicas));
         self.replica(node).handle_healthy_replicas(healthy);
+        let disk = &self.nodes[node].disk;
+        if disk.space().is_some() {
+            disk.budget.borrow().review(now, &**disk, &self.settings, 1, 1, 0);
+        }
         let checkpoint_at = make_checkpoints(now, self.replica(node));
         self.nodes[node].poll_at = self.replica(node).poll(now, &mut out).min(checkpoint_at);
         for (to, message) in out {

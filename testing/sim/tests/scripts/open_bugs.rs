@@ -11,34 +11,7 @@ use loom_sim::{Harm, Shape, Simulation, Violation, node_name};
 use loom_units::Random;
 use serde_json::json;
 
-use crate::budgets::{BUDGET_BYTES, grove, grow};
 use crate::stage::*;
-
-/// Whether a shard serves within a minute of a power loss of all, if one follower's disk has had this budget.
-fn serves_after_a_power_loss(budget: Option<u64>) -> Result<bool, Violation> {
-    let (mut grove, branch) = grove()?;
-    grove.cluster.limit_disk(SECOND, budget);
-    while grove.cluster.disk_bytes(FIRST) < 4 * BUDGET_BYTES {
-        assert!(grow(&mut grove, &branch, &[], 100)?.is_none());
-    }
-    (0..5).for_each(|node| grove.cluster.power_off(node));
-    (0..5).for_each(|node| grove.cluster.start(node));
-    let client = grove.add_client(Some(FIRST));
-    let handle = grove.submit(client, GroveEvent::Run(branch, vec![Step::Add(1)]));
-    grove.run_for(ms(60_000))?;
-    Ok(grove.outcome(handle).is_some())
-}
-
-#[test]
-fn a_shard_serves_after_a_power_loss_of_all() {
-    assert!(serves_after_a_power_loss(None).unwrap());
-}
-
-#[test]
-#[should_panic(expected = "raft-5")]
-fn a_shard_serves_after_a_power_loss_of_all_though_one_follower_is_full() {
-    assert!(serves_after_a_power_loss(Some(BUDGET_BYTES)).unwrap(), "raft-5: all five are back, and nothing is served");
-}
 
 /// Whether small disks take a deletion after five shards have each been sent a large event, one in each `interval_ms`.
 fn deletes_after_large_events(interval_ms: u64) -> Result<bool, Violation> {
