@@ -126,6 +126,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [cluster-8: after a restart with new addresses, two groups of nodes never found each other](cluster-8-new-addresses.md)
 - [cluster-11: putting the right disks back did not help](cluster-11-the-right-disks-put-back.md)
 - [cluster-13: load from timers was never spread](cluster-13-load-from-timers.md)
+- [cluster-15: a zone that was gone for good left shards a replica short](cluster-15-a-zone-that-is-gone.md)
 - [cluster-16: a rule that was withdrawn stayed](cluster-16-a-withdrawn-rule-that-stays.md)
 - [disk-1: A moment without space, and a later kill, set the whole log aside](disk-1-no-space-then-kill.md)
 - [disk-2: After a restart, an idle shard's replicas were stale](disk-2-trimmed-entries-come-back.md)

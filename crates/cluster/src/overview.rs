@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_units::NodeId;
+use loom_units::{Moment, NodeId};
 
 use crate::ring::Spread;
 use crate::{Directory, Health, ShardRecord};
@@ -148,9 +148,9 @@ impl<'a> ShardSummary<'a> {
     }
 
     /// Whether it could do without the replica on `node`: that is one too many, or some other node may take it.
-    pub fn could_move(&self, node: NodeId, directory: &Directory) -> bool {
+    pub fn could_move(&self, now: Moment, node: NodeId, directory: &Directory) -> bool {
         let (members, wanted) = (&self.record.members, directory.config().map_or(0, |config| config.replicas()));
-        let (spread, others) = (Spread::new(directory, wanted), members.iter().copied().filter(|&id| id != node));
+        let (spread, others) = (Spread::new(now, directory, wanted), members.iter().copied().filter(|&id| id != node));
         let mut outsiders = directory.nodes().filter(|(id, other)| other.takes_work() && !members.contains(id));
         others.clone().count() >= wanted || outsiders.any(|(_, other)| spread.admits(others.clone(), other))
     }

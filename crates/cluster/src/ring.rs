@@ -6,8 +6,9 @@
 //! same answer, so repair needs no master.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use loom_units::{NodeId, Random};
+use loom_units::{Moment, NodeId, Random};
 
 use crate::{Directory, Health, NodeRecord};
 
@@ -16,6 +17,9 @@ use crate::{Directory, Health, NodeRecord};
 const GOSSIP_RINGS: u64 = 2;
 /// How many nodes that are down are tried in each direction, so that the sides of a partition find each other again.
 const PROBED_PER_DIRECTION: usize = 2;
+/// For so long a node that is down still counts towards its zone. A short outage must not push a zone's replicas into the
+/// others, but a zone that is gone for good must not keep every shard short of them.
+const ZONE_OUTAGE: Duration = Duration::from_secs(300);
 
 /// What a node finds in both directions of each ring, as far as the nearest node that is up.
 #[derive(Debug, Default)]
@@ -55,34 +59,43 @@ pub(crate) struct Spread<'a> {
 #[derive(Debug, Default)]
 pub(crate) struct ZoneLimit {
     roster: u64,
+    /// Or until the next node has been down for too long.
+    until: Moment,
     per_zone: Option<usize>,
 }
 
 impl<'a> Spread<'a> {
     /// The rules for a shard of `replicas` replicas.
-    pub(crate) fn new(directory: &'a Directory, replicas: usize) -> Self {
-        Self::remembering(directory, replicas, &mut ZoneLimit::default())
+    pub(crate) fn new(now: Moment, directory: &'a Directory, replicas: usize) -> Self {
+        Self::remembering(now, directory, replicas, &mut ZoneLimit::default())
     }
 
     /// The same, for a caller that asks often. Working the limit out means looking at every node.
-    pub(crate) fn remembering(directory: &'a Directory, replicas: usize, limit: &mut ZoneLimit) -> Self {
-        if limit.roster != directory.roster() {
-            *limit = ZoneLimit { roster: directory.roster(), per_zone: Self::per_zone(directory, replicas) };
+    pub(crate) fn remembering(now: Moment, directory: &'a Directory, replicas: usize, limit: &mut ZoneLimit) -> Self {
+        if limit.roster != directory.roster() || now >= limit.until {
+            *limit = Self::zone_limit(now, directory, replicas);
         }
         Self { directory, replicas, per_zone: limit.per_zone.unwrap_or(usize::MAX) }
     }
 
-    fn per_zone(directory: &Directory, replicas: usize) -> Option<usize> {
-        // Nodes that are down count: a zone's outage must not push its replicas into the zones that remain.
+    fn zone_limit(now: Moment, directory: &Directory, replicas: usize) -> ZoneLimit {
         let mut zones: BTreeMap<Option<&str>, Vec<&str>> = BTreeMap::new();
-        for (_, node) in directory.nodes().filter(|(_, node)| node.health != Health::Lost) {
+        let mut until = Moment::NEVER;
+        for (id, node) in directory.nodes().filter(|(_, node)| node.health != Health::Lost && !node.draining) {
+            let down_since = directory.steady_since(id).filter(|_| !node.is_up());
+            let counts_until = down_since.map_or(Moment::NEVER, |since| since + ZONE_OUTAGE);
+            if now >= counts_until {
+                continue;
+            }
+            until = until.min(counts_until);
             let machines = zones.entry(node.zone.as_deref()).or_default();
             if machines.len() < replicas && !machines.contains(&node.machine.as_str()) {
                 machines.push(&node.machine);
             }
         }
         let has_room = |cap: &usize| zones.values().map(|machines| machines.len().min(*cap)).sum::<usize>() >= replicas;
-        if zones.len() < 3 { None } else { ((replicas / 2).max(1)..replicas).find(has_room) }
+        let per_zone = if zones.len() < 3 { None } else { ((replicas / 2).max(1)..replicas).find(has_room) };
+        ZoneLimit { roster: directory.roster(), until, per_zone }
     }
 
     /// Whether `node` may have a replica beside `others`.

@@ -57,7 +57,7 @@ impl Drain {
         }
         let overview = Overview::of(directory);
         let hosted: Vec<_> = overview.shards.iter().filter(|shard| self.has_replica(shard)).collect();
-        let movable: Vec<_> = hosted.iter().filter(|shard| shard.could_move(self.node, directory)).collect();
+        let movable: Vec<_> = hosted.iter().filter(|shard| shard.could_move(now, self.node, directory)).collect();
         // A placer moves a working replica only while all the others work.
         if hosted.iter().any(|shard| shard.record.learner.is_some())
             || movable.iter().any(|shard| shard.state == ShardState::Serving)
@@ -75,7 +75,7 @@ impl Drain {
         match hosted.iter().find(|shard| self.is_needed(shard, directory)) {
             None => Ok(Some(json!({ "node": node.name, "copies": hosted.len() }))),
             Some(_) if !is_stuck => Ok(None),
-            Some(shard) => Err(self.refusal(shard, directory)),
+            Some(shard) => Err(self.refusal(now, shard, directory)),
         }
     }
 
@@ -89,11 +89,11 @@ impl Drain {
     }
 
     /// A shard that lacks machines needs an operator. One whose other replicas are only away may come right by itself.
-    fn refusal(&self, shard: &ShardSummary, directory: &Directory) -> ApiError {
+    fn refusal(&self, now: Moment, shard: &ShardSummary, directory: &Directory) -> ApiError {
         let (name, id) = (name_of(directory, self.node), shard.record.id.0);
         let is_leaving = |id| directory.node(id).is_some_and(|node| node.is_up() && node.draining);
         let may_stay = shard.record.members.iter().filter(|&&id| !is_leaving(id)).count();
-        if is_quorum(may_stay, shard) || shard.could_move(self.node, directory) {
+        if is_quorum(may_stay, shard) || shard.could_move(now, self.node, directory) {
             return ApiError::unavailable(format!(
                 "do not stop {name} yet: shard {id:016x} needs it for a quorum, since other replicas are down, behind or \
                  out of reach. See `loom status`, start the missing nodes or new ones, and try again"
