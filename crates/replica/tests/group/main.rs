@@ -7,6 +7,7 @@ mod pledges;
 mod random;
 mod repair;
 mod restarts;
+mod retention;
 mod room;
 mod storage;
 mod stuck_disks;
