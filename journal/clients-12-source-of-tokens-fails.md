@@ -22,10 +22,23 @@ for a mirror, which fail without the fix. TypeScript's `client.test.ts` has a so
 A token's last second is not used if it can't be replaced. A source that succeeds, but gives an expired token, still gets calls refused.
 
 ## A second opinion
-The reproduction passes. One route is still open. A client judges by its own clock whether it renews in time. If the network then holds up a
-call and the `auth` behind it until the old token has expired, the node refuses that call and applies the next. If the refusal is lost too,
-the call is sent again and takes effect second. `a_call_that_met_an_expired_token_is_not_overtaken_if_its_refusal_is_lost` plays this on a
-real node, gets the places 2 and 1, and is expected to fail. It takes a renewal in a token's last seconds.
+The reproduction passes, but one route was left. A client judges by its own clock whether it renews in time. If the network then held up a
+call and the `auth` behind it until the old token had expired, the node refused that call and applied the next. If the refusal was lost too,
+the call was sent again and took effect second.
 
-A node could close the connection at such an `auth`, but it invites a late one, and other clients may rely on that. The fix to try is for
-the clients to send `ping` after `auth`, and to hold back new calls until its `hello`.
+## The node keeps the order
+A connection remembers the calls that it has refused as `unauthorized` (`node/src/clients/unauthorized.rs`). A later call of the same client
+whose `ack` does not cover them gets `unavailable`, once, which leaves the usual gap in its pipeline. That error is behind the refusal in the
+stream. So a client that sends the call again either has the refusal, or sends the refused call first. A connection that has refused over 256
+calls is closed at its next call with a valid token, so that a stranger can't make it remember more.
+
+The tests are in `testing/system/tests/node/security.rs`. `a_call_that_met_an_expired_token_is_not_overtaken_if_its_refusal_is_lost` got the
+places 2 and 1 without the fix. Two more cover a client that goes on after its refusal, and the bound.
+
+It costs a client that sends no `ack` one retry after a late `auth`. The protocol is unchanged.
+
+| considered | why not |
+| --- | --- |
+| Clients hold back new calls from `auth` until a `ping` is answered. | It costs a round trip at every renewal, and helps no client of another author. |
+| The node closes the connection at a late `auth`. | Its refusal invites one, and a client may rely on that. |
+| The refusal leaves a gap itself. | It is final, so a client that sends no `ack` would never close the gap. |

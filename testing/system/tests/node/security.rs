@@ -119,7 +119,6 @@ fn a_token_expires_on_an_open_socket_unless_it_is_renewed() {
 
 /// A client that renews in time is in this position if the network holds up what it has sent, and then loses the replies.
 #[test]
-#[should_panic(expected = "clients-12")]
 fn a_call_that_met_an_expired_token_is_not_overtaken_if_its_refusal_is_lost() {
     let fixture = Fixture::secure(1, &[]);
     let short = || fixture.keys().token_for("ada", Role::Player, Duration::from_secs(3));
@@ -131,7 +130,43 @@ fn a_call_that_met_an_expired_token_is_not_overtaken_if_its_refusal_is_lost() {
 
     let mut socket = fixture.player("ada");
     let [first, second] = [first, second].map(|call| socket.settle(&call).unwrap()["ok"].as_u64());
-    assert!(first < second, "clients-12: the calls took the places {first:?} and {second:?}");
+    assert!(first < second, "the calls took the places {first:?} and {second:?}");
+}
+
+#[test]
+fn a_client_that_has_had_its_refusal_goes_on_with_a_late_token() {
+    let fixture = Fixture::secure(1, &[]);
+    let auth = json!({"op": "auth", "token": fixture.keys().token("ada", Role::Player)});
+    for (number, ack) in [(1, 1), (2, 0)] {
+        let mut socket = fixture.try_socket(0, None).unwrap();
+        let [mut first, mut second] = [(); 2].map(|()| socket.prepare("/", "count", json!({})));
+        for call in [&mut first, &mut second] {
+            call["client"] = format!("late-{number}").into();
+        }
+        (first["ack"], second["ack"]) = (0.into(), ack.into());
+        socket.send(&json!([first, auth, second]));
+        assert_eq!(code(&socket.next().unwrap()), "unauthorized");
+        if ack == 0 {
+            assert_eq!(code(&socket.next().unwrap()), "unavailable");
+            socket.send(&second);
+        }
+        assert_eq!(socket.next().unwrap()["ok"], number);
+    }
+}
+
+#[test]
+fn a_call_does_not_overtake_a_refused_one_however_many_others_were_refused() {
+    let fixture = Fixture::secure(1, &[]);
+    let mut socket = fixture.try_socket(0, None).unwrap();
+    let [first, second] = [(); 2].map(|()| socket.prepare("/", "count", json!({})));
+    for other in 0..300 {
+        let mut call = first.clone();
+        call["client"] = format!("other-{other}").into();
+        socket.send(&call);
+    }
+    socket.send(&json!([first, {"op": "auth", "token": fixture.keys().token("ada", Role::Player)}, second]));
+    while socket.next().is_some_and(|reply| reply["seq"] != 2) {}
+    assert_eq!(fixture.player("ada").settle(&first).unwrap()["ok"], 1);
 }
 
 #[test]
