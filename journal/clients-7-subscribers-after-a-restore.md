@@ -37,7 +37,20 @@ shards, and not only its own. No client changes, and nothing new is stored. The 
 It costs one field between nodes. A subscription that is older than a salvage also ends if it resumes after its context has moved *to* the
 salvaged shard, and any may end that resumes at a node which has yet to hear of the salvage.
 
-Still open: a client that stays away until its context has moved *off* that shard skips outputs as before, which
-`a_subscription_from_before_a_salvage_ends_though_its_context_has_moved_on` shows, and is expected to fail. By reading, so does one that is
-never disconnected, because its shard serves again within 3 s. Marking each context would close both, but the salvage would have to rewrite
-every page before it serves. Ending all older subscriptions would close the first, but punish every sound shard.
+## The era goes with the context
+Two routes were left: a client that stayed away until its context had moved *off* the salvaged shard, and one that was never disconnected,
+because its shard served again within 3 s.
+
+- **A move takes the era along.** The offer has the eras of the subtree, and the target logs them by prefix (`engine/src/eras.rs`). A context's
+  era is the highest of its shard's and of those. So the salvage rewrites no page, and the target's other contexts are spared. A shard keeps 256
+  prefixes, and then gives all its contexts the highest era, which is safe.
+- **Every feed has the era, and so does every cursor.** A feed of a later era ends the subscription. One of an earlier era is dropped, since a late
+  packet could bring an output that was given up. Each answer raises a cursor's era to the latest that the gateway knew of when it asked. So a
+  connected subscriber of a sound context goes on, even if that moves to the salvaged shard later.
+
+The tests are `a_subscription_from_before_a_salvage_ends_though_its_context_has_moved_on` in the simulator, and two in
+`lane/src/gateway/subscriptions/tests.rs`, for the subscriber that stays connected and for the late packet. All three fail without the fix.
+
+It costs a field in a move's offer (peer protocol 7), and a cell in the shard's page (data format 5) that is absent until a salvage. A subscription
+that is older than a salvage is ended, though it lacks nothing, if it *resumes* after its context has passed through the salvaged shard or has
+come beneath such a prefix.

@@ -83,11 +83,13 @@ fn a_subscription_from_before_a_salvage_ends_and_one_from_after_it_resumes() -> 
 }
 
 #[test]
-#[should_panic(expected = "clients-7")]
-fn a_subscription_from_before_a_salvage_ends_though_its_context_has_moved_on() {
-    let (mut stage, [before, _]) = forget_outputs().unwrap();
+fn a_subscription_from_before_a_salvage_ends_though_its_context_has_moved_on() -> Verdict {
+    let (mut stage, [before, after]) = forget_outputs()?;
     for node in 0..7 {
-        stage.place(&room_path(0), node).unwrap();
-        assert!(has_ended(&subscribe(&mut stage, node, before).unwrap()), "clients-7: outputs are skipped");
+        stage.place(&room_path(0), node)?;
+        assert!(has_ended(&subscribe(&mut stage, node, before)?), "outputs are skipped");
+        let heard = subscribe(&mut stage, node, after)?;
+        assert!(matches!(heard.last(), Some(NodeMessage::Output(_))), "{heard:?}");
     }
+    Ok(())
 }

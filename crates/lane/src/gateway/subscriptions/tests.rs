@@ -15,6 +15,7 @@ struct Bench {
     subscriptions: Subscriptions,
     lane: FakeLane,
     existence: Existence,
+    era: u64,
     /// The number that each connection awaits.
     awaited: HashMap<ConnectionId, u64>,
 }
@@ -23,7 +24,13 @@ impl Bench {
     fn new() -> Self {
         let mut lane = FakeLane::new();
         lane.router.hear(Moment(0), SHARD, NODE);
-        Self { subscriptions: Subscriptions::new(0), lane, existence: Existence::Exists, awaited: HashMap::default() }
+        Self {
+            subscriptions: Subscriptions::new(0),
+            lane,
+            existence: Existence::Exists,
+            era: 0,
+            awaited: HashMap::default(),
+        }
     }
 
     fn resume(&mut self, from: u64) -> ConnectionId {
@@ -53,7 +60,7 @@ impl Bench {
             let feed = Feed {
                 context,
                 token,
-                era: 0,
+                era: self.era,
                 current: 0,
                 existence,
                 incarnation,
@@ -70,6 +77,25 @@ impl Bench {
             }
         }
         clients.len()
+    }
+
+    /// What the gateway sends when the shard tells it of the new output `n`.
+    fn emit(&mut self, era: u64, n: u64) -> Vec<(ConnectionId, NodeMessage)> {
+        let feed = Feed {
+            context: Path::root(),
+            token: 0,
+            era,
+            current: 0,
+            existence: Existence::Unknown,
+            incarnation: Incarnation { number: 0, first: 0, end: None },
+            oldest: 0,
+            next: n + 1,
+            first: n,
+            outputs: vec![Default::default()],
+        };
+        let clients = &mut ClientOutbox::default();
+        self.subscriptions.handle_feed(&self.lane.uplink(Moment(0)), clients, feed);
+        clients.messages().to_vec()
     }
 
     fn all_have_caught_up(&self) -> bool {
@@ -131,6 +157,33 @@ fn a_crowd_far_behind_catches_up_in_short_turns() {
     (0..500).for_each(|_| _ = bench.resume(1));
     (0..200).for_each(|_| assert!(bench.round_trip() < 10_000));
     assert!(bench.all_have_caught_up());
+}
+
+#[test]
+fn a_subscriber_that_stays_connected_through_a_salvage_is_ended_by_the_first_output_or_answer_after_it() {
+    let connected = || {
+        let mut bench = Bench::new();
+        bench.resume(NEXT);
+        bench.round_trip();
+        bench
+    };
+    assert!(matches!(connected().emit(1, NEXT - 3)[..], [(_, NodeMessage::Ended { .. })]));
+
+    let mut bench = connected();
+    bench.era = 1;
+    bench.subscriptions.handle_change(Moment(0), SHARD);
+    assert_eq!(bench.round_trip(), 1);
+    assert!(bench.subscriptions.topics.is_empty());
+}
+
+#[test]
+fn an_output_that_a_salvage_gave_up_does_not_reach_a_later_subscriber() {
+    let mut bench = Bench::new();
+    bench.era = 1;
+    bench.resume(NEXT);
+    bench.round_trip();
+    assert!(bench.emit(0, NEXT).is_empty());
+    assert!(matches!(bench.emit(1, NEXT)[..], [(_, NodeMessage::Output(_))]));
 }
 
 /// A node counts and revokes subscriptions by this list, while the refusal may not have reached its session yet.
