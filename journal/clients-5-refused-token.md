@@ -17,9 +17,16 @@ The script "a token that nodes refuse is replaced", which fails without the fix;
 `testing/clients/real.py`.
 
 ## Cost
-One more round trip when TypeScript connects with a token. A client that has connected once, and whose only token is then refused, still
-keeps trying: its calls wait, and it reports that it is not connected.
+One more round trip when TypeScript connects with a token.
 
-## A second opinion
-Both reproductions pass. The wait of a client whose only token is refused after it has connected is still open, and is shown by
-`a_call_fails_when_the_only_token_is_refused_after_the_client_has_connected`, which is expected to fail.
+## A token that can't be replaced
+A client with a fixed token, which was refused after it had connected, dialled for ever while its calls waited. That is also what happened when such a
+token simply expired.
+
+A client is now *locked out* when it has no connection, its latest dial of every node has failed, and one of those was a refusal of its fixed token.
+Its calls, subscriptions and mirrors then fail with `unauthorized`. It goes on dialling and serves again if a node takes the token, since the
+fault may be a node's clock or key. One node that refuses beside one that works fails nothing. With a source of tokens, everything waits as before.
+
+The tests are the script "what waits fails while the only token is refused", for all four clients, and
+`a_call_fails_when_the_only_token_is_refused_after_the_client_has_connected`. Both fail without the fix. The cost is that a client with a fixed
+token fails its calls, where it used to wait, if one node has a wrong key while all others are down.

@@ -149,6 +149,8 @@ class Stage:
                 self.variables["$now"] = self.now_ms()
             case ["revoke", variable]:
                 self.revoked.add(self.variables[variable])
+            case ["accept", variable]:
+                self.revoked.remove(self.variables[variable])
             case ["outlive", variable]:
                 claims = json.loads(base64.urlsafe_b64decode(self.variables[variable].split(".")[1] + "=="))
                 await asyncio.sleep(claims["exp"] - cluster_time())
@@ -249,6 +251,9 @@ async def play(script, language):
         stage.wants_token = True
         options["tokens"] = [token(*claims) for claims in options["tokens"]]
         stage.variables |= {f"$token{number}": text for number, text in enumerate(options["tokens"], 1)}
+    if "only_token" in options:
+        stage.wants_token = True
+        options["only_token"] = stage.variables["$token1"] = token(*options["only_token"])
     place = "the start"
     try:
         async with driver(language, options) as stage.driver:

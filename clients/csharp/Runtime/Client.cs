@@ -133,8 +133,23 @@ namespace Loom
             }
         }
 
+        /// <summary>The client goes on dialling, since the fault may be a node's.</summary>
+        void RefuseAll()
+        {
+            foreach (var outbox in busy.Values) outbox.Abandon(Refusal(false));
+            foreach (var watch in watches.Values) watch.Subscription.End(Refusal(watch.Subscription.Incarnation != null));
+            foreach (var feed in feeds.Live) feed.End(Refusal(feed.View != null));
+        }
+
+        static LoomException Refusal(bool hasBegun)
+        {
+            const string why = "the nodes refuse the token, and an earlier copy of a call may have taken effect";
+            return hasBegun ? new EndedException("unauthorized", why) : new RefusedException("unauthorized", why);
+        }
+
         void Review()
         {
+            if (pool.IsLockedOut) RefuseAll();
             foreach (var outbox in busy.Values)
             {
                 outbox.Review();

@@ -48,6 +48,7 @@ namespace Loom
     /// <summary>A subscription or mirror is over: its context is gone, or the caller has lost the right to it.</summary>
     public sealed class EndedException : RefusedException
     {
+        internal EndedException(string code, string message) : base(code, message) { }
         internal EndedException(Json error) : base(error) { }
     }
 }

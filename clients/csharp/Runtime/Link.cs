@@ -52,6 +52,8 @@ namespace Loom
         public double OpenedAt { get; private set; } = double.PositiveInfinity;
         public double UsedAt { get; private set; }
         public bool HasBeenPrimary { get; set; }
+        /// <summary>The node would not open it with its token.</summary>
+        public bool WasRefused { get; private set; }
         /// <summary>For how many times the allowed silence nothing has come.</summary>
         public int Silences { get; private set; }
         /// <summary>The subject and role of the token that was presented last.</summary>
@@ -156,6 +158,7 @@ namespace Loom
 
         void Receive(Arrival arrival)
         {
+            WasRefused = arrival.IsRefusal;
             if (arrival.IsRefusal) pool.Tokens?.HandleRefusal(presented);
             if (arrival.Frame == null) Close(arrival.Fault);
             else if (arrival.Frame.Kind != JsonKind.Array) Handle(arrival.Frame, arrival.At);

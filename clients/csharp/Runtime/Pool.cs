@@ -5,6 +5,8 @@ using System.Threading.Tasks;
 
 namespace Loom
 {
+    enum DialResult { None, Failed, Unauthorized }
+
     sealed class KnownNode
     {
         public string Address;
@@ -14,6 +16,8 @@ namespace Loom
         /// <summary>Connections in a row that failed or soon ended.</summary>
         public int Failures;
         public string LastFault;
+        /// <summary>How its latest dial ended, if no link has opened since.</summary>
+        public DialResult LastDial;
 
         public bool MayDial => Link == null && Clock.Now >= RedialAt;
     }
@@ -128,6 +132,12 @@ namespace Loom
                 ? null
                 : string.Join("; ", nodes.Values.Select(node => $"{node.Address}: {node.LastFault}"));
 
+        /// <summary>Whether every node has been tried in vain, and one has refused a token that can't be replaced.</summary>
+        public bool IsLockedOut =>
+            Primary == null && Tokens?.IsFixed == true
+            && nodes.Values.Any(node => node.LastDial == DialResult.Unauthorized)
+            && nodes.Values.All(node => node.LastDial != DialResult.None);
+
         public void Suspect(Link link)
         {
             link.Node.SuspectUntil = Clock.Now + Suspicion;
@@ -158,6 +168,7 @@ namespace Loom
 
         public void HandleOpened(Link link)
         {
+            foreach (var node in nodes.Values) node.LastDial = DialResult.None;
             if (link.IsCandidate && IfSound(Primary) != null)
             {
                 link.Close("another node answered first");
@@ -191,6 +202,7 @@ namespace Loom
             node.RedialAt = now + wait * (1 - random.NextDouble() / 2);
             node.Link = null;
             node.LastFault = why;
+            if (double.IsInfinity(link.OpenedAt)) node.LastDial = link.WasRefused ? DialResult.Unauthorized : DialResult.Failed;
             // A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
             if (link == Primary || (link.IsCandidate && now - link.DialledAt < LongestHedge)) nextHedge = now;
             ChoosePrimary();

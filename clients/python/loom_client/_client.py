@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, Self, TypedDict, Unpack
 
 from ._credentials import TokenSource
-from ._errors import LoomError
+from ._errors import Ended, LoomError, Refused
 from ._link import Link, Message, log
 from ._mirror import Feed, Feeds, Mirror
 from ._names import check_path
@@ -66,7 +66,7 @@ class Client:
 
     @classmethod
     async def connect(cls, addresses: Sequence[str], **options: Unpack[Options]) -> Self:
-        """Waits for the first connection. Fails if every address does; after that, the client never gives up."""
+        """Waits for the first connection. Fails if every address does; after that, the client keeps dialling."""
         client = cls(addresses, **options)
         try:
             while not client._pool.primary:
@@ -167,7 +167,23 @@ class Client:
         elif message.get("op") == "error":
             log.warning("%s refused a frame: %s", link.address, message.get("error"))
 
+    def _refuse_all(self) -> None:
+        """The client goes on dialling, since the fault may be a node's."""
+
+        def error(has_begun: bool) -> LoomError:
+            why = "the nodes refuse the token, and an earlier copy of a call may have taken effect"
+            return (Ended if has_begun else Refused)("unauthorized", why)
+
+        for outbox in self._busy.values():
+            outbox.abandon(error(False))
+        for watch in self._watches.values():
+            watch.reader.end(error(watch.reader.first is not None))
+        for feed in list(self._feeds.live):
+            feed.end(error(feed.view is not None))
+
     def _review(self) -> None:
+        if self._pool.is_locked_out():
+            self._refuse_all()
         for outbox in list(self._busy.values()):
             outbox.review()
         self._watches = {context: watch for context, watch in self._watches.items() if watch.review()}

@@ -58,6 +58,8 @@ class Link:
         self.dialled_at = self.used_at = monotonic()
         self.opened_at = math.inf
         self.has_been_primary = False
+        # The node would not open it with its token.
+        self.was_refused = False
         # For how many times the allowed silence nothing has come.
         self.silences = 0
         # The subject and role of the token that was presented last.
@@ -144,6 +146,7 @@ class Link:
         except* Exception as faults:
             fault = faults.exceptions[0]
             if owner.tokens and isinstance(fault, InvalidStatus) and fault.response.status_code == 401:
+                self.was_refused = True
                 owner.tokens.handle_refusal(self._presented)
             self.close(str(fault) or repr(fault))
         finally:

@@ -14,6 +14,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 from ssl import SSLContext
 from time import monotonic
+from typing import Literal
 
 from ._credentials import Clock, Tokens, TokenSource
 from ._link import Link, Message
@@ -59,6 +60,8 @@ class _Node:
     # Connections in a row that failed or soon ended.
     failures: int = 0
     last_fault: str | None = None
+    # How its latest dial ended, if no link has opened since.
+    last_dial: Literal["failed", "unauthorized"] | None = None
 
     def may_dial(self) -> bool:
         return not self.link and monotonic() >= self.redial_at
@@ -127,6 +130,13 @@ class Pool:
             return None
         return "; ".join(f"{node.address}: {node.last_fault}" for node in self._nodes.values())
 
+    def is_locked_out(self) -> bool:
+        """Whether every node has been tried in vain, and one has refused a token that can't be replaced."""
+        if self.primary or not self.tokens or not self.tokens.is_fixed:
+            return False
+        dials = {node.last_dial for node in self._nodes.values()}
+        return "unauthorized" in dials and None not in dials
+
     def patience(self) -> int:
         return PATIENCE_UNDER_STRAIN if monotonic() < self._strained_until else 1
 
@@ -150,6 +160,8 @@ class Pool:
             self._reach(address)
 
     def handle_opened(self, link: Link) -> None:
+        for node in self._nodes.values():
+            node.last_dial = None
         if link in self._candidates:
             self._candidates.remove(link)
             if self.if_sound(self.primary):
@@ -189,6 +201,8 @@ class Pool:
         node.failures += 1
         node.link = None
         node.last_fault = why
+        if link.opened_at == math.inf:
+            node.last_dial = "unauthorized" if link.was_refused else "failed"
         # A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
         if link is self.primary or (link in self._candidates and now - link.dialled_at < LONGEST_HEDGE):
             self._next_hedge = now

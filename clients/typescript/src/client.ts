@@ -1,4 +1,4 @@
-import { LoomError, Refused } from "./errors.js";
+import { Ended, LoomError, Refused } from "./errors.js";
 import type { Link } from "./link.js";
 import { type Mirror, Mirrors } from "./mirror.js";
 import type { Options } from "./options.js";
@@ -24,7 +24,7 @@ export class Client<A extends Application<A> = AnyApplication> {
   private closed?: LoomError;
   private onReview?: () => void;
 
-  /** Waits for the first connection. Fails if every address does; after that, the client never gives up. */
+  /** Waits for the first connection. Fails if every address does; after that, the client keeps dialling. */
   static connect<A extends Application<A> = AnyApplication>(options: Options): Promise<Client<A>> {
     return new Promise((resolve, reject) => {
       const client = new Client<A>(options);
@@ -93,7 +93,7 @@ export class Client<A extends Application<A> = AnyApplication> {
     this.pool.close();
     for (const outbox of this.busy.values()) outbox.abandon(this.closed);
     for (const { reader } of this.watches.values()) if (!reader.isClosed) reader.fail(this.closed);
-    this.mirrors.close(this.closed);
+    this.mirrors.endAll(() => this.closed!);
     this.watches.clear();
   }
 
@@ -103,7 +103,17 @@ export class Client<A extends Application<A> = AnyApplication> {
     else if ("context" in message && message.context) this.watches.get(message.context)?.handleMessage(link, message);
   }
 
+  /** The client goes on dialling, since the fault may be a node's. */
+  private refuseAll(): void {
+    const why = "the nodes refuse the token, and an earlier copy of a call may have taken effect";
+    const error = (hasBegun: boolean) => new (hasBegun ? Ended : Refused)("unauthorized", why);
+    for (const outbox of this.busy.values()) outbox.abandon(error(false));
+    for (const { reader } of this.watches.values()) if (!reader.isClosed) reader.fail(error(reader.first > 0));
+    this.mirrors.endAll(error);
+  }
+
   private review(): void {
+    if (this.pool.isLockedOut()) this.refuseAll();
     for (const outbox of this.busy.values()) outbox.review();
     for (const [context, watch] of this.watches) if (!watch.review()) this.watches.delete(context);
     this.mirrors.review();

@@ -48,6 +48,8 @@ export class Link {
   openedAt = Infinity;
   usedAt = performance.now();
   hasBeenHome = false;
+  /** The node would not open it with its token. */
+  wasRefused = false;
   /** For how many times the allowed silence nothing has come. */
   silences = 0;
   /** The subject and role of the token that was presented last. */
@@ -170,6 +172,7 @@ export class Link {
   /** Ends the link at a refusal of its token. Subscriptions and mirrors then resume with the source's next. */
   private handleError({ code, message }: CallError): void {
     const mayGetAnother = code === "unauthorized" && typeof this.owner.options.token === "function";
+    this.wasRefused = code === "unauthorized" && this.state === "opening";
     if (mayGetAnother) this.owner.tokens?.handleRefusal(this.presented);
     if (mayGetAnother || this.state === "opening") this.close(message);
   }

@@ -85,8 +85,8 @@ export class Mirrors {
     for (const copy of this.all) copy.review();
   }
 
-  close(error: LoomError): void {
-    for (const copy of this.all) copy.end(error);
+  endAll(error: (hasBegun: boolean) => LoomError): void {
+    for (const copy of this.all) copy.end(error(copy.stamp !== ""));
   }
 
   newId(copy: Copy<unknown>): number {

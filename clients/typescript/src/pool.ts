@@ -51,6 +51,8 @@ class KnownNode {
   /** Connections in a row that failed or soon ended. */
   failures = 0;
   lastFault?: string;
+  /** How its latest dial ended, if no link has opened since. */
+  lastDial?: "failed" | "unauthorized";
 
   constructor(readonly address: string) {}
 }
@@ -108,6 +110,13 @@ export class Pool implements LinkOwner {
     return nodes.map((node) => `${node.address}: ${node.lastFault}`).join("; ");
   }
 
+  /** Whether every node has been tried in vain, and one has refused a token that can't be replaced. */
+  isLockedOut(): boolean {
+    if (this.home || typeof this.options.token !== "string") return false;
+    const dials = [...this.nodes.values()].map((node) => node.lastDial);
+    return dials.includes("unauthorized") && !dials.includes(undefined);
+  }
+
   patience(): number {
     return performance.now() < this.strainedUntil ? PATIENCE_UNDER_STRAIN : 1;
   }
@@ -138,6 +147,7 @@ export class Pool implements LinkOwner {
   }
 
   handleOpened(link: Link): void {
+    for (const node of this.nodes.values()) node.lastDial = undefined;
     if (this.candidates.delete(link)) {
       if (this.ifSound(this.home)) return link.close("another node answered first");
       // A slow handshake alone is no sign: a first connection often has one.
@@ -177,6 +187,7 @@ export class Pool implements LinkOwner {
     node.redialAt = performance.now() + wait;
     node.link = undefined;
     node.lastFault = why;
+    if (link.openedAt === Infinity) node.lastDial = link.wasRefused ? "unauthorized" : "failed";
     // A lost home or a refused dial is followed by another dial at once. A dial that ran out of time is not.
     const wasRefused = this.candidates.delete(link) && performance.now() - link.dialledAt < LONGEST_HEDGE_MS;
     if (wasRefused || link === this.home) this.nextHedge = 0;

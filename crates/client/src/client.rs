@@ -34,7 +34,7 @@ struct Shared {
 }
 
 impl Client {
-    /// Waits for the first connection. Fails if every address does; after that, the client never gives up.
+    /// Waits for the first connection. Fails if every address does; after that, the client keeps dialling.
     pub async fn connect(settings: Settings) -> Result<Self, Error> {
         let client = Self::start(settings)?;
         let (answer, answered) = oneshot::channel();

@@ -63,6 +63,8 @@ pub(crate) enum News {
     /// Nothing has come for so many times the allowed silence.
     Silent(u32),
     HeardAgain,
+    /// The node would not open it with its token.
+    Refused,
     Closed(String),
 }
 
@@ -131,11 +133,12 @@ impl Link {
             .max_frame_size(Some(LARGEST_FRAME_BYTES))
             .max_message_size(Some(LARGEST_FRAME_BYTES));
         let stream = self.transport.dial(&self.address).await?;
-        let (mut socket, _) = client_async_with_config(request, stream, Some(config)).await.inspect_err(|error| {
-            if matches!(error, tungstenite::Error::Http(response) if response.status() == 401) {
-                self.note_refusal();
-            }
-        })?;
+        let handshake = client_async_with_config(request, stream, Some(config)).await;
+        if matches!(&handshake, Err(tungstenite::Error::Http(response)) if response.status() == 401) {
+            self.note_refusal();
+            self.tell(News::Refused).await?;
+        }
+        let (mut socket, _) = handshake?;
         let first = socket.next().await.ok_or("closed before `hello`")??;
         match self.decode(&first)?.first() {
             Some(NodeMessage::Hello { time, .. }) => self.transport.clock.correct(*time),

@@ -133,6 +133,11 @@ impl<T> Outbox<T> {
         if self.open.iter().all(|entry| entry.copies == 0) {
             return Vec::new();
         }
+        self.abandon()
+    }
+
+    /// Takes out all calls. Those that were sent may yet take effect.
+    pub(crate) fn abandon(&mut self) -> Vec<T> {
         self.handle_new_connection();
         self.open.drain(..).map(|entry| entry.call).collect()
     }

@@ -78,6 +78,8 @@ impl Settings {
     }
 
     /// Presents this token for as long as the client runs. A token turns TLS on, by default with the system's authorities.
+    ///
+    /// Everything fails with `unauthorized` while a node refuses it and no other takes it.
     pub fn token(self, token: impl Into<String>) -> Self {
         let token = token.into();
         Self { is_token_fixed: true, ..self.token_source(move || std::future::ready(Ok::<_, String>(token.clone()))) }

@@ -50,6 +50,7 @@ static class Driver
             Silence = TimeSpan.FromMilliseconds(given["silence_ms"].AsInt32()),
             MaxConnections = given["max_connections"].AsInt32(),
             NodeCertificates = given.Find("node_certificate")?.AsString(),
+            Token = given.Find("only_token")?.AsString(),
             Tls = !given["ca"].IsNull,
         };
         if (given["tokens"].IsNull) return options;

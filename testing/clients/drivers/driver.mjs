@@ -12,8 +12,8 @@ function failure(error) {
   return { failed, code: error.code, moved_to: error.movedTo, message: error.message };
 }
 
-const { addresses, silence_ms, max_connections, ca, tokens } = JSON.parse(process.argv[2]);
-const token = tokens && (() => tokens.shift() ?? Promise.reject("no more tokens"));
+const { addresses, silence_ms, max_connections, ca, tokens, only_token } = JSON.parse(process.argv[2]);
+const token = only_token ?? (tokens && (() => tokens.shift() ?? Promise.reject("no more tokens")));
 const options = { addresses, silenceMs: silence_ms, maxConnections: max_connections, ca, token, tls: !!ca };
 const client = await Client.connect(options).catch((error) => {
   report("client", failure(error));

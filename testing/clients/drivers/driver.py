@@ -98,6 +98,8 @@ async def main(given):
 
     if "tokens" in given:
         options["token"] = next_token
+    if "only_token" in given:
+        options["token"] = given["only_token"]
     try:
         client = await Client.connect(given["addresses"], **options)
     except LoomError as error:

@@ -62,6 +62,9 @@ fn settings(options: &Value) -> Result<Settings> {
             std::future::ready(token.ok_or("no more tokens"))
         });
     }
+    if let Some(token) = options["only_token"].as_str() {
+        settings = settings.token(token);
+    }
     Ok(settings)
 }
 

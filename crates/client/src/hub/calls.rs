@@ -241,6 +241,16 @@ impl Calls {
         }
     }
 
+    pub(super) fn refuse_all(&mut self, error: &CallError) {
+        self.sessions.retain(|_, session| {
+            for OpenCall { waiter, permit, .. } in session.outbox.abandon() {
+                drop(permit);
+                let _ = waiter.send(Ok(error.clone().into()));
+            }
+            !session.has_ended
+        });
+    }
+
     /// Sends again the calls of sessions that have had no answer of any kind.
     pub(super) fn tick(&mut self, now: Moment, nodes: &mut Nodes) {
         if now < self.next_overdue_check {

@@ -135,6 +135,14 @@ impl Mirrors {
         }
     }
 
+    pub(super) fn refuse_all(&mut self, error: &CallError) {
+        self.names.clear();
+        for (_, mirror) in self.mirrors.drain() {
+            let failure = if mirror.has_begun { Error::Ended } else { Error::Refused };
+            let _ = mirror.end.updates.try_send(Err(failure(error.clone())));
+        }
+    }
+
     /// Drops the mirrors that nobody reads, and brings the others to the primary node.
     pub(super) fn tick(&mut self, now: Moment, nodes: &mut Nodes) {
         for name in self.mirrors.keys().copied().collect::<Vec<_>>() {

@@ -9,7 +9,7 @@ mod watches;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_protocol::{NodeMessage, Path};
+use loom_protocol::{CallError, ErrorCode, NodeMessage, Path};
 use loom_units::Moment;
 use tokio::sync::{mpsc, oneshot};
 
@@ -94,18 +94,18 @@ impl Hub {
         loop {
             let wait = self.turn();
             tokio::select! {
-                            count = commands.recv_many(&mut batch, COMMANDS_PER_TURN) => {
-                                if count == 0 {
-                                    return;
-                                }
-                                let now = self.transport.clock.moment();
-                                for command in batch.drain(..) {
-            self.handle_command(now, command);
+                count = commands.recv_many(&mut batch, COMMANDS_PER_TURN) => {
+                    if count == 0 {
+                        return;
+                    }
+                    let now = self.transport.clock.moment();
+                    for command in batch.drain(..) {
+                        self.handle_command(now, command);
+                    }
+                }
+                Some((node, news)) = news.recv() => self.handle_news(node, news),
+                () = tokio::time::sleep(wait) => {}
             }
-                            }
-                            Some((node, news)) = news.recv() => self.handle_news(node, news),
-                            () = tokio::time::sleep(wait) => {}
-                        }
         }
     }
 
@@ -127,6 +127,7 @@ impl Hub {
             News::Opened(link) => self.nodes.handle_opened(now, node, link),
             News::Silent(times) => self.nodes.handle_silence(now, node, times),
             News::HeardAgain => self.nodes.handle_late_answer(now, node),
+            News::Refused => self.nodes.handle_refused(node),
             News::Closed(why) => {
                 self.nodes.handle_closed(now, node, why);
                 self.calls.handle_closed(node);
@@ -153,12 +154,24 @@ impl Hub {
         self.next_tick = now;
     }
 
+    /// The client goes on dialling, since the fault may be a node's.
+    fn refuse_all(&mut self) {
+        const WHY: &str = "the nodes refuse the token, and an earlier copy of a call may have taken effect";
+        let error = CallError::new(ErrorCode::Unauthorized, WHY);
+        self.calls.refuse_all(&error);
+        self.watches.refuse_all(&error);
+        self.mirrors.refuse_all(&error);
+    }
+
     /// Sends what can be sent, and returns how long to sleep at most.
     fn turn(&mut self) -> Duration {
         let now = self.transport.clock.moment();
         if now >= self.next_tick {
             self.next_tick = now + TICK;
             self.nodes.tick(now);
+            if self.nodes.is_locked_out() {
+                self.refuse_all();
+            }
             self.calls.tick(now, &mut self.nodes);
             self.watches.tick(now, &mut self.nodes);
             self.mirrors.tick(now, &mut self.nodes);

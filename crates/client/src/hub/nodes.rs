@@ -94,6 +94,18 @@ struct Node {
     /// Connections in a row that failed or soon ended.
     failures: u32,
     last_fault: Option<String>,
+    /// Whether its present connection has opened.
+    has_opened: bool,
+    /// Whether its present connection has been refused for its token.
+    is_refused: bool,
+    /// How its latest dial ended, if no connection has opened since.
+    last_dial: Option<FailedDial>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum FailedDial {
+    Unauthorized,
+    Other,
 }
 
 struct Lane {
@@ -191,6 +203,15 @@ impl Nodes {
         Some(Err(Error::Unreachable(faults.join("; "))))
     }
 
+    /// Whether every node has been tried in vain, and one has refused a token that can't be replaced.
+    pub(super) fn is_locked_out(&self) -> bool {
+        let dials = || self.whole_nodes().map(|node| self.nodes[node].last_dial);
+        self.primary.is_none()
+            && self.transport.settings.is_token_fixed
+            && dials().any(|dial| dial == Some(FailedDial::Unauthorized))
+            && dials().all(|dial| dial.is_some())
+    }
+
     /// With a retryable error there is no `context`: the address is not its host, only another node to try.
     pub(super) fn handle_via(&mut self, now: Moment, context: Option<Path>, address: &str, lane: Option<u8>) {
         if self.transport.settings.max_connections == 1 {
@@ -264,7 +285,13 @@ impl Nodes {
         self.nodes[node].caller = Some(caller);
     }
 
+    pub(super) fn handle_refused(&mut self, node: NodeIndex) {
+        self.nodes[node].is_refused = true;
+    }
+
     pub(super) fn handle_opened(&mut self, now: Moment, node: NodeIndex, link: Handle) {
+        self.nodes.iter_mut().for_each(|node| node.last_dial = None);
+        self.nodes[node].has_opened = true;
         if let State::Candidate { since } = self.nodes[node].state {
             if self.has_sound_primary(now) {
                 // It has lost the race, and would only be pinged for a minute.
@@ -322,6 +349,8 @@ impl Nodes {
         node.in_flight = 0;
         node.window = None;
         node.has_been_primary = false;
+        let dial = if std::mem::take(&mut node.is_refused) { FailedDial::Unauthorized } else { FailedDial::Other };
+        node.last_dial = (!std::mem::take(&mut node.has_opened)).then_some(dial);
         self.unflushed.retain(|other| *other != index);
         self.choose_primary(now);
     }

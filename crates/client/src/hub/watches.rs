@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_protocol::{ClientMessage, NodeMessage, Output, Path};
+use loom_protocol::{CallError, ClientMessage, NodeMessage, Output, Path};
 use loom_units::Moment;
 use tokio::sync::{mpsc, oneshot};
 
@@ -150,6 +150,13 @@ impl Watches {
     pub(super) fn handle_closed(&mut self, node: NodeIndex) {
         for watch in self.0.values_mut().filter(|watch| watch.state.node() == Some(node)) {
             watch.state = State::Unasked;
+        }
+    }
+
+    pub(super) fn refuse_all(&mut self, error: &CallError) {
+        for (_, watch) in self.0.drain() {
+            let failure = if watch.incarnation.is_some() { Error::Ended } else { Error::Refused };
+            watch.fail(failure(error.clone()));
         }
     }
 
