@@ -24,14 +24,24 @@ when it resumes and when it follows". Both fail without the fix.
 Four bytes for each context, and one SHA-256 when it is created. The field `identity` is added to `mirror` and `update`. Old pages and
 backups are read as they are.
 
-Two things remain. Contexts from before this change all have the identity 0, so two of those are not told apart when one moves to the
-other's path. And a mirror ends, where it could have followed, if a namesake has come to its path and left again while the client was away.
+Contexts from before this change all have the identity 0, so two of those are not told apart when one moves to the
+other's path.
 
 ## What was considered and not done
 The path's incarnation would do for resuming. But following would need the incarnation at the new path, which the old path's shard never
 learns, and the count starts again at a path that has long been empty.
 
 ## A second opinion
-The reproduction passes in all four clients. The end of a mirror after a namesake has come and left is still open, and is shown by
-`a_mirror_is_led_to_its_context_though_a_namesake_has_come_and_left`, which is expected to fail. By reading, the bound of 32 hops also ends
-the mirror of a context that has moved on more often than that while its client was away. The error then has the next path.
+The reproduction passes in all four clients. But a mirror ended, where it could have followed, if a namesake had come to its path and left again
+while the client was away, since a path told only where the last context went.
+
+## Each departure names its context
+The record of an incarnation's end now has the identity of the context that left. A view's first copy brings the path's last 256 departures, and its
+stream brings later ones. A mirror is told where *its* context went: by its incarnation if it has begun, and otherwise by the identity that it names.
+It is no longer led after a namesake. No client changes.
+
+The test is `a_mirror_is_led_to_its_context_though_a_namesake_has_come_and_left`, which fails without the fix. It costs up to five bytes in each record
+of an end (data format 5; older records and intents are read as of identity 0), and changes two steps of a view's stream (peer protocol 7).
+
+A mirror still ends if its client stays away for longer than ends are kept, for over 256 departures from its path, or for over 32 moves of its
+context. In the last case the error has the next path.

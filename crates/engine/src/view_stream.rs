@@ -148,10 +148,10 @@ pub(crate) enum Step<'a> {
     Clear(#[serde(with = "serde_bytes")] &'a [u8]),
     /// An amount and not a sum, since additions are logged in another order than that of their stamps.
     Add(#[serde(with = "serde_bytes")] &'a [u8], i64),
-    /// The part's top leaves its path, for this one unless it is empty.
-    End(&'a str),
-    /// The number of the incarnation at the part's top, and where the one before it went.
-    Incarnation(u64, &'a str),
+    /// The part's top leaves its path. This is a [`Departure`](crate::departure::Departure).
+    End(#[serde(with = "serde_bytes")] &'a [u8]),
+    /// Begins a first copy with the number of an incarnation at the part's top. The ends since then follow.
+    Incarnation(u64),
 }
 
 impl<'a> Record<'a> {

@@ -10,6 +10,7 @@ use loom_pages::Write;
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
+use crate::departure::{Departure, MAX_IN_VIEW};
 use crate::message::{End, Incarnation};
 use crate::state::layout::{END, EXISTS, INCARNATIONS, Key, OUTPUTS, decode, encode, join};
 use crate::state::{Slot, State};
@@ -32,7 +33,8 @@ pub(super) struct Incarnations {
     forgotten_before: u64,
 }
 
-/// It is old only when two clocks say so, since either may jump.
+/// It is old only when two clocks say so, since either may jump. In its cell the context's identity follows it, unless an
+/// earlier version of Loom has written that.
 #[derive(Default, Serialize, Deserialize)]
 struct Record {
     end: End,
@@ -51,9 +53,10 @@ impl Incarnations {
     }
 
     /// Ends the current incarnation just before the output `next`.
-    pub(super) fn end(mut self, state: &mut State, slot: Slot, next: u64, moved_to: Option<Path>, unix_ms: u64) {
+    pub(super) fn end(mut self, state: &mut State, slot: Slot, next: u64, departure: Departure, unix_ms: u64) {
+        let Departure { identity, moved_to } = departure;
         let record = Record { end: End { next, moved_to }, unix_ms, shard_clock: state.totals.clock };
-        state.write(slot, Write::Put(&key(self.current), &encode(&record)));
+        state.write(slot, Write::Put(&key(self.current), &encode(&(record, identity))));
         self.current += 1;
         if self.current - self.oldest > MAX_KEPT {
             self.forget_oldest(state, slot);
@@ -64,6 +67,18 @@ impl Incarnations {
     /// Where the latest context to leave the path went, if that is still known.
     pub(super) fn last_moved_to(&self, state: &mut State, slot: Slot) -> Option<Path> {
         if self.oldest == self.current { None } else { record(state, slot, self.current - 1).end.moved_to }
+    }
+
+    /// The departures that a view is told of, oldest first. The last is that of the incarnation before the current one.
+    pub(super) fn latest_departures(&self, state: &mut State, slot: Slot) -> Vec<Departure> {
+        let first = self.current.saturating_sub(MAX_IN_VIEW as u64).max(self.oldest);
+        let departure = |incarnation| {
+            let cell = state.pages[slot].cells.get(&key(incarnation)).unwrap_or_default();
+            let decoded = decode(cell).or_else(|_| decode(cell).map(|record| (record, 0)));
+            let (record, identity): (Record, u64) = state.checked(decoded);
+            Departure { identity, moved_to: record.end.moved_to }
+        };
+        (first..self.current).map(departure).collect()
     }
 
     /// The incarnation that output `n` belongs to, or will. Forgotten ones count as part of the oldest that is kept.

@@ -27,9 +27,7 @@ fn a_mirror_that_names_its_context_is_led_to_it_and_never_shown_a_namesake() {
     assert_eq!(mirror(&new, other)["error"]["code"], "no_such_context");
 }
 
-/// A path tells only where the last context to leave it went.
 #[test]
-#[should_panic(expected = "clients-6")]
 fn a_mirror_is_led_to_its_context_though_a_namesake_has_come_and_left() {
     let Region { path, rooms, mut socket, mut caller, .. } = Region::spread(shared());
     let [old, new] = rooms.each_ref().map(|room| format!("{room}/player:p"));
@@ -43,5 +41,6 @@ fn a_mirror_is_led_to_its_context_though_a_namesake_has_come_and_left() {
     for reply in socket.settle_all(&[travel, namesake, leave]) {
         assert!(reply.get("ok").is_some(), "{reply}");
     }
-    assert_eq!(mirror(identity)["error"]["moved_to"], new, "clients-6: the mirror ends where it could follow");
+    assert_eq!(mirror(identity)["error"]["moved_to"], new, "the mirror ends where it could follow");
+    assert_eq!(mirror(identity.map(|it| it ^ 1))["error"].get("moved_to"), None);
 }

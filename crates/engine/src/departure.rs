@@ -1,0 +1,27 @@
+//! Which context has left a path, and where it went. That is what leads a mirror to its context.
+
+use loom_protocol::Path;
+
+/// A view knows of so many of the latest departures from its path.
+pub(crate) const MAX_IN_VIEW: usize = 256;
+
+#[derive(Clone)]
+pub(crate) struct Departure {
+    pub(crate) identity: u64,
+    /// None if it was deleted.
+    pub(crate) moved_to: Option<Path>,
+}
+
+impl Departure {
+    /// The path, if any, then a zero and the identity. An earlier version of Loom wrote only the path.
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        [self.moved_to.as_ref().map_or("", Path::as_str).as_bytes(), &[0], &self.identity.to_le_bytes()].concat()
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Self {
+        let mut parts = bytes.splitn(2, |&byte| byte == 0);
+        let moved_to = parts.next().and_then(|path| str::from_utf8(path).ok()?.parse().ok());
+        let identity = parts.next().and_then(|identity| identity.try_into().ok()).map_or(0, u64::from_le_bytes);
+        Self { identity, moved_to }
+    }
+}
