@@ -166,6 +166,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [gateway-8: a player with no right to a context learnt whether it exists, and where it went](gateway-8-a-stranger-learns-paths.md)
 - [gateway-9 and features-8 (d): a server could rewrite the directory of names](gateway-9-features-8-forged-relisting.md)
 - [gateway-10: two kinds of view could never be mirrored](gateway-10-views-that-never-began.md)
+- [known-2: a deep flood starved callers that keep no connection](known-2-a-flood-starves-http.md)
 - [known-7: during a rollout, mirrors showed what had been hidden, and left out what they could not read](known-7-mirrors-in-a-rollout.md)
 - [known-10: a declaration of `lost` could outlast the node's return](known-10-lost-outlasts-a-return.md)
 - [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)

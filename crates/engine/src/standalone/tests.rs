@@ -451,6 +451,30 @@ fn a_flood_is_declined_beyond_a_second_of_work_and_neither_delays_its_neighbours
     assert!(matches!(swamp.responses_to(&repeat)[..], [Response::Done(again)] if again == first));
 }
 
+/// Its gateway does not know it for a retry, as over HTTP or after a change of node.
+#[test]
+fn a_declined_call_gets_its_turn_in_a_flood_if_it_comes_back_after_its_pause_and_not_sooner() {
+    let (mut swamp, mut crowd) = (Swamp::new(), 1000..);
+    let mut flood = |swamp: &mut Swamp, ms| {
+        for _ in 0..ms {
+            crowd.by_ref().take(2).for_each(|client| _ = swamp.offer(client, 0));
+            swamp.run_for(1);
+        }
+        // The newcomers have taken all the room.
+        crowd.by_ref().take(10).for_each(|client| _ = swamp.offer(client, 0));
+    };
+    flood(&mut swamp, 1200);
+    let first = swamp.offer(1, 0);
+    flood(&mut swamp, 50);
+    let [&Response::Declined(pause)] = swamp.responses_to(&first)[..] else { panic!("it was not declined") };
+    let early = swamp.offer(1, 0);
+    flood(&mut swamp, pause.as_millis());
+    assert!(matches!(swamp.responses_to(&early)[..], [Response::Declined(_)]));
+    let patient = swamp.offer(1, 0);
+    flood(&mut swamp, 1000);
+    assert!(matches!(swamp.responses_to(&patient)[..], [Response::Done(_)]));
+}
+
 #[test]
 fn a_crowd_that_meets_a_short_stall_is_not_sent_away_for_long() {
     let mut swamp = Swamp::new();
