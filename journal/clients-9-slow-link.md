@@ -28,5 +28,17 @@ client bore the silence of *any* node for eight times as long, so a failure of i
 that flaps beside a sound home does not slow the next failover" failed in all four clients. Now only a connection that has been the primary
 counts, since a large message always comes to that one next. The script passes, and `clients_slow_link` still needs three reconnects.
 
-Still open: after four primaries in a row have fallen silent, each within ten seconds of opening, the fifth is borne for 16 s, even if all
-messages are small. `a_fifth_primary_in_a_row_that_falls_silent_is_left_within_ten_seconds` shows it, and is expected to fail.
+## Nodes that fail one after another
+After four primaries in a row had fallen silent, each within ten seconds of opening, the fifth was borne for 16 s, even if all messages were small.
+
+A node that has stalled and then opens a new connection is more likely slow to reach than failing. So only such a node now gets a grace of more
+than 8 s, and beyond the fourth stall only its stalls double the grace. After three stalls the client first dials a node that has stalled, so a
+large message needs no more tries in a large cluster. If that node is gone, this costs one wait between dials.
+
+The tests are `a_fifth_primary_in_a_row_that_falls_silent_is_left_within_ten_seconds`, which fails without the fix, and
+`a_large_message_soon_gets_a_long_grace_however_many_nodes_there_are`. The script "nodes that fail one after another" holds all four clients to it.
+
+Still open: behind a load balancer every connection has the same address, so five nodes that fail in a row still get 16 s. So does a node that
+falls silent, returns and falls silent again among such others. A browser sees the same events then as with a large reply, so no rule in the client can tell them
+apart. A node would have to announce each large frame to clients that ask for it, which was not tried.
+`a_fifth_connection_in_a_row_to_one_address_that_falls_silent_is_left_within_ten_seconds` shows it, and is expected to fail.

@@ -140,6 +140,9 @@ class Stage:
                 self.connections[name].transport.close()
             case [name, "freezes"]:
                 self.connections[name].transport.pause_reading()
+            case [name, "hangs"]:
+                self.connections[name].transport.pause_reading()
+                self.connections[name].server.server.close()
             case [label, "="]:
                 self.match(value, await self.driver.report(label))
             case [label, "shows"]:

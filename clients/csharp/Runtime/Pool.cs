@@ -63,7 +63,8 @@ namespace Loom
         const int LongestSilence = 7;
         /// <summary>
         /// A connection has <i>stalled</i> if it falls silent before an answer would be overdue.
-        /// After so many stalls in a row, silence is borne for a while, which doubles with each further one.
+        /// After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
+        /// that has stalled and come back, and so is more likely slow to reach than failing.
         /// </summary>
         const int StallsBeforeGrace = 3;
 
@@ -76,10 +77,12 @@ namespace Loom
         double nextHedge;
         double strainedUntil;
         int stalls;
+        /// <summary>The nodes that those were at, each once, and the latest last.</summary>
+        readonly List<KnownNode> stalled = new List<KnownNode>();
         /// <summary>About when the connection that was last closed for its silence fell silent.</summary>
         double fellSilentAt = double.NegativeInfinity;
-        /// <summary>Until then no node counts as silent, and no answer as overdue.</summary>
-        double graceUntil;
+        /// <summary>When the latest grace began.</summary>
+        double graceFrom;
         KnownNode lastSilent;
         double lastSilenceAt = double.NegativeInfinity;
 
@@ -121,10 +124,10 @@ namespace Loom
         /// <summary>The link, if it is open, not silent, and its node is not under suspicion.</summary>
         public Link IfSound(Link link) => IsResponsive(link) && Clock.Now >= link.Node.SuspectUntil ? link : null;
 
-        public bool IsResponsive(Link link) => link != null && link.IsOpen && (link.Silences < Patience || Clock.Now < graceUntil);
+        public bool IsResponsive(Link link) => link != null && link.IsOpen && (link.Silences < Patience || Clock.Now < GraceUntil(link));
 
         /// <summary>For how long an answer has been awaited, not counting what a large message may need to cross.</summary>
-        public double WaitedSince(double time) => Clock.Now - Math.Max(time, graceUntil);
+        public double WaitedSince(double time) => Clock.Now - Math.Max(time, Primary == null ? 0 : GraceUntil(Primary));
 
         /// <summary>What went wrong with each node, once all have failed.</summary>
         public string Faults() =>
@@ -215,10 +218,10 @@ namespace Loom
             // The only node that there is, such as a load balancer, can't be dialled again before it is left.
             var hasChoice = nodes.Count == 1;
             foreach (var link in links) hasChoice |= IsResponsive(link);
-            var allowed = Clock.Now < graceUntil ? int.MaxValue : hasChoice ? Patience : LongestSilence;
+            var allowed = hasChoice ? Patience : LongestSilence;
             foreach (var link in links)
             {
-                if (link.IsOpen && link.Silences >= allowed) LeaveSilent(link);
+                if (link.IsOpen && link.Silences >= allowed && Clock.Now >= GraceUntil(link)) LeaveSilent(link);
                 else if (link != Primary && Clock.Now - link.UsedAt > UnusedLifetime) link.Close("no longer needed");
             }
             links.RemoveAll(link => link.IsClosed);
@@ -239,9 +242,20 @@ namespace Loom
             if (!link.HasBeenPrimary || link.OpenedAt < fellSilentAt) return;
             fellSilentAt = Clock.Now - link.Silences * Silence;
             // The quiet before the ping was silence too.
-            stalls = fellSilentAt - link.OpenedAt < Overdue + PatienceUnderStrain * Silence ? stalls + 1 : 0;
-            if (stalls >= StallsBeforeGrace) graceUntil = Clock.Now + Silence * Math.Pow(2, stalls);
+            if (fellSilentAt - link.OpenedAt >= Overdue + PatienceUnderStrain * Silence)
+            {
+                stalls = 0;
+                stalled.Clear();
+                return;
+            }
+            if (stalled.Remove(link.Node) || stalls <= StallsBeforeGrace) stalls++;
+            stalled.Add(link.Node);
+            graceFrom = Clock.Now;
         }
+
+        /// <summary>Until then the link does not count as silent.</summary>
+        double GraceUntil(Link link) =>
+            stalls < StallsBeforeGrace ? 0 : graceFrom + Silence * Math.Pow(2, stalled.Contains(link.Node) ? stalls : StallsBeforeGrace);
 
         void DialCandidate()
         {
@@ -250,6 +264,8 @@ namespace Loom
                 if (node.MayDial && (best == null || node.RedialAt < best.RedialAt)) best = node;
             if (best == null) return;
             var underWay = links.Count(link => link.IsCandidate);
+            // After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
+            if (stalls >= StallsBeforeGrace && underWay == 0) best = stalled.LastOrDefault(node => node.MayDial) ?? best;
             nextHedge = Clock.Now + Math.Min(FirstHedge * Patience * (1 << Math.Min(underWay, 8)), LongestHedge);
             Dial(best, true);
             best.Link.Poll();

@@ -46,7 +46,8 @@ PATIENCE_UNDER_STRAIN = 4
 # may work, as when this machine's address has changed.
 LONGEST_SILENCE = 7
 # A connection has *stalled* if it falls silent before an answer would be overdue.
-# After so many stalls in a row, silence is borne for a while, which doubles with each further one.
+# After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
+# that has stalled and come back, and so is more likely slow to reach than failing.
 STALLS_BEFORE_GRACE = 3
 
 
@@ -95,10 +96,12 @@ class Pool:
         self._next_hedge = self._strained_until = -math.inf
         self._last_silence = ("", -math.inf)
         self._stalls = 0
+        # The addresses that those were at, each once, and the latest last.
+        self._stalled: list[str] = []
         # About when the connection that was last closed for its silence fell silent.
         self._fell_silent_at = -math.inf
-        # Until then no node counts as silent, and no answer as overdue.
-        self._grace_until = -math.inf
+        # When the latest grace began.
+        self._grace_from = -math.inf
         self._is_closed = False
         self._loop = asyncio.get_running_loop()
         self._next_tick = self._loop.call_soon(self._tick)
@@ -118,11 +121,11 @@ class Pool:
         return None
 
     def is_responsive(self, link: Link) -> bool:
-        return link.is_open and (link.silences < self.patience() or monotonic() < self._grace_until)
+        return link.is_open and (link.silences < self.patience() or monotonic() < self._grace_until(link))
 
     def waited_since(self, time: float) -> float:
         """For how long an answer has been awaited, not counting what a large message may need to cross."""
-        return monotonic() - max(time, self._grace_until)
+        return monotonic() - max(time, self._grace_until(self.primary) if self.primary else time)
 
     def faults(self) -> str | None:
         """What went wrong with each node, once all have failed."""
@@ -228,9 +231,9 @@ class Pool:
         links = self._links()
         # The only node that there is, such as a load balancer, can't be dialled again before it is left.
         has_choice = len(self._nodes) == 1 or any(self.is_responsive(link) for link in links)
-        allowed = math.inf if monotonic() < self._grace_until else self.patience() if has_choice else LONGEST_SILENCE
+        allowed = self.patience() if has_choice else LONGEST_SILENCE
         for link in links:
-            if link.silences >= allowed:
+            if link.silences >= allowed and monotonic() >= self._grace_until(link):
                 self._count_stall(link)
                 link.close("the node is silent")
             elif link is not self.primary and monotonic() - link.used_at > UNUSED_LIFETIME:
@@ -247,13 +250,26 @@ class Pool:
             return
         self._fell_silent_at = monotonic() - link.silences * self.silence
         # The quiet before the ping was silence too.
-        has_stalled = self._fell_silent_at - link.opened_at < OVERDUE + PATIENCE_UNDER_STRAIN * self.silence
-        self._stalls = self._stalls + 1 if has_stalled else 0
-        if self._stalls >= STALLS_BEFORE_GRACE:
-            self._grace_until = monotonic() + self.silence * 2**self._stalls
+        if self._fell_silent_at - link.opened_at >= OVERDUE + PATIENCE_UNDER_STRAIN * self.silence:
+            self._stalls, self._stalled = 0, []
+            return
+        if self._stalls <= STALLS_BEFORE_GRACE or link.address in self._stalled:
+            self._stalls += 1
+        self._stalled = [address for address in self._stalled if address != link.address] + [link.address]
+        self._grace_from = monotonic()
+
+    def _grace_until(self, link: Link) -> float:
+        """Until then the link does not count as silent."""
+        if self._stalls < STALLS_BEFORE_GRACE:
+            return -math.inf
+        doublings = self._stalls if link.address in self._stalled else STALLS_BEFORE_GRACE
+        return self._grace_from + self.silence * 2.0**doublings
 
     def _dial_candidate(self) -> None:
         node = min(filter(_Node.may_dial, self._nodes.values()), key=lambda node: node.redial_at, default=None)
+        # After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
+        if self._stalls >= STALLS_BEFORE_GRACE and not self._candidates:
+            node = next(filter(_Node.may_dial, (self._nodes[address] for address in reversed(self._stalled))), node)
         if node:
             wait = FIRST_HEDGE * self.patience() * 2 ** min(len(self._candidates), 8)
             self._next_hedge = monotonic() + min(wait, LONGEST_HEDGE)

@@ -40,7 +40,10 @@ const PATIENCE_UNDER_STRAIN = 4;
 const LONGEST_SILENCE = 7;
 /** A node answers within 5 s. A connection that falls silent no later than this after it has opened has *stalled*. */
 const STALL_MS = 6000;
-/** After so many stalls in a row, silence is borne for a while, which doubles with each further one. */
+/**
+ * After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
+ * that has stalled and come back, and so is more likely slow to reach than failing.
+ */
 const STALLS_BEFORE_GRACE = 3;
 
 class KnownNode {
@@ -77,10 +80,12 @@ export class Pool implements LinkOwner {
   private strainedUntil = 0;
   private lastSilence?: { address: string; at: number };
   private stalls = 0;
+  /** The addresses that those were at, each once, and the latest last. */
+  private stalled: string[] = [];
   /** About when the connection that was last closed for its silence fell silent. */
   private fellSilentAt = -Infinity;
-  /** Until then no node counts as silent, and no answer as overdue. */
-  private graceUntil = 0;
+  /** When the latest grace began. */
+  private graceFrom = 0;
   private isConnected = false;
   private isClosed = false;
 
@@ -123,7 +128,7 @@ export class Pool implements LinkOwner {
 
   /** For how long an answer has been awaited since `time`, not counting what a large message may need to cross. */
   waitedSince(time: number): number {
-    return performance.now() - Math.max(time, this.graceUntil);
+    return performance.now() - Math.max(time, this.home ? this.graceUntil(this.home) : 0);
   }
 
   suspect(link: Link): void {
@@ -215,7 +220,7 @@ export class Pool implements LinkOwner {
   private seekHome(): void {
     this.chooseHome();
     if (this.isClosed || this.ifSound(this.home) || performance.now() < this.nextHedge) return;
-    const [node] = [...this.nodes.values()].filter(mayDial).sort((a, b) => a.redialAt - b.redialAt);
+    const node = this.nextCandidate();
     if (!node) return;
     const wait = FIRST_HEDGE_MS * this.patience() * 2 ** this.candidates.size;
     this.nextHedge = performance.now() + Math.min(wait, LONGEST_HEDGE_MS);
@@ -223,12 +228,19 @@ export class Pool implements LinkOwner {
     this.candidates.add(node.link);
   }
 
+  /** After several stalls, the first dial is to a node that has stalled, since only that can get a long grace. */
+  private nextCandidate(): KnownNode | undefined {
+    const prefersStalled = this.stalls >= STALLS_BEFORE_GRACE && this.candidates.size === 0;
+    const stalled = prefersStalled ? this.stalled.map((address) => this.nodes.get(address)!).reverse() : [];
+    return [...stalled, ...[...this.nodes.values()].sort((a, b) => a.redialAt - b.redialAt)].find(mayDial);
+  }
+
   private leaveSilentNodes(): void {
-    if (performance.now() < this.graceUntil) return;
     // The only node that there is, such as a load balancer, can't be dialled again before it is left.
     const hasChoice = this.nodes.size === 1 || this.links().some((link) => this.isResponsive(link));
     const allowed = hasChoice ? this.patience() : LONGEST_SILENCE;
     for (const link of this.links().filter((link) => link.silences >= allowed)) {
+      if (performance.now() < this.graceUntil(link)) continue;
       this.countStall(link);
       link.close("the node is silent");
     }
@@ -241,13 +253,24 @@ export class Pool implements LinkOwner {
     const silence = this.options.silenceMs ?? 1000;
     this.fellSilentAt = performance.now() - link.silences * silence;
     // The quiet before the ping was silence too.
-    const hasStalled = this.fellSilentAt - link.openedAt < STALL_MS + PATIENCE_UNDER_STRAIN * silence;
-    this.stalls = hasStalled ? this.stalls + 1 : 0;
-    if (this.stalls >= STALLS_BEFORE_GRACE) this.graceUntil = performance.now() + silence * 2 ** this.stalls;
+    if (this.fellSilentAt - link.openedAt >= STALL_MS + PATIENCE_UNDER_STRAIN * silence) {
+      [this.stalls, this.stalled] = [0, []];
+      return;
+    }
+    if (this.stalls <= STALLS_BEFORE_GRACE || this.stalled.includes(link.address)) this.stalls++;
+    this.stalled = [...this.stalled.filter((address) => address !== link.address), link.address];
+    this.graceFrom = performance.now();
+  }
+
+  /** Until then the link does not count as silent. */
+  private graceUntil(link: Link): number {
+    if (this.stalls < STALLS_BEFORE_GRACE) return 0;
+    const doublings = this.stalled.includes(link.address) ? this.stalls : STALLS_BEFORE_GRACE;
+    return this.graceFrom + (this.options.silenceMs ?? 1000) * 2 ** doublings;
   }
 
   private isResponsive(link: Link): boolean {
-    return link.state === "open" && (link.silences < this.patience() || performance.now() < this.graceUntil);
+    return link.state === "open" && (link.silences < this.patience() || performance.now() < this.graceUntil(link));
   }
 
   private noteStrain(): void {

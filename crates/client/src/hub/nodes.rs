@@ -47,7 +47,8 @@ const PATIENCE_UNDER_STRAIN: u32 = 4;
 const LONGEST_SILENCE: u32 = 7;
 /// A connection that falls silent no later than this after it has opened has *stalled*.
 const STALL: Duration = loom_protocol::Timeouts::STANDARD.overdue();
-/// After so many stalls in a row, silence is borne for a while, which doubles with each further one.
+/// After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
+/// that has stalled and come back, and so is more likely slow to reach than failing.
 const STALLS_BEFORE_GRACE: u32 = 3;
 
 pub(super) struct Nodes {
@@ -64,10 +65,12 @@ pub(super) struct Nodes {
     /// Which node was last found silent, and when.
     last_silence: Option<(NodeIndex, Moment)>,
     stalls: u32,
+    /// The nodes that those were at, each once, and the latest last.
+    stalled: Vec<NodeIndex>,
     /// About when the connection that was last closed for its silence fell silent.
     fell_silent_at: Moment,
-    /// Until then no node counts as silent, and no answer as overdue.
-    grace_until: Moment,
+    /// When the latest grace began.
+    grace_from: Moment,
 }
 
 #[derive(Default)]
@@ -153,8 +156,9 @@ impl Nodes {
             strained_until: Moment(0),
             last_silence: None,
             stalls: 0,
+            stalled: Vec::new(),
             fell_silent_at: Moment(0),
-            grace_until: Moment(0),
+            grace_from: Moment(0),
         };
         for address in &addresses {
             nodes.learn(address);
@@ -190,7 +194,7 @@ impl Nodes {
 
     /// For how long an answer has been awaited since `time`, not counting what a large message may need to cross.
     pub(super) fn waited_since(&self, now: Moment, time: Moment) -> Duration {
-        now - time.max(self.grace_until)
+        now - time.max(self.primary.map_or(Moment(0), |primary| self.grace_until(primary)))
     }
 
     /// Whether a connection is open, once that or the failure of every address is known.
@@ -361,9 +365,8 @@ impl Nodes {
         self.leave_silent_nodes(now);
         self.choose_primary(now);
         if (!self.has_sound_primary(now) || self.transport.clock.is_in_doubt()) && now >= self.next_hedge {
-            let candidates = self.whole_nodes().filter(|&node| self.may_dial(now, node));
-            if let Some(node) = candidates.min_by_key(|&node| self.nodes[node].redial_at) {
-                let under_way = self.nodes.iter().filter(|node| matches!(node.state, State::Candidate { .. })).count();
+            let under_way = self.nodes.iter().filter(|node| matches!(node.state, State::Candidate { .. })).count();
+            if let Some(node) = self.next_candidate(now, under_way) {
                 let wait = FIRST_HEDGE * self.patience(now) * (1 << under_way.min(8));
                 self.next_hedge = now + wait.min(LONGEST_HEDGE);
                 self.dial(node, State::Candidate { since: now });
@@ -374,6 +377,15 @@ impl Nodes {
                 node.state = State::Changing;
             }
         }
+    }
+
+    /// After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
+    fn next_candidate(&self, now: Moment, under_way: usize) -> Option<NodeIndex> {
+        let may_dial = |node: &NodeIndex| self.may_dial(now, *node);
+        let stalled = self.stalled.iter().copied().rfind(may_dial);
+        stalled
+            .filter(|_| self.stalls >= STALLS_BEFORE_GRACE && under_way == 0)
+            .or_else(|| self.whole_nodes().filter(may_dial).min_by_key(|&node| self.nodes[node].redial_at))
     }
 
     pub(super) fn handle_window(&mut self, node: NodeIndex, calls: NonZeroU32) {
@@ -449,15 +461,13 @@ impl Nodes {
     }
 
     fn leave_silent_nodes(&mut self, now: Moment) {
-        if now < self.grace_until {
-            return;
-        }
         // The only node that there is, such as a load balancer, can't be dialled again before it is left.
         let has_choice = self.by_address.len() == 1 || self.whole_nodes().any(|node| self.is_responsive(now, node));
         let allowed = if has_choice { self.patience(now) } else { LONGEST_SILENCE };
         for node in 0..self.nodes.len() {
             if let State::Open { silences, since, .. } = self.nodes[node].state
                 && silences >= allowed
+                && now >= self.grace_until(node)
             {
                 self.nodes[node].state = State::Changing;
                 self.count_stall(now, node, since, silences);
@@ -475,14 +485,29 @@ impl Nodes {
         let answered_for = (now - opened_at).saturating_sub(silence * silences);
         self.fell_silent_at = opened_at + answered_for;
         // The quiet before the ping was silence too.
-        self.stalls = if answered_for < STALL + silence * PATIENCE_UNDER_STRAIN { self.stalls + 1 } else { 0 };
-        if self.stalls >= STALLS_BEFORE_GRACE {
-            self.grace_until = now + silence * 2_u32.saturating_pow(self.stalls);
+        if answered_for >= STALL + silence * PATIENCE_UNDER_STRAIN {
+            self.stalls = 0;
+            return self.stalled.clear();
         }
+        if self.stalls <= STALLS_BEFORE_GRACE || self.stalled.contains(&node) {
+            self.stalls += 1;
+        }
+        self.stalled.retain(|&other| other != node);
+        self.stalled.push(node);
+        self.grace_from = now;
+    }
+
+    /// Until then the node does not count as silent.
+    fn grace_until(&self, node: NodeIndex) -> Moment {
+        if self.stalls < STALLS_BEFORE_GRACE {
+            return Moment(0);
+        }
+        let doublings = if self.stalled.contains(&self.whole_node(node)) { self.stalls } else { STALLS_BEFORE_GRACE };
+        self.grace_from + self.transport.settings.silence * 2_u32.saturating_pow(doublings)
     }
 
     fn is_responsive(&self, now: Moment, node: NodeIndex) -> bool {
-        matches!(self.nodes[node].state, State::Open { silences, .. } if silences < self.patience(now) || now < self.grace_until)
+        matches!(self.nodes[node].state, State::Open { silences, .. } if silences < self.patience(now) || now < self.grace_until(node))
     }
 
     fn patience(&self, now: Moment) -> u32 {

@@ -100,7 +100,6 @@ async fn dials_that_hang_are_followed_by_ever_fewer_and_the_silent_node_is_left_
 
 /// Primaries that fail one after another look like a large message on a slow link.
 #[tokio::test]
-#[should_panic(expected = "clients-9")]
 async fn a_fifth_primary_in_a_row_that_falls_silent_is_left_within_ten_seconds() {
     let mut nodes = connected(6);
     for (node, at, silences) in [(0, 5000, 4), (1, 10_000, 4), (2, 15_000, 4), (3, 24_000, 8)] {
@@ -108,5 +107,43 @@ async fn a_fifth_primary_in_a_row_that_falls_silent_is_left_within_ten_seconds()
         open(&mut nodes, at + 10, node + 1);
     }
     silent(&mut nodes, 35_000, 4, 10);
-    assert!(!nodes.is_sound(ms(35_000), 4), "clients-9: a node that has been silent for 10 s is still used");
+    assert!(!nodes.is_sound(ms(35_000), 4), "a node that has been silent for 10 s is still used");
+}
+
+/// Has the primary fall silent until the client dials, and has that node answer. Returns the time by then.
+fn stall(nodes: &mut Nodes, mut at: u64) -> u64 {
+    let (primary, since) = (nodes.primary().unwrap(), at);
+    while nodes.is_sound(ms(at), primary) {
+        at += 1000;
+        silent(nodes, at, primary, ((at - since) / 1000) as u32);
+    }
+    if nodes.nodes.len() == 1 {
+        nodes.handle_closed(ms(at), primary, String::new());
+    }
+    while dials(nodes) == 0 {
+        at += 50;
+        nodes.tick(ms(at));
+    }
+    let next = nodes.nodes.iter().position(|node| matches!(node.state, State::Candidate { .. })).unwrap();
+    open(nodes, at + 10, next);
+    if next != primary {
+        nodes.handle_closed(ms(at + 10), primary, String::new());
+    }
+    at + 10
+}
+
+#[tokio::test]
+async fn a_large_message_soon_gets_a_long_grace_however_many_nodes_there_are() {
+    let mut nodes = connected(100);
+    let at = (0..5).fold(0, |at, _| stall(&mut nodes, at));
+    assert!(stall(&mut nodes, at) - at > 30_000);
+}
+
+/// Behind one address, nodes that fail one after another still look like a large message on a slow link.
+#[tokio::test]
+#[should_panic(expected = "clients-9")]
+async fn a_fifth_connection_in_a_row_to_one_address_that_falls_silent_is_left_within_ten_seconds() {
+    let mut nodes = connected(1);
+    let at = (0..4).fold(0, |at, _| stall(&mut nodes, at));
+    assert!(stall(&mut nodes, at) - at <= 10_000, "clients-9: a node that has been silent for 10 s is still used");
 }
