@@ -32,3 +32,26 @@ None.
 
 The check was wrong: it asked for a timer up to 15 s before it was due. It now waits until the old cluster's clock would have reached the time of the backup, and the same 10 s from then.
 Its control is unchanged. It passes with the fix, and at f884216 it still fails, with "the restore stopped halfway … refused (expired) …; its timer sleeps".
+
+## Why the rest has no fix
+`features_wrong_clock_later` still fails: when the true time reaches dates whose calls a shard has forgotten, new calls with those dates are `expired`.
+No change to the nodes can end that in bounded space, with the calls that the protocol has.
+
+1. Take a cluster whose clocks all agree. It applies calls with any set of ids, and a window later it may forget them. It can't tell whether its clocks are
+   right or ahead, nor by how much, so it must act the same in both cases.
+2. Now its clocks are set back, and the true time reaches those dates. A call comes with one of them. If its id is in the set, it is a late retry and must not be applied. If it is not,
+   it is a new call from a client with a right clock, and must be. Nothing else in the two calls differs.
+3. So the shard's state must tell the set from every other, which takes some bits for each client that it has ever had. By the first step it must keep
+   those while its clocks are right too, and for ever, since the error may have any size. Its disk would then grow without bound under a steady load.
+
+One of three promises has to give: that no event is applied twice, that space is bounded, or that a wrong clock does no later harm. Loom gives up the last, and
+refuses with a clear error and no effect.
+
+These would narrow it, and were reasoned but not built:
+
+| option | what it leaves |
+| --- | --- |
+| A Bloom filter of the forgotten clients. | It fills in any busy cluster, and then refuses as now. It also refuses every client that has lived through the correction. Every cluster would pay for it in each sweep, move and backup. |
+| Keep records for longer. | That is a longer retry window, which an operator can set. A clock that is wrong for that long does the same harm. |
+| `hello` never goes back. | Clients would judge their tokens by a time that stays wrong, and one that uses its own right clock is still refused. |
+| A call names the cluster's count of corrections. | It is a new protocol that every record and client must carry, and it helps no client that is written against this one. |
