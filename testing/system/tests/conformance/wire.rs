@@ -41,6 +41,8 @@ impl Socket {
                 },
                 other => assert!(other.is_ping(), "{other:?}"),
             }
+            // A node that is busy may send one at any time.
+            self.unread.retain(|message| message["op"] != "window");
         }
         self.unread.pop_front().unwrap()
     }
