@@ -1,0 +1,20 @@
+# cluster-12, promises-3: a surge did not fold back after a failover, or in a busy cluster
+
+**How it showed.** Three minutes after a festival, its region was still on 3 to 5 shards of the balancer's model, and on real nodes the rooms stayed wherever a node had restarted (P57).
+
+**Cause.** Contexts went back to an owner under 55% of a core if they had cooled to half their peak, and otherwise to one under 30%. A new leader knew no peak, rooms that had only made way never cool, and both limits ignored how busy the cluster is.
+
+**Fix.** The first limit is now at least 10 points above the cluster's mean, which is 5 below where a shard sheds. It also applies to contexts from before the leader's term, and to a return that leaves the owner with fewer events than the
+borrower had. Such a move lowers the sum of the squares of the loads, as shedding does, so the two can't undo each other. Unless the contexts' calls have fallen by a fifth, the owner must be left with a fifth fewer.
+
+**Attempts that failed.** To take uncooled contexts back up to 5 points above the mean passed all the tests that there were. But where lanes stall now and then, it kept contexts going to and fro at 50% and 60%: up to 57 moves in 90 s, against none before.
+So did the present rule while it went by momentary events, which dip in a stall and double after it. Without the margin of a fifth, noise found one more room to return after a minute, which failed `under_steady_uneven_load_moves_stop`.
+
+**Tests.** The three that were expected to fail in `crates/cluster/tests/cluster/balancer.rs`, and the ones after them. Those check that moves end at 40% to 70%, and again after every leader has changed.
+
+**Cost.** After a failover, contexts that are still needed elsewhere may go back once, and be lent out again.
+
+**What remains.** An owner whose usual load is over both 55% and that limit does not get all its rooms back. Of rooms that only made way, and never cooled, the last few may stay away.
+
+**balancer-1, which is open,** was found by these tests, and is the same without this fix. With the mean at 25% or 40%, and each lane at full CPU for 2 s in every 19, there are about 140 moves in every 90 s. Such a stall alone is enough
+strain to shed, unless the whole cluster is warm. It was not seen on real nodes, and no fix was tried. `moves_stop_in_a_cool_cluster_whose_lanes_stall` is expected to fail.
