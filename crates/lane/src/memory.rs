@@ -5,7 +5,7 @@ use loom_engine::MemoryLimits;
 /// Longer queues would only hold older work. So a lane with more memory than this gives all the rest to resident pages.
 const AMPLE_BYTES: u64 = 4 << 30;
 
-/// One lane's bounds on memory, in bytes. They add up to its budget.
+/// One lane's bounds on memory, in bytes. They add up to its budget, but for the last two, which are beside it.
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryShares {
     /// For the resident pages of its engines.
@@ -26,6 +26,10 @@ pub struct MemoryShares {
     pub inbox: usize,
     /// For the packets that wait for its links to other nodes.
     pub links: usize,
+    /// For the views that its clients mirror, beside the largest.
+    pub views: usize,
+    /// For what its engines keep of their tasks.
+    pub tasks: usize,
 }
 
 impl MemoryShares {
@@ -42,6 +46,8 @@ impl MemoryShares {
             connections: 4 * part,
             inbox: part,
             links: part,
+            views: budget / 8,
+            tasks: budget / 16,
         }
     }
 
@@ -52,6 +58,7 @@ impl MemoryShares {
             resident_bytes: self.resident.saturating_sub(resident - own).max(self.resident / engines),
             queued_bytes: self.queues / engines,
             snapshot_bytes: self.snapshot_reads / engines,
+            task_bytes: self.tasks / engines,
         }
     }
 }
@@ -65,8 +72,18 @@ impl Default for MemoryShares {
 #[test]
 fn the_shares_add_up_to_the_budget() {
     for budget in [0, 1000, 256 << 20, 100 << 30] {
-        let MemoryShares { resident, tails, replicas, snapshot_reads, queues, open_calls, connections, inbox, links } =
-            MemoryShares::of(budget);
+        let MemoryShares {
+            resident,
+            tails,
+            replicas,
+            snapshot_reads,
+            queues,
+            open_calls,
+            connections,
+            inbox,
+            links,
+            ..
+        } = MemoryShares::of(budget);
         assert_eq!(
             resident + tails + replicas + snapshot_reads + queues + open_calls + connections + inbox + links,
             budget

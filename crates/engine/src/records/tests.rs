@@ -660,3 +660,35 @@ fn the_records_of_a_backup_without_roles_serve_every_role() {
     }
     shard.check_steps_and_accounts();
 }
+
+#[test]
+fn many_players_together_are_bounded_and_the_largest_are_refused_first() {
+    const ROOM: usize = 2 << 20;
+    let limit = |shard: &mut Shard| {
+        shard.engine.handle_log_limits(crate::LogLimits { players_record_bytes: ROOM, ..crate::LogLimits::NONE });
+    };
+    let greedy = |player: u64, seq| call("c", seq, 0, 1000).by(&format!("greedy{player}"), Role::Player).to(player);
+    let mut shard = cramped();
+    limit(&mut shard);
+    let first = shard.call(greedy(0, 1));
+    for player in 0..40 {
+        fill(&mut shard, |seq| greedy(player, seq));
+        if player % 10 == 9 {
+            shard.fail_over();
+            limit(&mut shard);
+        }
+        // These acknowledge, and are served all along.
+        for seq in 1..=10 {
+            let sent = call("c", 10 * player + seq, 10 * player + seq - 1, 1000).by("modest", Role::Player);
+            assert!(is_ok(&shard.call(sent)));
+        }
+    }
+    assert!(shard.stored_bytes() < ROOM, "{} bytes of records", shard.stored_bytes());
+    assert!(is_ok(&shard.call(call("c", 1, 0, 1000).by("newcomer", Role::Player))));
+    assert!((1..=200).all(|seq| is_ok(&shard.call(call("c", seq, 0, 1000).by("shop", Role::Server)))));
+    assert_eq!(shard.call(greedy(0, 1)), first, "nothing is forgotten early");
+    assert_eq!(find_wrong_account(SHARD, &shard.store), Ok(None));
+
+    shard.wait(3 * WINDOW);
+    assert!(fill(&mut shard, |seq| greedy(99, seq)) > 75, "the room comes back");
+}

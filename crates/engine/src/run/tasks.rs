@@ -1,11 +1,17 @@
 //! What runs do to the cells of tasks. The [part that schedules them](crate::background::Tasks) only reads those.
 
-use super::{Run, Scope};
+use loom_protocol::{CallError, ErrorCode};
+
+use super::{Interrupt, Run, Scope};
 use crate::background::{StoredTask, TaskStep};
 use crate::limits;
+use crate::message::Failure;
 use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, read_counter};
 use crate::state::{Kind, Slot, Usage};
 use crate::task::{TaskKey, TaskRemedy};
+
+/// A call that finds no room for its task is asked to wait this long.
+const COME_BACK_AFTER_MS: u32 = 1000;
 
 impl Scope {
     /// Starts a task of this kind, if the event commits. `input` is MessagePack.
@@ -16,6 +22,7 @@ impl Scope {
         let orphaned = read_counter(run.state.pages[slot].cells.get(ORPHANED_TASK_BYTES)).unwrap_or(0);
         run.check_limit(orphaned < limits::ORPHANED_TASK_BYTES, "ORPHANED_TASK_BYTES");
         run.count_one_more(slot, TASK_COUNT, limits::TASKS, "TASKS");
+        run.check_share_of_tasks(slot);
         let task = StoredTask::new(kind, input, run.job.facts.time_ms);
         run.write(slot, Kind::Put, &key.cell(), &task.encode());
         key
@@ -52,6 +59,21 @@ impl Scope {
 }
 
 impl Run {
+    /// Has a call try again later, if its new task is beyond the context's share. That is no rejection, since it depends on
+    /// what else the shard has. The events that contexts cause themselves, whose subjects are paths, are never held back:
+    /// they are accepted work, and the results of tasks are what makes room.
+    fn check_share_of_tasks(&mut self, slot: Slot) {
+        let count = read_counter(self.state.pages[slot].cells.get(TASK_COUNT)).unwrap_or(0);
+        if count > i128::from(self.conditions.task_share) && !self.job.facts.caller.subject.starts_with('/') {
+            let error =
+                CallError::new(ErrorCode::Overloaded, "a shard has too many tasks for this call to start another");
+            self.interrupt(Interrupt::Failed(Failure::Refused(CallError {
+                after_ms: Some(COME_BACK_AFTER_MS),
+                ..error
+            })));
+        }
+    }
+
     fn copy_of(&mut self, slot: Slot, cell: &[u8]) -> Option<Vec<u8>> {
         self.read(slot, cell, Usage::Read).get(cell).map(<[u8]>::to_vec)
     }

@@ -26,6 +26,7 @@ use self::stored::Need;
 pub(crate) use self::stored::StoredTask;
 use super::postponed::{Postponed, Work};
 use crate::core::Core;
+use crate::fair_share::fair_share;
 use crate::limits;
 use crate::state::layout::TASK_INDEX_PAGE;
 use crate::state::{Damaged, Log, Slot, State, read_table};
@@ -38,6 +39,10 @@ const PER_TURN: usize = 256;
 const MAX_DOUBLINGS: u32 = 6;
 /// Only so much of the reason for a failure is kept.
 const FAILURE_BYTES: usize = 512;
+/// About the memory that a task takes here: its entry, its place in a queue, and the reason for its last failure.
+const BYTES_PER_TASK: usize = 512;
+/// A context may have so many for as long as the shard has any room for tasks.
+const LEAST_SHARE: u64 = 4;
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A change to a task's cell.
@@ -144,6 +149,13 @@ impl Tasks {
 
     pub(crate) fn parked_count(&self) -> u64 {
         self.parked.len() as u64
+    }
+
+    /// How many tasks a context may have now, if all together may take so much memory.
+    #[inline]
+    pub(crate) fn share_of_a_context(&self, room_bytes: usize) -> u64 {
+        let (all, room) = (self.open_count() + self.parked_count(), (room_bytes / BYTES_PER_TASK) as u64);
+        fair_share(u64::MAX, LEAST_SHARE, all, room)
     }
 
     pub(crate) fn awaits_move(&self) -> bool {

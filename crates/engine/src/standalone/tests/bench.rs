@@ -52,7 +52,11 @@ impl Application for Handler {
 }
 
 pub(super) fn world_of(handler: fn(&Scope, &str, u64)) -> Standalone {
-    let mut world = Standalone::new(Arc::new(Handler(handler)), 1_000_000);
+    world_in(Layout::Together, handler)
+}
+
+pub(super) fn world_in(layout: Layout, handler: fn(&Scope, &str, u64)) -> Standalone {
+    let mut world = Standalone::with_layout(Arc::new(Handler(handler)), 1_000_000, layout);
     settle(&mut world);
     world
 }

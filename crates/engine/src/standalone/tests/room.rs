@@ -87,3 +87,43 @@ fn references_and_undone_writes_stay_right_while_a_run_lets_pages_go() {
     // Each pass over the later children has had to load them again.
     assert!(world.shards[0].engine.parts.core.state.pages_read() > 5 * CHILDREN);
 }
+
+#[test]
+fn a_shards_tasks_are_bounded_and_the_contexts_with_most_are_refused_first() {
+    const ROOM: u64 = 1000;
+    fn handler(scope: &Scope, method: &str, number: u64) {
+        let field = FieldId::of("orders");
+        match method {
+            "create" => assert!(scope.create_child("kind", &number.to_string())),
+            "start" => _ = scope.start_task("task", &[]),
+            "check" => assert_eq!(scope.get(field, &[], |orders| orders.map(<[u8]>::len)), Some(number as usize)),
+            _ => {
+                let orders = scope.get(field, &[], |orders| orders.map_or(0, <[u8]>::len));
+                scope.put(field, &[], &vec![0; orders + 1]);
+                match scope.reach_child("kind", &number.to_string()) {
+                    Reach::Here(child) => child.call_here(CallKind::Returning, || handler(&child, "start", 0)),
+                    Reach::Elsewhere(child) => scope.call_one_way(&child, "start", args(&0).bytes),
+                }
+            }
+        }
+    }
+    for (layout, greedy_contexts) in [(Layout::Together, 12), (Layout::Apart, 1)] {
+        let (mut world, mut orders) = (world_in(layout, handler), 0);
+        (0..=greedy_contexts).for_each(|child| commit(&mut world, "create", child));
+        for child in 0..greedy_contexts {
+            let refusal = (0..=ROOM).find_map(|_| {
+                let limits = MemoryLimits { task_bytes: ROOM as usize * 512, ..MemoryLimits::NONE };
+                world.shards.iter_mut().for_each(|shard| shard.engine.handle_memory_limits(limits));
+                let outcome = world.call(&player(), &Path::root(), "order", args(&child));
+                orders += u64::from(matches!(outcome, Outcome::Ok(..)));
+                Some(outcome).filter(|outcome| !matches!(outcome, Outcome::Ok(..)))
+            });
+            assert!(matches!(&refusal, Some(Outcome::Error(error)) if error.code.is_retryable()), "{refusal:?}");
+        }
+        assert!((ROOM / 2..ROOM).contains(&orders), "{orders} tasks");
+        commit(&mut world, "order", greedy_contexts);
+        // A call that was refused has left nothing.
+        commit(&mut world, "check", orders + 1);
+        assert_eq!(world.shards.iter().map(|shard| shard.engine.open_tasks()).sum::<u64>(), orders + 1);
+    }
+}
