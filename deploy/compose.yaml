@@ -18,7 +18,7 @@ x-node: &node
   # The drain's time, and the ten seconds that a handover may take.
   stop_grace_period: 45s
   healthcheck:
-    test: ["CMD", "/usr/local/bin/application", "probe", "readyz", "--address", "localhost:7700"]
+    test: ["CMD", "/usr/local/bin/application", "probe", "caughtupz", "--address", "localhost:7700"]
     interval: 5s
     timeout: 6s
     start_period: 60s

@@ -105,6 +105,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [access-4: a restore wrote outside the subtree that it named](access-4-restore-outside-its-root.md)
 - [access-5: two addresses without a key kept nodes from linking](access-5-strangers-held-the-peer-port.md)
 - [access-6: a player's text was run by the operator's terminal](access-6-escapes-in-the-terminal.md)
+- [advice-1: `status` had no advice after too many were declared lost, or during a stuck founding](advice-1-no-advice.md)
 - [clients-1, clients-10: one key in a player's map reordered calls, and stopped Rust mirrors](clients-1-reserved-key.md)
 - [clients-2: a call was applied twice, the second time as another caller](clients-2-another-caller.md)
 - [clients-3: the TypeScript client never connected again once 64 KiB of calls were waiting](clients-3-token-in-a-large-frame.md)
@@ -125,9 +126,11 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [cluster-6: ordinary events take a node to many times `--memory-mib`](cluster-6-small-writes-pin-pages.md)
 - [cluster-8: after a restart with new addresses, two groups of nodes never found each other](cluster-8-new-addresses.md)
 - [cluster-11: putting the right disks back did not help](cluster-11-the-right-disks-put-back.md)
+- [cluster-12, promises-3: a surge did not fold back after a failover, or in a busy cluster](cluster-12-promises-3-folding-back.md)
 - [cluster-13: load from timers was never spread](cluster-13-load-from-timers.md)
 - [cluster-15: a zone that was gone for good left shards a replica short](cluster-15-a-zone-that-is-gone.md)
 - [cluster-16: a rule that was withdrawn stayed](cluster-16-a-withdrawn-rule-that-stays.md)
+- [dev-1: any web page was an operator of an insecure node](dev-1-any-page-was-an-operator.md)
 - [disk-1: A moment without space, and a later kill, set the whole log aside](disk-1-no-space-then-kill.md)
 - [disk-2: After a restart, an idle shard's replicas were stale](disk-2-trimmed-entries-come-back.md)
 - [disk-3: A failed flush in a purge was ignored, and committed data later vanished](disk-3-failed-flush-in-a-purge.md)
@@ -166,11 +169,15 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [gateway-8: a player with no right to a context learnt whether it exists, and where it went](gateway-8-a-stranger-learns-paths.md)
 - [gateway-9 and features-8 (d): a server could rewrite the directory of names](gateway-9-features-8-forged-relisting.md)
 - [gateway-10: two kinds of view could never be mirrored](gateway-10-views-that-never-began.md)
+- [health-1, health-2: the health checks passed at a node that was cut off, and with no machine to spare](health-1-health-2-checks-that-passed.md)
+- [jwks-1, jwks-2: an unknown login key stopped a node, and `use` and `alg` were ignored](jwks-1-jwks-2-keys-of-a-login-service.md)
 - [known-2: a deep flood starved callers that keep no connection](known-2-a-flood-starves-http.md)
+- [known-3: many callers together had no bound](known-3-many-callers.md)
 - [known-7: during a rollout, mirrors showed what had been hidden, and left out what they could not read](known-7-mirrors-in-a-rollout.md)
 - [known-10: a declaration of `lost` could outlast the node's return](known-10-lost-outlasts-a-return.md)
 - [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)
 - [A hot room stalled for up to 0.75 s, twice, for reasons not established (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)
+- [paths-1, paths-2, P114: paths of over 700 bytes got the wrong answers](paths-1-paths-2-long-paths.md)
 - [promises-5: a `move` that was asked for twice left its first caller without an answer](promises-5-the-same-move-twice.md)
 - [raft-1, cluster-3: a node that returns to its earlier machine voted with an old disk](raft-1-cluster-3-an-earlier-machine.md)
 - [raft-4: a replica whose reads hang took the lead, and kept it](raft-4-a-leader-whose-disk-hangs.md)
@@ -202,10 +209,13 @@ These have no id:
 - [`create_unique` did not hold its address to `PATH_BYTES`](long-path-in-create-unique.md)
 - [An idle replica whose manifest was missing removed its segments](missing-manifest.md)
 - [Narrowing the integer keys of a map inside a value passed the schema check](narrowed-integer-keys.md)
+- [The chart left the peer port open to every pod](network-policy.md)
+- [A player's open HTTP calls were outside his limits](open-http-calls.md)
 - [Operators' commands waited for ever for a machine that had lost power](operators-commands-without-a-timeout.md)
 - [A restored follow-up was applied again once its floor had been swept](restored-floor-swept.md)
 - [The sweep dropped restored forwarding addresses](restored-forwarding-addresses.md)
 - [A retried dead letter went to the path that its name once had](retry-by-name.md)
+- [Another local user could tamper with the rollback guard](rollback-guard-of-another-user.md)
 - [A salvage passed over the best replica if another survivor had missed its joining](salvage-across-a-change-of-members.md)
 - [A salvage could go on from a replica that had some events in part](salvage-from-a-bare-snapshot.md)
 - [`salvage` erased the log of a damaged only replica](salvage-of-a-damaged-only-replica.md)

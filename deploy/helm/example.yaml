@@ -1,4 +1,31 @@
-# Made by deploy/helm/render, from the chart whose digest is 2556155ff4739235.
+# Made by deploy/helm/render, from the chart whose digest is 5be3aa3175f00e58.
+---
+# Source: loom/templates/network-policy.yaml
+# Anyone may reach the client port, and only this release's nodes the peer port.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: game
+  labels:
+    app.kubernetes.io/name: loom
+    app.kubernetes.io/instance: "game"
+spec:
+  podSelector:
+    matchLabels:
+      app.kubernetes.io/name: loom
+      app.kubernetes.io/instance: "game"
+      app.kubernetes.io/component: node
+  policyTypes: [Ingress]
+  ingress:
+    - ports: [{ port: 7700, protocol: TCP }]
+    - ports: [{ port: 7800, protocol: TCP }]
+      from:
+        - podSelector:
+            matchLabels:
+              app.kubernetes.io/name: loom
+              app.kubernetes.io/instance: "game"
+              app.kubernetes.io/component: node
+
 ---
 # Source: loom/templates/disruption-budget.yaml
 # Planned work takes one node at a time, which leaves room for one that fails meanwhile.
@@ -158,8 +185,9 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
+          # Not /readyz, which fails at every node once the cluster has no machine to spare.
           readinessProbe:
-            httpGet: { path: /readyz, port: clients, scheme: HTTPS }
+            httpGet: { path: /caughtupz, port: clients, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 3

@@ -19,6 +19,11 @@ pub struct Overview<'a> {
     pub ready: bool,
     /// How many more machines may be lost with every context still served.
     pub tolerates: usize,
+    /// Whether every context is served, and would be with any one node stopped. A cluster that was founded to tolerate
+    /// no loss need only be ready.
+    pub may_restart_a_node: bool,
+    /// Whether some shard has most of its replicas on nodes that are up. If none has, no call can be served.
+    pub has_any_quorum: bool,
     /// Every shard that is founded, or may yet be.
     pub shards: Vec<ShardSummary<'a>>,
     /// The work of every node.
@@ -117,7 +122,13 @@ impl<'a> Overview<'a> {
             awaited.filter(|&id| directory.node(id).is_some_and(|node| node.health == Health::Down)).collect();
         let nodes = summarize_nodes(directory, &shards);
         let capacity = Capacity::of(directory, &nodes, wanted);
-        Self { ready, tolerates: spare.filter(|_| ready).unwrap_or(0), shards, nodes, awaited, capacity }
+        let tolerates = spare.filter(|_| ready).unwrap_or(0);
+        let may_restart_a_node = ready && (tolerates > 0 || wanted == 1);
+        let has_any_quorum = shards
+            .iter()
+            .map(|shard| &shard.record.members)
+            .any(|members| members.iter().filter(|&&id| directory.is_up(id)).count() * 2 > members.len());
+        Self { ready, tolerates, may_restart_a_node, has_any_quorum, shards, nodes, awaited, capacity }
     }
 
     /// Whether every context is served, and all the replicas that a node has are healthy.

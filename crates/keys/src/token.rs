@@ -5,10 +5,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
 use jsonwebtoken::errors::ErrorKind;
-use jsonwebtoken::jwk::JwkSet;
-use jsonwebtoken::{AlgorithmFamily, DecodingKey, EncodingKey, Header, Validation};
+use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
+use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use loom_protocol::{Caller, Role};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 
 use crate::folder::{self, LOGIN_KEYS, TOKEN_SECRET};
 
@@ -119,6 +120,12 @@ pub struct TokenRules {
 /// ```
 pub struct TokenChecker {
     signers: Vec<Signer>,
+}
+
+/// Its keys are read one by one, so that one of an unknown type does not spoil the others.
+#[derive(Deserialize)]
+struct KeySet {
+    keys: Vec<Value>,
 }
 
 struct Signer {
@@ -234,13 +241,20 @@ impl TokenChecker {
     pub fn load(folder: &Path, rules: &TokenRules) -> anyhow::Result<Self> {
         let mut signers = Vec::new();
         if folder.join(LOGIN_KEYS).exists() {
-            let set: JwkSet = serde_json::from_str(&folder::read(folder, LOGIN_KEYS)?)
+            let set: KeySet = serde_json::from_str(&folder::read(folder, LOGIN_KEYS)?)
                 .with_context(|| format!("{LOGIN_KEYS} is not a JSON Web Key Set"))?;
             for key in &set.keys {
-                let decoding = DecodingKey::from_jwk(key).with_context(|| format!("{LOGIN_KEYS} has a bad key"))?;
-                ensure!(decoding.family() != AlgorithmFamily::Hmac, "{LOGIN_KEYS} may hold public keys only");
-                signers.push(Signer::new(key.common.key_id.clone(), decoding, rules));
+                ensure!(key["kty"] != "oct", "{LOGIN_KEYS} may hold public keys only");
+                match Signer::of_login_key(key, rules) {
+                    Ok(signer) => signers.push(signer),
+                    // Login services add such keys unasked, and RFC 7517 says to ignore them.
+                    Err(why) => tracing::warn!(kid = %key["kid"], %why, "a key in {LOGIN_KEYS} is ignored"),
+                }
             }
+            ensure!(
+                !signers.is_empty() || folder.join(TOKEN_SECRET).exists(),
+                "{LOGIN_KEYS} has no key that can check a token, and there is no {TOKEN_SECRET}"
+            );
         }
         if signers.is_empty() || folder.join(TOKEN_SECRET).exists() {
             let key = DecodingKey::from_secret(secret(folder)?.as_bytes())?;
@@ -275,6 +289,24 @@ impl TokenChecker {
 }
 
 impl Signer {
+    /// An error says why the key checks no tokens.
+    fn of_login_key(members: &Value, rules: &TokenRules) -> anyhow::Result<Self> {
+        let key = Jwk::deserialize(members).context("its type is unknown, or it is malformed")?;
+        let common = &key.common;
+        let is_for_signatures = common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature);
+        let may_verify = common.key_operations.as_ref().is_none_or(|all| all.contains(&KeyOperations::Verify));
+        ensure!(is_for_signatures && may_verify, "its `use` or `key_ops` says that it is not for checking signatures");
+        let decoding = DecodingKey::from_jwk(&key).context("its type is unknown, or it is malformed")?;
+        let mut signer = Self::new(common.key_id.clone(), decoding, rules);
+        if let Some(name) = members["alg"].as_str() {
+            // RFC 9864's name for EdDSA on that curve.
+            let only = if name == "Ed25519" { Some(Algorithm::EdDSA) } else { name.parse().ok() };
+            signer.validation.algorithms.retain(|&algorithm| Some(algorithm) == only);
+            ensure!(!signer.validation.algorithms.is_empty(), "its `alg` is no known signature with such a key");
+        }
+        Ok(signer)
+    }
+
     fn new(id: Option<String>, key: DecodingKey, rules: &TokenRules) -> Self {
         let mut validation = Validation::new_for_family(key.family());
         // Times are checked against the cluster's clock instead of this machine's.

@@ -122,7 +122,7 @@ fn verdict_of_a_login_key(members: Value, others: &[Value]) -> anyhow::Result<Re
     Ok(verdict(&TokenChecker::load(folder.path(), &TokenRules::default())?, &token))
 }
 
-/// The control of the next three, whose bugs are still open.
+/// The control of the next three.
 #[test]
 fn a_key_for_signatures_is_trusted_beside_another() {
     let other = json!({"kty": "OKP", "crv": "Ed25519", "x": BASE64.encode([9; 32])});
@@ -130,7 +130,6 @@ fn a_key_for_signatures_is_trusted_beside_another() {
 }
 
 #[test]
-#[should_panic(expected = "jwks-1")]
 fn a_key_of_an_unknown_type_is_skipped() {
     let other = json!({"kty": "OKP", "crv": "X25519", "x": BASE64.encode([9; 32])});
     let verdict = verdict_of_a_login_key(json!({}), &[other]).expect("jwks-1: the whole key set is refused");
@@ -138,15 +137,23 @@ fn a_key_of_an_unknown_type_is_skipped() {
 }
 
 #[test]
-#[should_panic(expected = "jwks-2")]
 fn a_key_for_encryption_signs_no_token() {
     let verdict = verdict_of_a_login_key(json!({"use": "enc"}), &[]).unwrap();
     assert!(verdict.is_err(), "jwks-2: the key's `use` is ignored");
 }
 
 #[test]
-#[should_panic(expected = "jwks-2")]
 fn a_key_for_another_algorithm_signs_no_token() {
     let verdict = verdict_of_a_login_key(json!({"alg": "ES384"}), &[]).unwrap();
     assert!(verdict.is_err(), "jwks-2: the key's `alg` is ignored");
+}
+
+#[test]
+fn a_key_is_held_to_its_operations_and_a_secret_is_still_refused() {
+    let unknown = [json!({"kty": "AKP", "alg": "ML-DSA-44", "pub": "AA"}), json!({"kty": "RSA"}), json!(7)];
+    assert_eq!(verdict_of_a_login_key(json!({"key_ops": ["verify"]}), &unknown).unwrap(), Ok(Role::Player));
+    for members in [json!({"key_ops": ["deriveKey"]}), json!({"alg": "ECDH-ES"}), json!({"alg": "HS256"})] {
+        assert_eq!(verdict_of_a_login_key(members, &[]).unwrap(), Err(BadToken::Forged));
+    }
+    assert!(verdict_of_a_login_key(json!({}), &[json!({"kty": "oct", "k": BASE64.encode([9; 32])})]).is_err());
 }

@@ -51,6 +51,9 @@ pub struct NodeArgs {
     /// On an insecure node, takes a caller that presents a token for whoever it names, such as `player:ada`.
     #[arg(long, env = "LOOM_BELIEVE_TOKENS", value_parser = BoolishValueParser::new())]
     pub believe_tokens: bool,
+    /// On an insecure node, the hosts whose web pages may call it, beside localhost and its own.
+    #[arg(long, env = "LOOM_ALLOW_SITES", value_name = "HOST,...", value_delimiter = ',')]
+    pub allow_sites: Vec<String>,
     /// On SIGTERM, first drains this node, for at most so many seconds [default: 0]
     #[arg(long, env = "LOOM_DRAIN_ON_STOP", value_name = "SECONDS")]
     pub drain_on_stop: Option<u32>,
@@ -155,6 +158,7 @@ impl NodeArgs {
             cores: self.cores.or(file.cores),
             insecure: self.insecure || file.insecure,
             believe_tokens: self.believe_tokens || file.believe_tokens,
+            allow_sites: if self.allow_sites.is_empty() { file.allow_sites } else { self.allow_sites },
             drain_on_stop: self.drain_on_stop.or(file.drain_on_stop),
             keys: self.keys.or(file.keys),
             token_issuer: self.token_issuer.or(file.token_issuer),

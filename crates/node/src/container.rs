@@ -63,7 +63,7 @@ pub struct InitArgs {
 #[derive(Clone, Debug, clap::Args)]
 pub struct ProbeArgs {
     /// Which check.
-    #[arg(default_value = "readyz", value_parser = ["livez", "healthz", "readyz"])]
+    #[arg(default_value = "readyz", value_parser = ["livez", "healthz", "caughtupz", "readyz"])]
     check: String,
     #[command(flatten)]
     target: Target,

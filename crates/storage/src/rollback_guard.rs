@@ -7,12 +7,15 @@
 //! So it is removed when it can't be written, and it names the boot that wrote it, in case its directory outlives a
 //! reboot. It is filed by shard (and thus cluster) and node, whichever data directory the node is given: a node that
 //! returns to a directory it used before has an old disk too.
+//!
+//! Anyone may make a directory in shared memory. Whoever owned this one could remove or forge marks, or have the node
+//! write through a link. So nothing in it is touched unless it belongs to the node's user or to root.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::fs::{self, DirBuilder, File};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use loom_replica::FlushMark;
@@ -31,9 +34,16 @@ pub(crate) struct RollbackGuard {
 }
 
 impl RollbackGuard {
-    pub(crate) fn new(directory: PathBuf, node: NodeId) -> Self {
+    /// Makes the directory at once, so that no other user can. Fails if one has.
+    pub(crate) fn open(directory: PathBuf, node: NodeId) -> io::Result<Self> {
+        // Without a directory there are no marks, which is allowed.
+        if let Err(error) = claim(&directory)
+            && is_foreign(&directory)
+        {
+            return Err(error);
+        }
         let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|id| stable_hash(&id));
-        Self { directory, node, boot, files: HashMap::new() }
+        Ok(Self { directory, node, boot, files: HashMap::new() })
     }
 
     /// The guarded mark of a replica whose recovered and flushed log stands at `found`.
@@ -60,8 +70,8 @@ impl RollbackGuard {
     pub(crate) fn forget(&mut self, shard: ShardId) -> io::Result<()> {
         self.files.remove(&shard);
         let path = self.path(shard);
-        // What this process can't see, the next one can't be misled by.
-        if path.exists() { fs::remove_file(path) } else { Ok(()) }
+        // What this process can't see, the next one can't be misled by. Nor does that start with another user's directory.
+        if !is_foreign(&self.directory) && path.exists() { fs::remove_file(path) } else { Ok(()) }
     }
 
     fn file(&mut self, shard: ShardId) -> io::Result<&File> {
@@ -69,7 +79,8 @@ impl RollbackGuard {
         Ok(match self.files.entry(shard) {
             Entry::Occupied(open) => open.into_mut(),
             Entry::Vacant(slot) => {
-                DirBuilder::new().recursive(true).mode(0o700).create(directory)?;
+                // It may have been removed since the start, and made again by anyone.
+                claim(directory)?;
                 slot.insert(
                     File::options().create(true).truncate(false).write(true).open(path(directory, node, shard))?,
                 )
@@ -85,6 +96,26 @@ impl RollbackGuard {
 pub(crate) fn usual_directory() -> PathBuf {
     let shared_memory = || format!("/dev/shm/loom-witness-{}", rustix::process::geteuid().as_raw()).into();
     std::env::var_os("LOOM_WITNESS_DIR").map_or_else(shared_memory, PathBuf::from)
+}
+
+/// Makes the directory unless it exists, and fails if it is another user's.
+fn claim(directory: &Path) -> io::Result<()> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(directory);
+    if is_foreign(directory) {
+        return Err(io::Error::other(format!(
+            "{} is for the rollback guard, but belongs to another user. Remove it, or set LOOM_WITNESS_DIR to a \
+             directory in memory that only this user can write to",
+            directory.display()
+        )));
+    }
+    made
+}
+
+/// A link counts as its own owner's, wherever it leads.
+fn is_foreign(directory: &Path) -> bool {
+    let owners = [0, rustix::process::geteuid().as_raw()];
+    // A slash at the end would have a link followed.
+    fs::symlink_metadata(directory.components().as_path()).is_ok_and(|found| !owners.contains(&found.uid()))
 }
 
 fn path(directory: &Path, node: NodeId, shard: ShardId) -> PathBuf {

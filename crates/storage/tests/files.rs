@@ -112,6 +112,32 @@ fn the_rollback_guard_exposes_an_old_disk_until_a_reboot() {
     assert_eq!(saved(&machine).guarded_mark, None);
 }
 
+/// Only root can give a file away, so for any other user this checks nothing.
+#[test]
+fn a_rollback_guard_in_the_hands_of_another_user_is_not_used() {
+    let machine = Machine::new();
+    let (guard, elsewhere) = (machine.path("guard"), machine.path("elsewhere"));
+    let give_away = || std::os::unix::fs::lchown(&guard, Some(54_321), None);
+    let refusal = || Storage::open(machine.options(), |_, _| {}).err().map(|error| error.to_string());
+    fs::create_dir(&guard).unwrap();
+    if give_away().is_err() {
+        return;
+    }
+    assert!(refusal().is_some_and(|why| why.contains("LOOM_WITNESS_DIR")));
+
+    // The directory is removed while the node runs, and the other user puts a link in its place.
+    fs::remove_dir(&guard).unwrap();
+    let running = machine.start();
+    fs::remove_dir(&guard).unwrap();
+    fs::create_dir(&elsewhere).unwrap();
+    std::os::unix::fs::symlink(&elsewhere, &guard).unwrap();
+    give_away().unwrap();
+    running.log(append(1..=1, 1, 1));
+    assert_eq!(files(&elsewhere), [] as [PathBuf; 0]);
+    drop(running);
+    assert!(refusal().is_some());
+}
+
 #[test]
 fn a_write_that_outran_its_rollback_guard_is_recorded_at_the_next_start() {
     let machine = Machine::new();

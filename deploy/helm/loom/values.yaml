@@ -46,6 +46,9 @@ service:
   port: 7700
   annotations: {}
 
+# Lets only the nodes reach the peer port. Turn it off if you have a policy of your own, since policies only add up.
+networkPolicy: true
+
 clusterDomain: cluster.local
 
 # More settings for every node, as in `LOOM_RESIDENT_MIB: 4096`. `node --help` lists them.

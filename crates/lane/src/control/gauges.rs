@@ -11,11 +11,15 @@ use crate::Lane;
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Summing up the directory costs in proportion to the cluster, so it is done as much less often.
 const OVERVIEW_INTERVAL_PER_SHARD: Duration = Duration::from_millis(10);
+/// A node counts as cut off only after this long. A stall of the network that all nodes share must not take them all out of service.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct SlowGauges {
     next: Moment,
     next_overview: Moment,
+    /// Since when the node has heard too few others.
+    lonely_since: Option<Moment>,
     /// The bytes read and sent for repair that are counted already, since a replica takes its counters with it.
     repaired: BTreeMap<ShardId, (u64, u64)>,
 }
@@ -42,6 +46,13 @@ impl Lane {
             let (me, directory) = (self.outbox.me().0, self.control.membership.directory());
             let overview = Overview::of(directory);
             gauges.has_caught_up |= overview.has_caught_up(me);
+            let membership = &self.control.membership;
+            let is_isolated = membership.is_isolated(now);
+            let is_member = directory.config().is_some() && membership.has_passed_schema_check();
+            let is_lonely = is_member && (is_isolated || !overview.has_any_quorum);
+            slow.lonely_since = is_lonely.then(|| slow.lonely_since.unwrap_or(now));
+            gauges.is_cut_off = slow.lonely_since.is_some_and(|since| now - since >= CUT_OFF_AFTER);
+            gauges.may_restart_a_node = overview.may_restart_a_node && !is_isolated;
             gauges.draining = directory.node(me).is_some_and(|node| node.draining);
             slow.next_overview = now + OVERVIEW_INTERVAL_PER_SHARD * overview.shards.len() as u32;
             gauges.cluster_tolerates = overview.tolerates as u64;

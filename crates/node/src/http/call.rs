@@ -3,13 +3,14 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use compact_str::{CompactString, format_compact};
 use loom_protocol::{CallError, Caller, ErrorCode, EventId, MAX_CALL_BYTES, Outcome, Refusal, Reply};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
-use super::{JSON, Request, Response, Sender, read_body, respond};
+use super::{JSON, Request, Response, Sender, Unsent, read_body, respond};
 use crate::inbox::Input;
 use crate::node::Node;
 
@@ -62,7 +63,7 @@ pub(super) async fn answer(
     request: Request,
 ) -> Result<Response, CallError> {
     let caller = sender.grant.caller.clone();
-    let body = read_body(sender, request, MAX_BODY_BYTES).await?;
+    let (body, arguments_memory) = read_body(sender, request, MAX_BODY_BYTES).await?;
     let mut is_minted = false;
     let decoded = loom_protocol::decode_http_call(&body, || {
         is_minted = true;
@@ -72,39 +73,44 @@ pub(super) async fn answer(
         Ok(call) => call,
         Err(Refusal { event: None, error }) => return Err(error),
         Err(Refusal { event: Some((client, seq)), error }) => {
-            return Ok(encode(&Reply {
-                client,
-                seq,
-                outcome: error.into(),
-                via: None,
-                lane: None,
-                stages: None,
-                window: None,
-            }));
+            return Ok(refuse(client, seq, error));
         }
     };
     if is_minted {
         call.ack = call.seq - 1;
     }
+    drop(body);
 
     let (client, seq) = (call.client.clone(), call.seq);
     let (answer, answered) = oneshot::channel();
     node.next_inbox().push(Input::HttpCall(Box::new((caller.clone(), call)), answer));
-    let reply = timeout(ANSWER_LIMIT, answered).await.ok().and_then(Result::ok).unwrap_or_else(|| {
+    let Ok(Ok(reply)) = timeout(ANSWER_LIMIT, answered).await else {
         let error = CallError::new(ErrorCode::Unavailable, "this node has no answer yet: try again, here or elsewhere");
-        Reply { client, seq, outcome: error.into(), via: None, lane: None, stages: None, window: None }
-    });
+        return Ok(refuse(client, seq, error));
+    };
+    drop(arguments_memory);
+    // A retry's body is the same as the first one, byte for byte, and stages and windows differ from one to the next.
+    let reply = Reply { stages: None, window: None, ..reply };
+    let body = encode(&reply);
+    let Some(memory) = sender.permit.reserve_response(body.len()) else {
+        let why = "this caller has too much waiting at this node to be sent the reply: read the others, and send the call again";
+        return Ok(refuse(client, seq, CallError::new(ErrorCode::Unavailable, why)));
+    };
     if is_minted {
         names.give_back(caller, &reply);
     }
-    // A retry's body is the same as the first one, byte for byte, and stages and windows differ from one to the next.
-    Ok(encode(&Reply { stages: None, window: None, ..reply }))
+    Ok(respond(reply.outcome.http_status(), JSON, Bytes::from_owner(Unsent { body, _kept: memory })))
 }
 
-fn encode(reply: &Reply) -> Response {
+fn refuse(client: CompactString, seq: u64, error: CallError) -> Response {
+    let reply = Reply { client, seq, outcome: error.into(), via: None, lane: None, stages: None, window: None };
+    respond(reply.outcome.http_status(), JSON, encode(&reply))
+}
+
+fn encode(reply: &Reply) -> Bytes {
     let mut body = Vec::new();
     loom_protocol::encode_http_reply(reply, &mut body);
-    respond(reply.outcome.http_status(), JSON, body)
+    body.into()
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ mod dashboard;
 mod metrics;
 mod operator;
 mod probes;
+mod sites;
 mod upgrade;
 
 use std::convert::Infallible;
@@ -31,7 +32,7 @@ use tokio::time::timeout;
 
 use self::call::Names;
 use self::upgrade::Upgrade;
-use crate::limits::{Meter, Permit, cost};
+use crate::limits::{BodyMemory, Meter, Permit, cost};
 use crate::logging::Throttle;
 use crate::node::Node;
 use crate::{clock, stream};
@@ -53,6 +54,7 @@ type Response = hyper::Response<Full<Bytes>>;
 struct Visit {
     node: Arc<Node>,
     names: Arc<Names>,
+    from: IpAddr,
     /// Absent on an insecure node.
     by_address: Option<Permit>,
     /// Likewise.
@@ -68,13 +70,13 @@ struct Sender {
     permit: Permit,
 }
 
-/// The body of a response, which keeps its request's permit until it is sent. So a caller that reads none can't pile them up.
-struct Unsent {
+/// The body of a response, which keeps a part of its caller's limits until it is sent. So one that reads none can't pile them up.
+struct Unsent<T> {
     body: Bytes,
-    _permit: Permit,
+    _kept: T,
 }
 
-impl AsRef<[u8]> for Unsent {
+impl<T> AsRef<[u8]> for Unsent<T> {
     fn as_ref(&self) -> &[u8] {
         &self.body
     }
@@ -89,7 +91,8 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
         if let Some((permit, by_address)) = permits(&node, from) {
             let (has_had_request, upgrade) = Default::default();
             let meter = by_address.as_ref().map(|by_address| Arc::new(node.connection_limits.meter(by_address)));
-            let visit = Visit { node: node.clone(), names: names.clone(), by_address, meter, has_had_request, upgrade };
+            let visit =
+                Visit { node: node.clone(), names: names.clone(), from, by_address, meter, has_had_request, upgrade };
             tokio::spawn(visit.serve_until_evicted(socket, permit));
         } else if let Some(skipped) = REFUSALS.pass() {
             tracing::warn!(%from, skipped, "refused a client: over the open-file limit, or --address-connections");
@@ -132,6 +135,8 @@ impl Visit {
             .header_read_timeout(HEAD_LIMIT)
             .max_buf_size(MAX_HEAD_BYTES)
             .auto_date_header(false)
+            // A call goes on when its sender hangs up, so its request must too, or it would leave its sender's limits.
+            .half_close(true)
             .serve_connection(TokioIo::new(stream), service);
         let _client_misbehaved = connection.with_upgrades().await;
         if let Some(upgrade) = self.upgrade.into_inner() {
@@ -171,7 +176,7 @@ impl Visit {
                 sender.permit.account().charge(clock::moment(), bytes);
                 match &mut *self.upgrade.lock() {
                     Some(upgrade) => upgrade.sender = Some(sender),
-                    None => body = Bytes::from_owner(Unsent { body, _permit: sender.permit }),
+                    None => body = Bytes::from_owner(Unsent { body, _kept: sender.permit }),
                 }
             }
             // It has waited for its turn already, before the handshake.
@@ -183,6 +188,12 @@ impl Visit {
     }
 
     async fn respond(&self, request: Request, sender: Result<&Sender, CallError>) -> Response {
+        let config = &self.node.config;
+        if config.keys.is_none()
+            && let Err(error) = sites::check(request.headers(), self.from, &config.allowed_sites)
+        {
+            return refusal(&error);
+        }
         let is_cross_origin = request.headers().contains_key(header::ORIGIN);
         let mut response = self.route(request, sender).await.unwrap_or_else(|error| refusal(&error));
         let (status, headers) = (response.status(), response.headers_mut());
@@ -191,7 +202,7 @@ impl Visit {
         if status == StatusCode::UNAUTHORIZED {
             headers.insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
-        // Any page may call, as the dashboard of another node does. Tokens are not cookies, so it gains no rights.
+        // Any page may call a secure node, as the dashboard of another does. Tokens are not cookies, so it gains no rights.
         if is_cross_origin {
             let allowances = [
                 (header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
@@ -223,15 +234,17 @@ impl Visit {
             }
             (Method::GET | Method::HEAD, "/healthz") => Ok(probes::answer(probes::serving(node))),
             (Method::GET | Method::HEAD, "/livez") => Ok(probes::answer(probes::alive(node))),
+            (Method::GET | Method::HEAD, "/caughtupz") => Ok(probes::answer(probes::caught_up(node))),
             (Method::GET | Method::HEAD, "/readyz") => Ok(probes::answer(probes::ready(node))),
             (Method::GET, "/metrics") => {
                 require_operator(sender?)?;
                 Ok(respond(200, metrics::CONTENT_TYPE, metrics::render(node)))
             }
             (Method::OPTIONS, _) => Ok(respond(204, JSON, "")),
-            (_, "/v1/call" | "/v1/ws" | "/v1/schema" | "/healthz" | "/livez" | "/readyz" | "/metrics") => {
-                Ok(wrong_method())
-            }
+            (
+                _,
+                "/v1/call" | "/v1/ws" | "/v1/schema" | "/healthz" | "/livez" | "/caughtupz" | "/readyz" | "/metrics",
+            ) => Ok(wrong_method()),
             (Method::GET | Method::POST, path) if let Some(endpoint) = path.strip_prefix("/v1/") => {
                 operator::answer(node, require_operator(sender?)?, endpoint, request).await
             }
@@ -262,7 +275,8 @@ fn require_operator(sender: &Sender) -> Result<&Sender, CallError> {
     }
 }
 
-async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<Vec<u8>, CallError> {
+/// The body comes with what it counts for, which is to be kept until the request has its answer.
+async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<(Vec<u8>, BodyMemory), CallError> {
     let meter = request.extensions().get::<Arc<Meter>>().cloned();
     let read = async {
         let (mut incoming, mut body, mut length) = (request.into_body(), Ok(Vec::new()), 0);
@@ -286,7 +300,7 @@ async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<Ve
                 }
             }
         }
-        Some((body, length))
+        Some((body.map(|body| (body, memory)), length))
     };
     match timeout(BODY_LIMIT, read).await {
         Ok(Some((body, length))) if length <= limit => body,

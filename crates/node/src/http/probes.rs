@@ -1,7 +1,7 @@
 //! The health checks. They need no token, since load balancers and orchestrators have none.
 //!
-//! Each asks more than the one before. All are about this node: one that failed whenever another node did would take
-//! the whole cluster out of service for the loss of one machine.
+//! Each asks more than the one before. All but `/readyz` pass for as long as this node can serve: a check that steers
+//! calls, and failed whenever other nodes did, would take the whole cluster out of service for a loss that it survives.
 
 use std::time::Duration;
 
@@ -34,13 +34,21 @@ pub(super) fn serving(node: &Node) -> Verdict {
         Err("stopping")
     } else if !node.metrics().iter().all(|lane| lane.gauges.serving) {
         Err("not serving: the cluster is not founded yet, has not let this build in yet, or this node's disk fails")
+    } else if is_cut_off(node) {
+        Err("cut off: this node hears too few others to serve any call")
     } else {
         alive(node)
     }
 }
 
-/// `/readyz` says whether a rolling restart may go on to the next node.
-pub(super) fn ready(node: &Node) -> Verdict {
+/// A node that leads a shard has a quorum, whatever gossip says. It may be its own, in a cluster that tolerates no loss.
+fn is_cut_off(node: &Node) -> bool {
+    let lanes = node.metrics();
+    lanes[0].gauges.is_cut_off && lanes.iter().all(|lane| lane.gauges.shards_led == 0)
+}
+
+/// `/caughtupz` says whether the node has its part in the cluster again. It is for a probe that both steers calls and paces a rollout.
+pub(super) fn caught_up(node: &Node) -> Verdict {
     serving(node)?;
     let gauges = node.lanes[0].metrics.lock().gauges.clone();
     if gauges.draining {
@@ -49,5 +57,15 @@ pub(super) fn ready(node: &Node) -> Verdict {
         Err("this node's replicas have not caught up since it started")
     } else {
         Ok(())
+    }
+}
+
+/// `/readyz` says whether a rolling restart may go on to the next node.
+pub(super) fn ready(node: &Node) -> Verdict {
+    caught_up(node)?;
+    if node.lanes[0].metrics.lock().gauges.may_restart_a_node {
+        Ok(())
+    } else {
+        Err("the cluster has no machine to spare: see `loom status`")
     }
 }

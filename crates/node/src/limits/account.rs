@@ -126,6 +126,10 @@ impl Account {
         self.memory_bytes.fetch_add(to.wrapping_sub(from), Relaxed);
     }
 
+    pub(super) fn is_memory_used_up(&self) -> bool {
+        self.memory_bytes.load(Relaxed) >= self.quota.memory_bytes
+    }
+
     /// Whether a connection with this much must go. Only those with more than an even share do, so that a modest one is
     /// not closed for what others at its address take. The total so stays under twice the quota.
     #[inline]

@@ -153,9 +153,19 @@ impl Permit {
         set_memory(&self.account, &mut self.memory_bytes, bytes)
     }
 
+    /// Notes that a response of so many bytes waits to be sent, unless its caller's memory is used up already. One response
+    /// may thus be larger than the limit.
+    pub(crate) fn reserve_response(&self, bytes: usize) -> Option<BodyMemory> {
+        let bytes = bytes - bytes % MEMORY_STEP_BYTES;
+        (bytes == 0 || !self.account.is_memory_used_up()).then(|| {
+            self.account.change_memory(0, bytes);
+            BodyMemory { account: self.account.clone(), bytes }
+        })
+    }
+
     /// For the body of the request that has this permit.
-    pub(crate) fn body_memory(&self) -> BodyMemory<'_> {
-        BodyMemory { account: &self.account, bytes: 0 }
+    pub(crate) fn body_memory(&self) -> BodyMemory {
+        BodyMemory { account: self.account.clone(), bytes: 0 }
     }
 
     /// What to tell a caller that has gone beyond its rate.
@@ -176,20 +186,20 @@ impl Drop for Permit {
     }
 }
 
-/// An HTTP body, which counts against its sender's memory until this is dropped.
-pub(crate) struct BodyMemory<'a> {
-    account: &'a Account,
+/// An HTTP body, which counts against its caller's memory until this is dropped.
+pub(crate) struct BodyMemory {
+    account: Arc<Account>,
     bytes: usize,
 }
 
-impl BodyMemory<'_> {
+impl BodyMemory {
     /// An error says that the request must be refused for it.
     pub(crate) fn set(&mut self, bytes: usize) -> Result<(), CallError> {
-        set_memory(self.account, &mut self.bytes, bytes)
+        set_memory(&self.account, &mut self.bytes, bytes)
     }
 }
 
-impl Drop for BodyMemory<'_> {
+impl Drop for BodyMemory {
     fn drop(&mut self) {
         self.account.change_memory(self.bytes, 0);
     }

@@ -82,8 +82,9 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
+          # Not /readyz, which fails at every node once the cluster has no machine to spare.
           readinessProbe:
-            httpGet: { path: /readyz, port: clients, scheme: HTTPS }
+            httpGet: { path: /caughtupz, port: clients, scheme: HTTPS }
             periodSeconds: 2
             timeoutSeconds: 2
             failureThreshold: 3

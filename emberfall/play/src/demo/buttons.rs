@@ -42,6 +42,10 @@ impl Server {
 
 fn answer(request: &mut Request, demo: &Demo) -> (u16, Value) {
     let refusal = |status, message: String| (status, json!({ "error": { "message": message } }));
+    let origin = request.headers().iter().find(|header| header.field.equiv("origin"));
+    if origin.is_some_and(|origin| !is_on_this_machine(origin.value.as_str())) {
+        return refusal(403, "the demo answers no other site's pages".to_owned());
+    }
     let body: Value = serde_json::from_reader(request.as_reader().take(MAX_BODY_BYTES)).unwrap_or_default();
     let result = match (request.method(), request.url()) {
         (Method::Options, _) => Ok(json!({})),
@@ -51,4 +55,14 @@ fn answer(request: &mut Request, demo: &Demo) -> (u16, Value) {
         _ => return refusal(404, "the demo has no such call".to_owned()),
     };
     result.map_or_else(|error| refusal(409, format!("{error:#}")), |body| (200, body))
+}
+
+fn is_on_this_machine(origin: &str) -> bool {
+    origin.rsplit_once(':').is_some_and(|(site, _port)| matches!(site, "http://127.0.0.1" | "http://localhost"))
+}
+
+#[test]
+fn only_a_page_of_this_machine_may_press_the_buttons() {
+    let origins = ["http://127.0.0.1:7700", "http://localhost:7701", "http://localhost.example:7700", "null"];
+    assert_eq!(origins.map(is_on_this_machine), [true, true, false, false]);
 }

@@ -145,6 +145,24 @@ fn the_example_is_rendered_from_the_present_chart() {
 }
 
 #[test]
+fn only_nodes_may_reach_the_peer_port() {
+    let objects = documents("helm/example.yaml");
+    let spec_of = |kind: &str| &objects.iter().find(|object| object["kind"] == kind).expect(kind)["spec"];
+    let (policy, pod) = (spec_of("NetworkPolicy"), &spec_of("StatefulSet")["template"]);
+    let nodes = json!({"matchLabels": pod["metadata"]["labels"]});
+    assert_eq!(policy["podSelector"], nodes);
+    let sources_of = |name: &str| -> Vec<_> {
+        let port = list(&pod["spec"]["containers"][0]["ports"]).iter().find(|port| port["name"] == name).unwrap();
+        let is_opened_by = |rule: &&Value| list(&rule["ports"]).iter().any(|it| it["port"] == port["containerPort"]);
+        list(&policy["ingress"]).iter().filter(is_opened_by).map(|rule| rule["from"].clone()).collect()
+    };
+    assert_eq!(
+        (sources_of("clients"), sources_of("peers")),
+        (vec![Value::Null], vec![json!([{"podSelector": nodes}])])
+    );
+}
+
+#[test]
 fn a_cluster_is_founded_once_and_its_probes_tell_how_each_node_is() {
     let release = Release::new();
     let mut jobs = [release.start_job(), release.start_job()];

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use loom_protocol::Role;
 use serde_json::{Value, json};
 
-use crate::support::{Fixture, Socket, code, connect, eventually, exchange};
+use crate::support::{Fixture, Socket, Stream, code, connect, eventually, exchange};
 
 const PLAYER_RATE: f64 = 50.0;
 const ADDRESS_RATE: f64 = 100.0;
@@ -391,4 +391,52 @@ fn a_players_bodies_count_against_its_memory() {
     let token = fixture.keys().token("ann", Role::Player);
     let status = |bytes| fixture.http("POST /v1/call", Some(&token), &body_of_call(bytes)).status;
     assert_eq!([2 << 20, 600_000, 600_000].map(status), [429, 200, 200]);
+}
+
+/// Sends a player's call over HTTP, and reads nothing.
+fn begin_call(fixture: &Fixture, player: &str, body: &str) -> Box<dyn Stream> {
+    let mut stream = fixture.connect(0);
+    let head = head_of_call(fixture, player, &format!("Connection: close\r\nContent-Length: {}", body.len()));
+    stream.write_all((head + body).as_bytes()).and_then(|()| stream.flush()).unwrap();
+    stream
+}
+
+#[test]
+fn a_players_unread_replies_count_against_its_memory() {
+    let fixture = Fixture::secure(1, &["--player-mib=4", "--player-rate=0", "--handler-limit-ms=20000"]);
+    let at = fixture.player("ann").hello["time"].clone();
+    let call = |seq: u64| {
+        json!({"client": "c", "seq": seq, "at": at, "to": "/", "event": "answer", "args": {"bytes": 20 << 20}})
+            .to_string()
+    };
+    // Returns with the rest of the reply unread, which is more than the sockets hold.
+    let begin_reply = |player, seq| {
+        let (mut stream, mut start) = (begin_call(&fixture, player, &call(seq)), [0; 12]);
+        stream.read_exact(&mut start).unwrap();
+        (count_of(200, &start) == 1).then_some(stream)
+    };
+    let mut unread = None;
+    eventually("a reply that is larger than the limit", || {
+        unread = begin_reply("ann", 1);
+        unread.is_some()
+    });
+    assert!(begin_reply("ann", 2).is_none(), "a second one waits in the node's memory");
+    eventually("another player's reply", || begin_reply("bob", 1).is_some());
+    assert!(exchange(unread.unwrap(), b"").len() > 20 << 20);
+    eventually("the second, once the first is read", || begin_reply("ann", 2).is_some());
+}
+
+/// With two of three nodes paused, each call stays open for seconds.
+#[test]
+fn a_players_open_calls_count_against_its_limits_even_if_it_hangs_up() {
+    let mut fixture = Fixture::secure(3, &["--player-mib=1", "--player-connections=4", "--player-rate=0"]);
+    [1, 2].into_iter().for_each(|node| fixture.cluster.pause(node));
+    let open: Vec<_> = (0..3).map(|_| begin_call(&fixture, "ann", &body_of_call(600_000))).collect();
+    assert!(open.into_iter().map(|stream| count_of(429, &exchange(stream, b""))).sum::<usize>() > 0);
+
+    let token = fixture.keys().token("bob", Role::Player);
+    eventually("calls that were abandoned to use up the player's connections", || {
+        let _closed_after_the_next_request = begin_call(&fixture, "bob", &body_of_call(100));
+        fixture.http("GET /v1/schema", Some(&token), "").status == 429
+    });
 }

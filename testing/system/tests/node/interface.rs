@@ -4,7 +4,7 @@ use loom_local::{LocalCluster, Options};
 use serde_json::json;
 use tungstenite::Message;
 
-use crate::support::{Fixture, PROGRAM, code, eventually};
+use crate::support::{Fixture, PROGRAM, code, eventually, exchange};
 
 #[test]
 fn http_calls_get_the_statuses_of_the_protocol() {
@@ -41,6 +41,19 @@ fn http_calls_get_the_statuses_of_the_protocol() {
 }
 
 #[test]
+fn a_path_of_any_length_is_a_name_though_no_context_lives_at_a_very_long_one() {
+    let fixture = Fixture::insecure(1);
+    let mut socket = fixture.socket(0, "c");
+    for segments in [2, 100, 100_000] {
+        let call = socket.prepare(&"/vault:a".repeat(segments), "tell", json!({"secret": ""}));
+        let reply = socket.settle(&call).unwrap();
+        assert_eq!(reply["rejected"]["code"], "no_such_context", "with {segments} segments");
+        assert_eq!(socket.settle(&call).unwrap()["stamp"], reply["stamp"], "a retry gets the first reply");
+    }
+    assert_eq!(socket.count(), 1);
+}
+
+#[test]
 fn a_node_shows_its_schema_metrics_and_dashboard() {
     let fixture = Fixture::insecure(1);
     fixture.socket(0, "c").count();
@@ -53,6 +66,26 @@ fn a_node_shows_its_schema_metrics_and_dashboard() {
         [("GET /v1/nothing", 404), ("GET /../Cargo.toml", 404), ("GET /v1/call", 405), ("GET /v1/ws", 400)]
     {
         assert_eq!(fixture.http(request, None, "").status, status, "{request}");
+    }
+}
+
+#[test]
+fn an_insecure_node_answers_no_page_of_another_site() {
+    let flags = vec!["--allow-sites=game.example".into()];
+    let cluster = LocalCluster::start(Options { nodes: 1, flags, ..Options::new(PROGRAM) }).unwrap();
+    let fixture = Fixture { cluster, keys: None };
+    let upgrade = "Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==";
+    for (request, headers, status) in [
+        ("GET /v1/status", "Host: localhost\r\nOrigin: http://localhost:5173", "200"),
+        ("GET /v1/status", "Host: localhost\r\nOrigin: https://game.example", "200"),
+        ("GET /v1/status", "Host: localhost\r\nOrigin: https://other.example", "403"),
+        ("GET /v1/status", "Host: other.example", "403"),
+        ("POST /v1/call", "Host: localhost\r\nOrigin: null", "403"),
+        ("GET /v1/ws", &format!("Host: localhost\r\nOrigin: https://other.example\r\n{upgrade}"), "403"),
+    ] {
+        let head = format!("{request} HTTP/1.1\r\n{headers}\r\nConnection: Upgrade, close\r\n\r\n");
+        let answer = String::from_utf8(exchange(fixture.connect(0), head.as_bytes())).unwrap();
+        assert_eq!(&answer[9..12], status, "{head}");
     }
 }
 

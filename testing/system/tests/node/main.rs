@@ -6,6 +6,7 @@ mod budgets;
 mod damage;
 mod extremes;
 mod handlers;
+mod health;
 mod hogs;
 mod interface;
 mod lanes;

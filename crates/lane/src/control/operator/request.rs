@@ -125,6 +125,14 @@ fn task_ref(value: &Value) -> Result<TaskRef, ApiError> {
     value.as_str().unwrap_or_default().parse::<TaskRef>().map_err(ApiError::bad_request)
 }
 
+/// No context lives at a longer path, so nothing can be done there, however often it is asked for.
+fn within_limit<P: AsRef<str>>(name: &str, path: P) -> Result<P, ApiError> {
+    if path.as_ref().len() > PATH_BYTES {
+        return Err(ApiError::bad_request(format!("`{name}`: no context has a path of over {PATH_BYTES} bytes")));
+    }
+    Ok(path)
+}
+
 struct Arguments<'a>(&'a Value);
 
 impl Arguments<'_> {
@@ -133,7 +141,8 @@ impl Arguments<'_> {
     }
 
     fn path(&self, name: &str) -> Result<Path, ApiError> {
-        self.text(name)?.parse().map_err(|error| ApiError::bad_request(format!("`{name}`: {error}")))
+        let path = self.text(name)?.parse().map_err(|error| ApiError::bad_request(format!("`{name}`: {error}")))?;
+        within_limit(name, path)
     }
 
     fn optional_path(&self, name: &str) -> Result<Option<Path>, ApiError> {
@@ -144,12 +153,9 @@ impl Arguments<'_> {
         let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {LONGEST_LIST} dead letters of one sender"));
         let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= LONGEST_LIST).ok_or_else(wrong)?;
         let ids = ids.iter().map(dead_letter_id).collect::<Result<Vec<_>, _>>()?;
-        let sender = ids.first().ok_or_else(wrong)?.sender.clone();
+        let sender = within_limit("ids", ids.first().ok_or_else(wrong)?.sender.clone())?;
         if ids.iter().any(|id| id.sender != sender) {
             return Err(wrong());
-        }
-        if matches!(&remedy, Remedy::Retry { to: Some(to) } if to.as_str().len() > PATH_BYTES) {
-            return Err(ApiError::bad_request(format!("`to` may have {PATH_BYTES} bytes at most")));
         }
         Ok(Request::DeadLetters { sender, numbers: ids.iter().map(|id| id.number).collect(), remedy })
     }
@@ -158,7 +164,7 @@ impl Arguments<'_> {
         let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {LONGEST_LIST} tasks of one context"));
         let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= LONGEST_LIST).ok_or_else(wrong)?;
         let ids = ids.iter().map(task_ref).collect::<Result<Vec<_>, _>>()?;
-        let context = ids.first().ok_or_else(wrong)?.context.clone();
+        let context = within_limit("ids", ids.first().ok_or_else(wrong)?.context.clone())?;
         if ids.iter().any(|id| id.context != context) {
             return Err(wrong());
         }
@@ -177,7 +183,7 @@ impl Arguments<'_> {
     }
 
     fn target(&self) -> Result<String, ApiError> {
-        let target = self.text("target")?;
+        let target = within_limit("target", self.text("target")?)?;
         let is_valid = is_name(target) || target.parse::<Path>().is_ok_and(|path| !path.is_root());
         is_valid
             .then(|| target.into())
@@ -204,6 +210,27 @@ mod tests {
 
     use super::*;
     use crate::OperatorResponse;
+
+    #[test]
+    fn every_path_is_held_to_the_limit() {
+        for (bytes, is_taken) in [(PATH_BYTES, true), (PATH_BYTES + 1, false)] {
+            let path = "/a:b".repeat(PATH_BYTES / 4) + &"b".repeat(bytes - PATH_BYTES);
+            for (changes, endpoint, arguments) in [
+                (true, "move", json!({ "context": path, "node": "n1" })),
+                (true, "rules", json!({ "target": path, "place": "apart" })),
+                (true, "dead-letters/retry", json!({ "ids": ["/a:1@1"], "to": path })),
+                (true, "dead-letters/discard", json!({ "ids": [format!("{path}@1")] })),
+                (true, "tasks/retry", json!({ "ids": [format!("{path}@f")] })),
+                (false, "where", json!({ "context": path })),
+                (false, "inspect", json!({ "context": path })),
+                (false, "tree", json!({ "context": path })),
+            ] {
+                let request = OperatorRequest { changes, endpoint: endpoint.into(), arguments };
+                let status = Request::try_from(&request).err().map(|error| OperatorResponse::from(error).status);
+                assert_eq!(status, (!is_taken).then_some(400), "{endpoint} with {bytes} bytes");
+            }
+        }
+    }
 
     #[test]
     fn bad_requests_are_refused() {

@@ -119,8 +119,32 @@ fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], i
              come back with its disk, run: loom lost {name}"
         )
     };
-    let mut advice: Vec<_> = awaited.iter().map(for_node).collect();
     let is_up = |&node: &NodeId| directory.node(node).is_some_and(NodeRecord::is_up);
+    let absent =
+        |shard: &ShardSummary| -> Vec<_> { shard.record.members.iter().copied().filter(|node| !is_up(node)).collect() };
+    let root = overview.shards.iter().find(|shard| Some(shard.record.id) == directory.root_shard());
+    if let Some(root) = root.filter(|root| root.state == ShardState::Founding && !absent(root).is_empty()) {
+        return vec![format!(
+            "The founding waits for {}, since the first election needs all its nodes. Start each again under its name, \
+             with an empty data directory if its own is gone. `loom lost` does not help here.",
+            names(directory, &absent(root)).join(", ")
+        )];
+    }
+    let mut advice: Vec<_> = awaited.iter().map(for_node).collect();
+    let is_lost = |&node: &NodeId| directory.node(node).is_some_and(|node| node.health == Health::Lost);
+    for shard in overview.shards.iter().filter(|shard| shard.state == ShardState::Unavailable) {
+        let absent = absent(shard);
+        if !absent.is_empty() && absent.iter().all(is_lost) {
+            advice.push(format!(
+                "Some contexts have no leader, and their replicas on {} are declared lost. If that lasts, too few are left. \
+                 Bring those nodes back with their disks if you can. If not, start nodes of the same names with empty data \
+                 directories, and give up the writes that only the lost ones held: loom salvage {:016x}",
+                names(directory, &absent).join(", "),
+                shard.record.id.0
+            ));
+            break;
+        }
+    }
     let stuck =
         |shard: &&ShardSummary| shard.state == ShardState::Unavailable && shard.record.members.iter().all(is_up);
     if let Some(shard) = overview.shards.iter().find(stuck) {
@@ -184,4 +208,60 @@ pub(super) fn stored_schema(directory: &Directory, build: &Build) -> Value {
     let running = up.filter_map(|node| Some((node.name.clone(), node.schema?))).collect();
     // Only a bound that no stored integer can have is beyond JSON's numbers.
     serde_json::to_value(Remembered { kinds: directory.kinds(), running, build: build.clone() }).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use loom_cluster::{ClusterConfig, ClusterId, Record, ShardRecord};
+    use loom_units::{GenerationId, Moment, Term};
+
+    use super::*;
+
+    /// The advice for five nodes and a root shard, whose latest leader was n0 in that term.
+    fn advice_for(term: Term, healths: [Health; 5]) -> String {
+        let (mut directory, id) = (Directory::default(), ShardId(0x100));
+        let members: Vec<_> = (0..5).map(|node| NodeId::of(&format!("n{node}"))).collect();
+        let (leader, healthy) = (members[0], members.iter().map(|&node| (node, GenerationId(0))).collect());
+        let (learner, flags, strikes, load) = Default::default();
+        let root = ShardRecord {
+            id,
+            term,
+            counter: 1,
+            members,
+            leader,
+            preferred_leader: leader,
+            learner,
+            flags,
+            strikes,
+            healthy,
+            load,
+        };
+        directory.merge(Moment(0), Record::Shard(root));
+        directory
+            .merge(Moment(0), Record::Config(ClusterConfig { cluster: ClusterId(1), root_shard: id, tolerate: 2 }));
+        for (node, health) in healths.into_iter().enumerate() {
+            let name = format!("n{node}");
+            let record = NodeRecord { machine: name.clone(), name, health, lanes: 1, ..NodeRecord::default() };
+            directory.merge(Moment(0), Record::Node(record));
+        }
+        status(&directory, leader, false, false)["advice"].to_string()
+    }
+
+    #[test]
+    fn salvage_is_advised_once_too_many_nodes_are_declared_lost_and_none_is_awaited() {
+        use Health::{Down, Lost, Up};
+        let advice = advice_for(Term(1), [Up, Up, Lost, Lost, Lost]);
+        assert!(advice.contains("n2, n3, n4") && advice.contains("loom salvage 0000000000000100"), "{advice}");
+        for healths in [[Up, Up, Up, Lost, Lost], [Up, Up, Down, Lost, Lost]] {
+            assert!(!advice_for(Term(1), healths).contains("salvage"));
+        }
+    }
+
+    #[test]
+    fn a_founding_names_the_node_that_it_waits_for() {
+        for gone in [Health::Down, Health::Lost] {
+            let advice = advice_for(Term::NONE, [Health::Up, Health::Up, Health::Up, gone, Health::Up]);
+            assert!(advice.contains("waits for n3") && advice.contains("empty data directory"), "{advice}");
+        }
+    }
 }
