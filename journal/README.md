@@ -153,10 +153,12 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [features-4: a parcel that is not attached](features-4-dropped-parcel.md)
 - [features-5: a deploy changed or stranded the arguments of pending timers and follow-ups](features-5-arguments-of-pending-work.md)
 - [features-6: follow-ups stopped for good on a slow disk, and a wide fan-out deposed leader after leader](features-6-follow-ups-that-never-end.md)
+- [features-7, engine-6: a stack overflow or an abort in a handler ended node after node](features-7-engine-6-aborts.md)
 - [features-8 (b) and (c): unique names after a subtree's restore](features-8-names-after-a-restore.md)
 - [features-8 (a): an old node moved a context of a new unique kind, and did not tell the directory](features-8-new-unique-kind.md)
 - [features-10: many timers made any new leader depose itself again and again](features-10-many-timers.md)
 - [features-10: a restore woke too many timers in one turn](features-10-turn-of-wakes.md)
+- [features-13: two tries that blocked their threads stopped every task of the node](features-13-tries-that-block.md)
 - [features-14: a restore expired its own calls](features-14-restore-expires-itself.md)
 - [features-15: two builds that contradict each other were both let in](features-15-contradictory-builds.md)
 - [floors-1: a client that has called very many addresses is kept out, and no `ack` frees it](floors-1-floors-fill-the-bound.md)

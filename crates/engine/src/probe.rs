@@ -13,6 +13,7 @@ pub struct HandlerProbe {
     /// Odd while a handler runs.
     runs: AtomicU64,
     is_loading: AtomicBool,
+    has_aborted: AtomicBool,
     call: Mutex<ShownCall>,
 }
 
@@ -21,6 +22,8 @@ struct ShownCall {
     /// What [`CallIdentity::write`] gives, which starts with the label.
     identity: Vec<u8>,
     label_bytes: usize,
+    /// For a branch, the fingerprint of its event.
+    event: Option<u64>,
 }
 
 /// What a [`HandlerProbe`] shows.
@@ -37,6 +40,9 @@ pub struct ProbeSample {
 pub struct Culprit {
     /// The same for every call with this caller, target, method and arguments, on every node and in every build.
     pub fingerprint: u64,
+    /// That of the whole event, which differs if this is a call from another shard. It is the one to poison: each time
+    /// the event is run again it has another time and seed, and may pass those on.
+    pub event: u64,
     /// The method and the context.
     pub label: String,
 }
@@ -58,12 +64,26 @@ impl HandlerProbe {
             return None;
         }
         let label = String::from_utf8_lossy(&call.identity[..call.label_bytes]).into_owned();
-        Some(Culprit { fingerprint: shorten(Sha256::new_with_prefix(&call.identity)), label })
+        let fingerprint = shorten(Sha256::new_with_prefix(&call.identity));
+        Some(Culprit { fingerprint, event: call.event.unwrap_or(fingerprint), label })
+    }
+
+    /// Notes that the run which is under way has aborted. False if there is none. A signal handler may call this.
+    pub fn note_abort(&self) -> bool {
+        let is_running = self.look().is_some();
+        self.has_aborted.store(is_running, Ordering::Release);
+        is_running
+    }
+
+    /// The call whose run has aborted, if any has.
+    pub fn aborted_call(&self) -> Option<Culprit> {
+        self.has_aborted.load(Ordering::Acquire).then(|| self.culprit(self.look()?.run))?
     }
 
     /// Copies the call and does not hash it, since hardly any is ever asked for.
-    pub(crate) fn enter(&self, identity: &CallIdentity<'_>) {
+    pub(crate) fn enter(&self, identity: &CallIdentity<'_>, event: Option<u64>) {
         let mut call = self.call();
+        call.event = event;
         call.identity.clear();
         call.identity.shrink_to(KEPT_IDENTITY_BYTES);
         call.label_bytes = identity.write(|bytes| call.identity.extend_from_slice(bytes));
@@ -129,6 +149,6 @@ fn shorten(hash: Sha256) -> u64 {
 pub enum Quarantine {
     /// It has run for long somewhere. For a few seconds, it is answered `unavailable` instead of being run.
     Suspected,
-    /// It never returned. For the length of the retry window, it fails with [`Failure::Unable`](crate::Failure::Unable).
+    /// It never returned, or aborted the process. For the length of the retry window, it fails with [`Failure::Unable`](crate::Failure::Unable).
     Poisoned,
 }

@@ -5,11 +5,12 @@
 //! | one for each lane | runs the lane, with its share of the WebSockets and of the links to other nodes | `worker` |
 //! | the acceptor | accepts and dials, shakes hands and speaks HTTP, then hands connections and calls to lanes | `http`, `peers` |
 //! | a few for tasks, once one is started | run the application's calls to the outside | `tasks` |
-//! | the watchdog | notices a handler that never returns | `watchdog` |
+//! | the watchdog | notices a handler that never returns, or that aborts | `watchdog`, `aborts` |
 //! | the main thread | starts the others, and waits for a reason to stop | `process` |
 //!
 //! Threads reach a lane through its `inbox`, and share nothing else but what is in `node`.
 
+mod aborts;
 mod args;
 mod clients;
 mod clock;

@@ -1,4 +1,4 @@
-//! The poisoned calls, whose handlers never returned. They are kept in the data directory, so that a restarted node does
+//! The poisoned calls, whose handlers never returned or aborted. They are kept in the data directory, so that a restarted node does
 //! not run them again.
 //!
 //! The file is a version byte, the CRC-32 of the rest, and then a fingerprint and a time in Unix ms for each, all

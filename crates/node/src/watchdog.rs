@@ -8,7 +8,7 @@
 //! A handler that never returns stops its lane, so another replica takes over the shard, the client retries there, and without help
 //! one node after another would stop. So the watchdog names the call to the other nodes before they can elect a
 //! leader: first as suspected, which they put off, and then as poisoned, which they reject. A thread can't be killed,
-//! so the process then starts itself again.
+//! so the process then starts itself again. A handler or a task that [aborts](crate::aborts) is poisoned at once.
 //!
 //! Only the time that a handler spends computing or asleep counts against it. Time in which it waits for a page, or in
 //! which its thread is paused, swapped out or kept from its core, does not.
@@ -23,7 +23,7 @@ use loom_units::Moment;
 
 use crate::kernel::{MachineSample, ThreadProbe, ThreadState};
 use crate::node::{LaneHandle, Node, Notice};
-use crate::{clock, peers, poisoned};
+use crate::{aborts, clock, peers, poisoned};
 
 /// How often the lanes are looked at: usually, and while one is in a handler or a long turn.
 const IDLE_POLL: Duration = Duration::from_millis(125);
@@ -138,12 +138,31 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
         }
         let is_watching = runs.iter().any(Option::is_some) || turns.iter().any(Option::is_some);
         std::thread::sleep(if is_watching { BUSY_POLL } else { IDLE_POLL });
+        look_for_aborts(node);
         for (index, watched) in turns.iter_mut().enumerate() {
             *watched = watch_turn(node, index, watched.take());
         }
         for (lane, watched) in node.lanes.iter().zip(&mut runs) {
             *watched = watch(node, lane, watched.take());
         }
+    }
+}
+
+/// The log comes last, since a thread may have overflowed its stack while it was writing there.
+fn look_for_aborts(node: &Arc<Node>) {
+    if let Some(culprit) = node.lanes.iter().find_map(|lane| lane.probe.aborted_call()) {
+        poison(node, culprit.event);
+        tracing::error!(
+            handler = culprit.label,
+            "a handler aborted, as at a stack overflow or a failed allocation, and the node restarts itself: a \
+             client's call will be rejected with handler_failed, and a timer or follow-up postponed. Fix the handler"
+        );
+        restart_or_halt(node, "a handler aborted");
+    }
+    if let Some(task) = aborts::aborted_task() {
+        poison(node, task);
+        tracing::error!("a try of a task aborted, and the node restarts itself: `loom tasks` will list it as parked");
+        restart_or_halt(node, "a task aborted");
     }
 }
 
@@ -193,16 +212,24 @@ fn quarantine_and_restart(node: &Arc<Node>, culprit: &Culprit) {
          handler_failed, and a timer or follow-up postponed. Fix the handler, or raise --handler-limit-ms if it is \
          only slow"
     );
-    let telling = peers::spread_quarantine(node.clone(), culprit.fingerprint, Quarantine::Poisoned);
+    poison(node, culprit.event);
+    restart_or_halt(node, "a handler never returned");
+}
+
+fn poison(node: &Arc<Node>, fingerprint: u64) {
+    let telling = peers::spread_quarantine(node.clone(), fingerprint, Quarantine::Poisoned);
     let _some_were_slow = node.acceptor.block_on(async { tokio::time::timeout(TELLING_LIMIT, telling).await });
-    if let Err(error) = poisoned::add(&node.config, culprit.fingerprint) {
+    if let Err(error) = poisoned::add(&node.config, fingerprint) {
         tracing::error!(%error, "can't save the quarantine");
     }
+}
+
+fn restart_or_halt(node: &Node, why: &str) {
     if node.is_stopping() {
-        return node.notify(Notice::Halt("a handler never returned".into()));
+        return node.notify(Notice::Halt(why.into()));
     }
     let error = restart();
-    node.notify(Notice::Halt(format!("a handler never returned, and the node can't restart itself: {error}")));
+    node.notify(Notice::Halt(format!("{why}, and the node can't restart itself: {error}")));
 }
 
 /// Replaces the process with a new run of the same command. Every file and socket closes, as in a crash.

@@ -17,6 +17,22 @@ pub struct Yard {
     visits: Counter,
 }
 
+fn recurse(levels: u64) -> u64 {
+    let frame = std::hint::black_box([levels; 32]);
+    if levels == 0 { 0 } else { std::hint::black_box(recurse(levels - 1)) ^ frame[7] }
+}
+
+#[loom::task]
+async fn dig(_task: &Task, levels: u64) -> Result<u64, Retry> {
+    Ok(recurse(levels))
+}
+
+#[loom::task(concurrency = 4, timeout = "200ms", backoff = "100ms", deadline = "3s")]
+async fn block(_task: &Task, ms: u64) -> Result<(), Retry> {
+    std::thread::sleep(std::time::Duration::from_millis(ms));
+    Ok(())
+}
+
 /// Has no access rules, so players can do nothing with it.
 #[loom::context(owner = Yard)]
 struct Vault {
@@ -147,6 +163,40 @@ impl Yard {
             std::thread::park();
         }
     }
+
+    /// Counts, and then recurses so deep.
+    #[event]
+    fn descend(&self, levels: u64) -> u64 {
+        self.add_one();
+        recurse(levels)
+    }
+
+    /// Counts, and then asks for so much memory.
+    #[event]
+    fn allocate(&self, bytes: u64) -> usize {
+        self.add_one();
+        std::hint::black_box(Vec::<u8>::with_capacity(bytes as usize)).capacity()
+    }
+
+    /// Starts a task that recurses so deep, and counts a visit when it has finished.
+    #[event]
+    fn start_digging(&self, cx: &Cx<Self>, levels: u64) {
+        cx.start::<dig>(levels);
+    }
+
+    /// Starts a task that blocks its thread for so long.
+    #[event]
+    fn start_blocking(&self, cx: &Cx<Self>, ms: u64) {
+        cx.start::<block>(ms);
+    }
+
+    #[on_finished(dig)]
+    fn dug(&self, _levels: u64, _found: u64) {
+        self.visits.add(1);
+    }
+
+    #[on_finished(block)]
+    fn blocked(&self, _ms: u64, _nothing: ()) {}
 
     #[internal]
     fn add_one(&self) -> i64 {

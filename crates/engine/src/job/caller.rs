@@ -107,6 +107,9 @@ impl Job {
 
     fn send_call(&mut self, core: &mut Core, index: usize) {
         let attempt = self.attempt_mut().id;
+        if self.facts.fingerprint.is_none() {
+            self.facts.fingerprint = Some(self.identity().fingerprint());
+        }
         let event = EventFacts { client_hash: Some(self.client_hash()), ..self.facts.clone() };
         let call = self.calls.open_mut(index).expect("only an open call is sent");
         let shard = core.likely_owner(&call.key.to);

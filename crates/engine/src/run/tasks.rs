@@ -20,7 +20,7 @@ impl Scope {
         let (mut run, slot) = self.own_page();
         run.check_limit(input.len() <= limits::TASK_BYTES, "TASK_BYTES");
         let orphaned = read_counter(run.state.pages[slot].cells.get(ORPHANED_TASK_BYTES)).unwrap_or(0);
-        run.check_limit(orphaned < limits::ORPHANED_TASK_BYTES, "ORPHANED_TASK_BYTES");
+        run.check_total(orphaned < limits::ORPHANED_TASK_BYTES, "ORPHANED_TASK_BYTES");
         run.count_one_more(slot, TASK_COUNT, limits::TASKS, "TASKS");
         run.check_share_of_tasks(slot);
         let task = StoredTask::new(kind, input, run.job.facts.time_ms);

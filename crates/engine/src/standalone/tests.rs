@@ -189,6 +189,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 maybe_later_ms: 0,
                 seed: 0,
                 client_hash: None,
+                fingerprint: None,
                 upgrades: false,
                 missed_periods: 0,
             },

@@ -106,7 +106,11 @@ impl Snapshot {
         let mut gauges = vec![
             ("loom_serving", "1 if the node is in a founded cluster and its disk works.", u64::from(serving)),
             ("loom_connection_limit", "Clients' connections that the open-file limit allows.", connections as u64),
-            ("loom_hung_calls", "Calls whose handlers never returned here, within the retry window.", hung as u64),
+            (
+                "loom_hung_calls",
+                "Calls whose handlers never returned or aborted here, within the retry window.",
+                hung as u64,
+            ),
             ("loom_disk_full", "1 if the disk has room only for checkpoints.", u64::from(is_disk_full)),
             ("loom_memory_budget_bytes", "What all bounds on memory add up to.", node.config.memory_bytes as u64),
             ("process_resident_memory_bytes", "The memory of the process.", memory as u64),

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use loom_engine::{Application, Failure, HandlerProbe, Placement, Quarantine, Scope, TaskSpec, Undelivered};
+use loom_engine::{Application, Culprit, Failure, HandlerProbe, Placement, Quarantine, Scope, TaskSpec, Undelivered};
 use loom_lane::LinkNews;
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
 use loom_units::Moment;
@@ -52,7 +52,7 @@ pub(crate) struct Conduct {
     /// The next run of this method never returns. The empty name stands for any that no client asked for.
     will_hang: Option<&'static str>,
     /// The fingerprint of the run that has just hung.
-    has_hung: Option<u64>,
+    has_hung: Option<Culprit>,
     /// How long each run of these methods takes.
     slow: Vec<(&'static str, Duration)>,
     slow_runs: usize,
@@ -87,7 +87,7 @@ impl Governed {
         }
         if conduct.will_hang.take_if(|name| *name == method || (name.is_empty() && is_unasked)).is_some() {
             let culprit = self.probe.look().and_then(|sample| self.probe.culprit(sample.run));
-            conduct.has_hung = Some(culprit.expect("a handler is running").fingerprint);
+            conduct.has_hung = Some(culprit.expect("a handler is running"));
             // Nothing of this turn leaves the process, so the result is never seen.
             return Err(Failure::Unable("it hung".into()));
         }
@@ -211,7 +211,9 @@ impl Cluster {
 
     /// If a handler has hung in the node's last turn, stops the node and sets its watchdog going.
     pub(super) fn catch_hang(&mut self, node: usize) -> bool {
-        let Some(fingerprint) = self.machines[node].conduct.get().has_hung.take() else { return false };
+        let Some(Culprit { fingerprint, event, .. }) = self.machines[node].conduct.get().has_hung.take() else {
+            return false;
+        };
         trace!("a handler hangs at n{node}");
         // It is as good as dead, but its ports stay open.
         self.machines[node].has_power = false;
@@ -220,8 +222,7 @@ impl Cluster {
         for wait in SUSPECTED_AFTER {
             self.schedule.add(now + wait, Happening::Quarantine(node, generation, fingerprint, Quarantine::Suspected));
         }
-        self.schedule
-            .add(now + POISONED_AFTER, Happening::Quarantine(node, generation, fingerprint, Quarantine::Poisoned));
+        self.schedule.add(now + POISONED_AFTER, Happening::Quarantine(node, generation, event, Quarantine::Poisoned));
         true
     }
 

@@ -67,6 +67,7 @@ pub(crate) mod new {
             match method.as_str() {
                 "chime" => timer.chime(),
                 "pull" => timer.pull(),
+                "tell_time" => timer.tell_time(),
                 _ => timer.note(method.clone()),
             }
         }
@@ -103,6 +104,12 @@ pub(crate) mod new {
         fn pull(&self) {
             self.note("pulled".into());
             self.bells.at_once(|bell| bell.toll());
+        }
+
+        #[internal]
+        fn tell_time(&self, cx: &Cx) {
+            self.note("told".into());
+            self.bells.at_once(|bell| bell.strike(cx.now_ms()));
         }
 
         #[internal]
@@ -147,6 +154,9 @@ pub(crate) mod new {
         fn count(&self) -> i64 {
             self.tolls.get()
         }
+
+        #[internal]
+        fn strike(&self, _now_ms: u64) {}
 
         #[internal]
         fn toll(&self) {

@@ -130,6 +130,7 @@ fn a_poisoned_timer_or_follow_up_runs_once_when_the_quarantine_has_lapsed() -> V
     let cases = [
         (0, "chime", arm("chime"), json!(["chimed"])),
         (2, "^toll", arm("pull"), json!(["pulled"])),
+        (2, "^strike", arm("tell_time"), json!(["told"])),
         (1, "receive", write.clone(), json!(["took back 3"])),
         (0, "report", write, json!(["took back 3"])),
     ];

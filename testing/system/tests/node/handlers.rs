@@ -1,4 +1,4 @@
-//! Handlers that fail, panic or never return.
+//! Handlers that fail, panic, abort or never return, and tasks that abort or block.
 
 use serde_json::{Value, json};
 
@@ -77,14 +77,18 @@ fn a_handler_that_takes_longer_than_an_election_commits_once() {
     assert_eq!(retry_everywhere(&fixture, &slow)["ok"], json!({}));
 }
 
-fn check_a_hang(mut fixture: Fixture) {
-    let hang = fixture.socket(0, "hanger").prepare("/", "hang", json!({}));
+fn check_a_hang(fixture: Fixture) {
+    check_one_stop(fixture, "hang", json!({}));
+}
+
+fn check_one_stop(mut fixture: Fixture, event: &str, args: Value) {
+    let hang = fixture.socket(0, "hanger").prepare("/", event, args);
     assert_eq!(code(&retry_everywhere(&fixture, &hang)), "handler_failed");
     let count = json!({"client": "counter", "seq": 1, "at": hang["at"], "to": "/", "event": "count"});
     assert_eq!(retry_everywhere(&fixture, &count)["ok"], 1, "it changed nothing");
 
     let stuck = |fixture: &Fixture| {
-        fixture.cluster.all().filter(|&node| fixture.log(node).contains("hang at /")).collect::<Vec<_>>()
+        fixture.cluster.all().filter(|&node| fixture.log(node).contains(&format!("{event} at /"))).collect::<Vec<_>>()
     };
     let [node] = stuck(&fixture)[..] else { panic!("the handler ran at {:?}", stuck(&fixture)) };
     eventually("the node to restart itself", || fixture.log(node).matches(" started ").count() == 2);
@@ -107,4 +111,43 @@ fn a_handler_that_computes_for_ever_is_quarantined_like_one_that_sleeps() {
     let fixture = Fixture::insecure(1);
     let spin = fixture.socket(0, "spinner").prepare("/", "spin", json!({}));
     assert_eq!(code(&retry_everywhere(&fixture, &spin)), "handler_failed");
+}
+
+#[test]
+fn a_handler_that_overflows_its_stack_is_named_and_stops_only_one_node() {
+    check_one_stop(Fixture::secure(5, &[]), "descend", json!({"levels": 1_u64 << 40}));
+}
+
+#[test]
+fn a_lone_node_remembers_a_handler_whose_allocation_failed() {
+    check_one_stop(Fixture::insecure(1), "allocate", json!({"bytes": 1_u64 << 60}));
+}
+
+fn parked_tasks(fixture: &Fixture) -> Vec<Value> {
+    let answer = fixture.cluster.operator().request(&fixture.cluster.address(0), "/v1/tasks", None);
+    let answer = answer.ok().and_then(|(_, body)| serde_json::from_str::<Value>(&body).ok());
+    answer.and_then(|answer| answer["tasks"].as_array().cloned()).unwrap_or_default()
+}
+
+#[test]
+fn a_task_that_overflows_its_stack_stops_only_one_node_and_is_parked() {
+    let mut fixture = Fixture::secure(5, &[]);
+    let start = fixture.socket(0, "digger").prepare("/", "start_digging", json!({"levels": 1_u64 << 40}));
+    assert_eq!(retry_everywhere(&fixture, &start)["ok"], json!({}));
+    eventually("the task to be parked", || parked_tasks(&fixture).len() == 1);
+    fixture.cluster.await_health().unwrap();
+    let logs: String = fixture.cluster.all().map(|node| fixture.log(node)).collect();
+    assert_eq!(logs.matches("a try of a task aborted").count(), 1);
+}
+
+#[test]
+fn tries_that_block_their_threads_hold_up_no_other_kind_and_are_parked_at_their_deadline() {
+    let fixture = Fixture::insecure(1);
+    let mut socket = fixture.socket(0, "c");
+    for _ in 0..6 {
+        assert_eq!(socket.call("start_blocking", json!({"ms": 3_600_000}))["ok"], json!({}));
+    }
+    assert_eq!(socket.call("start_digging", json!({"levels": 1}))["ok"], json!({}));
+    eventually("the other task's result", || socket.call("visits", json!({}))["ok"] == 1);
+    eventually("all to be parked", || parked_tasks(&fixture).len() == 6);
 }

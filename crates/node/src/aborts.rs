@@ -1,0 +1,123 @@
+//! Keeps the application's code from aborting the process before the watchdog has named it.
+//!
+//! A stack overflow, a failed allocation and a panic that can't unwind all end in `abort`, which raises SIGABRT on the
+//! thread that is at fault. If that thread is in a handler or in a try of a task, the signal's handler notes this and
+//! sleeps. The watchdog then poisons the culprit and restarts the node. Nothing is inferred from the end of a process, so
+//! a kill or a loss of power blames no call. Nor does a SIGABRT from outside.
+
+#![expect(unsafe_code, reason = "no library lets a signal's handler have a stack of its own and hold its thread")]
+
+use std::cell::Cell;
+use std::ffi::{c_int, c_void};
+use std::num::NonZeroU64;
+use std::ptr::null_mut;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use loom_engine::HandlerProbe;
+
+/// After an overflow, `abort` is called by the standard library's handler of SIGSEGV, whose own stack holds only one signal.
+const SIGNAL_STACK_BYTES: usize = 256 << 10;
+/// The thread may hold a lock that the watchdog needs, so after this long the abort takes its course.
+const LONGEST_HOLD: Duration = Duration::from_secs(10);
+
+/// The fingerprint of a task whose try has aborted, or zero.
+static ABORTED_TASK: AtomicU64 = AtomicU64::new(0);
+
+/// What a thread runs of the application's code.
+#[derive(Clone, Copy)]
+enum Work {
+    Nothing,
+    Handlers(&'static HandlerProbe),
+    Task(u64),
+}
+
+thread_local! {
+    // It has no destructor, so a signal's handler can read it.
+    static WORK: Cell<Work> = const { Cell::new(Work::Nothing) };
+    static SIGNAL_STACK: SignalStack = SignalStack::install();
+}
+
+/// Installs the signal's handler.
+pub(crate) fn catch() {
+    // SAFETY: all zeroes are a valid `sigaction`, and the handler has the signature that `SA_SIGINFO` calls for.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        action.sa_sigaction = hold as *const () as usize;
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
+        assert_eq!(libc::sigaction(libc::SIGABRT, &action, null_mut()), 0, "SIGABRT can be handled");
+    }
+}
+
+/// Says that the calling thread runs handlers for as long as the process lasts, and where to see whether it is in one.
+pub(crate) fn watch_handlers(probe: Arc<HandlerProbe>) {
+    SIGNAL_STACK.with(|_| ());
+    let probe: &'static Arc<HandlerProbe> = Box::leak(Box::new(probe));
+    WORK.set(Work::Handlers(probe));
+}
+
+/// Runs a part of a try of the task with this fingerprint.
+pub(crate) fn watch_task<R>(fingerprint: u64, part: impl FnOnce() -> R) -> R {
+    struct Restore(Work);
+
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            WORK.set(self.0);
+        }
+    }
+
+    SIGNAL_STACK.with(|_| ());
+    let _earlier = Restore(WORK.replace(Work::Task(fingerprint)));
+    part()
+}
+
+/// The fingerprint of a task whose try has aborted, if any has.
+pub(crate) fn aborted_task() -> Option<u64> {
+    NonZeroU64::new(ABORTED_TASK.load(Relaxed)).map(NonZeroU64::get)
+}
+
+/// It takes no lock and allocates nothing.
+extern "C" fn hold(_signal: c_int, info: *mut libc::siginfo_t, _context: *mut c_void) {
+    // SAFETY: the kernel passes a valid `siginfo_t`, and that of a signal which a process has sent names that process.
+    let is_own = unsafe { (*info).si_pid() == libc::getpid() };
+    let has_culprit = match WORK.get() {
+        Work::Handlers(probe) if is_own => probe.note_abort(),
+        Work::Task(fingerprint) if is_own => {
+            ABORTED_TASK.store(fingerprint, Relaxed);
+            true
+        }
+        _ => false,
+    };
+    if has_culprit {
+        std::thread::sleep(LONGEST_HOLD);
+    }
+    // SAFETY: both calls are allowed in a signal's handler. The new signal ends the process when this one returns.
+    unsafe {
+        libc::signal(libc::SIGABRT, libc::SIG_DFL);
+        libc::raise(libc::SIGABRT);
+    }
+}
+
+/// The calling thread's stack for signals. Only what is touched takes memory.
+struct SignalStack(Vec<u8>);
+
+impl SignalStack {
+    fn install() -> Self {
+        let mut stack = Self(Vec::with_capacity(SIGNAL_STACK_BYTES));
+        stack.register(0);
+        stack
+    }
+
+    fn register(&mut self, flags: c_int) {
+        let stack = libc::stack_t { ss_sp: self.0.as_mut_ptr().cast(), ss_size: SIGNAL_STACK_BYTES, ss_flags: flags };
+        // SAFETY: nothing else uses this memory, and the thread gives it up before it is freed.
+        let _keeps_the_small_one = unsafe { libc::sigaltstack(&stack, null_mut()) };
+    }
+}
+
+impl Drop for SignalStack {
+    fn drop(&mut self) {
+        self.register(libc::SS_DISABLE);
+    }
+}

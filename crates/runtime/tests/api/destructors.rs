@@ -1,0 +1,103 @@
+//! Values that use a context when they are dropped, also while their run unwinds.
+
+use loom::prelude::*;
+use loom::testing::{Sandbox, json};
+
+#[loom::context]
+struct Inn {
+    tables: Children<Table>,
+    visits: Counter,
+}
+
+#[loom::context(owner = Inn)]
+struct Table {
+    tips: Counter,
+}
+
+#[loom::data]
+enum Receipt {
+    Signed { by: Name, tips: i64, notes: Vec<String> },
+    Torn,
+}
+
+struct OnDrop<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for OnDrop<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+#[loom::events]
+impl Inn {
+    #[event]
+    fn dine(&self, table: Name) -> i64 {
+        let table = self.tables.get_or_create(&table);
+        let _tip = OnDrop(|| drop(table.tip()));
+        table.tips()
+    }
+
+    #[event]
+    fn dine_everywhere(&self) -> Vec<i64> {
+        self.tables.at_once(|table| {
+            let _tip = OnDrop(|| drop(table.tip()));
+            table.tips()
+        })
+    }
+
+    #[event]
+    fn dine_last(&self, table: Name) -> i64 {
+        let _clear = OnDrop(|| assert!(self.tables.delete(&table)));
+        self.tables.get_or_create(&table).tips()
+    }
+
+    #[event]
+    fn brawl(&self, table: Name) {
+        let _tip = OnDrop(|| drop(self.tables.get_or_create(&table).tip()));
+        panic!("a brawl");
+    }
+
+    #[event]
+    fn linger(&self) {
+        let _visit = OnDrop(|| self.visits.add(1));
+        loop {
+            self.visits.get();
+        }
+    }
+}
+
+#[loom::events]
+impl Table {
+    #[internal]
+    fn tip(&self) -> Receipt {
+        self.tips.add(1);
+        Receipt::Signed { by: crate::name("ada"), tips: self.tips.get(), notes: Vec::new() }
+    }
+
+    #[internal]
+    fn tips(&self) -> i64 {
+        self.tips.get()
+    }
+}
+
+#[test]
+fn a_destructor_calls_a_context_once_in_every_placement() {
+    for inn in [Sandbox::<Inn>::together(), Sandbox::new()] {
+        let (first, second) = (crate::name("first"), crate::name("second"));
+        assert_eq!([&first, &first, &second].map(|table| inn.root().dine(table.clone())), [0, 1, 0]);
+        assert_eq!([inn.root().dine_everywhere(), inn.root().dine_everywhere()], [[2, 1], [3, 2]]);
+        assert_eq!(inn.root().dine_last(first), 4);
+        assert_eq!(inn.root().dine_everywhere(), [3]);
+    }
+}
+
+#[test]
+fn a_destructor_does_not_change_how_its_handler_fails() {
+    for inn in [Sandbox::<Inn>::together(), Sandbox::new()] {
+        for (event, args, why) in [("brawl", json!({"table": "a"}), "a brawl"), ("linger", json!({}), "EVENT_STEPS")] {
+            let failure = format!("{:?}", inn.call("/", event, args).unwrap_err());
+            assert!(failure.contains(why), "{failure}");
+        }
+        assert!(inn.root().dine_everywhere().is_empty());
+    }
+}
