@@ -28,9 +28,17 @@ pub const PATH_BYTES: usize = 700;
 pub const TIMERS: i128 = 100_000;
 /// The follow-up events that one context has sent, and that have not yet been applied.
 pub const PENDING_FOLLOW_UPS: i128 = 100_000;
-/// The bytes of the dead letters of one address. From here on it can send no more follow-ups, until an operator has
-/// retried or discarded some. Those that it has sent already are still kept if they are rejected.
+/// The bytes of those follow-ups. From here on the context can send no more, until some have arrived.
+pub const PENDING_FOLLOW_UP_BYTES: usize = 128 << 20;
+/// The bytes of the dead letters of one address. From here on it sends no follow-ups for a caller whose own events have
+/// left it [`DEAD_LETTER_SHARE_BYTES`] of them, until an operator has retried or discarded some. Those that it has sent
+/// already are still kept if they are rejected.
 pub const DEAD_LETTER_BYTES: usize = 16 << 20;
+/// See [`DEAD_LETTER_BYTES`].
+pub const DEAD_LETTER_SHARE_BYTES: usize = 64 << 10;
+/// From here on it sends none for any caller. That is more than one caller can leave, with all that may be on its way.
+pub const ALL_DEAD_LETTER_BYTES: usize = 256 << 20;
+const _: () = assert!(DEAD_LETTER_BYTES + PENDING_FOLLOW_UP_BYTES + EVENT_BYTES < ALL_DEAD_LETTER_BYTES);
 /// The tasks that one context has started and that have not ended, parked ones included.
 pub const TASKS: i128 = 100_000;
 /// The bytes of a task's input, and of its result. A task with a longer result is parked.

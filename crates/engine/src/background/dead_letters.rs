@@ -7,6 +7,7 @@
 //! The shard's index has a page for each sender, so that it can be read a stretch at a time. Its entries are hints: one
 //! whose sender has moved away is dropped when a listing meets it.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -18,8 +19,8 @@ use super::pending::{FollowUp, Pending, RETURNED, Undelivered, split_key};
 use crate::core::Core;
 use crate::message::Remedy;
 use crate::state::layout::{
-    DEAD_LETTER, DEAD_LETTER_PAGES, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, Key, decode, encode, join, page_key,
-    parse_page_key,
+    DEAD_LETTER, DEAD_LETTER_PAGES, DEAD_LETTER_SHARE, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, Key, decode,
+    encode, join, page_key, parse_page_key,
 };
 use crate::state::{Damaged, Log, Slot, State, read_table};
 
@@ -112,7 +113,7 @@ pub struct DeadLetterListing {
     pub stopped_at: Option<DeadLetterId>,
 }
 
-/// What a [`DEAD_LETTER`] cell holds.
+/// What a [`DEAD_LETTER`] cell holds. The digest of its follow-up's caller comes after it, but not in an older cell.
 #[derive(Serialize, Deserialize)]
 struct Stored {
     pending: Pending,
@@ -157,17 +158,16 @@ impl DeadLetters {
     pub(super) fn keep(&mut self, core: &mut Core, slot: Slot, key: &[u8], undelivered: &Undelivered, why: &str) {
         // If it only carried a rejection to a sender that had changed owner, the follow-up within is what is kept.
         let returned = if undelivered.event == RETURNED { undelivered.args.to_value().ok() } else { None };
+        let pending = core.state.pages[slot].cells.get(key).and_then(|cell| Pending::decode(cell).ok());
+        let caller = pending.as_ref().map_or(0, |pending| pending.caller);
         let (Undelivered { to, event, args, rejection, has_handler }, why, redirect) = match returned {
             Some(original) => (original, undelivered.rejection.message.as_str(), None),
-            None => {
-                let pending = core.state.pages[slot].cells.get(key).and_then(|cell| Pending::decode(cell).ok());
-                (undelivered.clone(), why, pending.and_then(|pending| pending.redirect))
-            }
+            None => (undelivered.clone(), why, pending.and_then(|pending| pending.redirect)),
         };
         let id = DeadLetterId { sender: core.state.pages[slot].path.clone(), number: split_key(key).1 };
         tracing::warn!(%id, %to, event, code = %rejection.code, rejection.message, why, "a rejected follow-up is kept as a dead letter");
         let pending = Pending { redirect, ..Pending::new(FollowUp { to, method: event, args }, has_handler) };
-        let stored = encode(&Stored { pending, rejection, why: why.into(), at_ms: core.now.unix_ms });
+        let stored = encode(&(Stored { pending, rejection, why: why.into(), at_ms: core.now.unix_ms }, caller));
         self.write(&mut core.state, slot, id.number, Some(&stored));
     }
 
@@ -177,6 +177,9 @@ impl DeadLetters {
         let cells = &state.pages[slot].cells;
         let old = cells.get(DEAD_LETTER_TALLY).map(<[u8]>::to_vec);
         let new = DeadLetterTally::after_write(cells, &key, stored).map(|tally| encode(&tally));
+        for (share, bytes) in shares_after_write(cells, &key, stored) {
+            state.write(slot, bytes.as_deref().map_or(Write::Remove(&share), |bytes| Write::Put(&share, bytes)));
+        }
         for (key, value) in [(&key[..], stored), (DEAD_LETTER_TALLY, new.as_deref())] {
             state.write(slot, value.map_or(Write::Remove(key), |value| Write::Put(key, value)));
         }
@@ -280,8 +283,39 @@ pub(crate) fn dead_letter_of(follow_up: &[u8]) -> Key {
     cell_key(split_key(follow_up).1)
 }
 
+fn share_key(caller: u64) -> Key {
+    join(&[DEAD_LETTER_SHARE, &caller.to_be_bytes()])
+}
+
+/// The bytes of the dead letters that this caller's events have left at an address.
+pub(crate) fn share_of(cells: &Cells, caller: u64) -> usize {
+    cells.get(&share_key(caller)).and_then(|cell| decode(cell).ok()).unwrap_or(0)
+}
+
+/// The cells of the shares that change when the dead letter `key` is stored or removed. An empty share has none.
+pub(crate) fn shares_after_write(cells: &Cells, key: &[u8], stored: Option<&[u8]>) -> Vec<(Key, Option<Vec<u8>>)> {
+    let mut shares = BTreeMap::new();
+    for (cell, sign) in [(cells.get(key), -1), (stored, 1)] {
+        let Some(cell) = cell else { continue };
+        let caller = parse(cell).map_or(0, |stored| stored.pending.caller);
+        // A letter from before there were shares is in none.
+        if caller != 0 {
+            let share = shares.entry(caller).or_insert_with(|| share_of(cells, caller));
+            *share = share.saturating_add_signed(sign * (key.len() + cell.len()) as isize);
+        }
+    }
+    let cell_of = |(caller, bytes): (u64, usize)| (share_key(caller), (bytes > 0).then(|| encode(&bytes).into_vec()));
+    shares.into_iter().map(cell_of).collect()
+}
+
+fn parse(cell: &[u8]) -> Option<Stored> {
+    let (mut stored, rest) = postcard::take_from_bytes::<Stored>(cell).ok()?;
+    stored.pending.caller = decode(rest).unwrap_or(0);
+    Some(stored)
+}
+
 fn read(sender: &Path, cell: &[u8]) -> Stored {
-    decode(cell).unwrap_or_else(|_| {
+    parse(cell).unwrap_or_else(|| {
         let Undelivered { to, event, args, rejection, has_handler } = Undelivered::unreadable(sender, cell);
         let pending = Pending::new(FollowUp { to, method: event, args }, has_handler);
         Stored { pending, rejection, why: String::new(), at_ms: 0 }

@@ -324,6 +324,12 @@ impl FollowUps {
         };
         let report = self.settle_outcomes(core, &id, slot, &mut queue);
         self.renew_expired(core, &id, slot, &mut queue);
+        // Both write whole follow-ups again, and leave the rest to a later batch.
+        if core.state.log.is_full() {
+            self.queues.insert(id.clone(), queue);
+            self.active.push(id);
+            return report;
+        }
         if !queue.is_reporting
             && !self.postponed.is_paused(&id)
             && let Some((key, unsendable)) = self.fill_window(core, &id, slot, &mut queue, was_in_line)
@@ -357,6 +363,7 @@ impl FollowUps {
     /// Acts on the outcomes at the head of a queue, up to the first rejection.
     fn settle_outcomes(&mut self, core: &mut Core, id: &QueueId, slot: Slot, queue: &mut Queue) -> Option<Report> {
         while !queue.is_reporting
+            && !core.state.log.is_full()
             && let Some(Sent { request, seq, outcome: Some(outcome), .. }) =
                 queue.sent.pop_front_if(|sent| sent.outcome.is_some())
         {
@@ -403,6 +410,7 @@ impl FollowUps {
             let key = id.cell(sent.seq);
             // The sender may have been on another shard meanwhile, which took the follow-up further.
             if let Some(Ok(pending)) = core.state.pages[slot].cells.get(&key).map(Pending::decode)
+                && !core.state.log.is_full()
                 && pending.at == sent.at
                 && Destination::next(&pending, &id.key) == *destination
             {

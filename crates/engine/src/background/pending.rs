@@ -1,8 +1,8 @@
 //! A follow-up as it is stored at its sender, until its outcome is known.
 
 use loom_protocol::backup::{DIRECTORY_PREFIX, Extent, RELIST, Restore};
-use loom_protocol::{Encoding, Path, Payload, Rejection};
-use loom_units::stable_hash;
+use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
+use loom_units::{stable_digest, stable_hash};
 use serde::{Deserialize, Serialize};
 
 use super::forwarding::Redirect;
@@ -29,7 +29,10 @@ pub(crate) struct Pending {
     /// The `at` of its calls. It follows the other fields in the cell, and a dead letter has none.
     #[serde(skip)]
     pub(super) at: u64,
-    /// It follows the date in the cell, if there is one.
+    /// The [digest](caller_digest) of the caller of the event that sent it, or zero if that is not known. This and the
+    /// rest follow the date in the cell.
+    #[serde(skip)]
+    pub(super) caller: u64,
     #[serde(skip)]
     pub(super) restored: Option<Restored>,
 }
@@ -51,7 +54,11 @@ pub(super) struct Restored {
 
 impl Pending {
     pub(crate) fn new(follow_up: FollowUp, has_handler: bool) -> Self {
-        Self { follow_up, has_handler, redirect: None, at: 0, restored: None }
+        Self { follow_up, has_handler, redirect: None, at: 0, caller: 0, restored: None }
+    }
+
+    pub(crate) fn sent_for(self, caller: u64) -> Self {
+        Self { caller, ..self }
     }
 
     pub(crate) fn dated(self, at: u64) -> Self {
@@ -99,7 +106,7 @@ impl Pending {
         Undelivered { to, event: method, args, rejection, has_handler: self.has_handler }
     }
 
-    /// A cell from an older backup ends after the follow-up, or before the date.
+    /// A cell from an older backup ends after the follow-up, or before or after the date.
     pub(crate) fn decode(cell: &[u8]) -> Result<Self, Damaged> {
         let (follow_up, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
         if rest.is_empty() {
@@ -108,16 +115,18 @@ impl Pending {
         let ((has_handler, redirect), rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged)?;
         let (at, rest) =
             if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest).map_err(|_| Damaged)? };
-        let restored = if rest.is_empty() { None } else { Some(decode(rest)?) };
-        Ok(Self { follow_up, has_handler, redirect, at, restored })
+        let (caller, restored) = if rest.is_empty() { Default::default() } else { decode(rest)? };
+        Ok(Self { follow_up, has_handler, redirect, at, caller, restored })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        match &self.restored {
-            None => encode(&(self, self.at)).into_vec(),
-            Some(restored) => encode(&(self, self.at, restored)).into_vec(),
-        }
+        encode(&(self, self.at, self.caller, &self.restored)).into_vec()
     }
+}
+
+/// Stands for a caller among those of one address. Nobody can choose a subject that has another's.
+pub(crate) fn caller_digest(caller: &Caller) -> u64 {
+    stable_digest(caller.subject.as_bytes()).wrapping_add(caller.role as u64)
 }
 
 /// A follow-up event that its receiver rejected.

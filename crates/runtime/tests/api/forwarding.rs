@@ -75,6 +75,19 @@ impl House {
         }
     }
 
+    #[event(allow = true)]
+    fn scribble(&self, cx: &Cx, to: Address<Self>, bytes: usize) {
+        cx.send(&to).note("x".repeat(bytes));
+    }
+
+    /// Each calls for two more that are as large, for `rounds` rounds, so ever more are on their way.
+    #[event]
+    fn spread(&self, cx: &Cx<Self>, rumour: String, rounds: u32) {
+        for _ in (0..2).filter(|_| rounds > 0) {
+            cx.send(&cx.address()).spread(rumour.clone(), rounds - 1);
+        }
+    }
+
     #[event]
     fn knock(&self, cx: &Cx, to: Address<Self>, bytes: usize) {
         cx.send(&to).note("x".repeat(bytes));
@@ -228,6 +241,33 @@ fn at_the_bound_of_its_dead_letters_a_context_can_send_no_more_and_loses_none() 
     assert!(declined.code == "handler_failed" && declined.message.contains("DEAD_LETTER_BYTES"), "{declined}");
     knock(B).unwrap();
     assert_eq!(kept(&town, "sender"), [A, A, A, A, B]);
+}
+
+#[test]
+fn a_player_who_fills_a_shared_contexts_dead_letters_stops_only_his_own_sends() {
+    let town = town();
+    let scribble = |player, to, bytes: usize| town.call_as(player, A, "scribble", json!({"to": to, "bytes": bytes}));
+    for _ in 0..4 {
+        scribble("mallory", NOWHERE, 4 << 20).unwrap();
+    }
+    assert!(scribble("mallory", B, 1).unwrap_err().message.contains("DEAD_LETTER_BYTES"));
+    scribble("bob", NOWHERE, 1).unwrap();
+    scribble("bob", B, 2).unwrap();
+    assert_eq!(town.outputs(B), ["xx"]);
+
+    // Nobody gets a second 16 MiB.
+    scribble("eve", NOWHERE, 64 << 10).unwrap();
+    scribble("eve", NOWHERE, 1).unwrap_err();
+    assert_eq!(town.dead_letters().len(), 6);
+}
+
+#[test]
+fn a_context_with_too_many_bytes_on_their_way_can_send_no_more() {
+    let town = town();
+    // The last round would have 192 MiB on its way.
+    town.call(A, "spread", json!({"rumour": "x".repeat(12 << 20), "rounds": 4})).unwrap();
+    let messages = kept(&town, "message");
+    assert!(messages.iter().any(|why| why.to_string().contains("PENDING_FOLLOW_UP_BYTES")), "{messages:?}");
 }
 
 /// The cells are written out as the first release stored them.

@@ -1,0 +1,27 @@
+# features-11: one player stopped a shared context's sends by filling its dead letters
+
+## How it showed
+After 11 s of one player's letters to nobody, another's letter and an account's leaving the town both got `handler_failed` (`features_full_of_dead_letters`).
+
+## Cause
+`DEAD_LETTER_BYTES` was a bound on the address. It held for every caller, and for the follow-ups with which Loom keeps its directory of names.
+
+## Fix
+A follow-up stores a digest of the caller of the event that sent it, and so does its dead letter. An address keeps a cell with each caller's *share* of the bytes, which a restore derives anew.
+From 16 MiB on, it refuses only the callers who have 64 KiB there. Loom's own follow-ups are not held to these bounds.
+
+Dead letters are in the resident page, so there is also a bound on all of them, of 256 MiB. One caller must not reach that with what is already on its way, and pending follow-ups were bounded only by their
+number, so that a page could grow to gigabytes while its receiver was postponed. They are now bounded at 128 MiB too.
+
+Found by reading, and mended with it: a queue wrote up to 128 whole follow-ups again, for redirects or new dates, without looking at the size of the batch. It now leaves the rest to the next batch.
+
+## Test
+`forwarding::a_player_who_fills_a_shared_contexts_dead_letters_stops_only_his_own_sends` and `a_context_with_too_many_bytes_on_their_way_can_send_no_more`, in the runtime's tests.
+The full batch has no test of its own.
+
+## Cost
+- **Format.** A follow-up and a dead letter take about 10 bytes more, and there is a new kind of cell, within format 5 and layout 4. Older cells are read, and count to no caller. So an address that was full under an earlier build takes 64 KiB more from each.
+- **A new limit,** `PENDING_FOLLOW_UP_BYTES`. An event that meets it is rejected, and changes nothing.
+
+## What remains
+A player who can have a shared context's *timer* send the letters uses up the share of that context's timers. `TASKS` and the bounds on pending follow-ups know no callers. The latter free themselves as follow-ups arrive, but parked tasks don't.
