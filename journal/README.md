@@ -159,6 +159,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [features-10: many timers made any new leader depose itself again and again](features-10-many-timers.md)
 - [features-10: a restore woke too many timers in one turn](features-10-turn-of-wakes.md)
 - [features-11: one player stopped a shared context's sends by filling its dead letters](features-11-one-player-fills-dead-letters.md)
+- [features-12: a task whose context kept moving never got its result](features-12-a-result-goes-after-its-task.md)
 - [features-13: two tries that blocked their threads stopped every task of the node](features-13-tries-that-block.md)
 - [features-14: a restore expired its own calls](features-14-restore-expires-itself.md)
 - [features-15: two builds that contradict each other were both let in](features-15-contradictory-builds.md)

@@ -51,6 +51,12 @@ impl World {
     }
 
     #[event]
+    fn wander(&self, from: Name, to: Name) {
+        let parcel = self.towns.get(&from).unwrap().depart(format!("/town:{to}").parse().unwrap());
+        self.towns.get_or_create(&to).admit(parcel);
+    }
+
+    #[event]
     fn raze(&self) {
         self.towns.delete(&name("a"));
     }
@@ -228,6 +234,24 @@ fn a_task_follows_a_change_of_owner_whether_it_is_running_or_parked() {
             task.finish(task.input.parse().unwrap());
         }
         assert_eq!([&world.inspect(ADA)["gems"], &world.inspect("/town:b/player:ada")["gems"]], [0, 3]);
+    }
+}
+
+#[test]
+fn a_result_goes_after_a_context_that_has_changed_owner_since_its_try_began() {
+    for way in [&["a", "b"][..], &["a", "b", "a"], &["a", "b", "c", "b", "a", "d"]] {
+        for world in worlds() {
+            buy(&world, "7");
+            let first = world.tasks::<charge>();
+            for hop in way.windows(2) {
+                world.root().wander(name(hop[0]), name(hop[1]));
+            }
+            let latest = world.tasks::<charge>();
+            first[0].finish(7);
+            latest[0].finish(8);
+            assert_eq!(world.inspect(&format!("/town:{}/player:ada", way[way.len() - 1]))["gems"], 7, "{way:?}");
+            assert!(world.tasks::<charge>().is_empty());
+        }
     }
 }
 

@@ -10,6 +10,7 @@
 mod listing;
 mod queue;
 mod stored;
+mod strays;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -24,6 +25,7 @@ pub use self::listing::{ParkedTask, TaskListing};
 use self::queue::Queue;
 use self::stored::Need;
 pub(crate) use self::stored::StoredTask;
+use self::strays::Stray;
 use super::postponed::{Postponed, Work};
 use crate::core::Core;
 use crate::fair_share::fair_share;
@@ -85,6 +87,9 @@ pub(crate) struct Tasks {
     /// sooner, the next leader would fetch a new result, which no quarantine would know.
     recorded: VecDeque<(u64, TaskRef)>,
     postponed: Postponed<TaskRef>,
+    /// Results that are after their tasks, and those that wait for one to arrive.
+    strays: VecDeque<Stray>,
+    early_results: BTreeMap<TaskRef, Stray>,
 
     /// Contexts whose tasks are not known yet.
     unexamined: BTreeSet<Path>,
@@ -139,7 +144,11 @@ impl Tasks {
     /// Whether there is nothing to do until a cell changes or a move brings one.
     #[inline]
     pub(crate) fn is_empty(&self) -> bool {
-        self.entries.is_empty() && self.parked.is_empty() && self.unexamined.is_empty() && self.queues.is_empty()
+        self.entries.is_empty()
+            && self.parked.is_empty()
+            && self.unexamined.is_empty()
+            && self.queues.is_empty()
+            && self.strays.is_empty()
     }
 
     /// How many tasks are under way.
@@ -159,7 +168,7 @@ impl Tasks {
     }
 
     pub(crate) fn awaits_move(&self) -> bool {
-        !self.arriving.is_empty()
+        !self.arriving.is_empty() || !self.early_results.is_empty()
     }
 
     pub(super) fn postponed(&self) -> &Postponed<TaskRef> {
@@ -221,11 +230,15 @@ impl Tasks {
             let Some(context) = self.unexamined.pop_first() else { break };
             self.examine(&mut core.state, context);
         }
+        for _ in (0..PER_TURN).take_while(|_| !slice.is_over()) {
+            let Some(stray) = self.strays.pop_front() else { break };
+            self.follow_stray(core, stray);
+        }
         for _ in 0..PER_TURN {
             let Some((_, task)) = self.pauses.first().filter(|(until, _)| *until <= core.now.moment) else { break };
             self.set_stage(&task.clone(), Stage::Ready);
         }
-        let mut has_more = !self.unexamined.is_empty();
+        let mut has_more = !self.unexamined.is_empty() || !self.strays.is_empty();
         for kind in Vec::from_iter(self.queues.keys().cloned()) {
             has_more |= self.start_tries(core, &kind, spec_of(&kind));
         }
@@ -233,8 +246,9 @@ impl Tasks {
         has_more || self.deadline() <= core.now.moment
     }
 
-    /// Looks again at the contexts that were arriving, once their moves have ended.
+    /// Looks again at the contexts that were arriving, once their moves have ended, and at the results that wait.
     pub(super) fn tick(&mut self, state: &State) {
+        self.strays.extend(std::mem::take(&mut self.early_results).into_values());
         self.unexamined.extend(self.arriving.extract_if(.., |context| state.arriving_by(context).is_none()));
     }
 
@@ -246,6 +260,12 @@ impl Tasks {
 
     pub(crate) fn handle_try_ending(&mut self, core: &mut Core, id: &TryId, ending: TryEnding) {
         let task = &id.task;
+        let ending = match ending {
+            TryEnding::Finished(result) if result.len() <= limits::TASK_BYTES => {
+                return self.send_after(core.now.moment, task.clone(), result);
+            }
+            ending => ending,
+        };
         // The task may have left since, and even have come back.
         let Some(entry) = self.entries.get_mut(task) else { return };
         let Stage::Running(Running { number, backoff, deadline_ms, .. }) = entry.stage else { return };
@@ -253,10 +273,9 @@ impl Tasks {
             return;
         }
         match ending {
-            TryEnding::Finished(result) if result.len() > limits::TASK_BYTES => {
+            TryEnding::Finished(_) => {
                 self.queue_step(task, TaskStep::Park("its result passed the limit TASK_BYTES".into()));
             }
-            TryEnding::Finished(result) => self.queue_step(task, TaskStep::Record(result)),
             TryEnding::GaveUp(why) => {
                 core.counts.task_failures += 1;
                 self.queue_step(task, TaskStep::Park(format!("it gave up: {why}")));
@@ -340,7 +359,10 @@ impl Tasks {
 
     fn schedule(&mut self, state: &State, task: &TaskRef) {
         if self.entries[task].need == Need::Result {
-            self.set_stage(task, Stage::Ready);
+            match self.early_results.remove(task) {
+                Some(early) => self.queue_step(task, TaskStep::Record(early.found.result.into_vec())),
+                None => self.set_stage(task, Stage::Ready),
+            }
         } else {
             // An empty batch may never be sealed.
             self.recorded.push_back((state.log.open() - u64::from(state.log.bytes() == 0), task.clone()));

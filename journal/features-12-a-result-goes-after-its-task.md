@@ -1,0 +1,22 @@
+# features-12: a task whose context kept moving never got its result
+
+## How it showed
+A context changed owner twice a second, and a try took 1.5 s: "no result after 41 tries", none of which had failed (`features_restless_task`).
+
+## Cause
+The ending of a try was dropped if its task had left since, even if it had come back.
+
+## Fix
+A result counts whichever try it is from, and goes after its task (`background/tasks/strays.rs`). It follows forwarding addresses as a follow-up does, and the map from shard to shard. Where the context may be
+about to arrive, it waits for up to 10 s. A step that was to store a result, and finds that the task has left while it waited for a lock, hands it on likewise.
+
+None of this is stored or repeated. A key is never used twice, and a result is stored only in a cell that lacks one, so a loss costs one more try and a wrong turn costs nothing.
+
+## Test
+`tasks::a_result_goes_after_a_context_that_has_changed_owner_since_its_try_began`, in the runtime's tests, in both placements.
+
+## Cost
+A new message between shards, within version 7.
+
+## What remains
+Each arrival still starts a try, until the first result is in. To wait a timeout first would delay every task whose try was lost, or had not begun. A result is dropped if a namesake lives where its try began.
