@@ -178,6 +178,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [known-2: a deep flood starved callers that keep no connection](known-2-a-flood-starves-http.md)
 - [known-3: many callers together had no bound](known-3-many-callers.md)
 - [known-7: during a rollout, mirrors showed what had been hidden, and left out what they could not read](known-7-mirrors-in-a-rollout.md)
+- [known-8: a follow-up lost its way behind 16 namesakes, or chased its receiver for ever](known-8-follow-ups-that-never-catch-up.md)
 - [known-10: a declaration of `lost` could outlast the node's return](known-10-lost-outlasts-a-return.md)
 - [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)
 - [A hot room stalled for up to 0.75 s, twice, for reasons not established (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)

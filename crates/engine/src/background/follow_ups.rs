@@ -381,7 +381,14 @@ impl FollowUps {
             match redirect {
                 // The sender has been on another shard meanwhile, which took the follow-up further.
                 Some(new) if pending.redirect.as_ref().is_some_and(|known| !new.is_later_than(known)) => {}
+                Some(new) if pending.chase.is_hopeless(core.earliest_ms(), core.retry_window) => {
+                    let why = format!("the context has kept changing owner for a retry window, lately to {}", new.to);
+                    queue.is_reporting = true;
+                    let undelivered = Box::new(pending.into_undelivered(Rejection::new("no_such_context", why)));
+                    return Some(Report { sender: id.sender.clone(), key, undelivered });
+                }
                 Some(new) => {
+                    pending.chase.note_redirect(core.now.unix_ms);
                     pending.redirect = Some(new);
                     core.state.write(slot, Write::Put(&key, &pending.encode()));
                 }

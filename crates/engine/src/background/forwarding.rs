@@ -14,13 +14,11 @@ use loom_protocol::{Outcome, Path, Rejection};
 use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
 
-use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, decode, encode};
+use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, Key, decode, encode, join};
 use crate::state::{Slot, State};
 
 /// The code of the rejection that carries a [`Redirect`]. It passes only between engines.
 const REDIRECTED: &str = "loom.redirected";
-/// How many forwarding addresses an address keeps besides the latest, for contexts that were there before.
-const MAX_EARLIER: usize = 16;
 
 /// Where a context went when it changed owner.
 #[derive(Serialize, Deserialize)]
@@ -124,7 +122,8 @@ impl Receiver {
         if Journey::of_resident(cells).is_some_and(|resident| resident.id == sought.id) {
             return Self::Here;
         }
-        let mut departures = latest_departure(cells).into_iter().chain(earlier_departures(cells));
+        let earlier = [&earlier_key(sought)[..], EARLIER_FORWARDINGS].map(|key| cells.get(key).map(departures_in));
+        let mut departures = latest_departure(cells).into_iter().chain(earlier.into_iter().flatten().flatten());
         departures.find(|(_, journey)| journey.id == sought.id && journey.leg > sought.leg).map_or(Self::Unknown, moved)
     }
 }
@@ -133,40 +132,47 @@ fn latest_departure(cells: &Cells) -> Option<Departure> {
     decode(cells.get(FORWARDING)?).ok()
 }
 
-/// The newest is first.
-fn earlier_departures(cells: &Cells) -> Vec<Departure> {
-    cells.get(EARLIER_FORWARDINGS).and_then(|cell| decode(cell).ok()).unwrap_or_default()
+/// The cell that says where this context last went from an address that another has come to since.
+fn earlier_key(journey: Journey) -> Key {
+    join(&[EARLIER_FORWARDINGS, &journey.id.to_be_bytes()])
 }
 
-/// The new [`EARLIER_FORWARDINGS`] of an address to which a context has just come, if it displaces the forwarding
+/// What an [`EARLIER_FORWARDINGS`] cell holds. It is one, but an earlier build kept up to 16 under that key alone, the newest first.
+fn departures_in(cell: &[u8]) -> Vec<Departure> {
+    decode(cell).unwrap_or_default()
+}
+
+/// The new [`EARLIER_FORWARDINGS`] cell of an address to which a context has just come, if it displaces the forwarding
 /// address of another.
-pub(crate) fn displaced_forwardings(cells: &Cells) -> Option<Vec<u8>> {
+pub(crate) fn displaced_forwarding(cells: &Cells) -> Option<(Key, Vec<u8>)> {
     let latest = latest_departure(cells)?;
     if Journey::of_resident(cells).is_some_and(|resident| resident.id == latest.1.id) {
         return None;
     }
-    let mut departures = earlier_departures(cells);
-    departures.retain(|(_, journey)| journey.id != latest.1.id);
-    departures.insert(0, latest);
-    departures.truncate(MAX_EARLIER);
-    Some(encode(&departures).into_vec())
+    Some((earlier_key(latest.1), encode(&vec![latest]).into_vec()))
 }
 
 /// The cells of an address's forwarding addresses, as if none had been left before `now_ms`.
-pub(crate) fn renewed_forwardings(cells: &Cells, now_ms: u64) -> Vec<(&'static [u8], Vec<u8>)> {
+pub(crate) fn renewed_forwardings(cells: &Cells, now_ms: u64) -> Vec<(Key, Vec<u8>)> {
     let renew = |(Forwarding { to, since_ms }, journey): Departure| {
         (Forwarding { to, since_ms: since_ms.max(now_ms) }, journey)
     };
-    let latest = latest_departure(cells).map(|latest| (FORWARDING, encode(&renew(latest)).into_vec()));
-    let earlier: Vec<_> = earlier_departures(cells).into_iter().map(renew).collect();
-    let earlier = (!earlier.is_empty()).then(|| (EARLIER_FORWARDINGS, encode(&earlier).into_vec()));
+    let latest = latest_departure(cells).map(|latest| (FORWARDING.into(), encode(&renew(latest)).into_vec()));
+    let earlier = cells.scan(EARLIER_FORWARDINGS).map(|(key, cell)| {
+        let departures: Vec<_> = departures_in(cell).into_iter().map(renew).collect();
+        (Key::from(key), encode(&departures).into_vec())
+    });
     latest.into_iter().chain(earlier).collect()
 }
 
-/// Drops an address's earlier forwarding addresses once all of them were left before `cutoff`.
+/// Drops an address's earlier forwarding addresses that were left before `cutoff`, as far as the batch has room.
 pub(super) fn forget_earlier(state: &mut State, slot: Slot, cutoff: u64) {
-    let departures = earlier_departures(&state.pages[slot].cells);
-    if departures.first().is_some_and(|(newest, _)| newest.since_ms < cutoff) {
-        state.write(slot, Write::Remove(EARLIER_FORWARDINGS));
+    let is_old = |cell| departures_in(cell).first().is_none_or(|(newest, _)| newest.since_ms < cutoff);
+    let old = state.pages[slot].cells.scan(EARLIER_FORWARDINGS).filter(|&(_, cell)| is_old(cell));
+    for key in old.map(|(key, _)| Key::from(key)).collect::<Vec<_>>() {
+        if state.log.is_full() {
+            break;
+        }
+        state.write(slot, Write::Remove(&key));
     }
 }

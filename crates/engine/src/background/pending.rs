@@ -1,5 +1,7 @@
 //! A follow-up as it is stored at its sender, until its outcome is known.
 
+use std::time::Duration;
+
 use loom_protocol::backup::{DIRECTORY_PREFIX, Extent, RELIST, Restore};
 use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
 use loom_units::{stable_digest, stable_hash};
@@ -34,7 +36,34 @@ pub(crate) struct Pending {
     #[serde(skip)]
     pub(super) caller: u64,
     #[serde(skip)]
+    pub(super) chase: Chase,
+    #[serde(skip)]
     pub(super) restored: Option<Restored>,
+}
+
+/// How long a follow-up has been after its receiver. One that moves on before each sending arrives can't be caught.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Chase {
+    redirects: u32,
+    /// When it had the first, in Unix ms.
+    since_ms: u64,
+}
+
+impl Chase {
+    /// With fewer, it was an outage that took the time.
+    const LEAST_REDIRECTS: u32 = 16;
+
+    pub(super) fn note_redirect(&mut self, now_ms: u64) {
+        if self.redirects == 0 {
+            self.since_ms = now_ms;
+        }
+        self.redirects = self.redirects.saturating_add(1);
+    }
+
+    pub(super) fn is_hopeless(self, now_ms: u64, retry_window: Duration) -> bool {
+        let lasted = Duration::from_millis(now_ms.saturating_sub(self.since_ms));
+        self.redirects >= Self::LEAST_REDIRECTS && lasted > retry_window
+    }
 }
 
 /// What a follow-up knows of the restores that it has come through.
@@ -54,7 +83,7 @@ pub(super) struct Restored {
 
 impl Pending {
     pub(crate) fn new(follow_up: FollowUp, has_handler: bool) -> Self {
-        Self { follow_up, has_handler, redirect: None, at: 0, caller: 0, restored: None }
+        Self { follow_up, has_handler, redirect: None, at: 0, caller: 0, chase: Chase::default(), restored: None }
     }
 
     pub(crate) fn sent_for(self, caller: u64) -> Self {
@@ -77,7 +106,7 @@ impl Pending {
             extent.without.sort();
             extent.without.dedup();
         }
-        Self { restored: Some(Restored { id, extent, is_lost: false }), ..self }
+        Self { restored: Some(Restored { id, extent, is_lost: false }), chase: Chase::default(), ..self }
     }
 
     /// Whether it was sent by name, or tells the directory of names of a change.
@@ -115,12 +144,12 @@ impl Pending {
         let ((has_handler, redirect), rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged)?;
         let (at, rest) =
             if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest).map_err(|_| Damaged)? };
-        let (caller, restored) = if rest.is_empty() { Default::default() } else { decode(rest)? };
-        Ok(Self { follow_up, has_handler, redirect, at, caller, restored })
+        let (caller, chase, restored) = if rest.is_empty() { Default::default() } else { decode(rest)? };
+        Ok(Self { follow_up, has_handler, redirect, at, caller, chase, restored })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        encode(&(self, self.at, self.caller, &self.restored)).into_vec()
+        encode(&(self, self.at, self.caller, self.chase, &self.restored)).into_vec()
     }
 }
 

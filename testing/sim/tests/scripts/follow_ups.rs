@@ -270,27 +270,32 @@ fn arrives_behind(namesakes: u64) -> Result<bool, Violation> {
     Ok(received(&mut stage, Seat(0, 10, 1))? == [1])
 }
 
-/// The control of the next, whose bug is still open.
 #[test]
 fn one_finds_its_way_past_an_address_that_ten_namesakes_have_left() {
     assert!(arrives_behind(10).unwrap());
 }
 
 #[test]
-#[should_panic(expected = "known-8")]
 fn one_finds_its_way_past_an_address_that_twenty_namesakes_have_left() {
-    assert!(arrives_behind(20).unwrap(), "known-8: the forwarding address was dropped within the retry window");
+    assert!(arrives_behind(20).unwrap(), "the forwarding address was dropped within the retry window");
 }
 
 /// Whether a letter is received or kept as a dead letter within a minute, if its rider hops so often just ahead of it.
+/// It must go after him for a retry window, which is therefore less than that minute.
 fn ends_behind(hops: usize) -> Result<bool, Violation> {
-    let mut stage = stage()?;
+    let mut shape = Shape::of(7);
+    shape.tuning.retry_window = ms(20_000);
+    let mut stage = stage_in(&shape)?;
+    let window_ends = stage.cluster.time() + shape.tuning.retry_window;
     let (mut seat, mut other) = (OLD, NEW);
     stage.cluster.hold(is_follow_up);
     write(&mut stage, OLD, 1, 1, Fallback::Nothing)?;
     stage.await_held()?;
     // Each sending is under way for up to 200 ms, and the rider changes owner once in that time.
     for round in 0..300 {
+        if round % 10 == 0 && stage.cluster.time() < window_ends {
+            assert!(stage.dead_letters()?.is_empty(), "it was given up within the retry window");
+        }
         stage.run_for(ms(200))?;
         let camp = if seat == OLD { OLD_CAMP } else { NEW_CAMP };
         if round < hops && stage.cluster.held().iter().any(|packet| packet.to == camp) {
@@ -303,14 +308,12 @@ fn ends_behind(hops: usize) -> Result<bool, Violation> {
     Ok(received(&mut stage, seat)? == [1] || !stage.dead_letters()?.is_empty())
 }
 
-/// The control of the next, whose bug is still open.
 #[test]
 fn one_catches_up_with_a_receiver_that_comes_to_rest() {
     assert!(ends_behind(10).unwrap());
 }
 
 #[test]
-#[should_panic(expected = "known-8")]
-fn one_catches_up_with_a_receiver_that_never_rests() {
-    assert!(ends_behind(usize::MAX).unwrap(), "known-8: after a minute it is neither applied nor a dead letter");
+fn one_whose_receiver_never_rests_ends_after_a_retry_window() {
+    assert!(ends_behind(usize::MAX).unwrap(), "after a minute it is neither applied nor a dead letter");
 }
