@@ -35,4 +35,4 @@ Not running the upgrade on an empty root would skip it for a root of version 1 w
 Its tests pass. Two cases are open, each with a test in `crates/runtime/tests/api/restores.rs` that is expected to fail.
 
 - restore-4: a root whose upgrade creates children is `not_empty` once anything has read it.
-- tasks-1: a context whose state is full of tasks can't be deleted until some have ended, since the deletion writes each again as an orphan.
+- tasks-1: a context whose state is full of tasks can't be deleted until some have ended, since the deletion writes each again as an orphan. It has [since been fixed](tasks-1-deleting-a-context-full-of-tasks.md).

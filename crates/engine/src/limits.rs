@@ -43,6 +43,9 @@ const _: () = assert!(DEAD_LETTER_BYTES + PENDING_FOLLOW_UP_BYTES + EVENT_BYTES 
 pub const TASKS: i128 = 100_000;
 /// The bytes of a task's input, and of its result. A task with a longer result is parked.
 pub const TASK_BYTES: usize = 1 << 20;
+/// The bytes of the tasks that one event parks by deleting their contexts. They don't count as [`EVENT_BYTES`], so that a
+/// context can be deleted though its state is full of tasks, each of which then gets a reason.
+pub const DELETED_TASK_BYTES: usize = STATE_BYTES + (16 << 20);
 /// The bytes of the tasks that deleted contexts have left at one address. From here on no task can be started there,
 /// until an operator has retried or discarded some.
 pub const ORPHANED_TASK_BYTES: i128 = 16 << 20;

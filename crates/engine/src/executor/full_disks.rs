@@ -27,7 +27,9 @@ impl Executor {
     #[inline]
     pub(super) fn fits_on_disks(&self, core: &Core, job: &Job, mark: usize, result: &RunResult) -> bool {
         let (limits, recorded) = (&core.log_limits, recorded_bytes(job, result));
-        if limits.growth >= Growth::Events && self.runner.footprint.spent.written_bytes + recorded <= limits.event_bytes
+        let spent = &self.runner.footprint.spent;
+        if limits.growth >= Growth::Events
+            && spent.written_bytes + spent.deleted_task_bytes + recorded <= limits.event_bytes
         {
             return true;
         }

@@ -117,6 +117,15 @@ impl Run {
         orphans
     }
 
+    /// Stores one of those. It counts against a limit of its own, and not as written by the handler.
+    pub(super) fn leave_orphan(&mut self, slot: Slot, key: TaskKey, stored: &[u8]) {
+        let written = std::mem::take(&mut self.footprint.spent.written_bytes);
+        self.write_orphan(slot, key, Some(stored));
+        let spent = &mut self.footprint.spent;
+        spent.deleted_task_bytes += std::mem::replace(&mut spent.written_bytes, written);
+        self.check_spending();
+    }
+
     /// Stores or removes an orphan, and keeps the sum of their sizes.
     pub(super) fn write_orphan(&mut self, slot: Slot, key: TaskKey, stored: Option<&[u8]>) {
         let cell = key.orphan_cell();

@@ -533,7 +533,6 @@ async fn haul(_task: &Task, _load: String) -> Result<bool, Retry> {
 }
 
 #[test]
-#[should_panic(expected = "tasks-1")]
 fn a_context_that_is_full_of_tasks_can_be_deleted() {
     let mut world = World::with_towns(&["a"]);
     let mut bytes = 1_000_000;
@@ -543,5 +542,6 @@ fn a_context_that_is_full_of_tasks_can_be_deleted() {
         }
     }
     let razed = world.call::<IgnoredAny>("/", "raze", json!({"town": "a"}));
-    assert!(razed.is_ok(), "tasks-1: {razed:?}");
+    assert!(razed.is_ok(), "{razed:?}");
+    assert!(world.shards.parked_tasks().len() >= 128 && world.shards.tries().is_empty());
 }
