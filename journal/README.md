@@ -180,6 +180,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [known-7: during a rollout, mirrors showed what had been hidden, and left out what they could not read](known-7-mirrors-in-a-rollout.md)
 - [known-8: a follow-up lost its way behind 16 namesakes, or chased its receiver for ever](known-8-follow-ups-that-never-catch-up.md)
 - [known-10: a declaration of `lost` could outlast the node's return](known-10-lost-outlasts-a-return.md)
+- [known-11: follow-ups kept a context's clients out](known-11-follow-ups-kept-clients-out.md)
 - [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)
 - [A hot room stalled for up to 0.75 s, twice, for reasons not established (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)
 - [paths-1, paths-2, P114: paths of over 700 bytes got the wrong answers](paths-1-paths-2-long-paths.md)

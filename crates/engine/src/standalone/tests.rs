@@ -583,6 +583,32 @@ fn homes_that_wait_for_another_shard_narrow_no_window_of_others() {
 }
 
 #[test]
+fn a_flood_of_follow_ups_keeps_no_client_out_of_their_receiver() {
+    let mut swamp = Swamp::new();
+    let like = swamp.offer(1, 0);
+    for sender in 0..10_000 {
+        let request = Request {
+            id: RequestId(u64::MAX - sender),
+            purpose: Purpose::FollowUp,
+            caller: Caller { subject: format!("/kind:{sender}").into(), role: Role::Server },
+            call: Call { client: "".into(), ..like.call.clone() },
+            number: None,
+            ..like.clone()
+        };
+        let message = Incoming::Shard(ROOT_SHARD, BetweenShards::FollowUp(Rc::new(request)));
+        swamp.world.shards[0].engine.handle(swamp.world.now, message);
+    }
+    for client in 2..10 {
+        swamp.run_for(200);
+        let call = swamp.offer(client, 0);
+        swamp.run_for(100);
+        let responses = swamp.responses_to(&call);
+        // It has run, and found no context there.
+        assert!(matches!(responses[..], [Response::Done(Outcome::Rejected(..))]), "{responses:?}");
+    }
+}
+
+#[test]
 fn a_turn_of_slow_handlers_ends_in_time() {
     thread_local!(static READINGS: std::cell::Cell<u64> = const { std::cell::Cell::new(0) });
     let mut swamp = Swamp::new();
