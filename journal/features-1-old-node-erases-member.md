@@ -25,7 +25,6 @@ never tell the decoder what they skip. The stored schema now has each member's d
 ## Attempts that were given up
 - **Always putting unknown members back.** After `weapon.set(other)` or a swap, the enchantment would be on the wrong sword. Bytes can't tell that from `set(changed)`.
 - **Answering `unavailable` in place of the rejection.** The client's whole session would wait for the rest of the rollout, and after a rollback until its call expires.
-- **Refusing a new argument in an owner's call.** Every rollout that adds one would then fail events. It is not stored, so it is ignored as a client's is.
 
 ## Test
 `runtime/tests/api/rollouts.rs` has five tests, for members, parts, refusals, timers and tasks. The simulator's `rollouts::a_new_member_is_not_dropped_on_its_way_to_or_from_an_old_node`
@@ -35,10 +34,6 @@ has two builds side by side. All fail on the earlier code.
 Each write looks at one list, which is empty for the latest build. An old node decodes and encodes a value of an affected field once more, and scans it. The third row above is a failed event
 during a rollout, where there used to be a loss. It takes a member that is not at its default, and an old node that comes to hold such a value.
 
-## What is left
-- `update(|value| *value = other)` on an old node leaves the old value's new members with `other`, since that can't be told from a change in place.
-- A shard learns only by gossip of a build that has never written there. A follow-up or a call that outruns that gossip is not checked.
-
 ## A second opinion
 `features_new_member` still passes. Three more ways to lose or change a value were found and mended. Each has a test in `runtime/tests/api/rollouts.rs` that failed before.
 
@@ -47,5 +42,21 @@ during a rollout, where there used to be a loss. It takes a member that is not a
 - **A member was taken to have its namesake's default,** if the schema lacks its own, as with `skip_serializing_if`. A default that is not known now agrees with no other.
 - **An item of a set was taken for another** that the old build sorts into its place, and was stored with that one's members. A write must now keep exactly what is unknown, and no more.
 
-What is still open has tests that are expected to fail, there and in the simulator's `rollouts`: an assignment within `update`, a copy (which lacks the member, while the original keeps it), a call that outruns the gossip,
-a call's new argument, and the rejection of `set`, `take` and `remove`. The last breaks the promise of a rollout with no failed event, but is better than the loss that it replaces.
+## Copies, assignments, arguments, and calls that outrun the gossip
+Each of these had a test that was expected to fail, and now passes.
+
+- **A copy lacked the member.** A run now notes each member that it has read a value without, and in which cell. It is rejected if it then stores, sends or passes on a struct that a later build would give that member, and that was
+  not there before. Such a struct is known by its required members. In the cell that the member came from, only an unchanged copy is refused, since a list must be able to gain items. The test is `no_copy_lacks_the_new_members_of_its_original`.
+- **An assignment within `update` inherited the member.** `#[loom::events]` finds `*value = ..`, `mem::replace`, `swap`, `take` and `clone_from` in such a closure (`macros/src/assignments.rs`), and the write then counts as a `set`.
+- **A call's new argument was ignored,** so that an owner could debit gems which its child never credited. A client's or an owner's call is now rejected unless the argument is at its default. What no build knows is still ignored.
+- **A call between shards outran the gossip about its build.** Calls, their answers and follow-ups now name their sender's build, and the later kinds whose follow-ups it may be passing on. A lane that has not heard of all of those drops the
+  message, which is sent again. The script used to withhold the gossip for good, and now does so for 3 s, since the call waits for it.
+
+This costs about 10 bytes in each such message, which changes peer protocol 7 before its release. The first calls of a new build wait for its gossip. More events are rejected during a rollout: also those that read a value whose new member is in use
+and then make a fresh struct of its type.
+
+## What remains, and why
+An old build's `|purse| purse.coins = 0` and `|purse| *purse = Purse::default()` can compile to the same code, and the new build's differ. So nothing at run time can be right for both, short of refusing both, which would fail the commonest event
+of a rollout. Only the source tells, and a macro does not see that of other functions, such as `Purse::reset`. That case has a test that is expected to fail. A changed copy within one value can't be told from a new item in the same way.
+
+The rejections break the promise of a rollout with no failed event, and have such a test too. An old build can't compute what the new one would, so the only other way is to wait for a new node, which is the second attempt above.

@@ -24,11 +24,16 @@ The simulator's `rollouts::a_retry_gets_its_first_result_at_a_node_of_any_build`
 Those two errors take a commit when a leader gives them, as they now are for an event that any earlier build had. Requests between nodes have a new purpose.
 
 ## What is left
-A gateway knows of other builds by gossip. One that has been cut off since before the deploy still answers `unknown_event`. It can find an unknown event's home only if that is an argument or a member of one.
+A gateway can find an unknown event's home only if that is an argument or a member of one.
 Records of earlier releases have no events, so the first deploy on this release is not covered.
 
 ## A second opinion
 Both reproductions still pass. On three processes, a player sent a servers' new event to the old node, for contexts that exist, that don't, and in the directory of names, also with a server's client and `seq`. Each was refused, nothing ran, and he got nobody's record.
 The refusal does show which node leads the path's shard, by its `via`, and takes a commit there.
 
-The gateway that has not heard of the new build has a script in `rollouts` that is expected to fail.
+## The gateway that has not heard of the new build
+It knew of other builds only by gossip, so one that had been cut off since before the deploy still answered `unknown_event`. Now no gateway gives that answer, or `bad_request` for arguments, by itself: it sends every such call on
+unadmitted. A leader that would look for the record at another home than the gateway named answers `unavailable`. `a_gateway_that_has_not_heard_of_the_new_build_does_not_deny_its_events` was expected to fail, and passes.
+
+Each such refusal now takes a commit at the target's shard, also for a player who may call nothing there, and waits while that shard is down. One gap is left, by reading: if the event has a home on another shard, and the target's leader
+can commit but has not heard of the build either, nobody looks there.

@@ -3,6 +3,7 @@
 use loom_engine::{BetweenShards, FromGateway, GatewayId, Route, ToGateway};
 use loom_units::{LaneKey, LogIndex, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::timing::{Activity, Served, Stages, Usage};
 
@@ -23,6 +24,9 @@ pub(crate) struct Header {
     pub(crate) turn: Usage,
 }
 
+/// The builds that may have written the values in a message: the id of its sender's, and the digests of kinds of later ones.
+pub(crate) type Authors = SmallVec<[u64; 1]>;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Envelope {
     /// Between two replicas of a shard.
@@ -31,8 +35,8 @@ pub(crate) enum Envelope {
     FromGateway(ShardId, FromGateway),
     /// From a shard's engine, for the receiving lane's gateway.
     ToGateway(ShardId, ToGateway),
-    /// From one shard's engine to another's.
-    Between { from: ShardId, to: ShardId, message: BetweenShards },
+    /// From one shard's engine to another's. It is dropped unless the receiver has heard of its `authors`.
+    Between { from: ShardId, to: ShardId, message: BetweenShards, authors: Authors },
     /// Asks a replica who leads its shard, and perhaps for the shard's map.
     Lookup { shard: ShardId, with_map: bool },
     /// What a replica knows of its shard. It answers a lookup, or an envelope for an engine that is not here.
@@ -176,7 +180,7 @@ mod tests {
         assert_eq!(postcard::to_stdvec(&header()).unwrap(), [1, 2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
 
         let (shard, to) = (ShardId(5), ShardId(6));
-        let between = |message| Envelope::Between { from: shard, to, message };
+        let between = |message| Envelope::Between { from: shard, to, message, authors: Authors::new() };
         let attempt = AttemptId { shard, term: Term(7), number: 8 };
         let leader_info = LeaderInfo { shard, term: Term(6), serving: true, members: vec![NodeId(7)], map: None };
         let allowances = Box::new(Allowances { shard: Allowance(-1), units: vec![(Path::root(), Allowance(6))] });

@@ -3,6 +3,7 @@
 //! They only write what follows from an author's types: tables of methods, structs of arguments and typed references.
 //! All behaviour lives in the library.
 
+mod assignments;
 mod context;
 mod data;
 mod events;

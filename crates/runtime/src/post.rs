@@ -187,6 +187,7 @@ impl Post for Alarm<'_> {
     ) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         read_back_arguments(self.scope, method, &args, are_unchanged);
+        self.scope.check_sent_copy(&self.scope.path(), method, &args.bytes);
         let timer = loom_engine::Timer {
             due: 0,
             every: None,

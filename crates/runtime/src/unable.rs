@@ -1,9 +1,10 @@
 //! The way out of an event that needs another build.
 
+use std::cell::Cell;
 use std::fmt::Display;
 
 use loom_engine::{Novelty, Scope};
-use loom_protocol::Payload;
+use loom_protocol::{Encoding, Payload};
 
 /// Ends an event that this build can't run, naming the context. See [`loom_engine::Failure::Unable`].
 #[cold]
@@ -26,6 +27,28 @@ pub(crate) fn check_whole(scope: &Scope, novelty: &Novelty, what: &str, came: &[
 #[inline]
 pub fn check_arguments(scope: &Scope, method: &str, args: &Payload, knows: impl FnOnce() -> Vec<u8>) {
     if let Some(novelty) = scope.novelty_in_arguments(method) {
-        check_whole(scope, &novelty, &format!("the arguments of `{method}`"), &args.bytes, &knows());
+        let mut came = Vec::new();
+        if let Err(error) = args.write_as(Encoding::Binary, &mut came) {
+            fail(scope, format_args!("the arguments of `{method}` can't be checked for a later build's: {error}"));
+        }
+        check_whole(scope, &novelty, &format!("the arguments of `{method}`"), &came, &knows());
     }
+}
+
+thread_local! {
+    static HAS_ASSIGNED: Cell<bool> = const { Cell::new(false) };
+}
+
+/// A closure that was given to `update` is about to assign to its whole value. `#[loom::events]` finds that in its source,
+/// since nothing at run time tells it from a change in place.
+#[inline]
+pub fn note_assignment() {
+    HAS_ASSIGNED.set(true);
+}
+
+/// Runs `change`, and says whether it has assigned to a whole value.
+pub(crate) fn watch_assignments<R>(change: impl FnOnce() -> R) -> (R, bool) {
+    let outer = HAS_ASSIGNED.replace(false);
+    let result = change();
+    (result, HAS_ASSIGNED.replace(outer))
 }

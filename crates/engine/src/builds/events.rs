@@ -18,8 +18,6 @@ pub(super) struct Events(BTreeMap<String, BTreeMap<String, ForeignEvent>>);
 struct ForeignEvent {
     /// Whether this build has it at all.
     is_known: bool,
-    /// Whether the other takes arguments that this one can't read.
-    takes_more: bool,
     /// The expression that names the home where its retry records are.
     home: Option<String>,
 }
@@ -34,9 +32,9 @@ impl Events {
                 let takes_more = kind.is_some_and(|kind| kind.unread_in_method(other, name).is_some());
                 if takes_more || event.is_none_or(|event| event.home != theirs.home) {
                     let home = theirs.home.clone().filter(|_| !other.runs_at_target(name, remembered));
-                    let foreign = ForeignEvent { is_known: event.is_some(), takes_more, home };
+                    let foreign = ForeignEvent { is_known: event.is_some(), home };
                     let of_name = events.0.entry(name.clone()).or_default();
-                    of_name.entry(other.name.clone()).or_insert(foreign).takes_more |= takes_more;
+                    of_name.entry(other.name.clone()).or_insert(foreign);
                 }
             }
         }
@@ -48,7 +46,8 @@ impl Builds {
     /// A call's purpose, and its home if that is not its target. `admit` gives this build's own
     /// [verdict](crate::Application::admit).
     ///
-    /// If another build may have admitted an earlier copy that this one can't, the call is [`Purpose::Unadmitted`].
+    /// If another build may have admitted an earlier copy that this one can't, the call is [`Purpose::Unadmitted`]. That may be a
+    /// build of which this node has not heard, so only a shard can deny that there is such an event, or such arguments.
     #[inline]
     pub fn admit(
         &self,
@@ -56,11 +55,14 @@ impl Builds {
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Result<(Purpose, Option<Path>), CallError> {
         let verdict = guarded(admit);
-        let Some(event) = self.foreign_event(call) else { return verdict.map(|home| (Purpose::Event, home)) };
+        let event = self.foreign_event(call);
+        let is_known = event.is_none_or(|event| event.is_known);
         match verdict {
-            Ok(home) if event.is_known => Ok((Purpose::Event, home.filter(|_| event.home.is_some()))),
-            Err(error) if event.is_known && !(event.takes_more && error.code == ErrorCode::BadRequest) => Err(error),
-            _ => Ok((Purpose::Unadmitted, event.home.as_ref().and_then(|home| home_of(call, home)))),
+            Ok(home) if is_known => Ok((Purpose::Event, home.filter(|_| event.is_none_or(|it| it.home.is_some())))),
+            Err(error) if is_known && !matches!(error.code, ErrorCode::UnknownEvent | ErrorCode::BadRequest) => {
+                Err(error)
+            }
+            _ => Ok((Purpose::Unadmitted, event.and_then(|event| home_of(call, event.home.as_ref()?)))),
         }
     }
 
@@ -74,7 +76,7 @@ impl Builds {
         let verdict = guarded(admit);
         match self.admit(call, || verdict.clone()) {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
-            Ok((Purpose::Event, _)) => {
+            Ok((_, wanted)) if wanted.as_ref() != home => {
                 Some(CallError::new(ErrorCode::Unavailable, "the node's build can't tell where this event runs"))
             }
             _ => verdict.err().or_else(|| Some(CallError::new(ErrorCode::UnknownEvent, "this build has no such kind"))),

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use loom_protocol::message_pack::{Token, Tokens};
-use loom_protocol::schema::Member;
+use loom_protocol::schema::MemberOf;
 use loom_protocol::{Encoding, Payload};
 use serde_json::Value;
 
@@ -19,29 +19,105 @@ const WIDE_FLOAT: &str = "an f64";
 pub struct Novelty {
     /// The names of their members, each with its default if they agree on one.
     members: BTreeMap<String, Option<Value>>,
-    /// Whether this build's type for the place is a struct.
-    is_struct: bool,
+    /// For each of those names, the required members of each struct that has it. They tell that struct from others.
+    companions: BTreeMap<String, BTreeSet<Vec<String>>>,
+    place: Place,
+}
+
+/// What holds the values of a [`Novelty`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
+    /// A field whose type in this build is a struct.
+    Struct,
+    /// A client's arguments. JSON does not say how wide a number is.
+    ClientsCall,
+    Other,
 }
 
 type Counts<'a> = BTreeMap<&'a str, i64>;
 
 impl Novelty {
     /// From the members of each build of which this one does not read all. None if there is no such build.
-    pub(super) fn of(builds: &[Vec<(&str, &Member)>], is_struct: bool) -> Option<Rc<Self>> {
+    pub(super) fn of(builds: &[Vec<MemberOf<'_>>], place: Place) -> Option<Rc<Self>> {
         let mut defaults: BTreeMap<&str, BTreeSet<Option<&String>>> = BTreeMap::new();
-        for (name, member) in builds.iter().flatten() {
+        let mut companions: BTreeMap<String, BTreeSet<Vec<String>>> = BTreeMap::new();
+        for &(name, all) in builds.iter().flatten() {
+            let required = all.iter().filter(|(other, it)| it.required && *other != name);
+            companions.entry(name.to_owned()).or_default().insert(required.map(|(name, _)| name.clone()).collect());
+            let member = &all[name];
             // A default that the schema does not give agrees with no other.
             defaults.entry(name).or_default().extend((!member.required).then_some(member.default.as_ref()));
         }
         let agreed =
             |all: BTreeSet<Option<&String>>| serde_json::from_str((*all.first().filter(|_| all.len() == 1)?)?).ok();
         let members = defaults.into_iter().map(|(name, all)| (name.to_owned(), agreed(all))).collect();
-        (!builds.is_empty()).then(|| Rc::new(Self { members, is_struct }))
+        (!builds.is_empty()).then(|| Rc::new(Self { members, companions, place }))
     }
 
     /// The name of something that the value which `came` has, and that is missing from what this build `knows` of it.
     pub fn lost(&self, came: &[u8], knows: &[u8]) -> Option<&str> {
-        self.surplus(came, knows).into_keys().next()
+        self.all_lost(came, knows).next()
+    }
+
+    /// All such names.
+    pub fn all_lost<'a>(&'a self, came: &[u8], knows: &[u8]) -> impl Iterator<Item = &'a str> + use<'a> {
+        self.surplus(came, knows).into_keys()
+    }
+
+    /// Whether `new` has a struct that `before` had not, and that a later build would give this `member`. It may be a copy of
+    /// one that was read without it. The outermost struct is none if it was changed `in_place`.
+    pub(crate) fn may_hold_copy(&self, member: &str, before: &[u8], new: &[u8], in_place: bool) -> bool {
+        !self.added_structs(member, before, new, in_place).is_empty()
+    }
+
+    /// Whether the values here are structs, and so can be changed in place.
+    pub(crate) fn holds_structs(&self) -> bool {
+        self.place == Place::Struct
+    }
+
+    /// The structs that a later build would give this `member`, and that are more often in `new` than in `before`.
+    fn added_structs<'a>(&self, member: &str, before: &[u8], new: &'a [u8], in_place: bool) -> Vec<&'a [u8]> {
+        let mut left: BTreeMap<&[u8], usize> = BTreeMap::new();
+        self.structs_for(member, before).into_iter().for_each(|it| *left.entry(it).or_default() += 1);
+        let mut added = self.structs_for(member, new);
+        added.retain(|it| match left.get_mut(it) {
+            _ if in_place && it.len() == new.len() => false,
+            Some(count @ 1..) => {
+                *count -= 1;
+                false
+            }
+            _ => true,
+        });
+        added
+    }
+
+    /// The structs in `value`, at any depth, that a later build would give this `member`.
+    fn structs_for<'a>(&self, member: &str, value: &'a [u8]) -> Vec<&'a [u8]> {
+        let Some(companions) = self.companions.get(member) else { return Vec::new() };
+        let (mut found, mut open) = (Vec::new(), vec![value]);
+        while let Some(next) = open.pop() {
+            match Parts::of(next) {
+                Parts::Map(entries) => {
+                    let has = |name: &String| entries.iter().any(|(key, _)| text_of(key) == Some(name));
+                    found.extend(companions.iter().any(|names| names.iter().all(has)).then_some(next));
+                    open.extend(entries.into_iter().flat_map(|(key, value)| [key, value]));
+                }
+                Parts::Array(items) => open.extend(items),
+                Parts::F64(_) | Parts::Other => {}
+            }
+        }
+        found
+    }
+
+    /// Whether `new` has a further copy of a struct that `came` with this `member`.
+    fn repeats(&self, member: &str, (came, knows): (&[u8], &[u8]), new: &[u8]) -> bool {
+        let originals = self.structs_for(member, came);
+        self.added_structs(member, knows, new, true).into_iter().any(|added| {
+            let is_its_original = |original: &&[u8]| {
+                covers(original, added, &|key| self.is_member(key)) && self.lost(original, added).is_some()
+            };
+            originals.iter().any(is_its_original)
+        })
     }
 
     /// What to store when this build has made `new` of a value: `new` with all that the build does not know of the old one.
@@ -55,8 +131,11 @@ impl Novelty {
         if unknown.is_empty() {
             return Ok(new.to_vec());
         }
+        if let Some(name) = unknown.keys().find(|name| self.repeats(name, (came, knows), new)) {
+            return Err(name);
+        }
         let mut merged = Vec::new();
-        self.merge((came, knows), new, in_place && self.is_struct, &mut merged);
+        self.merge((came, knows), new, in_place && self.holds_structs(), &mut merged);
         let kept = self.surplus(&merged, new);
         // More than that has been kept if an item of a set was taken for another, which has all its members and more.
         let wrong = unknown.keys().chain(kept.keys()).find(|name| kept.get(*name) != unknown.get(*name));
@@ -95,7 +174,7 @@ impl Novelty {
                     *counts.entry(name).or_default() += step;
                 }
             } else if matches!(token, Token::F64(number) if f64::from(number as f32) != number && !number.is_nan()) {
-                *counts.entry(WIDE_FLOAT).or_default() += step;
+                *counts.entry(WIDE_FLOAT).or_default() += if self.place == Place::ClientsCall { 0 } else { step };
             } else if token.items() > 0 {
                 open.push((matches!(token, Token::Map(_)), token.items()));
             }
@@ -143,9 +222,13 @@ impl Novelty {
     }
 
     fn is_member(&self, key: &[u8]) -> bool {
-        let Some(Token::Text(name)) = Tokens::new(key).read() else { return false };
-        str::from_utf8(name).is_ok_and(|name| self.members.contains_key(name))
+        text_of(key).is_some_and(|name| self.members.contains_key(name))
     }
+}
+
+fn text_of(value: &[u8]) -> Option<&str> {
+    let Token::Text(text) = Tokens::new(value).read()? else { return None };
+    str::from_utf8(text).ok()
 }
 
 /// A value, taken apart by one level.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::types::{Comparison, members_within, resolve};
-use super::{Difference, Kind, Member, Type};
+use super::{Difference, Kind, Member, MemberOf, Type};
 
 /// A method that Loom calls by its name. That which takes a task's result is called `TASK.finished`, and has the arguments
 /// `input` and `result`.
@@ -44,17 +44,22 @@ impl Kind {
 
     /// If a build with `other` may pass something to `method` that a build with this kind does not read whole, all the arguments
     /// and members of structs that it may pass. Those that it has given up do not count.
-    pub fn unread_in_method<'a>(&self, other: &'a Self, method: &str) -> Option<Vec<(&'a str, &'a Member)>> {
+    pub fn unread_in_method<'a>(&self, other: &'a Self, method: &str) -> Option<Vec<MemberOf<'a>>> {
         let theirs = other.methods.get(method).filter(|_| !self.misread_arguments(other, method).is_empty())?;
         let Some(arguments) = other.arguments(method) else {
             return Some(members_within(&theirs.arguments, &other.types));
         };
         let mut members = Vec::new();
         for (name, argument) in arguments.iter().filter(|(name, _)| !self.has_given_up(other, method, name)) {
-            members.push((name.as_str(), argument));
+            members.push((name.as_str(), arguments));
             members.extend(members_within(&argument.value, &other.types));
         }
         Some(members)
+    }
+
+    /// The arguments of `method`, and the members of all the structs that those may hold.
+    pub fn read_in_method(&self, method: &str) -> Vec<MemberOf<'_>> {
+        self.methods.get(method).map_or_else(Vec::new, |method| members_within(&method.arguments, &self.types))
     }
 
     pub(super) fn changed_arguments(&self, old: &Self) -> Vec<Difference> {

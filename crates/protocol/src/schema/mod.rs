@@ -15,7 +15,7 @@ use sha2::{Digest, Sha256};
 
 pub use self::methods::Method;
 use self::types::{Comparison, members_within};
-pub use self::types::{Member, Type};
+pub use self::types::{Member, MemberOf, Type};
 
 /// Every context's event that only upgrades its state. It gives `{"upgraded":…}`, which is whether that was due.
 pub const UPGRADE: &str = "loom.upgrade";
@@ -226,7 +226,7 @@ impl Kind {
 
     /// If a build with `other` may store something in `field` that a build with this kind does not read whole, all the members
     /// of structs that it may store there. What an upgrade converts does not count.
-    pub fn unread_in_field<'a>(&self, other: &'a Self, field: &str) -> Option<Vec<(&'a str, &'a Member)>> {
+    pub fn unread_in_field<'a>(&self, other: &'a Self, field: &str) -> Option<Vec<MemberOf<'a>>> {
         let (own, theirs) = (self.fields.get(field)?, other.fields.get(field)?);
         let is_read = || own.takes_over(theirs, field, Comparison::new(&self.types, &other.types)).is_ok();
         (self.version == other.version && !is_read()).then(|| members_within(&theirs.value, &other.types))

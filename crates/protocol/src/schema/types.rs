@@ -109,8 +109,11 @@ impl Type {
     }
 }
 
+/// A member's name, and all the members of its struct.
+pub type MemberOf<'a> = (&'a str, &'a BTreeMap<String, Member>);
+
 /// The members of all the structs that a value of this type may hold, at any depth.
-pub(super) fn members_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type>) -> Vec<(&'a str, &'a Member)> {
+pub(super) fn members_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type>) -> Vec<MemberOf<'a>> {
     let (mut found, mut open, mut seen) = (Vec::new(), vec![top], BTreeSet::new());
     while let Some(next) = open.pop() {
         match next {
@@ -118,7 +121,7 @@ pub(super) fn members_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type
             Type::List { item: inner, .. } | Type::Map { value: inner, .. } => open.push(inner),
             Type::Tuple(parts) | Type::OneOf(parts) | Type::AllOf(parts) => open.extend(parts),
             Type::Struct(members) => {
-                found.extend(members.iter().map(|(name, member)| (name.as_str(), member)));
+                found.extend(members.keys().map(|name| (name.as_str(), members)));
                 open.extend(members.values().map(|member| &member.value));
             }
             _ => {}

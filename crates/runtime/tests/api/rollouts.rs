@@ -25,6 +25,12 @@ macro_rules! build {
                 $($members)*
             }
 
+            impl Purse {
+                fn reset(&mut self) {
+                    *self = Self::default();
+                }
+            }
+
             #[loom::data]
             #[serde(tag = "is")]
             enum Tagged {
@@ -140,6 +146,8 @@ macro_rules! build {
                         }),
                         "swap" => self.chest.update(|chest| std::mem::swap(&mut chest.best, &mut chest.list[0])),
                         "assign" => self.purse.update(|purse| *purse = Purse::default()),
+                        "replace" => _ = self.purse.update(|purse| std::mem::take(purse).coins),
+                        "reset" => self.purse.update(Purse::reset),
                         "pop" => drop(self.chest.update(|chest| chest.list.pop())),
                         _ => unreachable!(),
                     }
@@ -158,8 +166,27 @@ macro_rules! build {
                 }
 
                 #[event]
-                fn copy(&self) {
-                    self.purses.insert(&loom::name!("copy"), self.purse.get());
+                fn copy(&self, cx: &Cx<Self>, how: String) {
+                    let copy = loom::name!("copy");
+                    match how.as_str() {
+                        "insert" => drop(self.purses.insert(&copy, self.purse.get())),
+                        "changed" => {
+                            let mut purse = self.purse.get();
+                            purse.coins = 9;
+                            self.purses.insert(&copy, purse);
+                        }
+                        "assign" => self.purses.update(&copy, |purse| *purse = self.purse.get()),
+                        "lent" => self.purse.update(|purse| _ = self.purses.insert(&copy, purse.clone())),
+                        "entries" => drop(self.purses.insert(&copy, self.purses.entries().remove(0).1)),
+                        "push" => self.chest.update(|chest| chest.list.push(self.purse.get())),
+                        "within" => self.chest.update(|chest| chest.list.push(chest.best.clone())),
+                        "call" => self.packets.get_or_create(&copy).wrap(self.purse.get()),
+                        "send" => cx.send(&cx.address()).wrap(self.purse.get()),
+                        "timer" => cx.timer("wrap").after(std::time::Duration::from_secs(1)).wrap(self.purse.get()),
+                        "task" => drop(cx.start::<charge>(self.purse.get())),
+                        "coins" => self.purses.update(&copy, |purse| purse.coins += self.purse.get().coins),
+                        _ => self.chest.update(|chest| _ = chest.counts.insert(how, self.purse.get().coins)),
+                    }
                 }
 
                 #[event]
@@ -320,7 +347,7 @@ fn it_keeps_those_of_the_parts_that_it_leaves_unchanged() {
 
 #[test]
 fn it_refuses_to_replace_or_move_a_value_unless_the_new_members_have_their_defaults() {
-    for how in ["set", "take", "remove", "hand_out", "take_all", "swap", "pop"] {
+    for how in ["set", "assign", "replace", "take", "remove", "hand_out", "take_all", "swap", "pop"] {
         let fill = |gems| {
             let chest = json!({"opened": 0, "best": purse(1, 0, 3), "list": [purse(2, gems, 3)], "named": {}, "weight": 0.5, "counts": {}});
             taken_over(&[("fill", json!({"purse": purse(1, gems, 3)})), ("pack", json!({ "chest": chest }))])
@@ -447,20 +474,37 @@ fn a_member_is_not_taken_to_have_the_default_of_its_namesake() {
 
 #[test]
 #[should_panic(expected = "features-1")]
-fn a_value_that_is_assigned_within_an_update_does_not_get_the_new_members_of_the_old_one() {
+fn a_value_that_a_function_assigns_within_an_update_does_not_get_the_new_members_of_the_old_one() {
     let inn = taken_over(&[("fill", json!({"purse": purse(1, 5, 3)}))]);
-    let is_refused = change(&inn, "assign").is_err();
+    let is_refused = change(&inn, "reset").is_err();
     let stored = inn.upgrade::<new::Inn>().inspect("/")["purse"].clone();
     assert!(is_refused || stored == purse(0, 0, 3), "features-1: the empty purse is {stored}");
 }
 
 #[test]
-#[should_panic(expected = "features-1")]
-fn a_copy_has_the_new_members_of_its_original() {
-    let inn = taken_over(&[("fill", json!({"purse": purse(1, 5, 3)}))]);
-    let is_refused = inn.call("/", "copy", json!({})).is_err();
-    let copy = inn.upgrade::<new::Inn>().inspect("/")["purses"]["copy"].clone();
-    assert!(is_refused || copy == purse(1, 5, 3), "features-1: the copy is {copy}");
+fn no_copy_lacks_the_new_members_of_its_original() {
+    for world in [Sandbox::<new::Inn>::together, Sandbox::new] {
+        let copy = |gems, how| {
+            let inn = world();
+            let chest =
+                json!({"opened": 0, "best": purse(2, gems, 3), "list": [], "named": {}, "weight": 0.5, "counts": {}});
+            inn.call("/", "fill", json!({"purse": purse(1, gems, 3)})).unwrap();
+            if how == "within" {
+                inn.call("/", "pack", json!({ "chest": chest })).unwrap();
+            }
+            inn.force_upgrade::<old::Inn>().call("/", "copy", json!({ "how": how }))
+        };
+        for how in ["insert", "changed", "assign", "lent", "entries", "push", "within", "call", "send", "timer", "task"]
+        {
+            let declined = copy(5, how).expect_err(how);
+            assert!(declined.code == "handler_failed" && declined.message.contains("`gems`"), "{how}: {declined}");
+            copy(0, how).expect(how);
+        }
+        // These copy only what the old build knows whole.
+        for how in ["coins", "count"] {
+            copy(5, how).expect(how);
+        }
+    }
 }
 
 #[test]
@@ -472,12 +516,13 @@ fn no_event_fails_because_a_later_build_has_added_a_member() {
 }
 
 #[test]
-#[should_panic(expected = "features-1")]
 fn a_call_is_not_confirmed_without_its_new_argument() {
     let inn = taken_over(&[]);
-    inn.call("/", "tip", json!({"coins": 1, "gems": 0})).unwrap();
+    inn.call("/", "tip", json!({"coins": 1, "gems": 0, "note": null, "of_no_build": 0.1})).unwrap();
+    inn.call("/", "fill", json!({"purse": purse(1, 0, 3)})).unwrap();
+    assert!(inn.call("/", "fill", json!({"purse": purse(1, 5, 3)})).is_err());
     let outcome = inn.call("/", "tip", json!({"coins": 1, "gems": 5}));
-    assert!(outcome.is_err(), "features-1: a handler that knows of no gems has confirmed the call");
+    assert!(outcome.is_err(), "a handler that knows of no gems has confirmed the call");
 }
 
 #[test]

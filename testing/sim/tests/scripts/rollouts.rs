@@ -2,6 +2,7 @@
 
 use loom::Root;
 use loom_cluster::Record;
+use loom_lane::ConnectionId;
 use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload};
 use loom_sim::{Harm, Shape, Simulation, Violation};
 use loom_units::ShardId;
@@ -199,6 +200,10 @@ fn call(stage: &Stage, client: &str, (to, event, args): (&str, &str, Value)) -> 
 /// What one copy of a call gets at this node.
 fn send(stage: &mut Stage, node: usize, call: &Call) -> Result<Outcome, Violation> {
     let connection = stage.send_once(node, ClientMessage::Call(call.clone()));
+    reply_on(stage, connection)
+}
+
+fn reply_on(stage: &mut Stage, connection: ConnectionId) -> Result<Outcome, Violation> {
     let outcome = |stage: &Stage| {
         stage.received(connection).iter().find_map(|message| match message {
             NodeMessage::Reply(reply) => Some(reply.outcome.clone()),
@@ -456,7 +461,11 @@ fn gems_outlast_a_call(hears: bool) -> Result<bool, Violation> {
     assert!(committed(&send(&mut stage, 0, &buy)?));
     for client in ["there", "back"] {
         let swap = call(&stage, client, ("/", "swap", json!({"tower": "north"})));
-        send(&mut stage, 0, &swap)?;
+        let connection = stage.send_once(0, ClientMessage::Call(swap));
+        // It may wait for the gossip.
+        stage.run_for(ms(3000))?;
+        stage.cluster.stop_holding();
+        reply_on(&mut stage, connection)?;
     }
     let look = call(&stage, "b", ("/", "buy", json!({"gems": 0})));
     Ok(result(&send(&mut stage, 0, &look)?)["gems"] == 500)
@@ -476,13 +485,11 @@ fn an_old_node_that_has_heard_of_the_new_build_loses_no_member_and_denies_no_eve
 }
 
 #[test]
-#[should_panic(expected = "features-1")]
 fn a_call_that_outruns_the_gossip_about_its_build_loses_no_member() {
-    assert!(gems_outlast_a_call(false).unwrap(), "features-1: the old node has dropped the gems");
+    assert!(gems_outlast_a_call(false).unwrap(), "the old node has dropped the gems");
 }
 
 #[test]
-#[should_panic(expected = "gateway-6")]
 fn a_gateway_that_has_not_heard_of_the_new_build_does_not_deny_its_events() {
-    assert!(retry_is_not_denied(false).unwrap(), "gateway-6: the retry of an applied call got `unknown_event`");
+    assert!(retry_is_not_denied(false).unwrap(), "the retry of an applied call got `unknown_event`");
 }
