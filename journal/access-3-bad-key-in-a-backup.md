@@ -32,4 +32,4 @@ A restore sends its file to the cluster twice. That was not timed.
 
 The reproduction passes. By reading, the vetting refuses no backup that a node has written: only values of over 64 KiB are split between parts, and it decodes none of those.
 
-The garbled retry record is still open, as restore-3: `a_garbled_retry_record_is_found_before_anything_is_written` is expected to fail. A record can be split between parts, so that `VET` never sees it whole.
+The garbled retry record became [restore-3](restore-1-restore-2-restore-3-unfinished-restores.md).

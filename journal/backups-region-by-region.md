@@ -29,3 +29,9 @@ The file's header may have one more field. Other files are as before.
 
 The guide still advised this, and said too little of its price. A payment or a context that passes between two files' stamps can be restored at both ends or at neither, and no dead letter
 tells of it. That follows from the two stamps, and no restore can mend it. The guide now says so, and says when the procedure is sound.
+
+## Why no restore can mend it (restore-5)
+
+Back up town B, let Ada move from A to B, and back up A. Neither file has Ada's state, so no program can restore it: `an_event_that_spans_two_files_is_restored_in_both_or_in_neither` shows that, and is expected to fail.
+Nor can a restore in general tell that it should refuse. If the event was a payment, the files are those of a world in which A just spent the coins. To refuse any two files with different stamps would also forbid
+the restore of one subtree into a world that has gone on. One snapshot for all the files is the whole world's backup, which exists.

@@ -55,7 +55,4 @@ moves and kills, with payments on their way by address, by name, after changes o
 
 Two things broke, and were mended: [a follow-up from outside was overwritten](follow-up-into-half-a-context.md), and [a restored floor was swept too soon](restored-floor-swept.md).
 
-Two are open, each with a test in `crates/runtime/tests/api/restores.rs` that is expected to fail.
-
-- restore-1: what an interrupted restore has loaded is listed by no owner. So it can't be deleted, and a second restore is `not_empty`. In a cluster that is in use, "start again in a new one" is no way out.
-- restore-2: a view of the subtree's root can show it before its owner lists it.
+Two more were mended later: [restore-1 and restore-2](restore-1-restore-2-restore-3-unfinished-restores.md).

@@ -11,12 +11,15 @@ The floor kept the date that it had in the backup.
 
 ## Fix
 
-A restored record of follow-ups is dated by the call that imports it. So it lasts for a retry window from then. A restore that takes longer than that, in a cluster that has been up as long, can still lose it.
+The head of a restored record of follow-ups, which its client's name gives away, is never forgotten.
+
+It was first dated by the call that imports it, so that it lasted for a retry window from then. A longer restore still lost it. To count from the restore's end would not do either, since nothing bounds how long a sender's shard may
+be down, or its follow-up postponed.
 
 ## Test
 
-`a_follow_up_that_was_applied_before_its_backup_is_not_applied_again_by_a_cluster_that_has_been_up_for_long` in `crates/runtime/tests/api/restores.rs`. It fails without the fix.
+`a_follow_up_that_was_applied_before_its_backup_is_not_applied_again_however_long_the_restore_takes` in `crates/runtime/tests/api/restores.rs`, with an hour between the import and the waking.
 
 ## Cost
 
-One more small write for each such record.
+One small cell stays for good for each pair of contexts that had such a record in the backup, and goes into later backups.

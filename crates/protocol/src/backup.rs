@@ -24,9 +24,13 @@ pub const READ: &str = "loom.backup.read";
 pub const RESTORE: &str = "loom.restore.";
 /// Sent to the backup's root with a [`Check`]. Rejects with `not_empty`, `unknown_layout` or [`UNSETTLED`].
 pub const CHECK: &str = "loom.restore.check";
-/// Like [`IMPORT`], but changes nothing, and gives [`Vetted`]. Rejects a part that is malformed, or whose address would
+/// Like [`IMPORT`], but takes a [`Vet`], loads nothing, and gives [`Vetted`]. Rejects a part that is malformed, or whose address would
 /// not pass [`CHECK`].
 pub const VET: &str = "loom.restore.vet";
+/// Sent to the backup's root, gives the [`Progress`] of a restore there that has not ended, if there is one.
+pub const PROGRESS: &str = "loom.restore.progress";
+/// Sent there with a [`Progress`], notes it. Without one, notes that the restore has ended.
+pub const NOTE: &str = "loom.restore.note";
 /// Gives whether its target exists.
 pub const PROBE: &str = "loom.restore.probe";
 /// Sent to the first part's context with an [`Import`]. Gives the positions of the parts that live on other shards,
@@ -146,7 +150,7 @@ pub struct Part {
     /// True for one part of each context that exists. A path where none does may still have follow-ups to deliver.
     pub exists: bool,
     /// Whether it has timers or follow-ups, which wait for [`WAKE`]. A restore also sets it for [`Vetted::forwarding`],
-    /// and for each context of a backup that is not whole, where it makes follow-ups to that context wait too.
+    /// and for each context of a backup that is not whole, where it makes calls and follow-ups to that context wait too.
     pub sleeps: bool,
     /// Only a node can read these.
     pub cells: ByteBuf,
@@ -265,6 +269,71 @@ pub struct Vetted {
     pub elsewhere: Vec<usize>,
     /// The paths that have forwarding addresses. They should sleep and be woken last, since those age only from then on.
     pub forwarding: Vec<Path>,
+    /// The paths whose parts end within a long value. See [`Vet::continued`].
+    pub unfinished: Vec<Path>,
+}
+
+/// Asks whether parts can be stored.
+///
+/// ```
+/// use loom_protocol::backup::{Import, Vet};
+///
+/// fn first_vet(Import { stamp, parts, restore }: Import) -> Vet {
+///     Vet { stamp, parts, restore, continued: Vec::new(), resumes: false }
+/// }
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Vet {
+    /// See [`Import::stamp`].
+    pub stamp: Stamp,
+    /// What is to be stored.
+    pub parts: Vec<Part>,
+    /// The same for all parts of a restore.
+    #[serde(default)]
+    pub restore: Restore,
+    /// The paths whose previous parts were [`Vetted::unfinished`].
+    #[serde(default)]
+    pub continued: Vec<Path>,
+    /// An interrupted run of this restore may have stored some of them. What it has left of a long value is dropped.
+    #[serde(default)]
+    pub resumes: bool,
+}
+
+/// How far the restore of a backup that is not whole has come. It is noted at the backup's root, so that it can be resumed.
+///
+/// ```
+/// use loom_protocol::backup::{Progress, Stage};
+///
+/// fn must_import(progress: &Progress) -> bool {
+///     progress.stage == Stage::Loading
+/// }
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// The backup's stamp, as text.
+    pub backup: String,
+    /// What the restore was begun with.
+    pub restore: Restore,
+    /// What it is doing.
+    pub stage: Stage,
+}
+
+/// See [`Progress`]. Each can be done again from its start, but not once the next has begun.
+///
+/// ```
+/// use loom_protocol::backup::Stage;
+///
+/// assert!(Stage::Loading < Stage::Waking);
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    /// The parts are imported.
+    Loading,
+    /// The owners list the subtree.
+    Listing,
+    /// Its contexts are opened, and its timers and follow-ups woken.
+    Waking,
 }
 
 /// Asks for one step in taking a unique name.

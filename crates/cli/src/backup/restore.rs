@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Encoding, Error, Path, Session};
-use loom_protocol::backup::{self, Check, Enlist, EnlistStep, Import, Part, Restore, Vetted};
+use loom_protocol::backup::{self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Stage, Vet, Vetted};
 use loom_protocol::schema::{Build, Kind, Remembered, explain};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -40,6 +40,9 @@ pub(crate) struct RestoreArgs {
     /// Restore it even though the cluster's build would lose or misread some of its state
     #[arg(long)]
     force_schema: bool,
+    /// Finish an interrupted restore of this subtree's backup. The command that began it must have stopped
+    #[arg(long)]
+    resume: bool,
 }
 
 pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Screen) -> Result<()> {
@@ -66,19 +69,39 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             explain(&differences)
         );
         let session = cluster.client(Encoding::Binary).await?.session();
-        let restore = Restore { id: RandomState::new().hash_one(header.at), extent: header.extent() };
-        let loader = Loader { session, file: &file, header: &header, restore };
+        let Progress { restore, stage, .. } = where_to_begin(&session, &header, args.resume).await?;
+        let loader = Loader { session, file: &file, header: &header, restore, resumes: args.resume };
         let findings = loader.vet(&build, progress("Vetting")).await?;
-        loader.reserve_names(&findings.unique).await?;
+        if !args.resume {
+            loader.reserve_names(&findings.unique).await?;
+        }
         cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
-        let loaded = loader.load(findings, progress("Restoring")).await;
-        loaded.context("the restore stopped halfway, so start it again in a new cluster")?;
+        let loaded = loader.load(findings, stage, progress("Restoring")).await;
+        let remedy =
+            if header.extent().is_whole() { "start it again in a new cluster" } else { "run it again with --resume" };
+        loaded.with_context(|| format!("the restore stopped halfway, so {remedy}"))?;
     }
     screen.show(&summary(&header, &totals), |_| {
         let taken = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(header.at));
         let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
         format!("{opening} {} with {} contexts, as of {taken}.", header.contents(), HumanCount(totals.contexts))
     })
+}
+
+async fn where_to_begin(session: &Session, header: &Header, resumes: bool) -> Result<Progress> {
+    let (root, backup, extent) = (&header.root, header.stamp.to_string(), header.extent());
+    let Some(earlier) = call::<Option<Progress>>(session, root, backup::PROGRESS, &()).await? else {
+        ensure!(!resumes, "no restore of {root} is unfinished; run it without --resume");
+        let restore = Restore { id: RandomState::new().hash_one(header.at), extent };
+        return Ok(Progress { backup, restore, stage: Stage::Loading });
+    };
+    ensure!(
+        earlier.backup == backup && earlier.restore.extent == extent,
+        "the restore of another backup of {root}, with the stamp {}, is unfinished; finish that one with --resume",
+        earlier.backup
+    );
+    ensure!(resumes, "a restore of this backup is unfinished; if its command has stopped, add --resume");
+    Ok(earlier)
 }
 
 fn verify(file: &File, bar: ProgressBar) -> Result<(Header, Totals, Vec<Kind>)> {
@@ -98,6 +121,8 @@ struct Loader<'a> {
     file: &'a File,
     header: &'a Header,
     restore: Restore,
+    /// Whether an earlier run has begun this restore.
+    resumes: bool,
 }
 
 #[derive(Default)]
@@ -123,23 +148,41 @@ impl Loader<'_> {
         Import { stamp: self.header.stamp, parts, restore: self.restore.clone() }
     }
 
-    /// Changes nothing.
+    /// Notes the stage that is about to begin, or the end. A whole world is restored into a new cluster, and needs no note.
+    async fn note(&self, stage: Option<Stage>) -> Result<()> {
+        if !self.restore.extent.is_whole() {
+            let backup = self.header.stamp.to_string();
+            let progress = stage.map(|stage| Progress { backup, restore: self.restore.clone(), stage });
+            call::<IgnoredAny>(&self.session, &self.header.root, backup::NOTE, &progress).await?;
+        }
+        Ok(())
+    }
+
+    /// Changes nothing, unless it resumes.
     async fn vet(&self, build: &Build, bar: ProgressBar) -> Result<Findings> {
         let (session, extent) = (&self.session, &self.restore.extent);
         let check = Check::Extent { layout: self.header.layout, extent: extent.clone() };
-        once_settled(async || call::<IgnoredAny>(session, &extent.root, backup::CHECK, &check).await).await?;
+        if !self.resumes {
+            once_settled(async || call::<IgnoredAny>(session, &extent.root, backup::CHECK, &check).await).await?;
+        }
 
         let needs_name = |path: &Path| {
             !extent.is_whole() && path.last().and_then(|(kind, _)| build.kind(kind)).is_some_and(|kind| kind.unique)
         };
         let (mut reader, mut findings) = (self.read_again(&bar)?, Findings::default());
+        let mut continued = Vec::new();
         while let Some(parts) = reader.chunk()? {
             let contexts = parts.iter().filter(|part| part.exists).map(|part| part.context.clone());
             findings.unique.extend(contexts.filter(needs_name));
             let vet = async |parts: Vec<Part>| {
-                let import = self.import_of(parts);
-                let ask = async || call::<Vetted>(session, &import.parts[0].context, backup::VET, &import).await;
-                let Vetted { elsewhere, forwarding } = once_settled(ask).await?;
+                let Import { stamp, parts, restore } = self.import_of(parts);
+                let vet = Vet { stamp, parts, restore, continued: continued.clone(), resumes: self.resumes };
+                let ask = async || call::<Vetted>(session, &vet.parts[0].context, backup::VET, &vet).await;
+                let Vetted { elsewhere, forwarding, unfinished } = once_settled(ask).await?;
+                for (_, part) in vet.parts.iter().enumerate().filter(|(position, _)| !elsewhere.contains(position)) {
+                    continued.retain(|path| *path != part.context);
+                }
+                continued.extend(unfinished);
                 findings.forwarding.extend(forwarding);
                 Ok(elsewhere)
             };
@@ -186,7 +229,13 @@ impl Loader<'_> {
         Ok(())
     }
 
-    async fn load(&self, Findings { unique, present, forwarding }: Findings, bar: ProgressBar) -> Result<()> {
+    async fn load(
+        &self,
+        Findings { unique, present, forwarding }: Findings,
+        from: Stage,
+        bar: ProgressBar,
+    ) -> Result<()> {
+        self.note(Some(from)).await?;
         let (session, mut reader) = (&self.session, self.read_again(&bar)?);
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         while let Some(mut parts) = reader.chunk()? {
@@ -205,22 +254,32 @@ impl Loader<'_> {
                 let import = self.import_of(parts);
                 call(session, &import.parts[0].context, backup::IMPORT, &import).await
             };
-            spread(parts, import).await?;
+            if from == Stage::Loading {
+                spread(parts, import).await?;
+            }
         }
 
-        let mut child = self.header.root.clone();
-        while let Some(owner) = child.parent() {
-            let event = if present.contains(&owner) { backup::REJOIN } else { backup::ADOPT };
-            call::<IgnoredAny>(session, &owner, event, &child).await?;
-            child = owner;
+        if from <= Stage::Listing {
+            self.note(Some(Stage::Listing)).await?;
+            let mut child = self.header.root.clone();
+            while let Some(owner) = child.parent() {
+                let event = if present.contains(&owner) { backup::REJOIN } else { backup::ADOPT };
+                call::<IgnoredAny>(session, &owner, event, &child).await?;
+                child = owner;
+            }
+            self.enlist(&unique, EnlistStep::Confirm).await?;
+            // The interrupted run may have created those.
+            self.enlist(if self.resumes { &present } else { &[] }, EnlistStep::Confirm).await?;
+            self.note(Some(Stage::Waking)).await?;
         }
-        self.enlist(&unique, EnlistStep::Confirm).await?;
         sleepers.dedup();
-        let in_order = Vec::from_iter(closed.into_iter().chain(sleepers).chain(forwarding));
+        let mut in_order = Vec::from_iter(closed.into_iter().chain(sleepers).chain(forwarding));
+        // Its owners' views show the subtree from the moment that its root is woken.
+        in_order.sort_by_key(|path| *path == self.header.root && !path.is_root());
         for paths in in_order.chunks(WAKES_PER_EVENT) {
             spread(paths.to_vec(), async |paths| call(session, &paths[0], backup::WAKE, &paths).await).await?;
         }
-        Ok(())
+        self.note(None).await
     }
 }
 

@@ -65,6 +65,7 @@ fn main() -> ExitCode {
         everyday::failures_say_what_to_do_next,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
         subtrees::a_world_comes_back_region_by_region,
+        subtrees::one_whose_restore_was_interrupted_is_resumed,
         subtrees::an_owner_that_a_restore_creates_has_its_unique_name_and_its_version,
         subtrees::a_dead_letter_that_was_sent_by_name_is_retried_by_name,
         old_backup::it_is_restored_with_all_that_it_held,

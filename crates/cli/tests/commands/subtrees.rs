@@ -148,3 +148,27 @@ pub(crate) fn a_dead_letter_that_was_sent_by_name_is_retried_by_name() {
     loom.says("dead-letters retry --from /", "Sent again: 1.");
     await_coins(&loom, "/region:eu/account:eve", 1);
 }
+
+pub(crate) fn one_whose_restore_was_interrupted_is_resumed() {
+    let (cluster, loom) = with_payments_on_their_way();
+    let file = file(&cluster, "eu");
+    let stamp = loom.json(&format!("backup {file} --context /region:eu"))["stamp"].take();
+    let interrupt = |loom: &Shell, stage: &str| {
+        let restore = r#"{"id":7,"extent":{"root":"/region:eu","without":[]}}"#;
+        let progress = format!(r#"{{"backup":{stamp},"restore":{restore},"stage":"{stage}"}}"#);
+        loom.says(&format!("call /region:eu loom.restore.note {progress}"), "[]");
+    };
+    let (_restored, loom) = start();
+    loom.ends_with(1, &format!("restore {file} --resume"), "without --resume");
+    interrupt(&loom, "loading");
+    loom.ends_with(1, &format!("restore {file}"), "add --resume");
+    loom.says(&format!("restore {file} --resume"), "Restored");
+    gate(&loom, BOB, false);
+    await_coins(&loom, BOB, 2);
+
+    // What has been woken is not loaded again.
+    interrupt(&loom, "waking");
+    loom.says(&format!("restore {file} --resume"), "Restored");
+    loom.says(&format!("call {BOB} coins"), "has 2 coins");
+    loom.ends_with(1, &format!("restore {file} --resume"), "without --resume");
+}

@@ -1,7 +1,6 @@
 //! What is checked before each run of a job: that its home is here and open, that it has not run before, and that its
 //! client's previous call has.
 
-use loom_pages::Cells;
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 
 use crate::background::{Receiver, Redirect, StoredTask, TaskStep};
@@ -11,7 +10,7 @@ use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
 use crate::message::{Mode, PrepareResult, Response};
 use crate::parts::Parts;
 use crate::records::{self, Known};
-use crate::state::layout::{CLOSED, DORMANT, EXISTS};
+use crate::state::layout::is_closed;
 use crate::state::{Blocker, Slot, Stops};
 use crate::txn::SnapshotStatus;
 
@@ -151,11 +150,16 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         }
         // A follow-up keeps the date that it got while the cluster's clocks were ahead.
         Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => too_early(),
-        Known::Nothing if records::is_follow_up(&call.client) && is_closed(&core.state.pages[slot].cells) => {
-            job.respond_now(core, &Response::Postponed("its receiver is being restored".into()));
-            return Err(Stop::Over);
-        }
         Known::Nothing if let Some(refusal) = &call_of(job).refusal => CallError::clone(refusal).into(),
+        Known::Nothing
+            if is_closed(&core.state.pages[slot].cells) && !is_restore_event(&job.facts.caller, &job.method) =>
+        {
+            if records::is_follow_up(&call.client) {
+                job.respond_now(core, &Response::Postponed("its receiver is being restored".into()));
+                return Err(Stop::Over);
+            }
+            CallError::new(ErrorCode::Unavailable, "the context is being restored").into()
+        }
         Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()
         }
@@ -163,10 +167,6 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
     };
     job.respond_after_commit(core, outcome);
     Err(Stop::Over)
-}
-
-fn is_closed(cells: &Cells) -> bool {
-    cells.get(DORMANT) == Some(CLOSED) && cells.get(EXISTS).is_some()
 }
 
 /// Stops a call whose client's previous call has not taken effect.

@@ -42,7 +42,7 @@ impl OldRecord<'_> {
     }
 }
 
-/// Whether a backup's cell is one for [`import`].
+/// Whether a backup's cell is one for [`Imported`].
 pub(crate) fn is_imported(key: &[u8]) -> bool {
     is_record(key) || key.starts_with(SPILLED_IN_LAYOUT_1)
 }
@@ -65,32 +65,59 @@ fn restored_head(head: &[u8], restore: u64) -> Result<Key, Damaged> {
     Ok(sender_key(sender, &restored_client(client, restore)))
 }
 
-/// Stores a backup's cell at the address whose page is `home`, in a call dated `at`. Doing so again changes nothing.
-pub(crate) fn import(
-    state: &mut State,
-    home: Slot,
-    key: &[u8],
-    value: &[u8],
-    restore: u64,
-    at: u64,
-) -> Result<(), Damaged> {
-    if let Some(client) = head_of(key) {
-        return store(state, home, &restored_head(client, restore)?, key == client, value, at);
+/// Whether this is the head of follow-ups that a restore has brought back.
+///
+/// Its floor alone may tell that one of them has been applied, while its sender still has it. Nothing bounds when that is sent
+/// again, so such a head is never forgotten.
+pub(super) fn is_restored_head(head: &[u8]) -> bool {
+    is_follow_up(head) && client_of(head).is_some_and(|client| client.contains('~'))
+}
+
+/// A backup's cell of records, which has been found sound.
+pub(crate) struct Imported {
+    /// The keys of the heads that it belongs to.
+    clients: Vec<Key>,
+    is_head: bool,
+    series: Vec<u8>,
+}
+
+impl Imported {
+    /// Reads a cell for the restore with this id.
+    pub(crate) fn read(key: &[u8], value: &[u8], restore: u64) -> Result<Self, Damaged> {
+        let (clients, is_head, series) = if let Some(client) = head_of(key) {
+            (vec![client.into()], key == client, value.to_vec())
+        } else {
+            let (clients, is_head) = parse_old_key(key).ok_or(Damaged)?;
+            (clients, is_head, convert_old_value(value, is_head)?)
+        };
+        let clients: Vec<Key> =
+            clients.iter().map(|client| restored_head(client, restore)).collect::<Result<_, _>>()?;
+        // A pointer in the tree takes one byte more than a record's key.
+        if clients.iter().any(|client| spilled_key(client, 0).len() >= Cells::MAX_KEY) {
+            return Err(Damaged);
+        }
+        parse(&series)?;
+        if !is_head {
+            parse_spilled(&series)?;
+        }
+        Ok(Self { clients, is_head, series })
     }
-    let (clients, is_head) = parse_old_key(key).ok_or(Damaged)?;
-    let mut series = Vec::new();
-    if is_head {
-        let OldHead { floor, at, spilled, last } = postcard::from_bytes(value).map_err(|_| Damaged)?;
-        let last = last.map(|last| last.to_series());
-        let last = last.as_deref().map(parse).transpose()?.unwrap_or_default();
-        Series::new(floor, at, if spilled { SPILLED } else { 0 }).join(last, &mut series);
-    } else {
-        series = postcard::from_bytes::<OldRecord<'_>>(value).map_err(|_| Damaged)?.to_series();
+
+    /// Stores it at the address whose page is `home`. Doing so again changes nothing.
+    pub(crate) fn store(&self, state: &mut State, home: Slot) -> Result<(), Damaged> {
+        self.clients.iter().try_for_each(|client| store(state, home, client, self.is_head, &self.series))
     }
-    for client in clients {
-        store(state, home, &restored_head(&client, restore)?, is_head, &series, at)?;
+}
+
+fn convert_old_value(value: &[u8], is_head: bool) -> Result<Vec<u8>, Damaged> {
+    if !is_head {
+        return Ok(postcard::from_bytes::<OldRecord<'_>>(value).map_err(|_| Damaged)?.to_series());
     }
-    Ok(())
+    let OldHead { floor, at, spilled, last } = postcard::from_bytes(value).map_err(|_| Damaged)?;
+    let (last, mut series) = (last.map(|last| last.to_series()), Vec::new());
+    let last = last.as_deref().map(parse).transpose()?.unwrap_or_default();
+    Series::new(floor, at, if spilled { SPILLED } else { 0 }).join(last, &mut series);
+    Ok(series)
 }
 
 /// The heads that a key of layout 1 or 2 belongs to, and whether it is a head's.
@@ -116,19 +143,11 @@ fn parse_old_key(key: &[u8]) -> Option<(Vec<Key>, bool)> {
     Some((roles.iter().map(|&role| client_key(&Caller { subject: subject.into(), role }, client)).collect(), is_head))
 }
 
-fn store(state: &mut State, home: Slot, client: &[u8], is_head: bool, value: &[u8], at: u64) -> Result<(), Damaged> {
-    // A pointer in the tree takes one byte more than a record's key.
-    if spilled_key(client, 0).len() >= Cells::MAX_KEY {
-        return Err(Damaged);
-    }
+fn store(state: &mut State, home: Slot, client: &[u8], is_head: bool, value: &[u8]) -> Result<(), Damaged> {
     state.expiry.note_calls_up_to(latest_at(parse(value)?));
     if is_head {
         let place = state.find_record(home, client);
         state.join_record(place, client, value);
-        if is_follow_up(client) {
-            // The floor alone may tell that a restored follow-up has been applied, so it ages only from now on.
-            join_to_head(state, home, client, Series::new(0, at, 0));
-        }
     } else {
         let key = spilled_key(client, parse_spilled(value)?.number);
         // The head may come later, or may have come and been forgotten since, as it had nothing to lead to.

@@ -14,7 +14,7 @@ use super::cache::{Audience, ViewCache};
 use super::part::{Changed, Dirty, Part};
 use super::spec::{Group, GroupsOfCell, KindView, Show, Shown, ViewField, ViewShape, Views};
 use crate::state::FieldId;
-use crate::state::layout::{EXISTS, read_counter};
+use crate::state::layout::{EXISTS, is_closed, read_counter};
 
 pub(super) struct Renderer<'a> {
     pub(super) views: &'a Views,
@@ -26,11 +26,15 @@ pub(super) struct Renderer<'a> {
     pub(super) has_met_unreadable: &'a Cell<bool>,
 }
 
-/// The marked cells of a context, if it exists.
+/// The marked cells of a context, if it exists and is not being restored.
 pub(super) fn cells_of<'a>(parts: &'a BTreeMap<Path, Part>, path: &Path) -> Option<&'a Cells> {
     static NONE: std::sync::LazyLock<Cells> = std::sync::LazyLock::new(Cells::default);
     let cells = path.lineage().find_map(|top| parts.get(top))?.pages().get(path);
-    if path.is_root() { cells.or(Some(&NONE)) } else { cells.filter(|cells| cells.get(EXISTS).is_some()) }
+    if path.is_root() {
+        cells.or(Some(&NONE))
+    } else {
+        cells.filter(|cells| cells.get(EXISTS).is_some() && !is_closed(cells))
+    }
 }
 
 /// The keys of `tree` that are the paths of `owner`'s children of this kind.

@@ -5,8 +5,8 @@ use std::time::Duration;
 use loom::prelude::*;
 use loom::testing::{Value as Json, json};
 use loom_engine::{Standalone, TaskRemedy, limits};
-use loom_protocol::backup::{self, Chunk, Opened, Part};
-use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role, Stamp};
+use loom_protocol::backup::{self, Chunk, Opened, Part, Vet, Vetted};
+use loom_protocol::{Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role, Stamp};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
@@ -409,7 +409,7 @@ fn a_restore_takes_over_a_name_that_it_has_reserved_and_no_other() {
 
 /// The sender's shard was cut before it learnt an outcome, and the receiver's after that had been acknowledged.
 #[test]
-fn a_follow_up_that_was_applied_before_its_backup_is_not_applied_again_by_a_cluster_that_has_been_up_for_long() {
+fn a_follow_up_that_was_applied_before_its_backup_is_not_applied_again_however_long_the_restore_takes() {
     let mut world = World::with_towns(&["a", "b"]);
     world.run("/town:a", "ring_at", json!({"town": "/town:b"}));
     let mut parts = world.back_up("/");
@@ -425,7 +425,7 @@ fn a_follow_up_that_was_applied_before_its_backup_is_not_applied_again_by_a_clus
     };
     play(&mut restored, 60);
     restored.import("/", &parts);
-    play(&mut restored, 9);
+    play(&mut restored, 60);
     restored.run("/", backup::WAKE, ["/town:a"]);
     restored.shards.advance(Duration::from_secs(5));
     assert_eq!(restored.call("/town:b", "ring", json!({})), Ok(2));
@@ -443,16 +443,32 @@ fn an_owner_that_has_left_during_a_restore_is_not_created_again() {
 }
 
 #[test]
-#[should_panic(expected = "restore-1")]
-fn a_restore_in_place_that_was_interrupted_can_be_run_again() {
-    let mut world = World::with_towns(&["a"]);
-    world.run("/", "bear", json!({ "citizen": ADA }));
-    let parts = world.back_up("/town:a");
-    world.run("/", "raze", json!({"town": "a"}));
-    world.import("/town:a", &parts[..1]);
-    world.run("/", "raze", json!({"town": "a"}));
-    let checked = world.call::<IgnoredAny>("/town:a", backup::CHECK, 3);
-    assert!(checked.is_ok(), "restore-1: what was loaded can be neither deleted nor replaced");
+fn a_restore_in_place_that_was_interrupted_after_any_part_can_be_resumed() {
+    for loaded in 1.. {
+        let mut world = World::with_towns(&["a"]);
+        world.run("/", "bear", json!({ "citizen": ADA }));
+        world.run("/town:a", "store", json!({"key": 0, "bytes": 300_000}));
+        let mut parts = world.back_up("/town:a");
+        parts.iter_mut().for_each(|part| part.sleeps = part.exists);
+        let Some(first) = parts.get(..loaded) else { return assert!(loaded > 3, "the long value is split") };
+        world.run("/", "raze", json!({"town": "a"}));
+        world.import("/town:a", first);
+        // It would be overwritten.
+        let stored = world.outcome("/town:a", "store", json!({"key": 0, "bytes": 1}));
+        assert!(matches!(stored, Outcome::Error(error) if error.code == ErrorCode::Unavailable));
+
+        let (mut continued, Import { stamp, restore, .. }) = (Vec::new(), import_of("/town:a", &[]));
+        for part in &parts {
+            let restore = serde_json::from_value(restore.clone()).unwrap();
+            let vet = Vet { stamp, parts: vec![part.clone()], restore, continued, resumes: true };
+            continued = world.call::<Vetted>("/town:a", backup::VET, vet).unwrap().unfinished;
+        }
+        world.import("/town:a", &parts);
+        world.run("/", backup::ADOPT, "/town:a");
+        world.run("/", backup::WAKE, [ADA, "/town:a"]);
+        assert_eq!(world.call("/town:a", "stored", json!({})), Ok(300_000));
+        assert_eq!(world.call(ADA, "read", json!({})), Ok(1));
+    }
 }
 
 #[test]
@@ -473,25 +489,42 @@ fn a_follow_up_that_reaches_a_context_halfway_through_its_restore_is_not_lost() 
 }
 
 #[test]
-#[should_panic(expected = "restore-2")]
 fn no_view_shows_a_restored_subtree_before_its_owner_lists_it() {
     let mut world = World::with_towns(&["a"]);
-    let parts = world.back_up("/town:a");
+    let mut parts = world.back_up("/town:a");
+    parts.iter_mut().for_each(|part| part.sleeps = part.exists);
     world.run("/", "raze", json!({"town": "a"}));
     world.import("/town:a", &parts);
     let server = Caller { subject: "server".into(), role: Role::Server };
     let view = world.shards.view(&server, &"/town:a".parse().unwrap(), true);
-    assert!(view.is_err(), "restore-2: a context that no owner has is shown as {view:?}");
+    assert!(view.is_err(), "a context that no owner has is shown as {view:?}");
+    world.run("/", backup::ADOPT, "/town:a");
+    world.run("/", backup::WAKE, ["/town:a"]);
+    world.shards.view(&server, &"/town:a".parse().unwrap(), true).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "restore-3")]
 fn a_garbled_retry_record_is_found_before_anything_is_written() {
     let mut world = World::new("restorer");
     let parts = [part("/town:a", &[(b"\x10garbled".to_vec(), vec![0xff])])];
     let vetted = world.call::<IgnoredAny>("/", backup::VET, import_of("/", &parts));
     assert!(world.call::<IgnoredAny>("/", backup::IMPORT, import_of("/", &parts)).is_err());
-    assert!(vetted.is_err(), "restore-3: only the import finds it");
+    assert!(vetted.is_err(), "only the import finds it");
+}
+
+/// Ada changes town between the two backups.
+#[test]
+#[should_panic(expected = "restore-5")]
+fn an_event_that_spans_two_files_is_restored_in_both_or_in_neither() {
+    let mut world = World::with_towns(&["a", "b"]);
+    world.run("/", "bear", json!({ "citizen": ADA }));
+    let b = world.back_up("/town:b");
+    world.run("/", "resettle", json!({"name": "ada", "from": "/town:a", "to": "/town:b"}));
+    let parts = [world.back_up("/town:a"), b].concat();
+    assert!(
+        parts.iter().any(|part| part.exists && part.context.as_str().ends_with("ada")),
+        "restore-5: Ada is in neither"
+    );
 }
 
 #[loom::context(version = 2)]
