@@ -43,8 +43,11 @@ change a value silently are now rejected. That includes a type that is derived b
 The three reproductions pass. No false rejection was found: `sound_values_of_generic_and_foreign_types_are_taken` stores generic enums around foreign types and NaNs,
 JSON numbers at every limit, times, a heap, and a skipped field in a type without `==`. `api/lossy.rs` is as strict as before: it has every case that it had, and compares both placements.
 
-**Still wrong:** a variant that is written just like an earlier one comes back as that one, if it is inside a type without `==`, beside a NaN in a foreign type, or written through `cx.former`.
-Three tests in `api/round_trips.rs` show that, and are expected to fail. Serde does not tell a serializer which variant of an untagged enum it has, so no encoder can see the difference.
-A bound of `PartialEq` on `cx.former` would close the third case, but would keep upgrades that only read from compiling. It was not tried.
+A variant that is written just like an earlier one still came back as that one, if it was inside a type without `==`, beside a NaN in a foreign type, or written through `cx.former`. Serde does not tell a serializer which variant
+of an untagged enum it has. So `#[loom::data]` now gives such an enum a `Serialize` that notes its variant and then runs serde's code (`runtime/src/encoding/variants.rs`), and values that are judged by their encodings are judged by those
+notes too. The three tests that were expected to fail pass. It costs a look at a thread-local variable for each such enum that is written, and no format changed.
+
+**Still wrong:** the same for an untagged enum whose `Serialize` is not Loom's, because it is derived by hand, or has `into`, `cfg_attr` or a generic `bound`. If no `==` can be reached either, nothing that Loom can call behaves differently
+for the two variants, so it could only refuse every type without `==`, `BinaryHeap` among them. `so_it_is_in_an_enum_that_is_derived_by_hand` is expected to fail.
 
 An unreadable entry can be removed by naming its field as one of JSON values. The guide now says so, and `an_entry_that_can_not_be_read_can_be_removed_as_json` tests it with an entry of another type.

@@ -85,6 +85,15 @@ struct Cached {
     scratch: u32,
 }
 
+/// Has no `==`, and does not say which variant it writes.
+#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+#[serde(crate = "loom::serde", untagged)]
+#[schemars(crate = "loom::schemars")]
+enum ByHand {
+    Gold(u8),
+    Gems(u8),
+}
+
 const SOUND: [&str; 4] = ["plain", "NaN", "NaN in a hash map", "NaN in a foreign type"];
 const LOSSY: [&str; 9] = [
     "alike",
@@ -140,6 +149,7 @@ struct Depot {
     oddities: Value<Option<Oddities>>,
     heap: Value<BinaryHeap<u32>>,
     cached: Value<Cached>,
+    by_hand: Value<Option<ByHand>>,
 }
 
 #[loom::context(owner = Depot, placement = Apart)]
@@ -183,6 +193,7 @@ impl Depot {
             "set a timer" => cx.timer("later").after(Duration::from_secs(1)).receive(value),
             "start" => drop(cx.start::<appraise>(value)),
             "set a former field" => cx.former::<Value<Cargo>>("retired").set(value),
+            "set one by hand" => self.by_hand.set(Some(ByHand::Gems(1))),
             _ => self.opaque.set(Some(Opaque((0..20).collect(), value))),
         }
     }
@@ -287,19 +298,22 @@ fn an_entry_that_can_not_be_read_can_be_removed_as_json() {
 }
 
 #[test]
-#[should_panic(expected = "engine-5")]
 fn a_variant_that_is_written_like_another_is_refused_in_a_type_without_equality() {
-    assert!(!succeeds("set an opaque one", "alike"), "engine-5: gems were stored, and come back as gold");
+    assert!(!succeeds("set an opaque one", "alike"), "gems were stored, and come back as gold");
 }
 
 #[test]
-#[should_panic(expected = "engine-5")]
 fn so_it_is_beside_a_nan_in_a_foreign_type() {
-    assert!(!succeeds("set", "alike in a foreign type with NaN"), "engine-5: gems were stored, and come back as gold");
+    assert!(!succeeds("set", "alike in a foreign type with NaN"), "gems were stored, and come back as gold");
+}
+
+#[test]
+fn so_it_is_in_a_former_field() {
+    assert!(!succeeds("set a former field", "alike"), "gems were stored, and come back as gold");
 }
 
 #[test]
 #[should_panic(expected = "engine-5")]
-fn so_it_is_in_a_former_field() {
-    assert!(!succeeds("set a former field", "alike"), "engine-5: gems were stored, and come back as gold");
+fn so_it_is_in_an_enum_that_is_derived_by_hand() {
+    assert!(!succeeds("set one by hand", "plain"), "engine-5: gems were stored, and come back as gold");
 }
