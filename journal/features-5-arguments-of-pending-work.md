@@ -13,7 +13,7 @@ A kind now has the arguments of each event, internal and `#[on_rejected]` method
 A required argument may still just be removed, unless its method gains another, which is what a renaming looks like. An optional one needs `retired` or a higher `version`: the remembered kinds have no order, so without
 it a build that has removed the argument could not be told from an old one that must [wait for a node that knows it](features-1-old-node-erases-member.md).
 
-A method may still be removed. Its pending work then waits, shows in `loom waits`, and loses nothing. A type without `JsonSchema`, such as a `Parcel`, is not compared, so no application stops compiling.
+A method may still be removed. Its pending work then waits, shows in `loom waits`, and loses nothing.
 
 ## Test
 `stored_schema::arguments_that_may_be_stored_change_only_as_fields_may`, in `runtime/tests/api`, fails on the earlier code. `a_kind_that_was_recorded_before_methods_were_is_read_and_taken_over` pins an old record.
@@ -27,4 +27,9 @@ Both reproductions still pass. The guide used to ask nothing for the removal of 
 have no order, a build without an optional argument is either taken for an old one, whose timers then wait for good, or for a later one, and old nodes then drop new arguments. The refusal comes before any event, and names the line to add.
 To lift the second case, the root shard's log would have to record and gossip the order of builds.
 
-An argument without a `JsonSchema` may still be retyped, and the integer keys in an argument may narrow. Each has a test in `stored_schema.rs` that is expected to fail.
+## Arguments without a schema
+Those could not be compared, and so could be retyped under pending work. Now nothing can store one: a follow-up, a timer or a task with such a type does not compile, and a deploy that takes an argument's schema away is refused. An owner's
+call still needs none, so a `Parcel` passes as before. The cost is a `derive` in applications that sent such types.
+
+The test that was expected to fail retyped an argument that nothing could now have stored. It is replaced by the `compile_fail` example of `Carries` in `runtime/src/post.rs`, and by `an_argument_that_may_be_stored_may_not_lose_its_schema`.
+[The integer keys in an argument](narrowed-integer-keys.md) are compared too. What earlier checkouts did not record, no check can compare.

@@ -8,7 +8,7 @@ JSON Schema has only a pattern for such keys, which says whether they have a sig
 
 ## Fix
 For each such map in a field, the field's own decoder is given a value that leads there and has a key that is no number. Serde's complaint names the type that it expected (`runtime/src/stored/integer_keys.rs`).
-The ranges are compared if both builds have one. An untagged enum complains in other words, so maps within one are still not compared, nor are those that occur only in arguments. Such a value is never overwritten.
+The ranges are compared if both builds have one.
 
 ## Test
 `stored_schema::the_integer_keys_of_a_map_within_a_value_may_widen_and_not_narrow`, in `runtime/tests/api`. It fails on the earlier code.
@@ -17,4 +17,6 @@ The ranges are compared if both builds have one. An untagged enum complains in o
 A few decodings when a node starts. A map's type has one more optional member in the stored schema.
 
 ## A second opinion
-The two cases that are not compared, in an untagged enum and in an argument, now have tests in `stored_schema.rs` that are expected to fail. Nothing else was changed.
+Maps in arguments and in untagged enums were not compared, and had tests in `stored_schema.rs` that were expected to fail. Both pass now. Each method's arguments are searched as a field is. An untagged enum complains in other words,
+so it is given a complete value with the greatest key of each width, until it takes one. That fails if the variant also needs a value that can't be guessed, such as an address. The range then stays unknown, and a value that the
+new build can't read fails its events and is never overwritten.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use loom_engine::Scope;
 use loom_protocol::{Encoding, Path, Payload};
+use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 
 use crate::Context;
@@ -26,6 +27,37 @@ pub trait Post {
         are_unchanged: impl FnOnce(&A) -> bool,
     ) -> Self::Answer<R>;
 }
+
+/// A [`Post`] that takes a `T` as an argument. One that stores it needs its schema, so that a deploy can be held to that.
+///
+/// ```compile_fail,E0277
+/// # use loom::prelude::*;
+/// #[derive(loom::serde::Serialize, loom::serde::Deserialize)]
+/// #[serde(crate = "loom::serde")]
+/// struct Coins(u32);
+///
+/// #[loom::context]
+/// struct Bank {}
+///
+/// #[loom::events]
+/// impl Bank {
+///     #[internal]
+///     fn pay(&self, cx: &Cx<Self>, sum: Coins) {
+///         cx.send(&cx.address()).pay(sum);
+///     }
+/// }
+/// ```
+#[diagnostic::on_unimplemented(
+    message = "`{T}` can't be an argument of a follow-up or a timer",
+    note = "those are stored, so it needs a schema: put `#[loom::data]` on it, or derive `JsonSchema`"
+)]
+pub trait Carries<T> {}
+
+#[diagnostic::do_not_recommend]
+impl<T: JsonSchema> Carries<T> for FollowUp<'_> {}
+
+#[diagnostic::do_not_recommend]
+impl<T: JsonSchema> Carries<T> for Alarm<'_> {}
 
 /// Sends a call once the running event has committed. See [`Cx::send`](crate::Cx::send).
 ///

@@ -13,8 +13,9 @@ use schemars::{JsonSchema, SchemaGenerator};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use self::integer_keys::{Complain, complaint, note_integer_keys};
+use self::integer_keys::note_integer_keys;
 use crate::context::{FieldVisitor, MethodSchemas};
+use crate::encoding::{Complain, complaint};
 use crate::view::ViewBuilder;
 use crate::{Context, Root};
 
@@ -39,7 +40,9 @@ fn describe_kind<C: Context>(name: &'static str, kinds: &mut BTreeMap<&'static s
     let Fields { mut kind, mut generator, decoders, .. } = fields;
     let mut methods = MethodSchemas { generator: &mut generator, methods: Vec::new() };
     C::describe_methods(&mut methods);
+    let mut argument_decoders = Vec::new();
     for method in methods.methods {
+        argument_decoders.push((method.name.clone(), method.complain));
         let (arguments, home) = (reduce(method.arguments.as_value()), method.home.map(str::to_owned));
         kind.methods.insert(method.name, Method { arguments, is_event: method.is_event, home });
     }
@@ -48,6 +51,10 @@ fn describe_kind<C: Context>(name: &'static str, kinds: &mut BTreeMap<&'static s
     for (field, complain) in decoders {
         let field = kind.fields.get_mut(field).expect("each decoder is a field's");
         note_integer_keys(&mut field.value, &mut kind.types, complain);
+    }
+    for (method, complain) in argument_decoders {
+        let method = kind.methods.get_mut(&method).expect("each of these is a method's");
+        note_integer_keys(&mut method.arguments, &mut kind.types, complain);
     }
     kinds.insert(name, kind);
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use loom_engine::{Scope, TASK_FINISHED, TaskFuture, TaskRef, TaskSpec, TryEnding};
 use loom_protocol::{CallError, ErrorCode, Path, Payload, Rejection};
+use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -28,9 +29,9 @@ use crate::unable::check_arguments;
 #[diagnostic::on_unimplemented(message = "`{Self}` is not a task", note = "put `#[loom::task]` on its `async fn`")]
 pub trait TaskKind: 'static {
     /// What it is started with.
-    type Input: Serialize + DeserializeOwned + Send;
+    type Input: Serialize + DeserializeOwned + JsonSchema + Send;
     /// Its result.
-    type Output: Serialize + DeserializeOwned;
+    type Output: Serialize + DeserializeOwned + JsonSchema;
 
     /// Its name, under which it is stored.
     const NAME: &str;

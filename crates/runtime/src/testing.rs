@@ -270,6 +270,8 @@ pub struct Checked<'a> {
     caller: Caller,
 }
 
+impl<T> crate::post::Carries<T> for Checked<'_> {}
+
 impl Post for Checked<'_> {
     type Answer<T> = Result<T, Declined>;
 
@@ -305,6 +307,8 @@ impl Direct<'_> {
         settle(self.engine.borrow_mut().call(caller, &self.to, &[Mode::OWNER_PREFIX, method].concat(), args))
     }
 }
+
+impl<T> crate::post::Carries<T> for Direct<'_> {}
 
 impl Post for Direct<'_> {
     type Answer<T> = T;

@@ -81,9 +81,10 @@ impl Kind {
             return Vec::new();
         }
         let compare = |is: &Type, was: &Type, place: String| {
-            let are_described = ![is, was].contains(&&Type::undescribed());
+            // No timer or follow-up can have stored an argument that has no schema.
+            let may_be_stored = *was != Type::undescribed();
             let mismatch = Comparison::new(&self.types, &old.types).reads(is, was, &place).err();
-            mismatch.filter(|_| are_described).map(|mismatch| (place, mismatch.to_string()))
+            mismatch.filter(|_| may_be_stored).map(|mismatch| (place, mismatch.to_string()))
         };
         let Some((is, was)) = self.arguments(method).zip(old.arguments(method)) else {
             return Vec::from_iter(compare(&is.arguments, &was.arguments, method.to_owned()));

@@ -4,11 +4,11 @@ use std::marker::PhantomData;
 
 use loom_engine::TASK_FINISHED;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::encoding::{decode, encode};
+use crate::encoding::{Complain, complaint, decode, encode};
 
 /// Collects the methods of one type of context.
 pub struct MethodSchemas<'a> {
@@ -21,6 +21,7 @@ pub(crate) struct MethodSchema {
     pub(crate) arguments: Schema,
     pub(crate) is_event: bool,
     pub(crate) home: Option<&'static str>,
+    pub(crate) complain: Complain,
 }
 
 /// The schema of an argument's type.
@@ -49,8 +50,13 @@ pub fn default_of<T: Default + Serialize>() -> Option<Value> {
 }
 
 impl MethodSchemas<'_> {
-    /// Adds a method. `event` is there if it is one, with the expression of its home.
-    pub fn add(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Vec<ArgumentSchema>) {
+    /// Adds a method whose arguments are read as an `A`. `event` is there if it is one, with the expression of its home.
+    pub fn add<A: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        event: Option<Option<&'static str>>,
+        arguments: Vec<ArgumentSchema>,
+    ) {
         let required = Vec::from_iter(arguments.iter().filter(|it| it.is_required).map(|it| it.name));
         let mut properties = Map::new();
         for ArgumentSchema { name, describe, default, .. } in arguments {
@@ -58,29 +64,46 @@ impl MethodSchemas<'_> {
             schema.ensure_object().extend(default.map(|default| ("default".to_owned(), default)));
             properties.insert(name.to_owned(), schema.into());
         }
-        self.push(name, event, json_schema!({ "type": "object", "properties": properties, "required": required }));
+        self.push::<A>(name, event, json_schema!({ "type": "object", "properties": properties, "required": required }));
     }
 
     /// Adds a method that has an `#[args]` parameter.
-    pub fn add_whole(&mut self, name: &str, event: Option<Option<&'static str>>, describe: Describe) {
+    pub fn add_whole<A: DeserializeOwned>(
+        &mut self,
+        name: &str,
+        event: Option<Option<&'static str>>,
+        describe: Describe,
+    ) {
         let arguments = describe(self.generator);
-        self.push(name, event, arguments);
+        self.push::<A>(name, event, arguments);
     }
 
     /// Adds the method that takes a task's input and its result.
-    pub fn add_finish(&mut self, task: &str, input: Describe, result: Describe) {
+    pub fn add_finish<I: DeserializeOwned + JsonSchema, R: DeserializeOwned + JsonSchema>(&mut self, task: &str) {
+        #[derive(Deserialize)]
+        #[expect(dead_code, reason = "only its decoder is asked")]
+        struct Finish<I, R> {
+            input: I,
+            result: R,
+        }
+
+        let (input, result): (Describe, Describe) = (Described::<I>::describe_type, Described::<R>::describe_type);
         let argument = |name, describe| ArgumentSchema { name, describe, is_required: true, default: None };
-        self.add(&[task, TASK_FINISHED].concat(), None, vec![argument("input", input), argument("result", result)]);
+        self.add::<Finish<I, R>>(
+            &[task, TASK_FINISHED].concat(),
+            None,
+            vec![argument("input", input), argument("result", result)],
+        );
     }
 
-    fn push(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Schema) {
+    fn push<A: DeserializeOwned>(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Schema) {
         let (name, is_event, home) = (name.to_owned(), event.is_some(), event.flatten());
-        self.methods.push(MethodSchema { name, arguments, is_event, home });
+        self.methods.push(MethodSchema { name, arguments, is_event, home, complain: complaint::<A> });
     }
 }
 
 /// Asks any type for its schema: the inherent function wins over [`Undescribed`]'s where there is one. What passes only
-/// between contexts needs none.
+/// between an owner and its children needs none.
 pub struct Described<T>(PhantomData<T>);
 
 impl<T: JsonSchema> Described<T> {

@@ -1,31 +1,24 @@
 //! Finds out the types of the integer keys of maps within a value, of which JSON Schema says only whether they have a sign.
 //!
 //! For each such map, the field's type is given a value that leads there and has a key that is no number. Serde then complains that it
-//! "expected u16". Where it says anything else, as within an untagged enum, the range stays unknown and is not compared.
+//! "expected u16". Where it says anything else, as within an untagged enum, it is given ever smaller keys until it takes one.
+//! If it takes none, the range stays unknown and is not compared.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_protocol::schema::Type;
-use serde::de::DeserializeOwned;
+use loom_protocol::schema::{Member, Type};
+use rmp::Marker;
+use serde::Serialize;
 use serde_json::Value;
 
-use crate::encoding::{decode, encode};
-
-/// What a type's decoder has to say against some bytes.
-pub(super) type Complain = fn(&[u8]) -> Option<String>;
+use crate::encoding::{Complain, encode};
 
 const NO_NUMBER: &str = "no number";
-const ARRAY_OF_ONE: u8 = 0x91;
-const MAP_OF_ONE: u8 = 0x81;
 /// Ends the search for a value of a recursive type.
 const EXAMPLE_DEPTH: u8 = 8;
 
-pub(super) fn complaint<T: DeserializeOwned>(bytes: &[u8]) -> Option<String> {
-    std::panic::catch_unwind(|| Some(decode::<T>(bytes).err()?.to_string())).ok()?
-}
-
 pub(super) fn note_integer_keys(value: &mut Type, types: &mut BTreeMap<String, Type>, complain: Complain) {
-    Search { types, seen: BTreeSet::new(), complain }.visit(value, &[]);
+    Search { types, seen: BTreeSet::new(), complain }.visit(value, &Way::default());
 }
 
 struct Search<'a> {
@@ -34,9 +27,39 @@ struct Search<'a> {
     complain: Complain,
 }
 
+/// An encoded value of the field, with a hole in it.
+#[derive(Default)]
+struct Way {
+    before: Vec<u8>,
+    after: Vec<u8>,
+}
+
+impl Way {
+    /// Puts a collection with a hole in the hole.
+    fn through(&self, header: Vec<u8>, before: &[u8], after: &[u8]) -> Self {
+        Self { before: [&self.before, &header, before].concat(), after: [after, &self.after].concat() }
+    }
+
+    fn through_entry(&self, key: &impl Serialize) -> Self {
+        self.through(map_header(1), &encode(key), &[])
+    }
+
+    fn filled(&self, value: &Value) -> Vec<u8> {
+        [&self.before[..], &encode(value), &self.after].concat()
+    }
+}
+
+fn map_header(entries: usize) -> Vec<u8> {
+    [&[Marker::Map32.to_u8()][..], &(entries as u32).to_be_bytes()].concat()
+}
+
+fn array_header(items: usize) -> Vec<u8> {
+    [&[Marker::Array32.to_u8()][..], &(items as u32).to_be_bytes()].concat()
+}
+
 impl Search<'_> {
-    /// `way` is the start of an encoded value of the field, which any value of type `place` completes.
-    fn visit(&mut self, place: &mut Type, way: &[u8]) {
+    /// Any value of type `place` fills the hole in `way`.
+    fn visit(&mut self, place: &mut Type, way: &Way) {
         match place {
             Type::Named(name) if self.seen.insert(name.clone()) => {
                 let Some(mut named) = self.types.get(name).cloned() else { return };
@@ -44,39 +67,54 @@ impl Search<'_> {
                 self.types.insert(name.clone(), named);
             }
             Type::OneOf(parts) | Type::AllOf(parts) => parts.iter_mut().for_each(|part| self.visit(part, way)),
-            Type::List { item, .. } => self.visit(item, &[way, &[ARRAY_OF_ONE]].concat()),
+            Type::List { item, .. } => self.visit(item, &way.through(array_header(1), &[], &[])),
             Type::Tuple(parts) => {
-                let mut before = Vec::new();
-                for (part, length) in parts.iter_mut().zip(ARRAY_OF_ONE..ARRAY_OF_ONE + 15) {
-                    self.visit(part, &[way, &[length], &before].concat());
-                    before.extend(encode(&self.example(part, EXAMPLE_DEPTH)));
+                let examples = Vec::from_iter(parts.iter().map(|part| encode(&self.example(part, EXAMPLE_DEPTH))));
+                for (at, part) in parts.iter_mut().enumerate() {
+                    let (before, after) = (examples[..at].concat(), examples[at + 1..].concat());
+                    self.visit(part, &way.through(array_header(examples.len()), &before, &after));
                 }
             }
-            Type::Struct(members) => {
-                let mut constants = members.iter().filter(|(_, member)| matches!(member.value, Type::Constant(_)));
-                let start = match constants.next() {
-                    Some((name, tag)) => {
-                        [vec![MAP_OF_ONE + 1], encode(name), encode(&self.example(&tag.value, 1))].concat()
-                    }
-                    None => vec![MAP_OF_ONE],
-                };
-                for (name, member) in members {
-                    self.visit(&mut member.value, &[way, &start, &encode(name)].concat());
-                }
-            }
+            Type::Struct(members) => self.visit_members(members, way),
             Type::Map { keys, value, integer } => {
-                let has_integers = keys.as_ref().is_some_and(|pattern| pattern.ends_with(r"\d+$"));
-                if has_integers && integer.is_none() {
-                    let said = (self.complain)(&[way, &[MAP_OF_ONE], &encode(&NO_NUMBER), &encode(&())].concat());
-                    *integer = said.as_deref().and_then(expected_integer).map(Box::new);
+                let pattern = keys.as_ref().filter(|pattern| pattern.ends_with(r"\d+$"));
+                if let (Some(pattern), None) = (pattern, &integer) {
+                    *integer = self.integer_key(way, pattern.contains('-'), value).map(Box::new);
                 }
-                self.visit(
-                    value,
-                    &[way, &[MAP_OF_ONE], &if has_integers { encode(&1) } else { encode(&"a") }].concat(),
-                );
+                self.visit(value, &if pattern.is_some() { way.through_entry(&1) } else { way.through_entry(&"a") });
             }
             _ => {}
         }
+    }
+
+    /// A tag comes before the member that is visited. The others come after it, since their examples may be refused.
+    fn visit_members(&mut self, members: &mut BTreeMap<String, Member>, way: &Way) {
+        let required = members.iter().filter(|(_, member)| member.required).map(|(name, member)| {
+            let entry = [encode(name), encode(&self.example(&member.value, EXAMPLE_DEPTH))].concat();
+            (name.clone(), matches!(member.value, Type::Constant(_)), entry)
+        });
+        let required = Vec::from_iter(required);
+        for (name, member) in members {
+            let (mut before, mut after, mut entries) = (Vec::new(), Vec::new(), 1);
+            for (_, is_tag, entry) in required.iter().filter(|(other, ..)| other != name) {
+                (if *is_tag { &mut before } else { &mut after }).extend_from_slice(entry);
+                entries += 1;
+            }
+            before.extend(encode(name));
+            self.visit(&mut member.value, &way.through(map_header(entries), &before, &after));
+        }
+    }
+
+    /// The type of the keys of the map that fills the hole in `way`.
+    fn integer_key(&self, way: &Way, is_signed: bool, value: &Type) -> Option<Type> {
+        let value = self.example(value, EXAMPLE_DEPTH);
+        let said = (self.complain)(&way.through_entry(&NO_NUMBER).filled(&value))?;
+        expected_integer(&said).or_else(|| {
+            let greatest = |bits: u32| u64::MAX >> (64 - bits + u32::from(is_signed));
+            let is_taken = |bits: &u32| (self.complain)(&way.through_entry(&greatest(*bits)).filled(&value)).is_none();
+            let bits = [64, 32, 16, 8].into_iter().find(is_taken)?;
+            Some(super::reduce_integer(&format!("{}{bits}", if is_signed { 'i' } else { 'u' }), &Value::Null))
+        })
     }
 
     /// A value that the type is likely to take.

@@ -282,10 +282,9 @@ fn arguments_that_may_be_stored_change_only_as_fields_may() {
 }
 
 #[test]
-#[should_panic(expected = "features-5")]
 #[expect(unused_variables, reason = "these methods are only compared")]
-fn an_argument_without_a_schema_may_not_be_retyped() {
-    #[derive(serde::Serialize, serde::Deserialize)]
+fn an_argument_that_may_be_stored_may_not_lose_its_schema() {
+    #[loom::data]
     struct Coins(u32);
 
     #[derive(serde::Serialize, serde::Deserialize)]
@@ -293,20 +292,18 @@ fn an_argument_without_a_schema_may_not_be_retyped() {
 
     let verdict =
         methods!({ #[internal] fn pay(&self, sum: Coins) {} } => () { #[internal] fn pay(&self, sum: Words) {} });
-    assert!(verdict.is_err(), "features-5: the build is let in");
+    assert!(verdict.is_err(), "the build is let in");
 }
 
 #[test]
-#[should_panic(expected = "features-5")]
 #[expect(unused_variables, reason = "these methods are only compared")]
 fn the_integer_keys_of_an_argument_may_not_narrow() {
     let verdict = methods!({ #[internal] fn pay(&self, sums: BTreeMap<u64, u8>) {} }
         => () { #[internal] fn pay(&self, sums: BTreeMap<u8, u8>) {} });
-    assert!(verdict.is_err(), "features-5: the build is let in");
+    assert!(verdict.is_err(), "the build is let in");
 }
 
 #[test]
-#[should_panic(expected = "narrowed-integer-keys")]
 fn the_integer_keys_within_an_untagged_enum_may_not_narrow() {
     #[loom::data]
     #[serde(untagged)]
@@ -316,7 +313,9 @@ fn the_integer_keys_within_an_untagged_enum_may_not_narrow() {
     }
 
     let verdict = verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>);
-    assert!(verdict.is_err(), "narrowed-integer-keys: the build is let in");
+    assert!(verdict.is_err(), "the build is let in");
+    assert_eq!(verdict!(Map<Name, Slots<u8>> => Map<Name, Slots<u16>>), Ok(()));
+    assert!(verdict!(Map<Name, (Slots<i32>, bool)> => Map<Name, (Slots<i16>, bool)>).is_err());
 }
 
 #[test]
