@@ -20,13 +20,15 @@ Rust's `a_float_that_json_lacks_is_refused_and_not_sent_as_null` (fails too). Ty
 
 ## Cost
 C# makes a few small lists for each float of over 15 digits. TypeScript searches each frame for long integers, and its generated types still
-say `number`, so arithmetic that mixes such a `bigint` with a `number` throws. Rust in JSON encodes arguments twice if they have a `null`. A
-result with NaN still reaches a JSON client as `null`.
+say `number`, so arithmetic that mixes such a `bigint` with a `number` throws. Rust in JSON encodes arguments twice if they have a `null`.
 
 ## What was considered and not done
 `BigInteger` would need a reference to another assembly in every project that copies the C# sources.
 
 ## A second opinion
-`clients_floats` passes in all four clients. NaN in a result still becomes `null`, which
-`a_result_with_nan_does_not_reach_a_json_client_as_null` shows, and is expected to fail. JSON has no such number. Rejecting the event would
-refuse results that binary clients get correctly, and would not help a view.
+`clients_floats` passes in all four clients.
+
+## NaN in a result
+It still became `null`. JSON has no such number, and to reject the event would refuse results that binary clients get correctly, and would not help a view. So a node now writes `"NaN"`, `"Infinity"` or `"-Infinity"`,
+as Protocol Buffers' JSON does. `a_result_with_nan_does_not_reach_a_json_client_as_null` was expected to fail, and passes. A JSON client that wants a number there gets a string, or an error from its decoder, in place of a
+silent `None`. The golden text of the transcoder changed with it.

@@ -1,8 +1,8 @@
 //! Writes MessagePack as JSON in one pass, with no tree in between.
 //!
 //! Results are stored as MessagePack, so every reply to a JSON client passes through here. The text is what
-//! `serde_json` would have written for the original value: bytes become an array of numbers, keys become strings,
-//! and a float that is not finite becomes `null`. There is no recursion, so no input can overflow the stack.
+//! `serde_json` would have written for the original value: bytes become an array of numbers, and keys become strings.
+//! But a float that is not finite becomes its name in a string, since `null` would pass for `None`. There is no recursion, so no input can overflow the stack.
 
 use smallvec::SmallVec;
 
@@ -67,6 +67,8 @@ fn write_head(input: &mut Tokens<'_>, out: &mut Vec<u8>) -> Option<Option<Contai
         Token::Bool(true) => out.extend_from_slice(b"true"),
         Token::Unsigned(number) => write_integer(number, out),
         Token::Signed(number) => write_integer(number, out),
+        Token::F32(number) if !number.is_finite() => write_string(name_of(number.into()), out),
+        Token::F64(number) if !number.is_finite() => write_string(name_of(number), out),
         Token::F32(number) => serde_json::to_writer(out, &number).ok()?,
         Token::F64(number) => serde_json::to_writer(out, &number).ok()?,
         Token::Text(text) => write_string(str::from_utf8(text).ok()?, out),
@@ -76,6 +78,15 @@ fn write_head(input: &mut Tokens<'_>, out: &mut Vec<u8>) -> Option<Option<Contai
         Token::Extension => return None,
     }
     Some(None)
+}
+
+/// What JavaScript, C# and Python each parse as this number, which is not finite.
+fn name_of(number: f64) -> &'static str {
+    match number {
+        f64::INFINITY => "Infinity",
+        f64::NEG_INFINITY => "-Infinity",
+        _ => "NaN",
+    }
 }
 
 fn open_container(is_map: bool, length: u32, out: &mut Vec<u8>) -> Option<Container> {

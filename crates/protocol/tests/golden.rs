@@ -203,11 +203,11 @@ fn a_client_copes_with_a_later_version() {
 }
 
 #[test]
-fn values_that_json_lacks_are_written_as_serde_json_writes_them() {
+fn values_that_json_lacks_are_written_as_serde_json_writes_them_but_for_nan() {
     let value = (BTreeMap::from([(-1, 0.1_f32), (2, f32::NAN)]), serde_bytes::Bytes::new(b"ab"), Some(()));
     let mut text = Vec::new();
     Payload::from_value(Encoding::Binary, &value).unwrap().write_as(Encoding::Json, &mut text).unwrap();
-    assert_eq!(text, serde_json::to_vec(&value).unwrap());
+    assert_eq!(text, br#"[{"-1":0.1,"2":"NaN"},[97,98],null]"#);
 }
 
 /// Valid JSON, in which `serde_json` would see a marker of its own.

@@ -183,10 +183,10 @@ fn nearly_json() -> impl Strategy<Value = Vec<u8>> {
 
 /// An `Option<f64>` reads `null` as `None`.
 #[test]
-#[should_panic(expected = "clients-13")]
 fn a_result_with_nan_does_not_reach_a_json_client_as_null() {
-    let seen = Payload::from_value(Encoding::Binary, &Some(f64::NAN)).unwrap().to_json();
-    assert!(!matches!(seen, Ok(Value::Null)), "clients-13: NaN has become `null`, without an error");
+    let result = (Some(f64::NAN), f32::INFINITY, f64::NEG_INFINITY, None::<f64>);
+    let seen = Payload::from_value(Encoding::Binary, &result).unwrap().to_json();
+    assert_eq!(seen, Ok(serde_json::json!(["NaN", "Infinity", "-Infinity", null])));
 }
 
 proptest! {
