@@ -78,3 +78,24 @@ fn a_follower_that_has_had_a_snapshot_goes_on_with_the_log_though_another_would_
     world.settle();
     assert_eq!(snapshots_installed(&world, 4), 1);
 }
+
+#[test]
+fn an_idle_leader_cleans_full_disks_only_while_no_snapshot_advances() {
+    let mut world = World::five();
+    world.write(200);
+    world.loses = Box::new(|_, _, name| name == "chunk");
+    world.restart_with(4, DataDirectory::default());
+    world.run(8000);
+    assert_eq!(world.view(0).checkpointed, world.view(0).committed, "the shard is not idle");
+    world.nodes[4].has_stuck_pages = true;
+    world.cut(&[]);
+    world.run_until("chunks are taken", |world| world.sent.get("want-chunk") > Some(&2));
+    world.run(5);
+    let full = Space { bytes: 1 << 30, free_bytes: 30_000, log_bytes: 0 };
+    (1..4).for_each(|node| world.nodes[node].disk.space.set(Some(full)));
+    let checkpoints = world.view(0).counters.checkpoints;
+    world.run(400);
+    assert_eq!(world.view(0).counters.checkpoints, checkpoints, "the snapshot has lost its log");
+    world.run(1000);
+    assert!(world.view(0).counters.checkpoints > checkpoints, "a stalled snapshot holds up the cleaning");
+}

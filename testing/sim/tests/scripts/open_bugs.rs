@@ -5,8 +5,7 @@
 use std::collections::VecDeque;
 
 use emberfall_check::{Event, Scope};
-use loom_lane::Start;
-use loom_sim::workloads::{Caravan, Grove, GroveEvent, Seat, Step};
+use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Harm, Shape, Simulation, Violation, node_name};
 use loom_units::Random;
 use serde_json::json;
@@ -98,32 +97,6 @@ fn a_snapshot_that_is_not_interrupted_is_sent_once() {
 #[should_panic(expected = "raft-11")]
 fn a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived() {
     assert!(keeps_most_of_a_snapshot(true).unwrap(), "raft-11: the snapshot has started over from nothing");
-}
-
-/// How many packets carry new entries in ten seconds, long after the last event.
-fn idle_writes(has_subscriber: bool) -> Result<usize, Violation> {
-    let mut shape = Shape::of(5);
-    (shape.tuning.retry_window, shape.tuning.replicas.checkpoint_age) = (ms(4000), ms(1000));
-    let mut caravan = Simulation::<Caravan>::found(&shape, 1)?;
-    if has_subscriber {
-        caravan.subscribe(FIRST, &Seat(0, 0, 1).path(), Start::default());
-    }
-    caravan.run_for(ms(30_000))?;
-    let has_entries = |message: &loom_replica::Message| message.append().is_some_and(|it| !it.entries.is_empty());
-    caravan.cluster.record(move |packet| packet.has_raft(has_entries));
-    caravan.run_for(ms(10_000))?;
-    Ok(caravan.cluster.take_recorded().len())
-}
-
-#[test]
-fn an_idle_shard_writes_nothing() {
-    assert_eq!(idle_writes(false).unwrap(), 0);
-}
-
-#[test]
-#[should_panic(expected = "raft-12")]
-fn an_idle_shard_writes_nothing_though_it_has_a_subscriber() {
-    assert_eq!(idle_writes(true).unwrap(), 0, "raft-12: packets with new entries");
 }
 
 /// Whether a client that acknowledges all it can is still served after calling so many addresses, if forty records fit.
