@@ -15,6 +15,7 @@ too soon gains nothing. Only a client's first open call is remembered, as at the
 
 ## Test
 `a_declined_call_gets_its_turn_in_a_flood_if_it_comes_back_after_its_pause_and_not_sooner`, in the standalone engine. It fails without the fix.
+`known_flood_starves_http` now serves all 16 callers. The drill was not repeated.
 
 ## Cost
 A lookup for each queued call while any call has lately been declined, and about 7 MB for a shard that has declined 100,000 in a few seconds. Beyond
