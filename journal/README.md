@@ -188,6 +188,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [raft-1, cluster-3: a node that returns to its earlier machine voted with an old disk](raft-1-cluster-3-an-earlier-machine.md)
 - [raft-4: a replica whose reads hang took the lead, and kept it](raft-4-a-leader-whose-disk-hangs.md)
 - [raft-5: after a loss of power, one follower with a full disk kept its shards down](raft-5-a-full-follower-after-a-loss-of-power.md)
+- [raft-2: a large entry silenced a slow link](raft-2-a-large-entry-on-a-slow-link.md)
 - [raft-6, cluster-14: a large, busy shard never gets its lost replica back](raft-6-cluster-14-a-replica-that-gains-is-given-up.md)
 - [raft-8: a replica that missed its shard's first commit could start that shard again, empty](raft-8-a-shard-founded-again.md)
 - [raft-9, again: a leader with little memory stops the events that have begun](raft-9-events-wait-for-a-slow-page-store.md)

@@ -1,6 +1,7 @@
 //! How other threads reach a lane. Pushing an input costs a system call only if the lane is asleep.
 
 use std::any::Any;
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use loom_engine::{Quarantine, TryEnding, TryId};
@@ -73,6 +74,8 @@ pub(crate) struct Channel {
 pub(crate) struct Established {
     pub(crate) channel: Channel,
     pub(crate) generation: GenerationId,
+    /// How many lanes the other node has.
+    pub(crate) lanes: NonZeroUsize,
     /// Whether this node dialled it.
     pub(crate) dialled: bool,
     pub(crate) socket: Socket,

@@ -105,6 +105,12 @@ impl Socket {
         self.writable = true;
     }
 
+    /// For tests, which have no poll to tell them.
+    #[cfg(test)]
+    pub(crate) fn assume_ready(&mut self) {
+        (self.readable, self.writable) = (true, true);
+    }
+
     /// Ends our direction of the stream.
     pub(crate) fn finish(&mut self) {
         if let Some(tls) = &mut self.tls {

@@ -2,7 +2,7 @@
 //!
 //! `length: u32, checksum: u32, kind: u8, lane: u8`, little-endian, then `length` bytes. The checksum is the CRC-32 of
 //! all that follows it. The version is agreed once, by the handshake. A packet's bytes begin with another `u32`: for how
-//! many microseconds it waited to be written.
+//! many microseconds it waited to be written. A long packet comes in pieces, between which other classes can pass.
 
 use std::time::Duration;
 
@@ -14,16 +14,23 @@ const UNSENT_BYTES: usize = 4;
 /// The largest packet. A larger one is dropped by its sender, and ends the link at its receiver.
 pub(crate) const MAX_PACKET_BYTES: usize = 256 << 20;
 
+/// The classes, each at its number.
+pub(super) const CLASSES: [PacketClass; 3] = [PacketClass::Replication, PacketClass::Vital, PacketClass::Ordinary];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
     /// The first frame in each direction.
     Hello(&'a [u8]),
-    /// Something for a lane, with how long it waited to be written.
+    /// Something for a lane, with how long it waited to be written. It is the rest of any pieces of its class.
     Packet(LaneKey, PacketClass, Duration, &'a [u8]),
     /// Shows that the link works, when there is nothing else to send back.
     Pulse,
     /// No more packets will come on this link, and its end does not mean that the sender died.
     Goodbye,
+    /// More of the start of this class's next packet.
+    Piece(PacketClass, &'a [u8]),
+    /// The sender is taking in a long packet of replication, and so has had nothing to acknowledge.
+    Receiving,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,10 +47,13 @@ impl<'a> Frame<'a> {
     pub(crate) fn encode(self, out: &mut Vec<u8>) {
         let (tags, body): ([u8; 2], &[u8]) = match self {
             Self::Hello(body) => ([0, 0], body),
-            Self::Packet(lane, PacketClass::Replication | PacketClass::Vital, _, body) => ([1, lane.0], body),
+            Self::Packet(lane, PacketClass::Vital, _, body) => ([1, lane.0], body),
             Self::Packet(lane, PacketClass::Ordinary, _, body) => ([2, lane.0], body),
             Self::Pulse => ([3, 0], &[]),
             Self::Goodbye => ([4, 0], &[]),
+            Self::Packet(lane, PacketClass::Replication, _, body) => ([5, lane.0], body),
+            Self::Piece(class, body) => ([6, class as u8], body),
+            Self::Receiving => ([7, 0], &[]),
         };
         let start = out.len();
         out.reserve(HEADER_BYTES + UNSENT_BYTES + body.len());
@@ -79,6 +89,9 @@ impl<'a> Frame<'a> {
             2 => packet(PacketClass::Ordinary)?,
             3 => Self::Pulse,
             4 => Self::Goodbye,
+            5 => packet(PacketClass::Replication)?,
+            6 => Self::Piece(*CLASSES.get(usize::from(header[9])).ok_or(BadFrame::UnknownKind)?, body),
+            7 => Self::Receiving,
             _ => return Err(BadFrame::UnknownKind),
         };
         Ok(Some((frame, whole.len())))

@@ -28,6 +28,7 @@ pub(crate) struct Hello {
     pub(crate) generation: GenerationId,
     pub(crate) peer_address: String,
     pub(crate) purpose: Purpose,
+    pub(crate) lanes: NonZeroUsize,
 }
 
 /// Why a connection was dialled. The answer repeats it.
@@ -42,7 +43,7 @@ pub(crate) enum Purpose {
     /// To carry the replication of the dialler's lane with this number, if this node is the one that answers.
     LaneLink(NodeId, u8),
     /// Only to say that this lane of the dialler's is in a long turn, and working.
-    Busy { lane: usize, lanes: NonZeroUsize },
+    Busy { lane: usize },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -99,13 +100,14 @@ mod tests {
     use super::*;
 
     fn hello() -> Hello {
-        Hello { name: "n1".into(), generation: GenerationId(9), peer_address: "a:1".into(), purpose: Purpose::Greeting }
+        let (name, peer_address, lanes) = ("n1".into(), "a:1".into(), NonZeroUsize::MIN);
+        Hello { name, generation: GenerationId(9), peer_address, purpose: Purpose::Greeting, lanes }
     }
 
     #[test]
     fn the_format_is_pinned() {
-        let header = [9, 0, 0, 0, 25, 105, 151, 245, 0, 0];
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x07\0"[..], &header, b"\x02n1\x09\x03a:1\x01"].concat());
+        let header = [10, 0, 0, 0, 178, 224, 155, 193, 0, 0];
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x07\0"[..], &header, b"\x02n1\x09\x03a:1\x01\x01"].concat());
     }
 
     #[tokio::test]

@@ -34,8 +34,9 @@ impl Window {
         self.credit = credit;
     }
 
-    pub(super) fn note_acknowledged(&mut self, bytes: usize) {
-        self.acknowledged[1] += bytes;
+    /// A long message may have taken many heartbeats to get there, so it counts for no more than `least_window`.
+    pub(super) fn note_acknowledged(&mut self, message_bytes: usize, least_window: usize) {
+        self.acknowledged[1] += message_bytes.min(least_window);
     }
 
     pub(super) fn tick(&mut self) {

@@ -63,6 +63,37 @@ fn a_leader_that_is_no_longer_vouched_for_is_replaced_within_a_second() {
     assert!(time_to_next_leader(&mut world) < Duration::from_millis(900));
 }
 
+/// Nothing gets from the leader to its followers for so long, and the links say that a long packet is the reason.
+fn send_long_packet(world: &mut World, milliseconds: u64) {
+    world.loses = Box::new(|from, _, _| from == 0);
+    for _ in 0..milliseconds / 100 {
+        world.run(100);
+        let now = world.now;
+        for node in 1..5 {
+            world.replica(node).handle_busy(now, id(0));
+            world.replica(0).handle_receiving(now, id(node));
+        }
+    }
+}
+
+#[test]
+fn a_long_packet_ends_no_term_and_makes_no_follower_look_lost() {
+    let mut world = World::five();
+    send_long_packet(&mut world, 15_000);
+    assert!(world.view(0).replicas.iter().all(|replica| replica.reachable));
+    world.loses = Box::new(|_, _, _| false);
+    world.write(5);
+    world.run(2000);
+    assert_eq!(world.leaders.len(), 1);
+}
+
+#[test]
+fn a_leader_whose_long_packet_stops_is_replaced_within_a_second() {
+    let mut world = World::five();
+    send_long_packet(&mut world, 3000);
+    assert!(time_to_next_leader(&mut world) < Duration::from_millis(900));
+}
+
 #[test]
 fn a_busy_follower_keeps_no_dead_leader_in_office() {
     let mut world = World::five();
