@@ -13,6 +13,13 @@ const LEAST_ALLOWANCE: Duration = Duration::from_millis(100);
 const MAX_ALLOWANCE: Duration = Duration::from_millis(3200);
 const COMMITS_ALLOWED: u32 = 6;
 
+/// What to allow for so many bytes to cross a link, after so many tries that ran out of time. The link is taken to carry
+/// 1 Gbit/s, and half of that after each such try, down to about 30 Mbit/s. Any allowance has room for a few kilobytes.
+pub(crate) fn time_to_send(bytes: usize, setbacks: u32) -> Duration {
+    let beyond_usual = bytes.saturating_sub(4 << 10) as u64;
+    Duration::from_nanos(beyond_usual.saturating_mul(8 << setbacks.min(5)))
+}
+
 #[derive(Default)]
 pub(crate) struct CommitLatency {
     /// When each batch that has yet to commit was sealed.

@@ -10,6 +10,7 @@ use loom_units::{Moment, ShardId};
 
 use super::calls::Round;
 use super::{Attempt, Breadth, Job};
+use crate::commit_latency::time_to_send;
 use crate::core::Core;
 use crate::message::{BetweenShards, CallRef, EventFacts, Mode, Prepare, PrepareResult, Returned};
 use crate::routes::Route;
@@ -23,6 +24,8 @@ pub(crate) const DRY_RUN_PERIOD: Duration = Duration::from_millis(150);
 const WIDE_HEAD_START_NS: u64 = 100_000_000;
 /// Redirects that a call follows at once. More mean that the map is changing, and a timeout will try again.
 const MAX_REDIRECTS: u32 = 16;
+/// Calls and answers that come to this much may have overfilled a link's queue, or have kept others waiting in it.
+const BURST_BYTES: usize = 256 << 10;
 
 impl Job {
     fn attempt_mut(&mut self) -> &mut Attempt {
@@ -147,8 +150,12 @@ impl Job {
         is_final: bool,
     ) -> bool {
         core.state.advance_clock(returned.clock);
+        let mut carried = 0;
         if self.calls.answer(index).is_none() {
-            self.history.run_times.note_callee(took);
+            let args_bytes = self.calls.open_mut(index).map_or(0, |call| call.key.args.len());
+            carried = args_bytes + returned.result.as_ref().map_or(0, |result| result.len());
+            let sending = time_to_send(carried.saturating_add(returned.spent.written_bytes), self.history.timeouts);
+            self.history.run_times.note_callee(took.saturating_add(sending));
         }
         // Until now it held nothing, and could wait for as long as it liked.
         if self.mode == Mode::Locking && self.calls.is_none_answered() && !self.history.protects_reads {
@@ -159,7 +166,21 @@ impl Job {
             self.send_call(core, index);
             self.note_progress(core);
         }
+        self.note_carried(core, carried);
         should_run
+    }
+
+    /// A burst that is arriving is progress. If it stops short, a link may have dropped the rest, and starting over would only
+    /// make the same burst. So the missing calls are then repeated, before the caller of a branch would give up on it.
+    fn note_carried(&mut self, core: &mut Core, bytes: usize) {
+        let attempt = self.attempt_mut();
+        attempt.carried_bytes += bytes;
+        if attempt.carried_bytes >= BURST_BYTES && self.calls.open().next().is_some() {
+            self.note_progress(core);
+            let deadline = core.now.moment + self.allowance(core) / 2;
+            let attempt = self.attempt_mut();
+            (attempt.deadline, attempt.carried_bytes, attempt.is_in_burst) = (deadline, 0, true);
+        }
     }
 
     /// The shard `from` does not own the target of an open call.
@@ -193,13 +214,15 @@ impl Job {
         }
     }
 
-    /// The attempt's deadline has passed. Gives it another and returns true, if it holds nobody up by waiting on.
+    /// The attempt's deadline has passed. Gives it another and returns true, if it holds nobody up by waiting on, or
+    /// has a burst to finish.
     ///
     /// An attempt that has had no answer holds nothing, and under overload starting over would only add to the load.
     /// It repeats its calls ever more rarely, since an answer is lost if it is sent to a leader that has just stopped.
     pub(crate) fn wait_on(&mut self, core: &mut Core) -> bool {
         let now = core.now.moment;
-        if self.mode == Mode::DryRun {
+        if std::mem::take(&mut self.attempt_mut().is_in_burst) || self.mode == Mode::DryRun {
+            self.note_progress(core);
             self.attempt_mut().deadline = now + self.allowance(core);
             self.resend(core, None);
             return true;

@@ -1,4 +1,5 @@
-//! How long an event's handlers take. An attempt's deadline is there to find a silent shard, so it must allow for them.
+//! How long an event's handlers take, with the sending of what they write and return. An attempt's deadline is there to
+//! find a silent shard, so it must allow for them.
 
 use std::time::Duration;
 

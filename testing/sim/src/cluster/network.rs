@@ -59,6 +59,10 @@ impl Packet {
 pub(crate) struct Network {
     pub(crate) latency: Duration,
     pub(crate) weather: Weather,
+    /// How many bytes a second each link carries between shards, and how many may wait for that.
+    pub(super) bottleneck: Option<(u64, u64)>,
+    /// The packets that found no room there.
+    pub(super) overflows: u64,
     /// By sender, then receiver.
     pub(crate) routes: [[Route; MAX_NODES]; MAX_NODES],
     /// A script's choice of packets, and those that it has kept back or recorded.
@@ -74,9 +78,21 @@ pub(crate) struct Route {
     /// Packets keep their order unless the weather says otherwise.
     last_arrival: Moment,
     next_dial: Moment,
+    /// When all that waits at the bottleneck will have left.
+    drained_at: Moment,
 }
 
 impl Cluster {
+    /// Has packets between shards take time by their size, and be dropped while `queue_bytes` of them wait, as on a real link.
+    pub fn narrow_links(&mut self, bytes_per_second: u64, queue_bytes: u64) {
+        self.network.bottleneck = Some((bytes_per_second, queue_bytes));
+    }
+
+    /// How many packets the narrowed links have dropped.
+    pub fn overflows(&self) -> u64 {
+        self.network.overflows
+    }
+
     pub(super) fn send_packet(&mut self, from: usize, to: NodeId, lane: LaneKey, bytes: Vec<u8>) {
         let Some(to) = self.index_of(to) else { return };
         let packet = Packet { from, to, lane, bytes };
@@ -93,10 +109,20 @@ impl Cluster {
         {
             return;
         }
-        let Network { latency, weather, .. } = self.network;
+        let Network { latency, weather, bottleneck, .. } = self.network;
         let route = &mut self.network.routes[from][to];
         route.last_arrival = route.last_arrival.max(now + self.random.between(latency, latency * 2));
         let mut arrival = route.last_arrival;
+        if let Some((bytes_per_second, queue_bytes)) = bottleneck
+            && packet.messages().any(|message| message.between_shards().is_some())
+        {
+            let time_for = |bytes: u64| Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64);
+            if route.drained_at > now + time_for(queue_bytes) {
+                return self.network.overflows += 1;
+            }
+            route.drained_at = route.drained_at.max(now) + time_for(packet.bytes.len() as u64);
+            arrival = arrival.max(route.drained_at + latency);
+        }
         if self.random.permille(weather.duplication) {
             self.schedule.add(
                 arrival + self.random.between(micros(100), weather.longest_delay),

@@ -18,10 +18,10 @@ impl OutgoingMove {
     /// A page's copy needs no care for the writes to it that went before: it includes them all, or, for a page of
     /// outputs that is read from the committed store, it holds only cells that are never written again.
     pub(super) fn copy_some(&mut self, core: &mut Core) -> bool {
-        let first = self.sent;
+        let first = self.made;
         for _ in 0..PAGES_PER_TURN {
             let Phase::Copying(scan, unfinished) = &mut self.phase else { return false };
-            if self.sent > first {
+            if self.made > first {
                 break;
             } else if let Some((path, from)) = unfinished.take() {
                 *unfinished = copy_cells(&mut core.state, self.attempt, &path, &from).map(|next| (path, next));
@@ -30,7 +30,7 @@ impl OutgoingMove {
             }
             let Some(key) = scan.next(&mut core.state) else {
                 self.send_chunk(core, None);
-                self.phase = Phase::CatchingUp(self.sent, core.now.moment);
+                self.phase = Phase::CatchingUp(self.made, core.now.moment);
                 return false;
             };
             let page = parse_page_key(&key).filter(|(path, _)| self.subtree.covers(path.as_str()));
@@ -60,12 +60,14 @@ impl OutgoingMove {
                     }
                 }
             }
-            // Only a long page is taken apart, so that no chunk is much larger than the others.
+            // Only a long page is taken apart, so that no chunk is much larger than the others. Those wait for the window.
             if run.len() <= CHUNK_BYTES {
                 core.state.log.capture_of(self.attempt).copy(&key, &run);
             } else {
                 for write in writes(&run).flatten() {
-                    self.send_full_chunk(core);
+                    if core.state.log.capture_of(self.attempt).batch.len() >= CHUNK_BYTES {
+                        self.make_chunk(core, None);
+                    }
                     core.state.log.capture_of(self.attempt).write(&key, write);
                 }
             }

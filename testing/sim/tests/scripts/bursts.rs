@@ -1,0 +1,73 @@
+//! Events and moves that send far more between two shards than a link's queue holds.
+
+use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::{Shape, Simulation, Violation};
+
+use crate::stage::*;
+
+const BYTES_PER_SECOND: u64 = 12 << 20;
+const QUEUE_BYTES: u64 = 3 << 19;
+
+fn grove() -> Result<Simulation<Grove>, Violation> {
+    let mut shape = Shape::of(7);
+    shape.tuning.is_balancing_off = true;
+    Simulation::found(&shape, 1)
+}
+
+fn run(grove: &mut Simulation<Grove>, at: &str, steps: Vec<Step>) -> Verdict {
+    let (began, handle) = (grove.cluster.time(), grove.send(GroveEvent::Run(path(at), steps)));
+    assert!(committed(&grove.reply(handle)?));
+    assert!(grove.cluster.time() - began < ms(10_000));
+    Ok(())
+}
+
+/// Has `/branch:a/branch:c` call 40 children on another node at once, with about 100 KB for each.
+fn check_wide_event(at: &str, wrap: fn(Step) -> Step) -> Verdict {
+    let mut grove = grove()?;
+    grove.place(&path("/branch:a"), REGION)?;
+    grove.place(&path("/branch:a/branch:c"), FIRST)?;
+    run(&mut grove, "/branch:a/branch:c", (0..40).map(|child| Step::Create(child.to_string())).collect())?;
+    for child in 0..40 {
+        grove.place(&path(&format!("/branch:a/branch:c/branch:{child}")), SECOND)?;
+    }
+    grove.cluster.narrow_links(BYTES_PER_SECOND, QUEUE_BYTES);
+    let steps = [vec![Step::Mix(1), Step::Delete("x".repeat(60_000))], vec![Step::Digest; 5000]].concat();
+    run(&mut grove, at, vec![wrap(Step::Each(steps))])?;
+    assert!(grove.cluster.overflows() > 0, "the burst fits the queue");
+    grove.finish()
+}
+
+#[test]
+fn an_event_whose_calls_and_answers_overfill_a_link_ends() -> Verdict {
+    check_wide_event("/branch:a/branch:c", |step| step)
+}
+
+#[test]
+fn so_does_one_whose_callee_makes_those_calls() -> Verdict {
+    check_wide_event("/branch:a", |step| Step::Call("c".into(), vec![step]))
+}
+
+/// A context is filled, its leader restarts, and it is moved before anything has loaded it.
+fn check_cold_move(fillings: Vec<Vec<Step>>, bytes_per_second: u64) -> Verdict {
+    let mut grove = grove()?;
+    grove.place(&path("/branch:a"), FIRST)?;
+    fillings.into_iter().try_for_each(|steps| run(&mut grove, "/branch:a/branch:c", steps))?;
+    grove.cluster.kill(FIRST);
+    grove.cluster.start(FIRST);
+    grove.run_for(ms(5000))?;
+    grove.cluster.narrow_links(bytes_per_second, QUEUE_BYTES);
+    grove.place(&path("/branch:a"), SECOND)?;
+    assert_eq!(grove.cluster.overflows(), 0);
+    grove.finish()
+}
+
+#[test]
+fn a_long_page_that_is_not_in_memory_moves_at_the_pace_of_its_target() -> Verdict {
+    let children = |first: u64| (first..first + 5000).map(|child| Step::Create(format!("{child:060}"))).collect();
+    check_cold_move((0..8).map(|round| children(round * 5000)).collect(), BYTES_PER_SECOND)
+}
+
+#[test]
+fn a_cell_that_takes_seconds_to_send_moves() -> Verdict {
+    check_cold_move(vec![vec![Step::Noise(12 << 20)]], 4 << 20)
+}
