@@ -167,6 +167,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [floors-1: a client that has called very many addresses is kept out, and no `ack` frees it](floors-1-floors-fill-the-bound.md)
 - [gateway-1: a subscriber got an output under another's number](gateway-1-an-output-under-anothers-number.md)
 - [gateway-2: one player's mirrors took gigabytes](gateway-2-snapshots-piled-up.md)
+- [gateway-3: a large view stalled its lane, and a stranger could cause that](gateway-3-large-views.md)
 - [gateway-4: one call with a long path froze a node while a shard was silent](gateway-4-a-long-path-in-a-failover.md)
 - [gateway-5: a subscriber that was behind on many contexts was disconnected for ever](gateway-5-catching-up-on-many-contexts.md)
 - [gateway-6: a retry at a node of another build was applied twice, or told that it never happened](gateway-6-retry-at-another-build.md)

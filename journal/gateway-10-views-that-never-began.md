@@ -30,10 +30,14 @@ without the fix. `a_first_copy_that_keeps_starting_over_is_given_up` guards what
 
 ## Cost
 
-None in speed or format. A copy still has one slice in flight, so a view of more than about 10 s worth of commits gets its first update later than the 10 s
-that are promised. It does get it now.
+None in speed or format.
 
 ## A second opinion
 
-Both reproductions pass; the first update came after 9.3 s on a busy machine. A first copy that needs more than 10 s of commits is still late.
-`a_view_of_many_children_is_copied_in_time_though_a_commit_takes_100_ms`, in the engine, shows that with 40,000 children, and is expected to fail.
+Both reproductions pass; the first update came after 9.3 s on a busy machine. A first copy that needed more than 10 s of commits was still late.
+
+## Several slices in flight
+
+Eight slices may now wait for their commits, and a context that is in memory counts for a sixteenth of one that must be loaded.
+`a_view_of_many_children_is_copied_in_time_though_a_commit_takes_100_ms`, in the engine, failed without that. By arithmetic, commits of 100 ms now carry 10 MB or 20,000 cold contexts a
+second. A view that needs 10 s even so is late, as [the limits](../docs/limits.md) say.

@@ -23,9 +23,12 @@ pub(crate) struct KindPlan {
     pub(crate) fields: Vec<u32>,
     /// The kinds of the visible children.
     pub(crate) children: Vec<CompactString>,
+    /// The keys of single cells of other fields.
+    pub(crate) cells: Vec<ByteBuf>,
 }
 
-static UNMARKED: KindPlan = KindPlan { kind: CompactString::const_new(""), fields: Vec::new(), children: Vec::new() };
+static UNMARKED: KindPlan =
+    KindPlan { kind: CompactString::const_new(""), fields: Vec::new(), children: Vec::new(), cells: Vec::new() };
 
 impl Plan {
     /// The plan for `path`, which lies within `top`. None unless visible children lead all the way down to it.

@@ -3,6 +3,7 @@
 mod backlogs;
 mod bench;
 mod heat;
+mod large_views;
 mod limits_of_a_context;
 mod mirrors;
 mod outputs;

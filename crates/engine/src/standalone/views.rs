@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use super::{GATEWAY, Standalone};
 use crate::message::{FromGateway, Incoming, ToGateway};
-use crate::view::{Assembly, Viewer};
+use crate::view::{Assembly, Litter, Viewer};
 use crate::view_stream::ViewAsk;
 
 /// An upgrade that fails would otherwise hang the test.
@@ -20,7 +20,8 @@ impl Standalone {
     pub fn view(&mut self, caller: &Caller, context: &Path, is_admitted: bool) -> Result<Value, CallError> {
         let (views, viewer) = (self.application.views(), Viewer::new(caller, is_admitted));
         viewer.check_chance(&views, context)?;
-        let mut assembly = Assembly::new(self.now.moment, GATEWAY.0, context.clone(), views, self.seq);
+        let mut assembly = Assembly::new(self.now.moment, GATEWAY.0, context.clone(), views, self.seq).screened();
+        assembly.expect(self.now.moment, &viewer, false);
         let view = if self.catch_up(&mut assembly) {
             assembly.check(&viewer, None, None).map(|_| snapshot(&assembly, &viewer))
         } else {
@@ -29,7 +30,7 @@ impl Standalone {
                 format!("some state in the view of {context} can't be upgraded"),
             ))
         };
-        self.ask_all(assembly.close().collect());
+        self.ask_all(assembly.close(&mut Litter::default()));
         view
     }
 
@@ -39,7 +40,7 @@ impl Standalone {
         while assembly.answered() < question && self.now.moment < deadline {
             let mut asks = Vec::new();
             assembly.poll(self.now.moment, |ask| asks.push(ask));
-            if asks.is_empty() {
+            if asks.is_empty() && !assembly.is_rendering() {
                 self.pass_time(self.now.moment + STEP);
                 let due = |place: &usize| self.shards[*place].deadline <= self.now.moment;
                 self.busy.extend((0..self.shards.len()).filter(due).collect::<Vec<_>>());

@@ -1,8 +1,10 @@
 //! Brings a cache in line with the cells that have changed. This is the only place where the application's code runs for a
 //! view. A cell at which it panics is hidden. One that it can't read is reported, and the view is then not shown at all.
+//!
+//! A rendering is a stack of [`Chore`]s, so that it can stop after a slice. The parts stay as they are until it ends.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
@@ -14,7 +16,42 @@ use super::cache::{Audience, ViewCache};
 use super::part::{Changed, Dirty, Part};
 use super::spec::{Group, GroupsOfCell, KindView, Show, Shown, ViewField, ViewShape, Views};
 use crate::state::FieldId;
-use crate::state::layout::{EXISTS, is_closed, read_counter};
+use crate::state::layout::{EXISTS, Key, is_closed, read_counter};
+
+/// About how many entries one slice renders or removes.
+const SLICE_ENTRIES: usize = 2048;
+/// A value counts as one more entry for each so many bytes.
+const ENTRY_BYTES: usize = 256;
+/// How many children become chores at once.
+const CHILDREN_AT_ONCE: usize = 64;
+
+/// What is left of a rendering. The last chore is next.
+pub(super) struct Rendering(Vec<Chore>);
+
+/// Each has the keys of its place in the cache.
+enum Chore {
+    /// Owners sort before what they own, so each context finds its place in the cache up to date.
+    Changes(btree_map::IntoIter<Path, Changed>),
+    /// Removes all that a context had there, and then renders it.
+    Context(Path, Vec<CompactString>),
+    /// The viewers' map, from this cell on.
+    Seats(Key),
+    /// The members of a context's map or ring, from this cell on.
+    Members(Path, Vec<CompactString>, Key),
+    /// Those of a context's children of this kind that are in its own part, after this one.
+    Children(Path, Vec<CompactString>, &'static str, Option<Path>),
+}
+
+impl Rendering {
+    pub(super) fn of(context: &Path, dirty: Dirty) -> Self {
+        let is_whole = dirty.get(context).is_some_and(|changed| changed.is_whole);
+        Self(vec![if is_whole {
+            Chore::Context(context.clone(), Vec::new())
+        } else {
+            Chore::Changes(dirty.into_iter())
+        }])
+    }
+}
 
 pub(super) struct Renderer<'a> {
     pub(super) views: &'a Views,
@@ -24,6 +61,9 @@ pub(super) struct Renderer<'a> {
     pub(super) parts: &'a BTreeMap<Path, Part>,
     pub(super) cache: &'a mut ViewCache,
     pub(super) has_met_unreadable: &'a Cell<bool>,
+    pub(super) rendering: &'a mut Rendering,
+    /// How many entries this slice has dealt with.
+    pub(super) spent: usize,
 }
 
 /// The marked cells of a context, if it exists and is not being restored.
@@ -38,31 +78,55 @@ pub(super) fn cells_of<'a>(parts: &'a BTreeMap<Path, Part>, path: &Path) -> Opti
 }
 
 /// The keys of `tree` that are the paths of `owner`'s children of this kind.
-fn children_in<'a, T>(tree: &'a BTreeMap<Path, T>, owner: &Path, kind: &str) -> impl Iterator<Item = &'a Path> {
+fn children_in<'a, T>(
+    tree: &'a BTreeMap<Path, T>,
+    owner: &Path,
+    kind: &str,
+    after: Option<&Path>,
+) -> impl Iterator<Item = &'a Path> + use<'a, T> {
     let stem = format!("{}/{kind}:", if owner.is_root() { "" } else { owner.as_str() });
-    let (length, onward) = (stem.len(), tree.range::<str, _>((Bound::Included(&*stem), Bound::Unbounded)));
+    let start = after.map_or(Bound::Included(&*stem), |after| Bound::Excluded(after.as_str()));
+    let (length, onward) = (stem.len(), tree.range::<str, _>((start, Bound::Unbounded)));
     let beneath = onward.map(|(path, _)| path).take_while(move |path| path.as_str().starts_with(&stem));
     beneath.filter(move |path| !path.as_str()[length..].contains('/'))
 }
 
-impl Renderer<'_> {
-    pub(super) fn render_all(&mut self) {
-        self.render_context(self.context, &mut Vec::new());
+impl<'a> Renderer<'a> {
+    /// Renders a slice, and returns whether that was the last.
+    pub(super) fn render_some(&mut self) -> bool {
+        while self.spent < SLICE_ENTRIES
+            && let Some(chore) = self.rendering.0.pop()
+        {
+            self.spent += 1;
+            match chore {
+                Chore::Changes(dirty) => self.render_next_change(dirty),
+                Chore::Context(path, keys) => self.render_context(path, keys),
+                Chore::Seats(from) => self.render_seats(&from),
+                Chore::Members(path, keys, from) => self.render_members(path, keys, &from),
+                Chore::Children(path, keys, kind, after) => self.list_children(path, keys, kind, after),
+            }
+        }
+        self.rendering.0.is_empty()
     }
 
-    /// Owners sort before what they own, so each context finds its place in the cache up to date.
-    pub(super) fn render_changes(&mut self, dirty: &Dirty) {
-        for (path, changed) in dirty {
-            let Some(mut keys) = self.keys_of(path) else { continue };
-            let audience = self.audience(path, &keys);
-            match (audience, self.views.at(path).zip(cells_of(self.parts, path))) {
-                (Some(audience), Some((view, cells)))
-                    if !changed.is_whole && self.cache.audience_of(&keys).as_ref() == Some(&audience) =>
-                {
-                    self.render_cells(path, view, cells, changed, &mut keys);
-                }
-                _ => self.render_context(path, &mut keys),
+    fn put_off(&mut self, chore: Chore) {
+        self.rendering.0.push(chore);
+    }
+
+    fn render_next_change(&mut self, mut dirty: btree_map::IntoIter<Path, Changed>) {
+        let Some((path, changed)) = dirty.next() else { return };
+        if dirty.len() > 0 {
+            self.put_off(Chore::Changes(dirty));
+        }
+        let Some(mut keys) = self.keys_of(&path) else { return };
+        let audience = self.audience(&path, &keys);
+        match (audience, self.views.at(&path).zip(cells_of(self.parts, &path))) {
+            (Some(audience), Some((view, cells)))
+                if !changed.is_whole && self.cache.audience_of(&keys).as_ref() == Some(&audience) =>
+            {
+                self.render_cells(&path, view, cells, &changed, &mut keys);
             }
+            _ => self.render_context(path, keys),
         }
     }
 
@@ -85,23 +149,75 @@ impl Renderer<'_> {
         Some(self.cache.audience_of(field)?.narrowed(groups))
     }
 
-    fn render_context(&mut self, path: &Path, keys: &mut Vec<CompactString>) {
-        self.cache.remove(keys);
+    fn render_context(&mut self, path: Path, mut keys: Vec<CompactString>) {
+        let mut removed = self.cache.remove(&keys, SLICE_ENTRIES);
         if keys.is_empty() {
-            self.cache.clear_seats();
+            removed += self.cache.clear_seats(SLICE_ENTRIES);
         }
-        let (Some(audience), Some(cells)) = (self.audience(path, keys), cells_of(self.parts, path)) else { return };
-        self.cache.put(keys, None, audience.clone());
-        let Some(view) = self.views.at(path) else { return };
-        if let Some((id, groups)) = view.viewers.as_ref().filter(|_| keys.is_empty()) {
-            for (key, value) in cells.scan(&id.prefix()) {
-                self.render_seat(groups, &key[size_of::<FieldId>()..], Some(value));
-            }
+        self.spent += removed;
+        if removed >= SLICE_ENTRIES {
+            return self.put_off(Chore::Context(path, keys));
+        }
+        let (Some(audience), Some(cells)) = (self.audience(&path, &keys), cells_of(self.parts, &path)) else { return };
+        self.put(&keys, None, audience.clone());
+        let Some(view) = self.views.at(&path) else { return };
+        if let Some((id, _)) = view.viewers.as_ref().filter(|_| keys.is_empty()) {
+            self.put_off(Chore::Seats(id.cell(&[])));
         }
         for field in &view.fields {
             keys.push(field.name.into());
-            self.render_field(path, field, cells, &audience, keys);
+            self.render_field(&path, field, cells, &audience, &keys);
             keys.pop();
+        }
+    }
+
+    fn put(&mut self, keys: &[CompactString], value: Option<Vec<u8>>, audience: Audience) {
+        self.spent += 1 + value.as_ref().map_or(0, Vec::len) / ENTRY_BYTES;
+        self.cache.put(keys, value, audience);
+    }
+
+    /// The view and the cells of a context whose rendering has been begun.
+    fn begun(&self, path: &Path) -> (&'a KindView, &'a Cells) {
+        self.views.at(path).zip(cells_of(self.parts, path)).expect("the parts stay as they are during a rendering")
+    }
+
+    fn render_seats(&mut self, from: &[u8]) {
+        let (view, cells) = self.begun(self.context);
+        let (id, groups) = view.viewers.as_ref().expect("only a viewers' map has seats");
+        for (key, value) in cells.scan_from(from).take_while(|(key, _)| key.starts_with(&id.prefix())) {
+            if self.spent > SLICE_ENTRIES {
+                return self.put_off(Chore::Seats(key.into()));
+            }
+            self.spent += 1;
+            self.render_seat(groups, &key[size_of::<FieldId>()..], Some(value));
+        }
+    }
+
+    fn render_members(&mut self, path: Path, mut keys: Vec<CompactString>, from: &[u8]) {
+        let (view, cells) = self.begun(&path);
+        let field = view.fields.iter().find(|field| keys.last().is_some_and(|name| name == field.name));
+        let (field, audience) = field.zip(self.cache.audience_of(&keys)).expect("the collection has been put");
+        let prefix = FieldId::of(field.name).prefix();
+        for (key, value) in cells.scan_from(from).take_while(|(key, _)| key.starts_with(&prefix)) {
+            if self.spent > SLICE_ENTRIES {
+                return self.put_off(Chore::Members(path, keys, key.into()));
+            }
+            self.put_member(self.show(field, cells, &key[prefix.len()..], Some(value)), &audience, &mut keys);
+        }
+    }
+
+    fn list_children(&mut self, path: Path, keys: Vec<CompactString>, kind: &'static str, after: Option<Path>) {
+        let parts = self.parts;
+        let own = path.lineage().find_map(|top| parts.get(top)).expect("the context's cells are in a part");
+        let mut children: Vec<_> =
+            children_in(own.pages(), &path, kind, after.as_ref()).take(CHILDREN_AT_ONCE).collect();
+        match children.get(CHILDREN_AT_ONCE - 1) {
+            Some(&last) => self.put_off(Chore::Children(path, keys.clone(), kind, Some(last.clone()))),
+            None => children.extend(children_in(parts, &path, kind, None)),
+        }
+        for child in children {
+            let name = child.last().map_or("", |(_, name)| name).into();
+            self.put_off(Chore::Context(child.clone(), [&keys[..], &[name]].concat()));
         }
     }
 
@@ -111,44 +227,34 @@ impl Renderer<'_> {
         field: &ViewField,
         cells: &Cells,
         context: &Audience,
-        keys: &mut Vec<CompactString>,
+        keys: &[CompactString],
     ) {
         let target = || path.last().map(|(_, name)| Group::named(name)).into_iter().collect();
         let audience = context.narrowed((field.audience == schema::Audience::Target).then(target));
-        let prefix = FieldId::of(field.name).prefix();
+        let id = FieldId::of(field.name);
         if let ViewShape::Value(_) = field.shape {
-            return match self.show(field, cells, &[], cells.get(&prefix)) {
-                Some(shown) => self.cache.put(keys, Some(shown.value), audience.narrowed(shown.groups)),
-                None => self.cache.remove(keys),
+            return match self.show(field, cells, &[], cells.get(&id.prefix())) {
+                Some(shown) => self.put(keys, Some(shown.value), audience.narrowed(shown.groups)),
+                None => self.spent += self.cache.remove(keys, 1),
             };
         }
-        self.cache.put(keys, None, audience.clone());
-        let ViewShape::Children(kind) = field.shape else {
-            for (key, value) in cells.scan(&prefix) {
-                self.put_member(self.show(field, cells, &key[prefix.len()..], Some(value)), &audience, keys);
-            }
-            return;
-        };
-        let parts = self.parts;
-        let own = path.lineage().find_map(|top| parts.get(top)).expect("the context's cells are in a part");
-        for child in children_in(own.pages(), path, kind).chain(children_in(parts, path, kind)) {
-            keys.push(child.last().map_or("", |(_, name)| name).into());
-            self.render_context(child, keys);
-            keys.pop();
-        }
+        self.put(keys, None, audience);
+        self.put_off(match field.shape {
+            ViewShape::Children(kind) => Chore::Children(path.clone(), keys.to_vec(), kind, None),
+            _ => Chore::Members(path.clone(), keys.to_vec(), id.cell(&[])),
+        });
     }
 
     fn put_member(&mut self, shown: Option<Shown>, audience: &Audience, keys: &mut Vec<CompactString>) {
-        if let Some(Shown { member, value, groups }) = shown {
-            keys.push(member);
-            self.cache.put(keys, Some(value), audience.narrowed(groups));
-            keys.pop();
-        }
+        let Some(Shown { member, value, groups }) = shown else { return self.spent += 1 };
+        keys.push(member);
+        self.put(keys, Some(value), audience.narrowed(groups));
+        keys.pop();
     }
 
     fn remove_member(&mut self, member: CompactString, keys: &mut Vec<CompactString>) {
         keys.push(member);
-        self.cache.remove(keys);
+        self.spent += self.cache.remove(keys, 1);
         keys.pop();
     }
 

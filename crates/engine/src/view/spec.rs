@@ -1,5 +1,6 @@
 //! What an application has marked as visible, in a form that needs none of its types.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use compact_str::CompactString;
@@ -9,6 +10,7 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use crate::state::FieldId;
+use crate::state::layout::Key;
 use crate::view_stream::{KindPlan, Plan};
 
 /// Any small value, by which entries and viewers find each other: a viewer sees an entry if they share a group.
@@ -174,7 +176,23 @@ impl Views {
             kind: (*kind).into(),
             fields: view.cells().chain([Self::VERSION_FIELD]).map(FieldId::number).collect(),
             children: view.children().map(|(_, kind)| kind.into()).collect(),
+            cells: Vec::new(),
         };
         Plan(self.kinds.iter().map(plan_of).collect())
+    }
+
+    /// The key of a name's cell in the viewers' map of `context`.
+    pub(super) fn seat_cell(&self, context: &Path, name: &str) -> Option<Key> {
+        Some(self.at(context)?.viewers.as_ref()?.0.cell(name.as_bytes()))
+    }
+
+    /// What a shard must copy to tell whether `context` has any of these cells.
+    pub(super) fn plan_for_cells(context: &Path, cells: &BTreeSet<Key>) -> Plan {
+        Plan(vec![KindPlan {
+            kind: context.last().map_or("", |(kind, _)| kind).into(),
+            fields: vec![Self::VERSION_FIELD.number()],
+            children: Vec::new(),
+            cells: cells.iter().map(|key| key.to_vec().into()).collect(),
+        }])
     }
 }

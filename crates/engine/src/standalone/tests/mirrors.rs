@@ -25,9 +25,8 @@ fn a_view_that_was_copied_during_a_restore_shows_the_subtree_once_its_owner_list
     assert_eq!(view, serde_json::json!({"children": {"saved": {}}}));
 }
 
-/// A copy has one slice of a few hundred contexts in each commit. The first update is promised within 10 s.
+/// The first update is promised within 10 s.
 #[test]
-#[should_panic(expected = "gateway-10")]
 fn a_view_of_many_children_is_copied_in_time_though_a_commit_takes_100_ms() {
     let mut world = world_of(|scope, _, first| {
         (first..first + 1000).for_each(|name| assert!(scope.create_child("kind", &name.to_string())));
@@ -36,9 +35,12 @@ fn a_view_of_many_children_is_copied_in_time_though_a_commit_takes_100_ms() {
     let began = world.now.moment;
     let mut assembly = Assembly::new(began, GATEWAY.0, Path::root(), world.application.views(), 1);
     while assembly.answered() == 0 {
-        assert!(world.now.moment - began < Duration::from_secs(10), "gateway-10: the first update is late");
+        assert!(world.now.moment - began < Duration::from_secs(10), "the first update is late");
         let mut asks = Vec::new();
         assembly.poll(world.now.moment, |ask| asks.push(ask));
+        while assembly.is_rendering() {
+            assembly.poll(world.now.moment, |ask| asks.push(ask));
+        }
         for ask in asks {
             hand(&mut world, Incoming::Gateway(GATEWAY, FromGateway::View(Box::new(ask))));
         }
