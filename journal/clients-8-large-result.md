@@ -17,8 +17,7 @@ client takes some of it every two seconds. So each connection delivers at least 
 Both fail without the fix.
 
 ## Cost
-A caller that keeps reading can hold one message more than its memory on each connection, until it has read it. The bound on all of a lane's
-buffers is unchanged: a reply that is larger than that by itself, an eighth of the lane's memory, must still be read within a second or two.
+A caller that keeps reading can hold one message more than its memory on each connection, until it has read it.
 
 ## What was considered and not done
 A lower limit on results would have been a weaker promise.
@@ -26,5 +25,11 @@ A lower limit on results would have been a weaker promise.
 ## A second opinion
 The reproduction passes. The test's socket has lost its limit on frames, which makes no test weaker: a frame over it passed for a closed
 connection. By reading, a slow reader keeps an evicted connection only while it takes bytes, and within the bound on a lane's buffers. That
-bound still drops a reply that is larger by itself, which `a_result_that_is_larger_than_a_lanes_buffers_waits_for_a_slow_reader` shows, and
-is expected to fail.
+bound still dropped a reply that is larger by itself.
+
+## A reply that is larger than a lane's buffers
+Each lane now spares one connection that has more unsent than its share, until that has all been read. It must still take a byte every 15 s. Other such connections are closed as
+before, and their retries are spared in turn. `a_result_that_is_larger_than_a_lanes_buffers_waits_for_a_slow_reader` failed without this.
+
+It costs memory: a lane can hold one connection's unsent bytes beyond its bound, which is 64 MiB and one message at most. A caller that reads such a reply very slowly keeps
+the place, and other replies of that size must meanwhile be read within about 2 s, or be asked for at another node.

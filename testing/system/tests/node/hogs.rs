@@ -106,7 +106,6 @@ fn each_caller_has_limits_of_its_own() {
 
 /// The lane's buffers get 16 MiB, the player may have 64, and a connection may take nothing for 15 s.
 #[test]
-#[should_panic(expected = "clients-8")]
 fn a_result_that_is_larger_than_a_lanes_buffers_waits_for_a_slow_reader() {
     let fixture = Fixture::secure(1, &["--memory-mib=128", "--handler-limit-ms=20000"]);
     let mut reader = fixture.player("reader");
@@ -117,6 +116,6 @@ fn a_result_that_is_larger_than_a_lanes_buffers_waits_for_a_slow_reader() {
     while Instant::now() < patience && fixture.metric("loom_clients_evicted_total") == 0.0 {
         std::thread::sleep(Duration::from_millis(100));
     }
-    let reply = reader.next().expect("clients-8: the connection was dropped with its reply");
+    let reply = reader.next().expect("the connection was dropped with its reply");
     assert_eq!(code(&reply), "no error");
 }
