@@ -16,9 +16,6 @@ Two followers needed 2.3 MB each at a shared 50 KiB/s.
 Seed 7000051680 then failed in the same way. Its lane never counted as idle, because each renewal of a subscription and each checkpoint proposes a batch.
 Now only a batch with writes counts, and that seed passes.
 
-A snapshot that starts over, because its leader changes or its log has been trimmed, still begins from nothing. To keep the segments that are whole
-was not tried.
-
 ## Test
 
 `room::a_snapshot_is_not_paced_while_no_event_runs` in the replica's group tests.
@@ -27,6 +24,11 @@ was not tried.
 
 None.
 
-## A second opinion
+## An interrupted snapshot
 
-That a snapshot starts from nothing after its leader restarts is now shown by `a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived`, which is expected to fail.
+A snapshot that started over, because its leader changed or its log had been trimmed, began from nothing. The follower now keeps the segments that have come whole and that the new
+manifest lists too, and names them in its answer to the first chunk. It installs a snapshot only if it has every segment at its full length, so a late or repeated message can't leave a gap.
+It keeps nothing across a salvage. Nor does it across a restart of its own, since what it had written need not have been flushed.
+
+`snapshots::a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived`, in the simulator's scripts, failed without this. `want-chunk` has one more field, within version 7 of the peer
+protocol, which has not been released.

@@ -10,7 +10,7 @@ use crate::budget::{Fullness, Room};
 use crate::lineages::Rejoined;
 use crate::log::Position;
 use crate::saved::Manifest;
-use crate::{RecoveryStatus, SegmentPart};
+use crate::{RecoveryStatus, SegmentId, SegmentPart};
 
 /// Stands for a generation that is not known. No replica draws it.
 pub(crate) const NO_GENERATION: GenerationId = GenerationId(0);
@@ -115,6 +115,8 @@ pub(crate) enum Body {
         number: u64,
         /// How many bytes of later ones the follower takes.
         credit: u64,
+        /// After the first chunk: the segments that it has kept from an earlier snapshot, and need not be sent.
+        kept: Vec<SegmentId>,
     },
     /// The committed membership with this version leaves the receiver out.
     Removed {

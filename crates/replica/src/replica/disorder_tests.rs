@@ -162,7 +162,12 @@ impl Disorder {
             5 => Body::TimeoutNow { generations: Vec::new() },
             6 if self.one_in(30) => Body::Removed { version: self.index() },
             6..=8 => Body::Mismatch { previous: self.index(), hint: last },
-            9 | 10 => Body::WantChunk { snapshot: self.random.below(3), number: self.random.below(3), credit: 1 << 20 },
+            9 | 10 => Body::WantChunk {
+                snapshot: self.random.below(3),
+                number: self.random.below(3),
+                credit: 1 << 20,
+                kept: Vec::new(),
+            },
             11..=18 => Body::Vote { pre: self.one_in(2), granted: !self.one_in(5) },
             19 if self.one_in(2) => Body::Pledge,
             19..=23 => Body::RecoveryVote,

@@ -6,7 +6,7 @@
 //! three disks that committed that entry hold all that this replica gives up; and it goes on voting as if it held that
 //! entry.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loom_units::{LogIndex, Moment, NodeId, Term};
 
@@ -15,8 +15,8 @@ use super::writer::{OpenLogJob, OpenPageJob};
 use super::{Lifecycle, Replica};
 use crate::log::{Log, Position};
 use crate::message::{Body, Chunk};
-use crate::saved::{self, Contents, Manifest};
-use crate::{LogJob, PageJob, RecoveryStatus, SegmentPart};
+use crate::saved::{self, Contents, Manifest, SegmentFile};
+use crate::{LogJob, PageJob, RecoveryStatus, SegmentId, SegmentPart};
 
 /// A snapshot that is being received.
 pub(super) struct Incoming {
@@ -26,7 +26,11 @@ pub(super) struct Incoming {
     /// How many chunks have come, and whether the last is among them.
     received: u64,
     has_last: bool,
-    /// What they hold, until the disk is ready for it.
+    /// How much has come of each segment.
+    lengths: BTreeMap<SegmentId, u64>,
+    /// Those that came whole with an earlier snapshot, which was interrupted.
+    kept: BTreeSet<SegmentId>,
+    /// What the chunks hold, until the disk is ready for it.
     waiting: Vec<SegmentPart>,
     /// The size of the parts in the open job, which the disk's measure may not show yet.
     writing_bytes: usize,
@@ -38,6 +42,38 @@ pub(super) struct Incoming {
 }
 
 impl Incoming {
+    fn new(id: (Term, u64), base: Manifest) -> Self {
+        Self {
+            id,
+            base,
+            received: 0,
+            has_last: false,
+            lengths: BTreeMap::new(),
+            kept: BTreeSet::new(),
+            waiting: Vec::new(),
+            writing_bytes: 0,
+            early: BTreeMap::new(),
+            has_refused_credit: false,
+            step: Step::Clearing,
+        }
+    }
+
+    /// Goes on with another snapshot. A segment has the same bytes everywhere, so it keeps those that are whole and that both
+    /// list. Returns the others that it had begun.
+    fn turn_to(&mut self, id: (Term, u64), base: Manifest) -> Vec<SegmentId> {
+        let is_whole = |file: &&SegmentFile| self.lengths.get(&file.id) == Some(&file.bytes);
+        let whole: BTreeMap<_, _> = self.base.segments.iter().filter(is_whole).map(|file| (file.id, file)).collect();
+        self.kept = base.segments.iter().filter(|file| whole.get(&file.id) == Some(file)).map(|file| file.id).collect();
+        self.waiting.retain(|part| self.kept.contains(&part.segment));
+        (self.id, self.base, self.received) = (id, base, 0);
+        self.early.clear();
+        self.lengths.extract_if(.., |id, _| !self.kept.contains(id)).map(|(id, _)| id).collect()
+    }
+
+    fn has_all_segments(&self) -> bool {
+        self.base.segments.iter().all(|file| self.lengths.get(&file.id) == Some(&file.bytes))
+    }
+
     fn waiting_bytes(&self) -> usize {
         self.waiting.iter().map(|part| part.data.len()).sum()
     }
@@ -131,27 +167,22 @@ impl Replica {
             // The leader no longer has the entries to compare these with.
             return self.disagree(now);
         }
-        match &self.incoming {
+        let fresh_start = Body::WantChunk { snapshot: chunk.snapshot, number: 0, credit: 0, kept: Vec::new() };
+        match &mut self.incoming {
             // A late chunk of an earlier snapshot.
             Some(incoming) if incoming.id > id => return,
             Some(incoming) if incoming.id == id => {}
-            _ if chunk.number > 0 => {
-                return self.send(from, Body::WantChunk { snapshot: chunk.snapshot, number: 0, credit: 0 });
+            _ if chunk.number > 0 => return self.send(from, fresh_start),
+            // After a salvage, nothing is taken on trust from before it.
+            Some(incoming) if !incoming.has_last && incoming.id.0.era() == term.era() => {
+                self.least_candidate = self.least_candidate.max(base);
+                let unwanted = incoming.turn_to(id, chunk.base);
+                self.submit_pages(PageJob::Remove(unwanted), OpenPageJob::Forgotten);
             }
             _ => {
                 self.least_candidate = self.least_candidate.max(base);
                 self.clear(now);
-                self.incoming = Some(Incoming {
-                    id,
-                    base: chunk.base,
-                    received: 0,
-                    has_last: false,
-                    waiting: Vec::new(),
-                    writing_bytes: 0,
-                    early: BTreeMap::new(),
-                    has_refused_credit: false,
-                    step: Step::Clearing,
-                });
+                self.incoming = Some(Incoming::new(id, chunk.base));
             }
         }
         let incoming = self.incoming.as_mut().expect("the chunk belongs to it");
@@ -164,7 +195,15 @@ impl Replica {
             incoming.received += 1;
             incoming.has_refused_credit = false;
             incoming.has_last = is_last;
-            incoming.waiting.extend(part);
+            if let Some(part) = part.filter(|part| !incoming.kept.contains(&part.segment)) {
+                *incoming.lengths.entry(part.segment).or_default() += part.data.len() as u64;
+                incoming.waiting.push(part);
+            }
+        }
+        if incoming.has_last && !incoming.has_all_segments() {
+            // The leader has left out what this replica had once kept, and has cleared since.
+            self.clear(now);
+            return self.send(from, fresh_start);
         }
         self.advance_snapshot();
     }
@@ -201,8 +240,9 @@ impl Replica {
         let credit = self.host.budget.credit(&self.host.settings, waiting_bytes, incoming.writing_bytes) as u64;
         incoming.has_refused_credit |= credit == 0;
         let ((term, snapshot), number) = (incoming.id, incoming.received);
+        let kept = if number == 1 { incoming.kept.iter().copied().collect() } else { Vec::new() };
         if let Some(leader) = self.leader().filter(|_| term == self.term()) {
-            self.send(leader, Body::WantChunk { snapshot, number, credit });
+            self.send(leader, Body::WantChunk { snapshot, number, credit, kept });
         }
     }
 

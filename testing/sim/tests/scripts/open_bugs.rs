@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use emberfall_check::{Event, Scope};
 use loom_sim::workloads::{Grove, GroveEvent, Step};
-use loom_sim::{Harm, Shape, Simulation, Violation, node_name};
+use loom_sim::{Shape, Simulation, Violation, node_name};
 use loom_units::Random;
 use serde_json::json;
 
@@ -46,57 +46,6 @@ fn large_events_that_come_one_after_another_leave_room_for_deletions() {
 #[should_panic(expected = "disk-9")]
 fn large_events_that_come_to_several_shards_at_once_leave_room_for_deletions() {
     assert!(deletes_after_large_events(0).unwrap(), "disk-9: the disks are used up, and nothing is served");
-}
-
-/// Whether a replica that has most of a snapshot keeps that, if its leader then `restarts` or does not.
-fn keeps_most_of_a_snapshot(restarts: bool) -> Result<bool, Violation> {
-    let mut shape = Shape::of(5);
-    shape.tuning.replicas.checkpoint_log_bytes = 16 << 10;
-    shape.tuning.replicas.message_bytes = 4 << 10;
-    shape.tuning.replicas.snapshot_bytes_per_second = 50 << 10;
-    shape.tuning.replicas.retained_log_bytes = 1 << 20;
-    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
-    grove.place(&branch, FIRST)?;
-    let client = grove.add_client(Some(SPARE));
-    for leaf in 0..100 {
-        let steps = vec![Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(3000 + leaf)])];
-        let handle = grove.submit(client, GroveEvent::Run(branch.clone(), steps));
-        grove.reply(handle)?;
-    }
-    grove.cluster.kill(SECOND);
-    grove.cluster.harm(SECOND, Harm::Wipe);
-    grove.cluster.start(SECOND);
-    let mut most = 0;
-    // A new leader is idle at first, and so may send much of a snapshot again within a few milliseconds.
-    for step in 0..15_000 {
-        // Snapshots are paced only while there are events.
-        if step % 50 == 0 {
-            grove.submit(client, GroveEvent::Run(branch.clone(), vec![Step::Add(1)]));
-        }
-        grove.run_for(ms(1))?;
-        let bytes = grove.cluster.disk_bytes(SECOND);
-        if restarts && most < 200 << 10 && bytes >= 200 << 10 {
-            grove.cluster.kill(FIRST);
-            grove.cluster.start(FIRST);
-        }
-        most = most.max(bytes);
-        if most >= 200 << 10 && bytes < 100 << 10 {
-            return Ok(false);
-        }
-    }
-    assert!(most > 300_000, "the snapshot did not end");
-    Ok(true)
-}
-
-#[test]
-fn a_snapshot_that_is_not_interrupted_is_sent_once() {
-    assert!(keeps_most_of_a_snapshot(false).unwrap());
-}
-
-#[test]
-#[should_panic(expected = "raft-11")]
-fn a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived() {
-    assert!(keeps_most_of_a_snapshot(true).unwrap(), "raft-11: the snapshot has started over from nothing");
 }
 
 /// Whether a client that acknowledges all it can is still served after calling so many addresses, if forty records fit.

@@ -1,0 +1,56 @@
+//! Snapshots that are interrupted.
+
+use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::{Harm, Shape, Simulation, Violation};
+
+use crate::stage::*;
+
+/// Whether a replica that has most of a snapshot keeps that, if its leader then `restarts` or does not.
+fn keeps_most_of_a_snapshot(restarts: bool) -> Result<bool, Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.replicas.checkpoint_log_bytes = 16 << 10;
+    shape.tuning.replicas.message_bytes = 4 << 10;
+    shape.tuning.replicas.snapshot_bytes_per_second = 50 << 10;
+    shape.tuning.replicas.retained_log_bytes = 1 << 20;
+    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
+    grove.place(&branch, FIRST)?;
+    let client = grove.add_client(Some(SPARE));
+    for leaf in 0..100 {
+        let steps = vec![Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(3000 + leaf)])];
+        let handle = grove.submit(client, GroveEvent::Run(branch.clone(), steps));
+        grove.reply(handle)?;
+    }
+    grove.cluster.kill(SECOND);
+    grove.cluster.harm(SECOND, Harm::Wipe);
+    grove.cluster.start(SECOND);
+    let mut most = 0;
+    // A new leader is idle at first, and so may send much of a snapshot again within a few milliseconds.
+    for step in 0..15_000 {
+        // Snapshots are paced only while there are events.
+        if step % 50 == 0 {
+            grove.submit(client, GroveEvent::Run(branch.clone(), vec![Step::Add(1)]));
+        }
+        grove.run_for(ms(1))?;
+        let bytes = grove.cluster.disk_bytes(SECOND);
+        if restarts && most < 200 << 10 && bytes >= 200 << 10 {
+            grove.cluster.kill(FIRST);
+            grove.cluster.start(FIRST);
+        }
+        most = most.max(bytes);
+        if most >= 200 << 10 && bytes < 100 << 10 {
+            return Ok(false);
+        }
+    }
+    assert!(most > 300_000, "the snapshot did not end");
+    Ok(true)
+}
+
+#[test]
+fn a_snapshot_that_is_not_interrupted_is_sent_once() {
+    assert!(keeps_most_of_a_snapshot(false).unwrap());
+}
+
+#[test]
+fn a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived() {
+    assert!(keeps_most_of_a_snapshot(true).unwrap(), "the snapshot has started over from nothing");
+}
