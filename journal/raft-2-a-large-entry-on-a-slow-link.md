@@ -32,3 +32,7 @@ Only `raft_large_event` joins the two halves on real nodes.
 - **Availability.** The shards that one lane leads share its links, so all of them wait while a large entry of one is being sent.
 - **Speed.** Entries of over 1 MiB go to a follower one at a time. It was not measured.
 - **Protocol.** Three more kinds of frame, and a node's number of lanes in its hello, all within version 7, which has not been released.
+
+## Two sizes that nothing counted
+Both were found by reading. A leader that did not serve yet kept 16,384 messages of any size, and now also stops at the lane's memory for queued calls
+(`a_leader_that_does_not_serve_yet_keeps_only_so_many_bytes`). Every chunk of a snapshot carried the whole manifest, outside the window, and now only the first does. That has no test of its own.

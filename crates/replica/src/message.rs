@@ -240,6 +240,7 @@ pub(crate) struct Chunk {
     /// Rises within a term.
     pub(crate) snapshot: u64,
     pub(crate) number: u64,
+    /// Whole only in the first chunk, since it holds the shard's map. The others say just what it covers.
     pub(crate) base: Manifest,
     /// Nothing, if the manifest lists no segments.
     pub(crate) part: Option<SegmentPart>,
