@@ -32,3 +32,8 @@ It keeps nothing across a salvage. Nor does it across a restart of its own, sinc
 
 `snapshots::a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived`, in the simulator's scripts, failed without this. `want-chunk` has one more field, within version 7 of the peer
 protocol, which has not been released.
+
+With that alone, the script `full_disks_refuse_events_lose_nothing_and_recover_by_themselves` failed: two followers had under half of their pages. On full disks a leader keeps no log
+for a follower that lags, so followers there get several snapshots a second, and each began by erasing all that they had. A follower now also keeps the segments of its own saved manifest
+that the snapshot lists. It does not if it is damaged, suspects a bad sector, or has them from before a salvage. The others are removed only once its state on the disk says `Partial`.
+So a snapshot no longer heals rot that has not been noticed, which is left to the scrub.

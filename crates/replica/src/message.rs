@@ -115,7 +115,7 @@ pub(crate) enum Body {
         number: u64,
         /// How many bytes of later ones the follower takes.
         credit: u64,
-        /// After the first chunk: the segments that it has kept from an earlier snapshot, and need not be sent.
+        /// After the first chunk: the segments that it has already, and need not be sent.
         kept: Vec<SegmentId>,
     },
     /// The committed membership with this version leaves the receiver out.

@@ -5,6 +5,9 @@
 //! that starts empty and clears again. Its term, vote and recovery status are kept: it lacks a committed entry, so the
 //! three disks that committed that entry hold all that this replica gives up; and it goes on voting as if it held that
 //! entry.
+//!
+//! A segment has the same bytes at every replica. So for a snapshot the page store keeps those that it has whole and that the
+//! snapshot lists, and loses only the others. That too waits until the log has been cleared.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,8 +31,12 @@ pub(super) struct Incoming {
     has_last: bool,
     /// How much has come of each segment.
     lengths: BTreeMap<SegmentId, u64>,
-    /// Those that came whole with an earlier snapshot, which was interrupted.
+    /// Those that the replica had whole already: its own, or from a snapshot that was interrupted.
     kept: BTreeSet<SegmentId>,
+    /// The others that it had, until the disk is ready to remove them.
+    unwanted: Vec<SegmentId>,
+    /// Whether the page store is spared from being cleared.
+    pub(super) keeps_page_store: bool,
     /// What the chunks hold, until the disk is ready for it.
     waiting: Vec<SegmentPart>,
     /// The size of the parts in the open job, which the disk's measure may not show yet.
@@ -50,6 +57,8 @@ impl Incoming {
             has_last: false,
             lengths: BTreeMap::new(),
             kept: BTreeSet::new(),
+            unwanted: Vec::new(),
+            keeps_page_store: false,
             waiting: Vec::new(),
             writing_bytes: 0,
             early: BTreeMap::new(),
@@ -58,16 +67,25 @@ impl Incoming {
         }
     }
 
-    /// Goes on with another snapshot. A segment has the same bytes everywhere, so it keeps those that are whole and that both
-    /// list. Returns the others that it had begun.
-    fn turn_to(&mut self, id: (Term, u64), base: Manifest) -> Vec<SegmentId> {
+    /// Begins with those of a whole store's segments that the snapshot lists, if there are any.
+    fn over(store: &Store, id: (Term, u64), base: Manifest) -> Option<Self> {
+        let mut incoming = Self::new(id, store.saved().clone());
+        incoming.keeps_page_store = true;
+        incoming.lengths.extend(store.segments_on_disk().map(|id| (id, 0)));
+        incoming.lengths.extend(store.saved().segments.iter().map(|file| (file.id, file.bytes)));
+        incoming.turn_to(id, base);
+        Some(incoming).filter(|incoming| !incoming.kept.is_empty())
+    }
+
+    /// Goes on with another snapshot, and keeps the segments that are whole and that both list.
+    fn turn_to(&mut self, id: (Term, u64), base: Manifest) {
         let is_whole = |file: &&SegmentFile| self.lengths.get(&file.id) == Some(&file.bytes);
         let whole: BTreeMap<_, _> = self.base.segments.iter().filter(is_whole).map(|file| (file.id, file)).collect();
         self.kept = base.segments.iter().filter(|file| whole.get(&file.id) == Some(file)).map(|file| file.id).collect();
         self.waiting.retain(|part| self.kept.contains(&part.segment));
         (self.id, self.base, self.received) = (id, base, 0);
         self.early.clear();
-        self.lengths.extract_if(.., |id, _| !self.kept.contains(id)).map(|(id, _)| id).collect()
+        self.unwanted.extend(self.lengths.extract_if(.., |id, _| !self.kept.contains(id)).map(|(id, _)| id));
     }
 
     fn has_all_segments(&self) -> bool {
@@ -176,13 +194,16 @@ impl Replica {
             // After a salvage, nothing is taken on trust from before it.
             Some(incoming) if !incoming.has_last && incoming.id.0.era() == term.era() => {
                 self.least_candidate = self.least_candidate.max(base);
-                let unwanted = incoming.turn_to(id, chunk.base);
-                self.submit_pages(PageJob::Remove(unwanted), OpenPageJob::Forgotten);
+                incoming.turn_to(id, chunk.base);
             }
             _ => {
                 self.least_candidate = self.least_candidate.max(base);
+                let is_sound = self.contents == Contents::Whole
+                    && self.suspect.is_none()
+                    && self.store.saved().entry.term.era() == term.era();
+                let over_own = is_sound.then(|| Incoming::over(&self.store, id, chunk.base.clone())).flatten();
                 self.clear(now);
-                self.incoming = Some(Incoming::new(id, chunk.base));
+                self.incoming = Some(over_own.unwrap_or_else(|| Incoming::new(id, chunk.base)));
             }
         }
         let incoming = self.incoming.as_mut().expect("the chunk belongs to it");
@@ -212,6 +233,7 @@ impl Replica {
     fn advance_snapshot(&mut self) {
         let incoming = self.incoming.as_mut().expect("a snapshot is being received");
         let mut job = None;
+        let unwanted = if incoming.step == Step::Idle { std::mem::take(&mut incoming.unwanted) } else { Vec::new() };
         // A chunk is at least one block, which can be far larger than its credit. It then waits here, and the credit ends.
         let fits = self.host.budget.has_free(&self.host.settings, incoming.waiting_bytes());
         if incoming.step == Step::Idle && fits && (incoming.has_last || !incoming.waiting.is_empty()) {
@@ -221,6 +243,9 @@ impl Replica {
             job = Some(PageJob::Write { parts: std::mem::take(&mut incoming.waiting), record });
         }
         self.ask_for_chunks();
+        if !unwanted.is_empty() {
+            self.submit_pages(PageJob::Remove(unwanted), OpenPageJob::Forgotten);
+        }
         if let Some(job) = job {
             self.submit_pages(job, OpenPageJob::Chunks);
         }

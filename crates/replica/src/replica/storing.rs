@@ -77,6 +77,11 @@ impl Store {
         &self.saved
     }
 
+    /// All that the disk may hold, but for those that it has been told to remove.
+    pub(super) fn segments_on_disk(&self) -> impl Iterator<Item = SegmentId> {
+        self.files.keys().copied().chain(self.dead.iter().map(|&(_, id)| id))
+    }
+
     /// The last manifest that was applied.
     pub(super) fn latest(&self) -> &Manifest {
         self.unsaved.back().unwrap_or(&self.saved)

@@ -203,6 +203,9 @@ impl Replica {
                 self.writer.flushed_members_version = members_version;
                 self.consensus.note_flushed(last_index);
             }
+            OpenLogJob::Clear if self.incoming.as_ref().is_some_and(|incoming| incoming.keeps_page_store) => {
+                self.finish_clearing(now)
+            }
             OpenLogJob::Clear => self.submit_pages(PageJob::Clear, OpenPageJob::Clear),
             OpenLogJob::Remove => self.lifecycle = Lifecycle::Destroyed,
             OpenLogJob::Other => {}
