@@ -19,6 +19,8 @@ Found by reading, and mended with it: a queue wrote up to 128 whole follow-ups a
 `forwarding::a_player_who_fills_a_shared_contexts_dead_letters_stops_only_his_own_sends` and `a_context_with_too_many_bytes_on_their_way_can_send_no_more`, in the runtime's tests.
 The full batch has no test of its own.
 
+Afterwards the reproduction gave "another's letter: ok; leaving the town: ok".
+
 ## Cost
 - **Format.** A follow-up and a dead letter take about 10 bytes more, and there is a new kind of cell, within format 5 and layout 4. Older cells are read, and count to no caller. So an address that was full under an earlier build takes 64 KiB more from each.
 - **A new limit,** `PENDING_FOLLOW_UP_BYTES`. An event that meets it is rejected, and changes nothing.

@@ -15,6 +15,8 @@ None of this is stored or repeated. A key is never used twice, and a result is s
 ## Test
 `tasks::a_result_goes_after_a_context_that_has_changed_owner_since_its_try_began`, in the runtime's tests, in both placements.
 
+Afterwards the reproduction had "a result after 3 tries".
+
 ## Cost
 A new message between shards, within version 7.
 

@@ -15,6 +15,8 @@ A runtime for each kind would still have let two tries stop the rest of their ow
 ## Test
 `handlers::tries_that_block_their_threads_hold_up_no_other_kind_and_are_parked_at_their_deadline`, on a real process.
 
+Afterwards the reproduction's other task had its result at the first try.
+
 ## Cost
 Each poll of a try wakes another thread. It was not measured.
 

@@ -28,6 +28,9 @@ that called a context each ended three nodes of five (`engine_huge_allocation`, 
 - `postponing::a_poisoned_timer_or_follow_up_runs_once_when_the_quarantine_has_lapsed`, in the simulator, has a case whose timer passes the time to a child.
 - `destructors`, in the runtime's tests, in both placements.
 
+Afterwards `features_overflow_call`, `features_overflow_timer` and `features_endless_tick` each had one stop, and a bystander was served in every try. `engine_huge_allocation` got `handler_failed`,
+and `engine_destructor` its result.
+
 ## Cost
 - **Speed.** One SHA-256 of the call for each event that spans shards. It was not measured.
 - **Protocol.** `Prepare` has the event's fingerprint, within version 7.

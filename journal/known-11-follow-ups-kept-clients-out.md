@@ -12,6 +12,8 @@ A unit's follow-ups have a list of their own, which takes its turns like another
 ## Test
 `a_flood_of_follow_ups_keeps_no_client_out_of_their_receiver`, in the engine's standalone tests.
 
+Afterwards the reproduction's client "got ok after 0.2 s".
+
 ## Cost
 A client's call can pass follow-ups that were queued before it. Nothing ordered the two. A unit that is flooded with both gets two shares of the fair half of the time.
 
