@@ -18,6 +18,7 @@ of them lets the oldest go, so the line does not grow. The wait for the target a
 
 ## Test
 The simulator's scripts under `bursts`, for which its links between shards can be given a rate and a queue. All four failed without the fix.
+Afterwards `engine_cold_move` was answered after 1.0 s, and `engine_large_answers` after 0.4 s.
 
 ## Cost
 An event that carries megabytes holds its locks for longer when a shard falls silent: 16 ms more for each MB, and up to 32 times that after several timeouts. No format has changed.

@@ -19,7 +19,14 @@ ordinary stream, so it waits for open intents and has an outdated context upgrad
 
 ## Test
 In the engine, under `standalone::tests::large_views`: a stranger is fed a few hundred bytes, no poll renders more than a slice, and what is picked in slices builds the right copy after a
-change of seat, a cleared map, and a stream that starts over within a rendering. In the lane, `a_large_view_is_rendered_and_picked_over_many_turns`.
+change of seat, a cleared map, and a stream that starts over within a rendering. In the lane, `a_large_view_is_rendered_and_picked_over_many_turns`. All four fail without screening and with
+rendering in one slice. The simulator's seeds for mirrors also pass with slices of 3 and 8 entries.
+
+| afterwards, on a busy machine, with no new term | first update | another player's longest wait |
+| --- | --- | --- |
+| `gateway_stranger_stalls_lane` (191 requests, 1 MB more memory) | | 0.04 s |
+| `gateway_large_view_deposes` | 4.8 s | 0.23 s |
+| the same with 2,500,000 entries, which fails for its first update | 10.1 s | 0.49 s |
 
 ## Cost
 - **Speed.** A player's mirror that the viewers' map lets in begins one commit later, if its lane does not have the view already.

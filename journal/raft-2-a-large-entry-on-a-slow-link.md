@@ -26,7 +26,8 @@ elected another leader, which found the timer still due and did the same. On a n
 ## Test
 In `loom-node`, `peers::link`: `other_classes_pass_a_long_packet_and_its_own_does_not`, `both_ends_are_told_of_a_long_entry_while_it_gets_on`, and two for a sender that stops and
 a link that is retired. In the replica's group tests, `a_long_packet_ends_no_term_and_makes_no_follower_look_lost` and `a_leader_whose_long_packet_stops_is_replaced_within_a_second`.
-Only `raft_large_event` joins the two halves on real nodes.
+Only `raft_large_event` joins the two halves on real nodes. It now gives "applied after 2 s, 0 new terms", and has no new term either with 60 MiB at 1 Gbit/s, or with 8 or 60 MiB
+at 100 Mbit/s. Its nodes have one lane each.
 
 ## Cost
 - **Availability.** The shards that one lane leads share its links, so all of them wait while a large entry of one is being sent.
