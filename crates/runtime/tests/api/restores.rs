@@ -468,6 +468,8 @@ fn a_restore_in_place_that_was_interrupted_after_any_part_can_be_resumed() {
         world.run("/", backup::WAKE, [ADA, "/town:a"]);
         assert_eq!(world.call("/town:a", "stored", json!({})), Ok(300_000));
         assert_eq!(world.call(ADA, "read", json!({})), Ok(1));
+        let bytes: usize = world.back_up("/town:a").iter().map(|part| part.cells.len()).sum();
+        assert!(bytes < 310_000, "the start of the long value has gone into another cell");
     }
 }
 
