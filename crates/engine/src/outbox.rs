@@ -77,11 +77,6 @@ impl Outbox {
         !self.for_open_batch.is_empty()
     }
 
-    /// Whether no message is held, and every sealed batch has committed.
-    pub(crate) fn waits_for_no_commit(&self) -> bool {
-        self.for_open_batch.is_empty() && self.for_sealed_batches.is_empty()
-    }
-
     pub(crate) fn held_for_open_batch(&self) -> (usize, bool) {
         (self.for_open_batch.len(), self.holds_up_shard)
     }

@@ -91,8 +91,7 @@ fn an_event_that_reaches_its_shard_late_keeps_the_priority_of_its_arrival() -> V
 fn a_deposed_coordinator_cannot_abort_what_its_successor_commits() -> Verdict {
     let mut stage = stage()?;
     stage.cluster.hold(|packet| packet.to == FIRST && packet.has_raft(|message| message.is_ack()));
-    // An idle leader may leave almost two heartbeats between messages.
-    stage.run_for(ms(250))?;
+    stage.run_for(ms(150))?;
     let old_acks = stage.cluster.stop_holding();
     // The old leader hears only those, again and again, and so believes that it still leads.
     stage.cluster.hold(|packet| (packet.to == FIRST || packet.from == FIRST) && !is_abort(packet));

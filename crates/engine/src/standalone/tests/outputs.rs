@@ -4,7 +4,7 @@ use super::bench::*;
 use super::*;
 
 fn watch(world: &mut Standalone) {
-    let watch = Watch { context: Path::root(), token: 1, from: None, incarnation: None, rivals: 0, is_renewal: false };
+    let watch = Watch { context: Path::root(), token: 1, from: None, incarnation: None, rivals: 0 };
     hand(world, Incoming::Gateway(GATEWAY, FromGateway::Watch(Box::new(watch))));
 }
 
