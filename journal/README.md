@@ -199,6 +199,8 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [raft-10, promises-4, promises-7: a handover stopped a healthy shard for half a second](raft-10-promises-4-promises-7-handovers-that-stop-a-shard.md)
 - [raft-11: snapshots are paced on an idle lane, and start over](raft-11-snapshots-paced-on-an-idle-lane.md)
 - [raft-12: an idle shard writes once a second if it has a subscriber](raft-12-an-idle-shard-that-writes.md)
+- [raft-13: with one full follower, two reboots stopped a shard](raft-13-a-full-follower-blocks-rejoins.md)
+- [raft-14: on slow disks no recovery election succeeded](raft-14-recovery-elections-on-slow-disks.md)
 - [tasks-1: a context with 64 MiB of tasks could not be deleted](tasks-1-deleting-a-context-full-of-tasks.md)
 - [restore-1, restore-2, restore-3: restores that have not ended](restore-1-restore-2-restore-3-unfinished-restores.md)
 - [txn-1: a local event's outputs overtook those of an earlier event that it conflicts with](txn-1-outputs-that-overtake.md)

@@ -15,3 +15,7 @@ A node that drains no longer counts, and one that is down counts for five minute
 ## Cost
 An outage of a zone that lasts over five minutes now copies its replicas to the other two, and back afterwards. Meanwhile one zone has three or more of a shard's replicas, as in any cluster of two zones, so losing that zone too can lose writes.
 Each node counts the five minutes itself, and begins again when it restarts. No format has changed.
+
+## A second opinion
+Reading found no break. A node that returns or ends its drain changes the roster, so the limit is worked out again at once. The placer then wants at most two in a zone, and each of its steps is checked against the newcomer's
+zone alone, so a zone that has too many does not block it. That waits until all of the shard's replicas work. The first test checks the return.

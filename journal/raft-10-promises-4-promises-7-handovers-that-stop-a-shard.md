@@ -28,3 +28,7 @@ Nothing shows that [outside-1 and outside-2](outside-1-outside-2-stalls-of-a-hot
 
 ## Cost
 A handover takes two more round trips, during which events go on. An `ack` lists the voters that a transferee has reached, under peer protocol 7.
+
+## A second opinion
+`a_transfer_confirms_what_was_proposed_first` is as strict as before: its 20 ms now cover more steps, and it checks that proposals are open when the drain begins. So is the finer sampling of raft-11's test.
+Reading found no transfer that can never end: the leader counts itself among those reached, every wait ends or falls back to a majority, and the time to drain grows to the 500 ms that it had before.

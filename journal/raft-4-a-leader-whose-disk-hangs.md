@@ -26,3 +26,7 @@ Each replica that hangs in turn costs its shard up to 3 s more. If no follower i
 
 ## Cost
 An `ack` has two more bytes, under peer protocol 7. A disk that takes over 3 s for one read or one write of images now costs a handover, and counts against `tolerates` meanwhile.
+
+## A second opinion
+`a_replica_whose_page_store_hangs_stops_acknowledging` is as strict as before. It keeps every assertion, and the handover that it now prevents has a test of its own.
+By reading, disks that are all slow together cause no handover, since a follower that is stuck too is not chosen. If they are slow in turn, each checkpoint can cost several, because the patience starts afresh with it. That was not run.

@@ -136,6 +136,10 @@ impl Outbox {
         self.awaiting_flush.push_back((None, Envelope { to, to_generation: self.generation_of(to), term, body }));
     }
 
+    pub(crate) fn awaits_flush(&self) -> bool {
+        !self.awaiting_flush.is_empty()
+    }
+
     /// Told after each flush, and after each round of writes with the last serial submitted. Says whether any waiting
     /// message was let go.
     pub(crate) fn release(&mut self, submitted_serial: Option<u64>, flushed_serial: u64) -> bool {

@@ -23,19 +23,21 @@ impl Replica {
         let may_ask = holders >= self.members.quorum() && !is_founding;
         for peer in lead.peers.iter_mut().filter(|peer| peer.pledge != Pledge::Given) {
             let is_awaited = lead.named.contains(&peer.node) && peer.matched < first_index;
-            let is_held_up = peer.snapshot.is_some() || !peer.window.has_credit() || peer.lacks_room_for_next();
             if !is_awaited {
                 peer.pledge = Pledge::Unasked;
-            } else if is_held_up && may_ask {
+            } else if peer.is_held_up() && may_ask {
                 peer.pledge = Pledge::Asked(first_index);
                 peer.owes_heartbeat = true;
             }
         }
     }
 
-    /// A log from before a salvage must not pass for a later one, since it has yet to be compared with the leader's.
+    /// A log from before a salvage must not pass for a later one, since it has yet to be compared with the leader's. An empty
+    /// one has nothing to compare, unless a snapshot from before the salvage is about to fill it.
     pub(super) fn give_pledge(&mut self, leader: NodeId, first_entry: Position) {
-        if self.may_acknowledge() && !self.has_missed_salvage(first_entry.term) {
+        let has_old_snapshot = self.incoming.as_ref().is_some_and(|it| it.term().era() < first_entry.term.era());
+        let is_empty = self.log().last() == Position::default() && !has_old_snapshot;
+        if self.may_acknowledge() && (is_empty || !self.has_missed_salvage(first_entry.term)) {
             self.least_candidate = self.least_candidate.max(first_entry);
             self.outbox.send_after_flush(leader, first_entry.term, Body::Pledge);
         }

@@ -49,6 +49,11 @@ pub(super) struct Incoming {
 }
 
 impl Incoming {
+    /// That of the leader which sends it.
+    pub(super) fn term(&self) -> Term {
+        self.id.0
+    }
+
     fn new(id: (Term, u64), base: Manifest) -> Self {
         Self {
             id,

@@ -174,6 +174,10 @@ impl Replica {
     }
 
     pub(super) fn send_status(&mut self, to: NodeId, asks: bool) {
+        // The new term must not arrive before the request for a vote, which is granted only for a term above the voter's.
+        if self.campaign.recovery_election.is_some() && self.outbox.awaits_flush() {
+            return;
+        }
         let status = Status {
             asks,
             is_voter: self.members.voters.contains(&self.host.node) || self.is_salvaging_empty(),
@@ -317,6 +321,38 @@ impl Replica {
             self.become_follower(now, Term::first_of_era(least_era.max(self.term().era() + 1)));
             tracing::warn!(shard = ?self.shard, era = self.term().era(), "salvaging, which may give up confirmed writes");
         }
+        self.hold_recovery_election(now, recovery_election);
+        true
+    }
+
+    /// Whether this leader can't commit without the recovering replicas, which rejoin only by a commit, while a recovery
+    /// election is allowed and would end that. Those that can take no entries still answer and vote, so nobody else would hold one.
+    pub(super) fn are_rejoins_blocked(&self, now: Moment) -> bool {
+        let lead = self.lead.as_ref().expect("only a leader lets replicas rejoin");
+        let (mut fenced, mut held_up, mut stale) = (0, 0, 0);
+        for peer in lead.peers.iter().filter(|peer| self.members.voters.contains(&peer.node)) {
+            let heard = self.outbox.contact(peer.node).and_then(|contact| contact.heard);
+            if heard.is_none_or(|then| now - then >= self.host.settings.election_timeout) {
+                return false;
+            }
+            fenced += usize::from(peer.is_fenced());
+            held_up += usize::from(!peer.is_fenced() && peer.is_held_up());
+            stale += usize::from(self.outbox.recovery_status_of(peer.node) == Some(RecoveryStatus::Stale));
+        }
+        let (with_room, quorum) = (self.members.voters.len() - held_up, self.members.quorum());
+        with_room >= quorum && with_room - fenced < quorum && stale <= self.members.tolerance()
+    }
+
+    /// A leader ends its term with a recovery election that names every voter. Its followers vote at once.
+    pub(super) fn stand_for_recovery_election(&mut self, now: Moment) {
+        if self.is_ready_to_campaign() {
+            let named: Vec<_> = self.members.voters.iter().copied().filter(|&node| node != self.host.node).collect();
+            self.become_follower(now, self.term());
+            self.hold_recovery_election(now, RecoveryElection { awaited: named.clone(), named, accepts_loss: false });
+        }
+    }
+
+    fn hold_recovery_election(&mut self, now: Moment, recovery_election: RecoveryElection) {
         self.writer.claim_guard();
         self.consensus.begin_recovery_election();
         self.follow_consensus(now);
@@ -326,7 +362,6 @@ impl Replica {
         self.ask_for_recovery_votes();
         self.allow_time_for_votes(now);
         self.count_recovery_votes(now);
-        true
     }
 
     /// Asks those that have not voted yet. This is repeated, since a single lost message would fail the recovery
@@ -351,7 +386,8 @@ impl Replica {
         let is_repeat = term == self.term() && self.following.recovery_vote_for == candidate;
         if !is_repeat {
             // Strictly above, because a recovering replica can't know whom it voted for in its own term.
-            if term <= self.term() || !self.is_good_enough(last, accepts_loss) || self.has_living_leader(now) {
+            let has_other_leader = self.has_living_leader(now) && self.leader() != Some(from);
+            if term <= self.term() || !self.is_good_enough(last, accepts_loss) || has_other_leader {
                 return self.send_status(from, false);
             }
             self.become_follower(now, term);

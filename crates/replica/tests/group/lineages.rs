@@ -182,7 +182,7 @@ fn the_right_disks_serve_again_after_three_nodes_have_started_with_wrong_ones() 
 
 /// Nodes 0, 1 and 2 have confirmed some writes alone, and then moved to spare machines. The shard was salvaged, and has
 /// confirmed `writes_after`. Returns the three machines.
-fn salvaged(writes_after: usize) -> (World, Vec<Machine>) {
+pub(crate) fn salvaged(writes_after: usize) -> (World, Vec<Machine>) {
     let mut world = World::five();
     let confirmed = world.confirmed.len();
     world.cut(&[3, 4]);

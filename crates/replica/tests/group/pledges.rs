@@ -1,8 +1,9 @@
-//! Recovery elections in which node 4 can't take the winner's log.
+//! Recovery elections and rejoins while node 4 can't take the leader's log.
 
-use loom_replica::RecoveryStatus;
+use loom_replica::{RecoveryStatus, Settings};
 
 use crate::disk::DataDirectory;
+use crate::lineages::salvaged;
 use crate::restarts::{ALL, assert_stuck, reboot};
 use crate::world::World;
 
@@ -63,4 +64,83 @@ fn a_replica_that_has_pledged_an_entry_votes_for_no_log_without_it() {
     (0..4).for_each(|node| world.restart_with(node, before[node].clone()));
     world.start(4);
     assert_stuck(&mut world);
+}
+
+#[test]
+fn a_follower_with_a_full_disk_holds_up_no_rejoin() {
+    for (full, rebooted) in [(&[4][..], &[2, 3][..]), (&[4], &[0, 1]), (&[3, 4], &[2]), (&[3, 4], &[0])] {
+        let mut world = World::five();
+        full.iter().for_each(|&node| world.use_up_disk(node, true));
+        world.write(100);
+        reboot(&mut world, rebooted);
+        world.write(5);
+        full.iter().for_each(|&node| world.use_up_disk(node, false));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_follower_that_has_pledged_holds_up_no_later_rejoin() {
+    let mut world = rebooted_with_full_disks(&[4]);
+    world.write(5);
+    let leader = world.leader().unwrap();
+    reboot(&mut world, &[(leader + 1) % 4, (leader + 2) % 4]);
+    world.write(5);
+}
+
+#[test]
+fn a_leader_keeps_its_term_if_no_recovery_election_would_let_it_commit() {
+    // A voter is away, or too few disks have room.
+    for (full, away, wiped) in [(&[4][..], &[3][..], &[2][..]), (&[2, 3, 4], &[], &[1])] {
+        let mut world = World::five();
+        full.iter().for_each(|&node| world.use_up_disk(node, true));
+        world.run(300);
+        world.cut(away);
+        wiped.iter().for_each(|&node| world.restart_with(node, DataDirectory::default()));
+        assert_stuck(&mut world);
+        assert_eq!(world.leader(), Some(0));
+    }
+}
+
+/// Whether a write is confirmed within half a minute after all five have rebooted.
+fn writes_after_a_reboot(mut world: World) -> bool {
+    reboot(&mut world, &ALL);
+    let confirmed = world.confirmed.len();
+    (0..300).any(|_| {
+        ALL.into_iter().for_each(|node| world.propose(node));
+        world.run(100);
+        world.confirmed.len() > confirmed
+    })
+}
+
+#[test]
+fn an_empty_follower_pledges_in_a_shard_that_was_once_salvaged() {
+    let (mut world, _) = salvaged(5);
+    world.use_up_disk(0, true);
+    world.loses = Box::new(|_, _, name| name == "chunk");
+    world.restart_with(0, DataDirectory::default());
+    assert!(writes_after_a_reboot(world));
+}
+
+#[test]
+#[should_panic(expected = "raft-5")]
+fn a_full_disk_from_before_a_salvage_holds_up_no_recovery_election() {
+    // A leader that had to send a snapshot would have it give that log up.
+    let mut world = World::five_with(Settings::default());
+    let before = world.directory(4);
+    ALL.into_iter().take(3).for_each(|node| world.restart_with(node, DataDirectory::default()));
+    world.salvage();
+    world.write(5);
+    world.settle();
+    world.use_up_disk(4, true);
+    world.restart_with(4, before);
+    assert!(writes_after_a_reboot(world), "raft-5: four sound replicas confirm nothing");
+}
+
+#[test]
+#[should_panic(expected = "raft-5")]
+fn a_disk_that_fails_every_write_holds_up_no_recovery_election() {
+    let mut world = World::five();
+    world.nodes[4].is_full = true;
+    assert!(writes_after_a_reboot(world), "raft-5: four sound replicas confirm nothing");
 }

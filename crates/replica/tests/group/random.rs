@@ -10,9 +10,11 @@ use crate::disk::DataDirectory;
 use crate::world::{Machine, NODES, Node, World, id, number, small_settings};
 
 const KINDS_OF_FAULT: u64 = 24;
-/// Two more kinds, which only the tests that name them use.
+/// More kinds, which only the tests that name them use.
 const CHANGE_OF_MACHINE: u64 = 24;
 const SALVAGE: u64 = 25;
+const USED_UP_DISK: u64 = 26;
+const LULL: u64 = 27;
 
 #[test]
 fn no_confirmed_write_is_lost_and_the_group_recovers() {
@@ -39,6 +41,14 @@ fn no_confirmed_write_is_lost_when_nodes_return_to_earlier_machines() {
 #[test]
 fn no_confirmed_write_is_lost_when_disks_from_before_a_salvage_return() {
     for_each_seed(|seed| play_among_others(seed, &[SALVAGE, CHANGE_OF_MACHINE, CHANGE_OF_MACHINE, CHANGE_OF_MACHINE]));
+}
+
+#[test]
+fn no_confirmed_write_is_lost_when_power_fails_while_disks_are_used_up() {
+    for_each_seed(|seed| {
+        let rarer = [15, 18, CHANGE_OF_MACHINE, SALVAGE][seed as usize / 8 % 4];
+        play_among_others(seed, &[USED_UP_DISK, USED_UP_DISK, 2, 3, 3, 3, 9, 10, LULL, rarer])
+    });
 }
 
 /// These faults, a few others, cuts and healing.
@@ -84,6 +94,8 @@ struct Mischief {
     earlier_machines: Vec<Vec<Machine>>,
     /// Those of `lost` that have changed machines, and may trust themselves wrongly. Each must get beyond this entry.
     moved: BTreeMap<usize, LogIndex>,
+    /// The nodes whose disks are used up. Healing leaves them so.
+    used_up: BTreeSet<usize>,
     tolerance: usize,
 }
 
@@ -105,12 +117,14 @@ fn play_with(seed: u64, faults: &[u64], most_steps_between: u64) -> World {
     world.settle();
     let old_directories = (0..NODES).map(|node| world.directory(node)).collect();
     let (lost, moved, earlier_machines) = (BTreeSet::new(), BTreeMap::new(), vec![Vec::new(); NODES]);
-    let mut mischief = Mischief { world, lost, old_directories, earlier_machines, moved, tolerance: voters / 2 };
+    let (used_up, tolerance) = (BTreeSet::new(), voters / 2);
+    let mut mischief = Mischief { world, lost, old_directories, earlier_machines, moved, used_up, tolerance };
     for _ in 0..80 {
         mischief.strike(faults);
         let steps = mischief.world.random.below(most_steps_between) >> mischief.world.random.below(8);
         mischief.load(steps);
     }
+    mischief.make_room();
     mischief.heal();
     let mut world = mischief.world;
     world.write(5);
@@ -169,6 +183,15 @@ impl Mischief {
             19 => (0..NODES).for_each(|node| world.start(node)),
             CHANGE_OF_MACHINE => self.change_machine(node),
             SALVAGE => self.salvage(),
+            USED_UP_DISK if self.used_up.len() == self.tolerance => self.make_room(),
+            USED_UP_DISK => {
+                world.use_up_disk(node, true);
+                self.used_up.insert(node);
+            }
+            LULL => {
+                self.heal();
+                self.world.write(1);
+            }
             _ => self.heal(),
         }
     }
@@ -223,6 +246,7 @@ impl Mischief {
         if self.tolerance == 0 || self.world.random.below(4) > 0 {
             return;
         }
+        self.make_room();
         self.heal();
         self.world.write(1);
         self.world.run(300);
@@ -275,6 +299,10 @@ impl Mischief {
             }
             _ => world.nodes[node].disk.directory.borrow_mut().rot(),
         }
+    }
+
+    fn make_room(&mut self) {
+        std::mem::take(&mut self.used_up).into_iter().for_each(|node| self.world.use_up_disk(node, false));
     }
 
     fn heal(&mut self) {

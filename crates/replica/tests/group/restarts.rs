@@ -401,3 +401,11 @@ fn a_replica_that_says_it_has_caught_up_is_not_stale_again_after_a_power_loss() 
         assert_eq!(world.recovery_status(4), Some(RecoveryStatus::Unverified));
     }
 }
+
+#[test]
+fn a_recovery_election_succeeds_though_each_flush_outlasts_a_round_of_statuses() {
+    let mut world = World::five();
+    reboot(&mut world, &ALL);
+    ALL.into_iter().for_each(|node| world.nodes[node].flush_delay = 600);
+    world.write(1);
+}

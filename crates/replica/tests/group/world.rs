@@ -40,6 +40,8 @@ pub(crate) struct Node {
     pub(crate) side_jobs_wait_until: Moment,
     /// How many steps a flush takes at most, beyond one.
     pub(crate) flush_steps: u64,
+    /// How many more steps every flush takes, until the node stops.
+    pub(crate) flush_delay: u64,
     log_done: Option<(u64, usize)>,
     pages_done: Option<u64>,
     poll_at: Moment,
@@ -432,7 +434,7 @@ impl World {
         }
         let jobs = node.disk.log_jobs.borrow().len();
         if node.log_done.is_none() && jobs > 0 {
-            node.log_done = Some((self.step + 1 + self.random.below(node.flush_steps), jobs));
+            node.log_done = Some((self.step + 1 + node.flush_delay + self.random.below(node.flush_steps), jobs));
         }
         if node.pages_done.is_none() && !node.disk.page_jobs.borrow().is_empty() {
             node.pages_done = Some(self.step + 1 + self.random.below(40));

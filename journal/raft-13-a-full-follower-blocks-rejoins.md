@@ -1,0 +1,22 @@
+# raft-13: with one full follower, two reboots stopped a shard
+
+## How it showed
+The random group tests found it once they used up disks. One follower had no credit, and two others rebooted; or two had none, and one rebooted. All five were up, three or four had room, and nothing was committed until the full disk got room.
+
+## Cause
+A recovering replica rejoins by an entry that is committed without it, and that needed the full follower. A leader that can let nobody rejoin resigns, so that a recovery election follows. But the full follower answered, so it did not.
+Resigning would not have helped either, since three replicas could still vote.
+
+## Fix
+A leader that has been in that state for two election timeouts holds a recovery election itself (`are_rejoins_blocked`). That admits the recovering replicas, and the full one [pledges](raft-5-a-full-follower-after-a-loss-of-power.md).
+It does so only if every voter answers, a quorum is not held up, and no more are stale than the group tolerates. No rule of the election changes, and none of them rests on there being too few votes for an ordinary one.
+A follower grants its own leader's request within the lease, which only guards against needless elections.
+
+## Test
+`a_follower_with_a_full_disk_holds_up_no_rejoin`, `a_follower_that_has_pledged_holds_up_no_later_rejoin` and `no_confirmed_write_is_lost_when_power_fails_while_disks_are_used_up` fail without it.
+
+## What remains
+If a further voter is down, the shard waits until that is back or the full disk has room. Those are three faults at once.
+
+## Cost
+A snapshot that is under way is interrupted by the new term. No format has changed.
