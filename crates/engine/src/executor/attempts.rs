@@ -11,7 +11,7 @@ use crate::job::{BranchOrigin, Breadth, DRY_RUN_PERIOD, Job, Origin, Round, RunT
 use crate::lent::Lent;
 use crate::message::{
     Answer, AttemptId, BarrierRaised, BetweenShards, JobId, Mode, Prepare, PrepareResult, RaiseBarrier, Resolution,
-    Returned, Spent, Step,
+    Response, Returned, Spent, Step,
 };
 use crate::parts::Parts;
 use crate::run::handler_failed;
@@ -83,6 +83,21 @@ impl Executor {
         }
     }
 
+    /// Drops a job whose event has been crowded out, and tells its caller.
+    ///
+    /// No sending that the job has taken in can be applied afterwards. Each was taken in by this engine alone, only this
+    /// job could decide its attempts, and an attempt without a decision is aborted. So the answer needs no commit.
+    pub(super) fn decline(&mut self, parts: &mut Parts, job: Lent<Job>) {
+        assert!(job.due != Moment::NEVER, "only a client's call is declined");
+        if let Some(branch) = job.branch() {
+            branch.answer(&mut parts.core, PrepareResult::CrowdedOut);
+        } else {
+            let pause = parts.core.note_refusal();
+            job.respond_now(&mut parts.core, &Response::Declined(pause));
+        }
+        self.retire(parts, job);
+    }
+
     /// Ends a dry run that has had to start over, because what it read has changed. It protects no reads, so that could
     /// go on for ever, and it has met no silent shard. Only a locking attempt can get further.
     pub(super) fn end_dry_run(&mut self, parts: &mut Parts, job: Lent<Job>) {
@@ -123,6 +138,7 @@ impl Executor {
         let mut job = self.jobs.create(core, origin, event, to, method, args);
         job.mode = prepare.mode;
         job.priority = prepare.priority;
+        job.due = prepare.patience.map_or(Moment::NEVER, |patience| core.now.moment + patience);
         job.history.timeouts = prepare.timeouts;
         job.history.run_times = RunTimes::of_branch(prepare.longest_step);
         job.renew_branch(core);
@@ -155,6 +171,10 @@ impl Executor {
             PrepareResult::Lost => {
                 let job = self.jobs.take(call.job);
                 self.lose(parts, job);
+            }
+            PrepareResult::CrowdedOut => {
+                let job = self.jobs.take(call.job);
+                self.decline(parts, job);
             }
         }
         if should_run {

@@ -21,11 +21,22 @@ const WOUND_AFTER: Duration = Duration::from_millis(20);
 
 impl Executor {
     /// The job's run has been undone, because it met `blocker` or needs answers from other shards, or both.
-    pub(super) fn suspend(&mut self, parts: &mut Parts, mut job: Lent<Job>, blocker: Option<Blocker>) {
+    pub(super) fn suspend(&mut self, parts: &mut Parts, mut job: Lent<Job>, mut blocker: Option<Blocker>) {
         match job.calls.begin_round(self.runner.footprint.used.answered_in_a_row()) {
             Some(round) if job.mode == Mode::DryRun && round.is_setback() => return self.end_dry_run(parts, job),
             Some(round) => self.send_round(&mut parts.core, &mut job, &round),
             None => assert!(blocker.is_some() || job.calls.open().next().is_some(), "nothing would wake this job"),
+        }
+        // One that has made calls may need the claims that protect what it has read.
+        let waits_in_line =
+            job.is_branch() && job.calls.is_empty() && matches!(blocker, Some(Blocker::Intent(_) | Blocker::Claim(_)));
+        match self.runner.footprint.blocked_at.take().filter(|_| waits_in_line) {
+            Some(wanted) => {
+                if !self.jobs.join_line(&mut parts.core, &mut job, wanted) {
+                    blocker = Some(Blocker::Line);
+                }
+            }
+            None => self.jobs.leave_line(&mut parts.core, &mut job),
         }
         job.stake_claims(&mut parts.core, &parts.participant, blocker, &mut self.runner.footprint.accesses);
         self.park(parts, job, blocker);
@@ -49,6 +60,7 @@ impl Executor {
         Some(match blocker {
             Some(Blocker::Intent(holder)) => WaitedFor::Lock(Some(holder)),
             Some(Blocker::Claim(older)) => WaitedFor::Lock(self.jobs.attempt_of(older)),
+            Some(Blocker::Line) => WaitedFor::Lock(None),
             Some(Blocker::Barrier(owner)) if parts.snapshot_reads.contains(owner) => WaitedFor::SnapshotRead(owner),
             Some(Blocker::Barrier(owner)) => WaitedFor::Move(owner),
             Some(Blocker::Predecessor(_)) => WaitedFor::EarlierCall,
@@ -84,8 +96,9 @@ impl Executor {
         let due = self.jobs.iter_timed().filter(|job| now >= job.expires || is_late(job) || may_wound(job));
         let mut due: Vec<_> = due.map(|job| (job.priority, job.id)).collect();
         if now >= self.next_expiry {
-            self.next_expiry = now + parts.core.timeouts.silence();
-            due.extend(self.jobs.iter().filter(|job| now >= job.expires).map(|job| (job.priority, job.id)));
+            self.next_expiry = now + parts.core.timeouts.shortest_pause();
+            let ended = self.jobs.iter().filter(|job| now >= job.expires || job.is_crowded_out(&parts.core));
+            due.extend(ended.map(|job| (job.priority, job.id)));
         }
         due.sort_unstable();
         due.dedup();
@@ -93,6 +106,8 @@ impl Executor {
             let mut job = self.jobs.take(id);
             if now >= job.expires {
                 self.retire(parts, job);
+            } else if job.is_crowded_out(&parts.core) {
+                self.decline(parts, job);
             } else if !is_late(&job) {
                 press_holder(parts, &mut job);
                 self.jobs.put_back(job);
@@ -129,6 +144,7 @@ fn wound(parts: &mut Parts, blocker: Blocker, priority: Priority) {
         Blocker::Intent(attempt) => parts.participant.wound(&mut parts.core, attempt, priority),
         Blocker::Barrier(attempt) => parts.snapshot_reads.wound(&mut parts.core, attempt, priority),
         Blocker::Claim(_)
+        | Blocker::Line
         | Blocker::Predecessor(_)
         | Blocker::Quarantine
         | Blocker::Batch
@@ -140,7 +156,7 @@ fn wound(parts: &mut Parts, blocker: Blocker, priority: Priority) {
 fn describe(now: Moment, job: &Job) -> Wait {
     let (behind, shard) = match job.blocked() {
         Some((Blocker::Intent(holder), _)) => ("a lock of an unfinished event", Some(holder.shard)),
-        Some((Blocker::Claim(_), _)) => ("an older event that is waiting too", None),
+        Some((Blocker::Claim(_) | Blocker::Line, _)) => ("an older event that is waiting too", None),
         Some((Blocker::Barrier(owner), _)) => ("a move or a snapshot read", Some(owner.shard)),
         Some((Blocker::Predecessor(_), _)) => ("its client's previous event", None),
         Some((Blocker::Batch, _)) => ("room in the log", None),

@@ -123,6 +123,7 @@ impl Job {
             priority: self.priority,
             timeouts: self.history.timeouts,
             longest_step: self.history.run_times.longest_step(),
+            patience: (self.due != Moment::NEVER).then(|| self.due - core.now.moment),
             read_only: call.key.read_only,
             event,
             to: call.key.to.clone(),

@@ -183,6 +183,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
             priority: Stamp::default(),
             timeouts: 0,
             longest_step: Duration::ZERO,
+            patience: None,
             read_only: false,
             event: EventFacts {
                 caller: player(),

@@ -195,6 +195,8 @@ pub(crate) enum Blocker {
     Intent(AttemptId),
     /// The claims of this job.
     Claim(JobId),
+    /// Its turn, among many branches that wait for the same cell.
+    Line,
     Barrier(AttemptId),
     /// The end of this job, which is the same client's previous event.
     Predecessor(JobId),

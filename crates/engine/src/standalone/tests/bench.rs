@@ -103,6 +103,7 @@ pub(super) fn branch(
         priority: Stamp::default(),
         timeouts: 0,
         longest_step: Duration::ZERO,
+        patience: None,
         read_only: mode != Mode::Locking,
         event: world.shards[0].engine.parts.core.new_facts(player(), None),
         to: to.clone(),
