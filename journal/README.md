@@ -147,6 +147,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [engine-4, engine-5: values that came back changed, or could never be read](engine-4-engine-5-values-that-came-back-changed.md)
 - [engine-9: a large burst was dropped at every try](engine-9-bursts-that-overfill-a-link.md)
 - [engine-7, promises-1: events across shards that wanted one cell all but stopped](engine-7-promises-1-one-hot-cell.md)
+- [engine-8: an event that passed a `HashMap` to another shard never ended](engine-8-hash-tables-in-calls.md)
 - [engine-10, features-9: a counter that passed `i64::MAX` could not be read](engine-10-features-9-a-counter-that-wraps.md)
 - [engine-11: a call was refused as `expired`, and later applied](engine-11-expired-and-then-applied.md)
 - [features-1: an old node erased a new member](features-1-old-node-erases-member.md)

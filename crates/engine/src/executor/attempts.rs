@@ -63,7 +63,7 @@ impl Executor {
     }
 
     /// Has a job run in its turn among those that are ready.
-    fn queue(&mut self, parts: &mut Parts, job: Lent<Job>) {
+    pub(super) fn queue(&mut self, parts: &mut Parts, job: Lent<Job>) {
         let id = job.id;
         self.park(parts, job, None);
         self.jobs.wake(parts.core.now.moment, id);

@@ -24,6 +24,10 @@ impl Executor {
     pub(super) fn suspend(&mut self, parts: &mut Parts, mut job: Lent<Job>, mut blocker: Option<Blocker>) {
         match job.calls.begin_round(self.runner.footprint.used.answered_in_a_row()) {
             Some(round) if job.mode == Mode::DryRun && round.is_setback() => return self.end_dry_run(parts, job),
+            Some(round) if job.proves_erratic(&parts.core, &round, &self.runner.footprint.accesses) => {
+                job.history.is_erratic = true;
+                return self.queue(parts, job);
+            }
             Some(round) => self.send_round(&mut parts.core, &mut job, &round),
             None => assert!(blocker.is_some() || job.calls.open().next().is_some(), "nothing would wake this job"),
         }

@@ -1,6 +1,7 @@
 //! The authoring API, each part through a small application of its own, on the real engine in memory.
 
 mod destructors;
+mod determinism;
 mod evolution;
 mod fields;
 mod forwarding;
