@@ -49,6 +49,34 @@ pub(crate) enum Envelope {
     Flushed { shard: ShardId, index: LogIndex, stages: Stages },
     /// Where the time went for the responses that follow.
     Served(Served),
+    /// A packet to pass on to its node, which the sender can't reach.
+    Relay(Relay),
+    /// A packet that the sender passes on from its node.
+    Relayed(Relay),
+    /// Between the two ends of a [detour](crate::detours).
+    Detour(Signal),
+}
+
+/// A whole packet on a detour.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Relay {
+    pub(crate) node: NodeId,
+    /// The lane that it is for.
+    pub(crate) lane: LaneKey,
+    #[serde(with = "serde_bytes")]
+    pub(crate) packet: Vec<u8>,
+}
+
+/// The first three go through another node, and the last two directly.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Signal {
+    /// For the leader of this shard, which has been silent.
+    Probe(ShardId),
+    Echo(ShardId),
+    /// The sender now takes this way, and so should the receiver.
+    Taken,
+    Ping,
+    Pong,
 }
 
 impl Envelope {
@@ -58,12 +86,22 @@ impl Envelope {
         if let Self::ToGateway(_, ToGateway::Response(id, _)) = self { Some(*id) } else { None }
     }
 
+    pub(crate) fn takes_detours(&self) -> bool {
+        match self {
+            Self::FromGateway(..) | Self::ToGateway(..) | Self::Served(_) | Self::Between { .. } => true,
+            Self::Lookup { .. } | Self::LeaderInfo(_) => true,
+            Self::Raft(..) | Self::Flushed { .. } | Self::Control(_) | Self::Clocks(_) => false,
+            Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => false,
+        }
+    }
+
     /// What a lane that takes it is doing.
     #[inline]
     pub(crate) fn activity(&self) -> Activity {
         match self {
             Self::FromGateway(..) | Self::Between { .. } => Activity::Events,
             Self::ToGateway(..) | Self::Served(_) => Activity::Clients,
+            Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => Activity::Peers,
             Self::Raft(..) | Self::Flushed { .. } => Activity::Replication,
             Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Control(_) | Self::Clocks(_) => Activity::Control,
         }
@@ -210,6 +248,8 @@ mod tests {
             (Envelope::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
             (Envelope::Flushed { shard, index: LogIndex(6), stages }, &[8, 5, 6, 1, 9, 22, 7, 8, 0]),
             (Envelope::Served(Served::default()), &[9, 0]),
+            (Envelope::Relay(Relay { node: NodeId(5), lane: LaneKey(6), packet: vec![7] }), &[10, 5, 6, 1, 7]),
+            (Envelope::Detour(Signal::Echo(shard)), &[12, 1, 5]),
         ];
         for (envelope, bytes) in cases {
             assert_eq!(postcard::to_stdvec(&envelope).unwrap(), bytes, "{envelope:?}");

@@ -3,6 +3,7 @@
 //! The directory is the first guess. When a shard's leader refuses connections, says that it does not lead, or is
 //! silent, all the shard's replicas are asked. Each remembers who asked, and the one that wins the election tells them.
 //! If most of them don't answer either, it is this node that is cut off, and its clients had better go elsewhere.
+//! If only the leader does not answer, there may be a [way round](crate::detours) to it.
 //! Envelopes are not kept meanwhile: their senders are told of the new leader, and send what is still open again.
 
 use std::cell::RefCell;
@@ -15,7 +16,7 @@ use loom_protocol::Path;
 use loom_units::{HashMap, Moment, NodeId, ShardId, Term};
 
 use crate::outbox::Outbox;
-use crate::packet::{Envelope, LeaderInfo, Peer};
+use crate::packet::{Envelope, LeaderInfo, Peer, Signal};
 
 /// A shard that owes an answer may be silent this long before its replicas are asked, and they are asked this often.
 const SILENCE: Duration = Duration::from_millis(100);
@@ -24,6 +25,8 @@ const SILENCE: Duration = Duration::from_millis(100);
 const ROUNDS_TO_ANSWER: u32 = 4;
 /// A busy shard is often silent for one round, and seldom for this many.
 const ROUNDS_TO_WORRY: u32 = 2;
+/// From this round on, a leader that has not answered is probed through other nodes.
+const ROUNDS_TO_PROBE: u32 = 5;
 /// A shard that nothing has been sent to for this long is no longer searched for.
 const INTEREST_LASTS: Duration = Duration::from_secs(2);
 /// A redirect has the shard's whole map fetched, at most this often, so that its other routes are known beforehand.
@@ -67,15 +70,27 @@ struct Silence {
     rounds: u32,
     asked: usize,
     answered: Vec<NodeId>,
+    /// The node that the latest round has probed, until its echo comes.
+    probed: Option<NodeId>,
 }
 
 impl Silence {
     fn since(since: Moment) -> Self {
-        Self { since, rounds: 0, asked: 0, answered: Vec::new() }
+        Self { since, rounds: 0, asked: 0, answered: Vec::new(), probed: None }
     }
 
     fn most_replicas_answer(&self) -> bool {
         2 * self.answered.len() > self.asked
+    }
+
+    /// The node through which to probe in this round. Replicas can reach their leader, so they take turns, if any answer.
+    fn next_relay(&self, me: NodeId, leader: NodeId, directory: &Directory) -> Option<NodeId> {
+        let is_between = |node: &NodeId| *node != me && *node != leader;
+        let mut nodes: Vec<_> = self.answered.iter().copied().filter(is_between).collect();
+        if nodes.is_empty() {
+            nodes.extend(directory.nodes().map(|(node, _)| node).filter(is_between));
+        }
+        nodes.get((self.rounds as usize).checked_rem(nodes.len())?).copied()
     }
 }
 
@@ -262,6 +277,12 @@ impl Router {
         self.changed.extend(led_there.map(|(&shard, _)| (shard, Change::Leader)));
     }
 
+    /// Whether the echo of a probe from `node` is still awaited.
+    pub(crate) fn take_echo(&mut self, shard: ShardId, node: NodeId) -> bool {
+        let silence = self.shards.get_mut(&shard).and_then(|contact| contact.silence.as_mut());
+        silence.is_some_and(|it| !it.answered.contains(&node) && it.probed.take_if(|probed| *probed == node).is_some())
+    }
+
     /// Asks about the shards that are silent, and returns when to look again.
     pub(crate) fn poll(&mut self, now: Moment, directory: &Directory, outbox: &mut Outbox) -> Moment {
         if now < self.deadline {
@@ -288,6 +309,15 @@ impl Router {
                 }
                 for node in nodes {
                     outbox.send(Peer(node, shard.lane()), Envelope::Lookup { shard, with_map });
+                }
+                if silence.rounds >= ROUNDS_TO_PROBE
+                    && let Some(leader) = contact.leader.or_else(|| Some(directory.shard(shard)?.leader))
+                    && leader != self.me
+                    && !silence.answered.contains(&leader)
+                    && let Some(via) = silence.next_relay(self.me, leader, directory)
+                {
+                    silence.probed = Some(leader);
+                    outbox.send_via(via, Peer(leader, shard.lane()), Signal::Probe(shard));
                 }
             }
             self.deadline = self.deadline.min(contact.ask_at);

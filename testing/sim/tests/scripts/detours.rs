@@ -1,0 +1,55 @@
+//! The link between two nodes is down, and all others work.
+
+use loom_sim::Shape;
+
+use crate::stage::*;
+
+/// Has player 0 travel from room 0 to room 1 and back, which needs both their nodes. Each way must take under `limit_ms`.
+fn travel_there_and_back(stage: &mut Stage, limit_ms: u64) -> Verdict {
+    for (from, to) in [(0, 1), (1, 0)] {
+        let (event, sent) = (stage.send(travel(0, from, to)), stage.cluster.time());
+        assert!(committed(&stage.reply(event)?));
+        let took = stage.cluster.time() - sent;
+        assert!(took < ms(limit_ms), "{took:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn an_event_that_needs_both_ends_of_a_dead_link_ends() -> Verdict {
+    for cuts in [&[(FIRST, SECOND), (SECOND, FIRST)][..], &[(FIRST, SECOND)], &[(SECOND, FIRST)]] {
+        for tolerate in [0, 2] {
+            let mut stage = stage_in(&Shape { tolerate, ..Shape::of(7) })?;
+            cuts.iter().for_each(|&(from, to)| stage.cluster.set_cut(from, to, true));
+            travel_there_and_back(&mut stage, 3000)?;
+            travel_there_and_back(&mut stage, 100)?;
+            // The detour is forgotten meanwhile, and found again.
+            stage.run_for(ms(20_000))?;
+            travel_there_and_back(&mut stage, 3000)?;
+            stage.finish()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_detour_goes_another_way_when_it_is_cut_too_and_ends_when_the_link_is_mended() -> Verdict {
+    let mut stage = stage()?;
+    let set_cut = |stage: &mut Stage, node, is_cut| {
+        stage.cluster.set_cut(FIRST, node, is_cut);
+        stage.cluster.set_cut(node, FIRST, is_cut);
+    };
+    set_cut(&mut stage, SECOND, true);
+    for other in [REGION, WORLD, SPARE, 6] {
+        travel_there_and_back(&mut stage, 3000)?;
+        set_cut(&mut stage, other, true);
+        travel_there_and_back(&mut stage, 3000)?;
+        set_cut(&mut stage, other, false);
+    }
+    set_cut(&mut stage, SECOND, false);
+    stage.run_for(ms(2000))?;
+    stage.cluster.record(|packet| packet.from == FIRST && packet.to == SECOND && is_between_shards(packet));
+    travel_there_and_back(&mut stage, 100)?;
+    assert!(!stage.cluster.take_recorded().is_empty());
+    stage.finish()
+}
