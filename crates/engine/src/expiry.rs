@@ -27,6 +27,15 @@ pub(crate) struct Expiry {
     now_ms: u64,
 }
 
+/// Which calls of one client are refused at all of a shard's addresses, unless they have records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Floor {
+    /// The client has given up all calls up to this one.
+    pub(crate) seq: u64,
+    /// The latest `at` of those calls, as far as they have been seen.
+    pub(crate) at: u64,
+}
+
 impl Expiry {
     #[inline]
     pub(crate) fn set_time(&mut self, now_ms: u64) {

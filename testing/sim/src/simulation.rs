@@ -48,8 +48,6 @@ pub struct Simulation<W: Workload> {
     /// The connections that a script opened to subscribe, and what came on each.
     listeners: BTreeMap<u64, Vec<NodeMessage>>,
     retry_window: Duration,
-    /// The bound on one client's retry records.
-    record_bytes: u64,
     /// Calls sent before this may be refused as expired, for the clocks of two machines have been wrong.
     pub(crate) clocks_right_since: Moment,
     /// Machines that will never run again.
@@ -79,7 +77,6 @@ impl<W: Workload> Simulation<W> {
             mirrorers: Vec::new(),
             listeners: BTreeMap::new(),
             retry_window: shape.tuning.retry_window,
-            record_bytes: shape.tuning.records.server_bytes,
             clocks_right_since: Moment(0),
             destroyed: Vec::new(),
             has_faults: false,
@@ -407,17 +404,7 @@ impl<W: Workload> Simulation<W> {
     }
 
     fn await_replies(&mut self) -> Result<(), Violation> {
-        let verdict = self.run_until("replies", |this| this.clients.iter().all(|client| client.open_calls() == 0));
-        let mut waiting = self.clients.iter().filter(|client| client.open_calls() > 0);
-        // Any other check can fail during the wait, also at the last reply.
-        let is_stuck = verdict.as_ref().is_err_and(|violation| violation.check == "progress");
-        if is_stuck && waiting.all(|client| client.is_kept_out_by_floors(&self.exchanges, self.record_bytes)) {
-            // The run can't be finished, but all that has been answered can still be judged.
-            let feeds: Vec<_> = self.subscribers.iter().map(|subscriber| &subscriber.feed).collect();
-            self.workload.check(&self.events, &self.exchanges, &feeds, false)?;
-            return verdict.map_err(|violation| Violation::new("floors", violation.evidence));
-        }
-        verdict
+        self.run_until("replies", |this| this.clients.iter().all(|client| client.open_calls() == 0))
     }
 
     fn await_readiness(&mut self) -> Result<(), Violation> {

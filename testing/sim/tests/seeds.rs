@@ -109,17 +109,10 @@ fn events_across_shards_end_while_every_leader_waits_for_its_checkpoint() {
 #[test]
 fn one_bad_clock_a_hanging_handler_or_an_old_build_costs_only_time() {
     let mut failures = Vec::new();
-    let mut kept_out = Vec::new();
     for_each_seed(TIMER_SEEDS.start..TIMER_SEEDS.start + 300, cores(), run_seed, |result| {
-        match result {
-            // This is expected to fail for as long as `open_bugs::an_ack_frees_a_client_that_has_called_many_addresses` is.
-            Err(failure) if failure.violation.check == "floors" => kept_out.push(failure.seed),
-            result => failures.extend(result.err().map(|failure| failure.to_string())),
-        }
+        failures.extend(result.err().map(|failure| failure.to_string()));
         ControlFlow::Continue(())
     });
-    let expected = [155, 206, 289].map(|nth| TIMER_SEEDS.start + nth);
-    assert!(kept_out.iter().all(|seed| expected.contains(seed)), "floors-1 has spread to {kept_out:?}");
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 

@@ -142,6 +142,8 @@ impl Sweep {
     ) {
         while self.pages_due > 0 && !effort.is_spent() {
             let Some(key) = self.pass.as_mut().and_then(|pass| pass.next(&mut core.state)) else {
+                let state = &mut *core.state;
+                state.floors.forget(self.cutoff, &mut state.expiry, &mut state.log);
                 self.pass = None;
                 self.pages_due = 0;
                 self.progress.place = None;

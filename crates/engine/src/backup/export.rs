@@ -11,7 +11,8 @@ use serde_bytes::ByteBuf;
 use super::{Fragment, arguments, attempt_of, lists_outside, lost, malformed, result};
 use crate::records;
 use crate::state::layout::{
-    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, TIMER, is_record_page, page_key, parse_page_key,
+    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, SHARD_FLOORS, TIMER, is_record_page, page_key,
+    parse_page_key,
 };
 use crate::state::{Listing, Snapshot, SomeKeys, State, Subtree};
 use crate::txn::{SnapshotReads, SnapshotStatus};
@@ -80,11 +81,16 @@ pub(crate) fn read_chunk(
 /// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
 /// This comes first in its subtree, and moves take it along from there.
 fn expiry_part(state: &State, root: &Path) -> Option<Part> {
-    let bound = Some(state.expiry.end()).filter(|&bound| bound > 0)?;
-    let stretches = layout::encode(&state.expiry.expired_stretches());
-    let fragments = [(EXPIRED_BEFORE, &layout::encode(&bound)), (EXPIRED_STRETCHES, &stretches)]
-        .map(|(key, value)| layout::encode(&Fragment { key, value, is_last: true }));
-    Some(Part { context: root.clone(), exists: false, sleeps: false, cells: fragments.concat().into() })
+    let (mut cells, floors) = (Vec::new(), state.floors.list());
+    let mut add = |key: &[u8], value: &[u8]| cells.extend(layout::encode(&Fragment { key, value, is_last: true }));
+    if state.expiry.end() > 0 {
+        add(EXPIRED_BEFORE, &layout::encode(&state.expiry.end()));
+        add(EXPIRED_STRETCHES, &layout::encode(&state.expiry.expired_stretches()));
+    }
+    if !floors.is_empty() {
+        add(SHARD_FLOORS, &layout::encode(&floors));
+    }
+    (!cells.is_empty()).then(|| Part { context: root.clone(), exists: false, sleeps: false, cells: cells.into() })
 }
 
 fn page_after(state: &mut State, snapshot: usize, root: &Path, after: &[u8]) -> Option<Vec<u8>> {

@@ -233,6 +233,9 @@ impl IncomingMoves {
                 self.remove(core, attempt);
                 return;
             }
+            // These are true whether or not the move commits.
+            let state = &mut *core.state;
+            chunk.floors.iter().for_each(|(client, floor)| state.floors.raise(client, *floor, &mut state.log));
             *next += 1;
             seal = chunk.seal;
         }

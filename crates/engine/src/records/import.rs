@@ -4,9 +4,11 @@ use compact_str::{CompactString, format_compact};
 use loom_pages::{Cells, Series};
 use loom_protocol::{Caller, Role, Stamp};
 use serde::Deserialize;
+use serde_bytes::ByteBuf;
 
 use super::{Record, SPILLED, client_key, is_follow_up, join_to_head, latest_at, parse, parse_spilled, sender_key};
-use crate::state::layout::{Key, SPILLED_IN_LAYOUT_1};
+use crate::expiry::Floor;
+use crate::state::layout::{Key, SPILLED_IN_LAYOUT_1, decode};
 use crate::state::record_key::{END, client_of, head_of, is_record, sender_of, spilled_key};
 use crate::state::{Damaged, Slot, State};
 
@@ -118,6 +120,13 @@ fn convert_old_value(value: &[u8], is_head: bool) -> Result<Vec<u8>, Damaged> {
     let last = last.as_deref().map(parse).transpose()?.unwrap_or_default();
     Series::new(floor, at, if spilled { SPILLED } else { 0 }).join(last, &mut series);
     Ok(series)
+}
+
+/// Reads the floors of one of a backup's shards, if they are sound.
+pub(crate) fn read_floors(value: &[u8]) -> Result<Vec<(ByteBuf, Floor)>, Damaged> {
+    let floors: Vec<(ByteBuf, Floor)> = decode(value)?;
+    let is_head = |key: &[u8]| head_of(key) == Some(key) && !is_follow_up(key) && key.len() < Cells::MAX_KEY;
+    if floors.iter().all(|(client, _)| is_head(client)) { Ok(floors) } else { Err(Damaged) }
 }
 
 /// The heads that a key of layout 1 or 2 belongs to, and whether it is a head's.

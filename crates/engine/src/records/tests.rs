@@ -445,6 +445,35 @@ fn a_client_that_acknowledges_is_not_refused_for_what_it_left_at_other_homes() {
 }
 
 #[test]
+fn an_ack_frees_the_floors_at_any_number_of_homes_and_their_calls_stay_expired() {
+    let mut shard = cramped();
+    shard.pile_up((1..=1000).map(|seq| call("c", seq, seq - 1, 0).to(seq).at(START_MS)));
+    shard.check_steps_and_accounts();
+    let is_none_applied_again = |shard: &mut Shard| {
+        (1..=500).all(|seq| {
+            let before = shard.stored_bytes();
+            let outcome = shard.call(call("c", seq, 0, 20_000).to(seq).at(START_MS));
+            (is_ok(&outcome) || has_code(&outcome, ErrorCode::Expired)) && shard.stored_bytes() < before + 10_000
+        })
+    };
+    shard.fail_over();
+    assert!(is_none_applied_again(&mut shard));
+
+    let (imports, mut restored) = (shard.back_up(|_| {}), cramped());
+    restored.restore(crate::backup::LAYOUT, &imports);
+    assert!(is_none_applied_again(&mut restored));
+
+    shard.wait(3 * WINDOW);
+    assert!(
+        shard
+            .store
+            .read(crate::state::layout::FLOORS_PAGE)
+            .is_ok_and(|run| loom_pages::Cells::from_run(&run).unwrap().is_empty())
+    );
+    assert!(is_none_applied_again(&mut shard));
+}
+
+#[test]
 fn a_new_leader_finds_the_records_that_an_ack_frees_at_other_homes() {
     let mut shard = cramped();
     let refused = fill(&mut shard, |seq| call("c", seq, 0, 900).to(seq % 3));

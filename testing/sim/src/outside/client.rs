@@ -1,6 +1,5 @@
 //! A client that pipelines, retries, changes nodes and repeats answered calls, and checks what only it can see.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_client::Outbox;
@@ -17,8 +16,6 @@ use crate::violation::{Violation, demand};
 const ANSWER_LIMIT: Duration = ms(5010);
 /// A node that keeps saying "try again" is given up for another.
 const REFUSALS_BEFORE_LEAVING: u32 = 3;
-/// What a client's floor at one address counts for.
-const FLOOR_BYTES: u64 = 256;
 
 pub(crate) struct Client {
     number: usize,
@@ -37,8 +34,6 @@ pub(crate) struct Client {
     /// It has met the bound on its retry records, and so acknowledges until it has nothing open.
     is_at_bound: bool,
     times_at_bound: u64,
-    /// That is about its oldest open call.
-    was_last_refused_for_bound: bool,
     highest_ack_sent: u64,
     refusals: u32,
     random: Random,
@@ -57,7 +52,6 @@ impl Client {
             skew_ms: 0,
             is_at_bound: false,
             times_at_bound: 0,
-            was_last_refused_for_bound: false,
             highest_ack_sent: 0,
             refusals: 0,
             random,
@@ -76,12 +70,6 @@ impl Client {
 
     pub(crate) fn times_at_bound(&self) -> u64 {
         self.times_at_bound
-    }
-
-    /// Whether it was last refused for its bound, and has called so many addresses that its floors there can fill that.
-    pub(crate) fn is_kept_out_by_floors(&self, exchanges: &[Exchange], bound_bytes: u64) -> bool {
-        let addresses: BTreeSet<_> = self.places.iter().map(|&place| &exchanges[place].request.to).collect();
-        self.was_last_refused_for_bound && addresses.len() as u64 * FLOOR_BYTES >= bound_bytes
     }
 
     pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
@@ -174,9 +162,6 @@ impl Client {
         let error = if let Outcome::Error(error) = &outcome { Some(error) } else { None };
         let is_for_bound =
             error.is_some_and(|error| error.code == ErrorCode::Overloaded && error.message.contains("`ack`"));
-        if self.outbox.iter().next().is_some_and(|&(oldest, _)| oldest == place) {
-            self.was_last_refused_for_bound = is_for_bound;
-        }
         if let Some(error) = error.filter(|error| error.code.is_retryable()) {
             if is_for_bound {
                 self.is_at_bound = true;

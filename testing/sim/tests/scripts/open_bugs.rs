@@ -48,28 +48,6 @@ fn large_events_that_come_to_several_shards_at_once_leave_room_for_deletions() {
     assert!(deletes_after_large_events(0).unwrap(), "disk-9: the disks are used up, and nothing is served");
 }
 
-/// Whether a client that acknowledges all it can is still served after calling so many addresses, if forty records fit.
-fn is_served_after_calling(addresses: u32) -> Result<bool, Violation> {
-    let mut shape = Shape::of(7);
-    shape.tuning.records.server_bytes = 40 * 256;
-    let mut stage = stage_in(&shape)?;
-    let client = stage.add_client(Some(GATEWAY));
-    let calls: Vec<_> = (0..60).map(|call| stage.submit(client, look(100 + call % addresses))).collect();
-    stage.run_for(ms(10_000))?;
-    Ok(calls.iter().all(|&call| stage.outcome(call).is_some()))
-}
-
-#[test]
-fn an_ack_frees_a_client_that_has_called_few_addresses() {
-    assert!(is_served_after_calling(3).unwrap());
-}
-
-#[test]
-#[should_panic(expected = "floors-1")]
-fn an_ack_frees_a_client_that_has_called_many_addresses() {
-    assert!(is_served_after_calling(60).unwrap(), "floors-1: its floors fill its bound, and no `ack` frees them");
-}
-
 /// The longest time in ms without a reply from a room that is called every 10 ms, while every flush takes 80 ms.
 fn longest_pause_on_slow_disks(is_moved: bool) -> Result<u128, Violation> {
     let mut stage = stage()?;

@@ -177,3 +177,22 @@ fn an_ack_frees_records_that_have_arrived_at_another_home() -> Verdict {
     assert!((1..=2).contains(&stage.times_at_bound(client)));
     stage.finish()
 }
+
+#[test]
+fn an_ack_frees_a_client_that_has_called_many_addresses_and_its_calls_stay_expired_when_those_move() -> Verdict {
+    let mut shape = loom_sim::Shape::of(7);
+    shape.tuning.records.server_bytes = 40 * 256;
+    let mut stage = stage_in(&shape)?;
+    let client = stage.add_client(Some(GATEWAY));
+    let calls: Vec<_> = (0..60).map(|call| stage.submit(client, look(100 + call))).collect();
+    stage.run_for(ms(10_000))?;
+    assert!(calls.iter().all(|&call| stage.outcome(call).is_some()));
+
+    // A repeat that ran again would have another stamp, which the client checks.
+    stage.place(&path("/region:0"), SPARE)?;
+    for _ in 0..60 {
+        stage.repeat(client);
+        stage.run_for(ms(100))?;
+    }
+    stage.finish()
+}
