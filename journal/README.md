@@ -126,6 +126,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [cluster-6: ordinary events take a node to many times `--memory-mib`](cluster-6-small-writes-pin-pages.md)
 - [cluster-8: after a restart with new addresses, two groups of nodes never found each other](cluster-8-new-addresses.md)
 - [cluster-9: while the link between two nodes was down, events that needed both never ended](cluster-9-one-dead-link.md)
+- [cluster-10: every deleted `Apart` context stayed in two shards' maps for good](cluster-10-deleted-contexts-in-the-maps.md)
 - [cluster-11: putting the right disks back did not help](cluster-11-the-right-disks-put-back.md)
 - [cluster-12, promises-3: a surge did not fold back after a failover, or in a busy cluster](cluster-12-promises-3-folding-back.md)
 - [cluster-13: load from timers was never spread](cluster-13-load-from-timers.md)

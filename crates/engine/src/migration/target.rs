@@ -285,6 +285,11 @@ impl IncomingMoves {
 
         let route = Route { prefix: subtree.prefix, shard: core.shard, epoch: stamp.clock };
         core.routes.borrow_mut().learn(route.clone());
+        let into = core.state.map.route(&route.prefix).filter(|into| into.prefix != route.prefix);
+        if let Some(into) = into.filter(|_| seal.contexts == 0) {
+            let absorbed = BetweenShards::Absorbed(Box::new((route.clone(), into.clone())));
+            core.outbox.to_shard_after_commit(attempt.shard, absorbed);
+        }
         if let Some(parent) = route.prefix.parent() {
             let owner = core.likely_owner(&parent);
             core.outbox.to_shard(owner, BetweenShards::Relocated(Box::new(route)));

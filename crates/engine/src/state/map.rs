@@ -132,6 +132,27 @@ impl Map {
         }
     }
 
+    /// The shard to which this one gave `route` has made it part of `into`. So one entry for that can stand for this and
+    /// all others like it: that shard then owned all on the way down, and whatever has left it since can be found from there.
+    ///
+    /// The entry stays if there are others beneath it or on the way down. Those may be stale, and it is then the way past them.
+    pub(crate) fn absorb(&mut self, route: &Route, into: Route, log: &mut Log) {
+        let mut between = route.prefix.lineage().skip(1).take_while(|prefix| prefix.len() > into.prefix.as_str().len());
+        let has_others =
+            between.any(|prefix| self.routes.contains_key(prefix)) || self.beneath(&route.prefix).next().is_some();
+        let known = self.routes.get(&into.prefix).cloned();
+        let has_changed = self.routes.get(&route.prefix) != Some(route)
+            || known.as_ref().is_some_and(|known| known.epoch > route.epoch)
+            || self.owns(&into.prefix);
+        if has_others || has_changed {
+            return;
+        }
+        self.remove(&route.prefix, log);
+        if known.as_ref() != Some(&into) {
+            self.set(into, log);
+        }
+    }
+
     fn owns_parent(&self, path: &Path) -> bool {
         path.lineage().skip(1).find_map(|prefix| self.routes.get(prefix)).is_some_and(|route| route.shard == self.me)
     }
@@ -222,6 +243,29 @@ pub(crate) mod tests {
                 assert_all_in_reach(&maps, &paths, seed, &mut random);
             }
         }
+    }
+
+    #[test]
+    fn the_redirects_still_do_when_entries_are_absorbed_however_late() {
+        let (paths, mut dropped) = (PATHS.map(|path| path.parse::<Path>().unwrap()), 0);
+        for seed in 0..3000 {
+            let (mut random, mut maps, mut under_way) = (Random(seed), founded(), Vec::new());
+            for epoch in 1..60 {
+                let owners: Vec<_> = paths.iter().map(|path| owner(&maps, path)).collect();
+                if let Some(route) = move_any(&mut maps, &paths, epoch, &mut random) {
+                    let into = maps[route.shard.0 as usize].route(&route.prefix).unwrap().clone();
+                    let source = owners[paths.iter().position(|path| *path == route.prefix).unwrap()];
+                    under_way.extend((into.prefix != route.prefix).then_some((source, route, into)));
+                }
+                for (source, route, into) in under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0) {
+                    maps[source].absorb(&route, into, &mut Log::default());
+                    dropped += u32::from(!maps[source].routes.contains_key(&route.prefix));
+                }
+                paths.iter().for_each(|path| _ = owner(&maps, path));
+                assert_all_in_reach(&maps, &paths, seed, &mut random);
+            }
+        }
+        assert!(dropped > 1000, "{dropped}");
     }
 
     #[test]

@@ -1,0 +1,20 @@
+# cluster-10: every deleted `Apart` context stayed in two shards' maps for good
+
+**How it showed.** After 8,000 contexts of an `Apart` kind had been created and deleted, the maps still held 6,371 of them (`cluster_memory_dead_contexts`). Memory and idle CPU rose in a straight line.
+
+**Cause.** A shard owns addresses, whether or not a context is there. Only a move back to the owner's shard removes an entry, the balancer never made one for an `Apart` kind, and even that left an entry at its source.
+
+**Fix.**
+- With each sample, the engine says which of the shard's placed addresses have no context (`engine/src/state/vacancies.rs`). It remembers those that have one, so a cold page is read once in a term. The
+  balancer moves the others to their owners' shards, unless they are still called or a rule names them. That is an ordinary move, so retry records go along, and a wrong hint costs only the move.
+- The target of such a move then tells the source which of its own roots the address has become part of (`Absorbed`). The source replaces its entry with one for that root, which all the siblings share.
+
+Simply to drop the source's entry would not do. A third shard's stale entry may lead there, and the way on from the root may lead through that third shard, in a circle. A first version also dropped an entry that had others
+beneath it, and a random model of the maps found such a circle in 2 of 24,000 runs. With those kept, it found none in 48,000.
+
+**Tests.** `vacancies::deleted_contexts_give_their_places_up_…` in the simulator's scripts, and `the_redirects_still_do_when_entries_are_absorbed_however_late` in `engine/src/state/map.rs`.
+
+**Cost.** One more move for each deleted context. A new message and a new reason for a move, within peer protocol 7. A lane that still has a route to the old place of a context that has been created again waits for that
+shard's election if it is silent, since its map no longer has the entry by which to pass it.
+
+**What remains.** Only the last holder's entry goes. One stays at each earlier holder of a context that moved more than once or had parts elsewhere, where `Absorbed` is lost in a failover, and for a deleted owner at the shards that had its `Apart` children.

@@ -1,0 +1,81 @@
+//! Contexts that are placed apart, and come and go.
+
+use loom_sim::{Shape, Simulation, Violation};
+use serde_json::json;
+
+use crate::belfry::Belfry;
+use crate::stage::*;
+
+mod fleeting {
+    use loom::prelude::*;
+
+    #[loom::context]
+    pub(super) struct Town {
+        towers: Children<Tower>,
+    }
+
+    #[loom::context(owner = Town, placement = Apart)]
+    struct Tower {
+        height: Counter,
+    }
+
+    #[loom::events]
+    impl Town {
+        #[event]
+        fn build(&self, tower: Name) {
+            self.towers.get_or_create(&tower).rise();
+        }
+
+        #[event]
+        fn raze(&self, tower: Name) {
+            self.towers.delete(&tower);
+        }
+    }
+
+    #[loom::events]
+    impl Tower {
+        #[internal]
+        fn rise(&self) {
+            self.height.add(1);
+        }
+    }
+}
+
+type Town = Simulation<Belfry<fleeting::Town>>;
+
+/// Runs the event for each of a hundred towers.
+fn for_all(town: &mut Town, event: &'static str) -> Verdict {
+    for tower in 0..100 {
+        assert!(committed(&town.call(("/", event, json!({"tower": tower.to_string()})))?));
+    }
+    Ok(())
+}
+
+/// How many addresses have a place of their own.
+fn placed(town: &mut Town) -> Result<usize, Violation> {
+    let tree = town.insist("tree", json!({"limit": 1000}), |answer| answer.status == 200)?;
+    Ok(tree["entries"].as_array().unwrap().iter().filter(|entry| entry["placed"] == true).count())
+}
+
+#[test]
+fn deleted_contexts_give_their_places_up_even_after_a_restart_and_get_new_ones_when_created_again() -> Verdict {
+    let mut town = Town::found(&Shape::of(7), 1)?;
+    town.run_for(ms(2000))?;
+    for restarts in [false, true] {
+        for_all(&mut town, "build")?;
+        town.run_for(ms(3000))?;
+        let count = placed(&mut town)?;
+        assert!(count > 50, "{count}");
+
+        for_all(&mut town, "raze")?;
+        if restarts {
+            (0..7).for_each(|node| town.cluster.kill(node));
+            (0..7).for_each(|node| town.cluster.start(node));
+        }
+        town.run_for(ms(30_000))?;
+        // The root is left, and the two towers that every town begins with.
+        let count = placed(&mut town)?;
+        assert!(count <= 3, "{count}");
+    }
+    town.finish()
+}
