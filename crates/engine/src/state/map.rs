@@ -63,15 +63,21 @@ impl Map {
         path.lineage().find_map(|prefix| self.routes.get(prefix))
     }
 
-    /// Where to send something for `path`: the entry that decides it, or as `coin` falls a newer one further up.
+    /// Where to send something for `path`: the entry that decides it, or as `draw` falls one further up that is newer than
+    /// all beneath it.
     ///
     /// An entry beneath another shard's subtree may be the only way to its context. Or it may be long out of date, and
-    /// name a shard whose own entry has since been shortened to this one. Only the reply_to's way here could tell which,
-    /// so both are given out in turn, and no call goes round in a circle for long.
-    pub(crate) fn redirect(&self, path: &Path, coin: bool) -> Option<&Route> {
+    /// name a shard whose own entry has since been shortened to this one. Only the caller's way here could tell which,
+    /// so all are given out in turn, and no call goes round in a circle for long.
+    pub(crate) fn redirect(&self, path: &Path, draw: u64) -> Option<&Route> {
+        let mut choices: Vec<&Route> = Vec::new();
         let entries = path.lineage().filter_map(|prefix| self.routes.get(prefix));
-        let newest = entries.take_while(|route| coin && route.shard != self.me).max_by_key(|route| route.epoch);
-        newest.or_else(|| self.route(path))
+        for route in entries.take_while(|route| route.shard != self.me) {
+            if choices.last().is_none_or(|beneath| route.epoch > beneath.epoch) {
+                choices.push(route);
+            }
+        }
+        draw.checked_rem(choices.len() as u64).map(|nth| choices[nth as usize]).or_else(|| self.route(path))
     }
 
     pub(crate) fn owns(&self, path: &Path) -> bool {
@@ -226,7 +232,7 @@ pub(crate) mod tests {
     pub(crate) fn assert_all_in_reach(maps: &[Map], paths: &[Path], seed: u64, random: &mut Random) {
         for (path, first) in paths.iter().flat_map(|path| maps.iter().map(move |map| (path, map))) {
             let hops = std::iter::successors(Some(first), |map| {
-                let next = map.redirect(path, random.below(2) == 0).map_or(0, |route| route.shard.0);
+                let next = map.redirect(path, random.next_u64()).map_or(0, |route| route.shard.0);
                 Some(&maps[next as usize])
             });
             assert!(hops.take(200).any(|map| map.owns(path)), "seed {seed}: {path} is out of reach");
@@ -243,6 +249,23 @@ pub(crate) mod tests {
                 assert_all_in_reach(&maps, &paths, seed, &mut random);
             }
         }
+    }
+
+    /// Neither the longest entry of shard 1 nor its newest leads on, but only one in between.
+    #[test]
+    fn a_redirect_may_name_an_entry_between_the_longest_and_the_newest() {
+        let paths = PATHS.map(|path| path.parse::<Path>().unwrap());
+        let map = |me, entries: &[(usize, u64, u64)]| {
+            let route = |&(path, shard, epoch): &(usize, _, _)| Route {
+                prefix: paths[path].clone(),
+                shard: ShardId(shard),
+                epoch,
+            };
+            Map::of(ShardId(me), &entries.iter().map(route).collect::<Vec<_>>())
+        };
+        let maps =
+            [map(0, &[(0, 0, 32), (1, 1, 29)]), map(1, &[(0, 0, 32), (1, 2, 30), (3, 0, 15)]), map(2, &[(1, 2, 30)])];
+        assert_all_in_reach(&maps, &paths, 0, &mut Random(0));
     }
 
     #[test]
@@ -296,7 +319,7 @@ pub(crate) mod tests {
                     let map = &maps[shard];
                     if !map.owns(path) {
                         assert!(!silent.contains(&shard), "seed {seed}: a call for {path} waits for a silent shard");
-                        routes.correct(map.me, path, map.redirect(path, any(2) == 0).cloned());
+                        routes.correct(map.me, path, map.redirect(path, any(60) as u64).cloned());
                     }
                     map.owns(path)
                 });
