@@ -52,3 +52,6 @@ It held. Both reproductions pass, and none of the power cuts and full disks that
 `nothing_is_cut_off_after_a_failed_read` asserts what it did before.
 
 A file that was lost before the conversion has no fix, since format 4 leaves the same gaps by itself. `a_file_that_was_lost_before_the_conversion_is_missed` shows that, and is expected to fail.
+
+The second flush held too. `only_an_only_replica_has_its_disk_vouch_for_each_entry` checks what a replica asks for, and
+`an_only_copy_is_not_reported_done_until_damage_to_it_would_be_noticed_whichever_call_fails` takes that through the log's thread, while each call fails in turn, or finds the disk full.

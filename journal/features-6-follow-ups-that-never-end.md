@@ -43,3 +43,5 @@ each lost packet, long after its receiver has become quick again.
 
 ## A second reader
 `follow_ups_to_a_slow_receiver_are_not_crowded_out_by_their_own_duplicates` is stricter than it was. Its old seed, 1, is the first of the twelve, and its load, timeouts and deadline are unchanged.
+
+`a_queued_follow_up_that_is_repeated_under_its_id_gets_no_answer_but_its_result`, among the engine's tests, now checks the repeat that gets no `superseded`.

@@ -11,7 +11,7 @@ Nothing tied a declaration to the time that it was about.
 
 ## Fix
 - Gossip carries each node's record with its age. Every holder adds the time for which it has held the record, by its own monotonic clock. A record that is younger than the declaration ends that, by whatever
-  way it comes. Ages that were written for an earlier generation of their receiver are ignored. Only the time on the wire is left out, so a record can seem too young, which at worst makes the operator say it again, and never too old.
+  way it comes. Records that were written for an earlier generation of their receiver are dropped, and told again. Only the time on the wire is left out, so a record can seem too young, which at worst makes the operator say it again, and never too old.
 - A replica's declarations are now just what its directory says, and are withdrawn with it. It keeps another's only with that one's latest `status`, and heeds them only
   if that one's log is as good as its own.
 
@@ -35,3 +35,17 @@ between two running nodes from before its death until after the declaration.
 ## A second opinion
 The black-box drills `an_old_declaration_is_not_held_against_a_node`, `lost_right_after_restarts` and `all_reboot_and_one_stays_away` passed. That was with the first fix, whose case of a wrong clock the reader
 showed to be real. `a_node_with_a_wrong_clock_is_not_taken_for_lost_after_it_has_returned`, among the simulator's scripts, has it now.
+
+A later reader attacked the ages. That script is as strict as the test that it replaced, whose steps also live on without the clock. Two other ways were found:
+
+- **A record could spread without its age.** A node that had just restarted took the records that were meant for its earlier generation, but not their ages, and passed them on so. The declarer then
+  marked a node that had returned. Such records are now dropped; their sender tells all again once it hears from the new generation. See
+  `a_declaration_is_not_held_against_a_node_whose_return_is_told_by_one_that_has_just_restarted`.
+- **A node that was cut off kept the mark for any length of time,** and it outranked the saved records of all who had seen the return and been restarted since. A node now remembers the versions that it had saved, and
+  answers an earlier record that says *lost* with that version and *down*. See `a_declaration_is_not_held_against_a_node_whose_return_is_known_only_from_disks`. No format has changed. The cost is that `lost` may have to be said
+  again, if a node that knew a later record than any other starts over 30 s after the declaration.
+
+## What remains
+The second way is still open while the declaration is upheld, that is for 30 s. A saved record has no age, so the declarer can't tell the return from a restart that it had missed before the machine was lost, and in
+that case it must mark the later record. `nor_is_one_that_is_still_upheld` shows it, and is expected to fail. By reading, it is also open if the declarer knew the node only from its own saved directory, or if the node
+returned without hearing of its last version. To let saved records keep their rank was considered and not built: after a blackout they would outrank live ones, and bring back old addresses.

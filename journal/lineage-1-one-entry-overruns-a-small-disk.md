@@ -40,3 +40,9 @@ Holding entries back at followers changed none of the five seeds, since the node
 ## What is left
 
 Three of those twelve seeds still fail, by up to 2,627 bytes on a disk of 204,800: 145, 221 and 275. They were not traced. So about one change of timing in a hundred may still fail either script.
+
+## A second opinion
+
+It broke. With the leader or the follower restarted amid the large entry, or all powered off, 4 of 20 runs went over the budget, by up to 67,366 bytes of 409,600. A chunk counted from its submission only until the disk was next
+measured. If it was still being written then, its room was promised again. Each measure now counts the chunks that the lane's replicas are writing, and none of 200 such runs goes over.
+`room::a_follower_keeps_to_its_budget_when_nodes_restart_amid_an_entry_that_is_larger` fails without that. A chunk may count twice for 20 ms. The three seeds above were not run again.

@@ -22,3 +22,8 @@ Both were expected to fail before, and did. The script had been cut to five minu
 ## Cost
 
 A replica that gains very slowly is kept, where another machine might have been quicker.
+
+## A second opinion
+
+It held. The busy script was run with another seed (225 s), with a quarter more events (323 s), with the new replica paused for 1.5 s in every 20 (220 s), and with it restarted after 90 s (325 s). Each repair ended.
+By reading, a replica is still given up if one setback takes it over 36 s to make good.

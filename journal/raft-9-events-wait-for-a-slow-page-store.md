@@ -39,3 +39,6 @@ No bound at all for the events that have begun did no better than six periods.
 ## Cost
 A tail can be twice as long before everything stops, which takes memory and slows the next leader's start. A leader whose page store stays slower than its writes now stops starting events
 for the rest of a checkpoint, where it used to pause often and briefly. That was not measured on real nodes. No format has changed.
+
+## A second run
+With the third fix, these passed: 853, the seven seeds of the first fix, 7000000019 with backups, and 7000070000..7000070100, which had not been tried. Their waits were not measured.

@@ -29,3 +29,7 @@ took it for no better. Either could win against a newer member, and give up writ
 The node that takes the command now sends the list of those that it tells, and refuses with 503 until its own directory is settled. A survivor asks each of them for its status, and stands only when all
 have answered. Its own directory matters only for going on empty. `a_salvage_waits_to_hear_from_a_member_that_the_survivor_does_not_know` fails without that.
 The packet `Salvage` has the list, in version 7 of the peers' protocol. A salvage waits while a link between two of the shard's nodes is down.
+
+## A second opinion
+It held. The lane's half now has three scripts in `salvaged_moves`: a survivor whose directory is out of date gives way to a better one that is told a second later; it does not wait for good for a wiped member that
+it never knew; and a node that has only its saved directory refuses the command.

@@ -12,7 +12,11 @@ A damaged replica clears itself for an empty salvage once all the other voters h
 A salvage does nothing to a damaged replica that is its shard's only voter, as was the case before that fix. The question that `loom salvage` asks now says that all of a shard's writes may be lost.
 
 ## Test
-`restarts::a_salvage_leaves_the_log_of_a_damaged_only_replica`, which failed before. The fix has had no breaker.
+`restarts::a_salvage_leaves_the_log_of_a_damaged_only_replica`, which failed before.
 
 ## Cost
 Such a shard stays down until its files are put back, or the node's directory is wiped. There is none in speed or format.
+
+## A second opinion
+It held, by reading. The other ways in which a salvage clears an only replica keep its files: a log that was set aside whole, and the copy of a bare snapshot, are never removed while the shard has one voter.
+The command still answers 200 where it does nothing.

@@ -345,16 +345,28 @@ impl Membership {
 /// Merges a delta's records, and returns the stretch of our history that its sender need not be told.
 fn merge(now: Moment, state: &mut State, delta: &mut Delta) -> (crate::Cursor, crate::Cursor) {
     let (before, own_version) = (state.directory.cursor(), state.own.version);
-    // What was written for an earlier generation of this node has been on its way for all of a restart, however long that took.
-    let is_timely = delta.receiver == Some(state.own.generation);
+    // What was written for an earlier generation of this node has been on its way for all of a restart, however long that took,
+    // so its ages mean nothing. No record may spread without its age. The sender tells all again when it hears from this generation.
+    let is_late = delta.receiver.is_some_and(|receiver| receiver != state.own.generation);
+    if is_late {
+        (delta.to, delta.complete) = (delta.from, false);
+    }
+    let mut is_corrected = false;
     let mut ages_ms = delta.ages_ms.iter().copied();
     for mut record in delta.records.drain(..) {
         if let Record::Node(node) = &mut record {
-            let age_ms = ages_ms.next().flatten().filter(|_| is_timely);
+            let age_ms = ages_ms.next().flatten();
+            if is_late && node.id() != state.id {
+                continue;
+            }
+            if state.has_outlived_loss(node) {
+                (node.version, node.health) = (state.saved_version(node.id()), crate::Health::Down);
+                is_corrected = true;
+            }
             node.published = age_ms.map(|ms| Moment(now.0.saturating_sub(ms.saturating_mul(1_000_000))));
         }
         state.learn(now, record);
     }
     let refuted = state.own.version != own_version;
-    (before, if refuted { before } else { state.directory.cursor() })
+    (before, if refuted || is_corrected { before } else { state.directory.cursor() })
 }

@@ -40,6 +40,7 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
         // Nor is who was lost: the node may have come back since, and then have writes that only it can vouch for.
         let record = match record {
             Record::Node(node) if node.name != saved.name => {
+                state.saved_versions.insert(node.id(), node.version);
                 Record::Node(NodeRecord { version: 0, health: Health::Down, ..node })
             }
             Record::Shard(shard) => {
@@ -86,7 +87,13 @@ impl Saver {
         self.saved_schemas = schemas;
         self.saved_rule_changes = directory.rule_changes();
         self.next_save = now + SAVE_INTERVAL.max(SAVE_INTERVAL_PER_NODE * directory.nodes().len() as u32);
-        let records = directory.changes_since(Cursor::default()).map(|(_, record)| record).collect();
+        let with_saved_version = |(_, record)| match record {
+            Record::Node(node) if node.version == 0 => {
+                Record::Node(NodeRecord { version: state.saved_version(node.id()), ..node })
+            }
+            other => other,
+        };
+        let records = directory.changes_since(Cursor::default()).map(with_saved_version).collect();
         let saved = SavedDirectory { name: state.own.name.clone(), records };
         let bytes =
             postcard::to_extend(&saved, vec![FORMAT]).expect("a directory has nothing that postcard can't write");

@@ -1,6 +1,6 @@
 //! What all parts of a membership share: the directory, the node's own record, and the actions for the driver.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use loom_protocol::schema::{Build, SchemaId};
@@ -23,6 +23,8 @@ pub(super) struct State {
     /// The first lane publishes this. On other lanes it has only what never changes.
     pub(super) own: NodeRecord,
     pub(super) directory: Directory,
+    /// The version that each other node's record had in the saved directory.
+    pub(super) saved_versions: BTreeMap<NodeId, u64>,
     /// What the disk said at the start, apart from the saved directory.
     pub(super) former: Option<FormerCluster>,
     /// Whether the directory has the cluster config, and all that the cluster knew when we joined.
@@ -56,6 +58,7 @@ impl State {
             random: Random(identity.generation.0 ^ own.id().0),
             own,
             directory: Directory::default(),
+            saved_versions: BTreeMap::new(),
             former: None,
             settled: false,
             build: identity.build.clone(),
@@ -103,6 +106,18 @@ impl State {
             tracing::info!(node = record.name, ?health, "a node is missed");
             self.learn(now, Record::Node(NodeRecord { health, ..record.clone() }));
         }
+    }
+
+    pub(super) fn saved_version(&self, node: NodeId) -> u64 {
+        self.saved_versions.get(&node).copied().unwrap_or(0)
+    }
+
+    /// Whether we would come to believe that this node is lost, though our disk shows that it has lived since. A record of
+    /// version 0 was itself read from a disk, so it tells nothing of when the node was declared lost.
+    pub(super) fn has_outlived_loss(&self, heard: &NodeRecord) -> bool {
+        heard.health == Health::Lost
+            && (1..self.saved_version(heard.id())).contains(&heard.version)
+            && self.directory.node(heard.id()).is_none_or(|known| known.rank() < heard.rank())
     }
 
     /// Merges a record from anywhere, unless it is about ourselves: then it is refuted. A malformed one is dropped.

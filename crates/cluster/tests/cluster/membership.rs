@@ -227,6 +227,67 @@ fn a_declaration_is_not_held_against_a_node_that_was_restarted_out_of_the_declar
     assert_eq!(network.directory(12).node(id(7)).unwrap().health, Health::Down, "nobody has declared it lost");
 }
 
+/// A node that has just restarted is still sent what was meant for its earlier generation.
+#[test]
+fn a_declaration_is_not_held_against_a_node_whose_return_is_told_by_one_that_has_just_restarted() {
+    for steps in 0..12 {
+        let mut network = Network::founded(5, 1);
+        network.nodes[4].lanes.clear();
+        network.run(5.0);
+        network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+        network.run(1.0);
+        network.parted = [0].into();
+        network.restart(4);
+        network.run(0.01 * f64::from(steps));
+        network.restart(3);
+        network.run(1.0);
+        assert!(network.directory(1).is_up(id(4)));
+        network.nodes[4].lanes.clear();
+        network.nodes[3].lanes[0].handle_refused(network.now, id(4));
+        network.run(1.0);
+        network.parted.clear();
+        network.run(5.0);
+        assert_eq!(network.directory(1).node(id(4)).unwrap().health, Health::Down, "after {steps} steps");
+    }
+}
+
+/// A lost node returns while the declarer is cut off, and fails again. Then all who saw that are restarted, so many times.
+fn health_after_a_return_and_restarts(seconds_away: f64, restarts: usize) -> Health {
+    let mut network = Network::founded(5, 1);
+    network.nodes[4].lanes.clear();
+    network.run(5.0);
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    network.run(seconds_away);
+    network.parted = [0].into();
+    network.restart(4);
+    network.run(5.0);
+    assert!(network.directory(1).is_up(id(4)));
+    network.nodes[4].lanes.clear();
+    for _ in 0..restarts {
+        (1..4).for_each(|node| network.restart(node));
+        network.run(2.0);
+    }
+    network.parted.clear();
+    network.run(10.0);
+    let health = network.directory(0).node(id(4)).unwrap().health;
+    assert!(network.directories().all(|directory| directory.node(id(4)).unwrap().health == health));
+    health
+}
+
+#[test]
+fn a_declaration_is_not_held_against_a_node_whose_return_is_known_only_from_disks() {
+    for restarts in [1, 2] {
+        assert_eq!(health_after_a_return_and_restarts(40.0, restarts), Health::Down);
+    }
+}
+
+/// It is still open: a saved record has no age, so this looks like a declarer that had missed the node's last restart.
+#[test]
+#[should_panic(expected = "known-10")]
+fn nor_is_one_that_is_still_upheld() {
+    assert_eq!(health_after_a_return_and_restarts(1.0, 1), Health::Down, "known-10: nobody has declared it lost since");
+}
+
 /// Stops all of 40 nodes but these, the seeds among them, and sees that those left find each other.
 fn survivors_meet(survivors: &[usize], are_restarted: bool) {
     let mut network = Network::founded(40, 1);

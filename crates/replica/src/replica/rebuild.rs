@@ -256,6 +256,11 @@ impl Replica {
         }
     }
 
+    /// The size of the chunks of a snapshot that its disk is writing.
+    pub fn arriving_bytes(&self) -> u64 {
+        self.incoming.as_ref().map_or(0, |incoming| incoming.writing_bytes as u64)
+    }
+
     /// A heartbeat has come. Nothing else would tell the leader that the disk has room again.
     pub(super) fn renew_snapshot_credit(&mut self) {
         if self.incoming.as_ref().is_some_and(|incoming| incoming.has_refused_credit) {

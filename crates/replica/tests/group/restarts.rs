@@ -165,6 +165,26 @@ fn an_idle_only_replica_keeps_its_segments_when_its_manifest_is_missing() {
 }
 
 #[test]
+fn only_an_only_replica_has_its_disk_vouch_for_each_entry() {
+    for (mut world, is_alone) in [(World::founding(1, 1, small_settings()), true), (World::five(), false)] {
+        world.write(1);
+        let mut batch = loom_pages::Batch::default();
+        batch.write(b"page", loom_pages::Write::Put(b"cell", b"value"));
+        world.replica(0).propose(&batch.take()).unwrap();
+        let flag_of_next_append = |world: &World| {
+            world.nodes[0].disk.log_jobs.borrow().iter().find_map(|job| match job {
+                loom_replica::LogJob::Append { entries, is_only_copy, .. } if !entries.is_empty() => {
+                    Some(*is_only_copy)
+                }
+                _ => None,
+            })
+        };
+        world.run_until("the entry is on its way to the disk", |world| flag_of_next_append(world).is_some());
+        assert_eq!(flag_of_next_append(&world), Some(is_alone));
+    }
+}
+
+#[test]
 fn a_salvage_leaves_the_log_of_a_damaged_only_replica() {
     let mut world = World::founding(1, 1, small_settings());
     world.write(10);

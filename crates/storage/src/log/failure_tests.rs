@@ -3,10 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
+use loom_replica::{Completion, Disk, Outcome};
 use tempfile::TempDir;
 
 use super::*;
 use crate::log_files::faults::Faults;
+use crate::{Options, Storage};
 
 const FILE_BYTES: u64 = 2000;
 const BUSY: ShardId = ShardId(0x100);
@@ -194,16 +196,22 @@ fn is_damage_noticed(damaged: u64, batches: u64, are_only_copies: bool) -> bool 
         log.vouch_for(&jobs).unwrap();
     }
 
-    let (_folder, copy) = after_power_loss(&directory, &faults.lock().unwrap());
+    is_noticed_after_power_loss(&directory, &faults.lock().unwrap(), damaged)
+}
+
+fn is_noticed_after_power_loss(directory: &Path, faults: &Faults, damaged: u64) -> bool {
+    let (_folder, sound) = after_power_loss(directory, faults);
+    on_own_thread(|| open(&sound).map(drop)).unwrap();
+
+    let (_folder, copy) = after_power_loss(directory, faults);
     let path = copy.join("0000000000000001.raftlog");
     let mut bytes = fs::read(&path).unwrap();
     let state = memchr::memmem::find(&bytes, format!("{damaged}..={damaged} of").as_bytes()).unwrap();
     bytes[state] ^= 1;
     fs::write(path, bytes).unwrap();
-    matches!(
-        recover(&Config { dir: copy.to_str().unwrap().to_owned(), ..log.config.clone() }),
-        Err(DiskError::Damaged(_))
-    )
+    let set_aside = SetAsideDirectory::open(copy.with_file_name("set-aside")).unwrap();
+    on_own_thread(|| Log::open(&copy, 1 << 20, 2, 1, &set_aside).map(drop)).unwrap();
+    !set_aside.items().is_empty()
 }
 
 #[test]
@@ -214,4 +222,42 @@ fn damage_to_the_last_batch_but_one_is_noticed_after_a_power_loss() {
 #[test]
 fn damage_to_the_very_last_batch_of_an_only_replica_is_noticed_after_a_power_loss() {
     assert!(is_damage_noticed(5, 5, true), "it passes for a torn write");
+}
+
+/// Has a node's storage append an only copy, of whose calls one fails, and damages it as soon as it is reported done.
+fn append_only_copy(passing: usize, lacks_space: bool) -> Vec<String> {
+    let (folder, _) = temporary();
+    let options = Options {
+        rollback_guard_directory: folder.path().join("guard"),
+        ..Options::new(folder.path().join("data"), "n1", 1)
+    };
+    let directory = folder.path().join("data/log");
+    let faults = Faults::default().install(&directory);
+    let (sender, completions) = std::sync::mpsc::channel();
+    let storage = Storage::open(options, move |_, done| drop(sender.send(done))).unwrap();
+    let disk = storage.disk(0);
+    for index in 1..=2 {
+        let Job::Shard(_, LogJob::Append { entries, state, .. }) = append(BUSY, index..=index, 1) else { panic!() };
+        if index == 2 {
+            let mut faults = faults.lock().unwrap();
+            (faults.passing, faults.failing, faults.lacks_space) = (passing, 1, lacks_space);
+        }
+        let mark = FlushMark { lineage: 1, serial: index };
+        disk.submit_log(BUSY, LogJob::Append { entries, state, mark, is_only_copy: true });
+        disk.dispatch();
+        while !matches!(completions.recv().unwrap()[..], [Completion::Log(_, Outcome::Done)]) {}
+    }
+    let mut faults = faults.lock().unwrap();
+    assert!(is_noticed_after_power_loss(&directory, &faults, 2), "it passes for torn after {:?}", faults.failed);
+    faults.failing = 0;
+    faults.failed.clone()
+}
+
+#[test]
+fn an_only_copy_is_not_reported_done_until_damage_to_it_would_be_noticed_whichever_call_fails() {
+    for (lacks_space, call_to_record) in [(false, "Flush "), (true, "Write ")] {
+        let runs = (0..).map(|passing| append_only_copy(passing, lacks_space));
+        let failed: Vec<_> = runs.take_while(|failed| !failed.is_empty()).flatten().collect();
+        assert!(failed.iter().any(|call| call == call_to_record), "{failed:?}");
+    }
 }

@@ -307,3 +307,30 @@ fn a_follower_keeps_to_its_budget_though_one_entry_and_one_block_are_larger() ->
     orchard.lift_limits();
     orchard.grove.finish()
 }
+
+/// The follower gets a snapshot, some of whose chunks are still being written when its disk is next measured.
+#[test]
+fn a_follower_keeps_to_its_budget_when_nodes_restart_amid_an_entry_that_is_larger() -> Verdict {
+    const SMALL_DISK_BYTES: u64 = 400 << 10;
+    for (restarted, after) in [FIRST, SECOND].into_iter().flat_map(|node| (0..6).map(move |after| (node, after))) {
+        let mut orchard = Orchard::plant(1 << 30, None, 0)?;
+        orchard.grove.run_for(ms(2000))?;
+        orchard.grove.cluster.limit_disk(SECOND, Some(SMALL_DISK_BYTES));
+        orchard.grove.run_for(ms(500))?;
+        let steps = vec![Step::Noise(2 * SMALL_DISK_BYTES as usize)];
+        orchard.grove.submit(orchard.client, GroveEvent::Run(orchard.branch.clone(), steps));
+        for step in 0..300 {
+            if step == after {
+                orchard.grove.cluster.kill(restarted);
+                orchard.grove.cluster.start(restarted);
+            }
+            orchard.grove.run_for(ms(10))?;
+            let bytes = orchard.grove.cluster.disk_bytes(SECOND);
+            assert!(bytes <= SMALL_DISK_BYTES, "it has {bytes}, with n{restarted} restarted at step {after}");
+        }
+        orchard.run(grow(0))?;
+        orchard.lift_limits();
+        orchard.grove.finish()?;
+    }
+    Ok(())
+}

@@ -2,7 +2,7 @@
 
 use loom_protocol::{Outcome, Path};
 use loom_sim::workloads::{Grove, GroveEvent, Step};
-use loom_sim::{Harm, Shape, Simulation, Violation, node_name};
+use loom_sim::{Harm, Packet, Shape, Simulation, Violation, node_name};
 use loom_units::{Random, ShardId};
 use serde_json::json;
 
@@ -273,5 +273,85 @@ fn a_root_shard_that_goes_on_empty_takes_nothing_from_the_others() -> Verdict {
     let mut stage = lose_every_disk_of("/")?;
     assert!(looks(&mut stage)?.iter().all(committed));
     assert!(committed(&stage.call(walk(1, 1))?));
+    Ok(())
+}
+
+/// One survivor has missed that a member was replaced, and its directory does not show that the shard has stopped. The only
+/// other disk that may be left is the new member's. Returns whether the salvage keeps an event from after the change.
+fn salvage_with_a_survivor_that_is_behind(is_new_member_wiped: bool) -> Result<bool, Violation> {
+    let mut stage = stage_in(&shape_of(12))?;
+    let shard = stage.shard_of(look(0))?;
+    let old_voters = stage.cluster.voters(shard);
+    let followers: Vec<_> = old_voters.iter().copied().filter(|node| ![FIRST, GATEWAY].contains(node)).collect();
+    let (survivor, replaced) = (followers[0], followers[1]);
+    let has_records = |packet: &Packet| packet.messages().any(|it| it.gossip().is_some_and(|it| !it.is_empty()));
+    let is_for_survivor = move |packet: &Packet| packet.to == survivor && packet.from != survivor;
+    stage.cluster.hold(move |packet| is_for_survivor(packet) && (is_append(packet) || has_records(packet)));
+    stage.cluster.kill(replaced);
+    stage.insist("lost", json!({"node": node_name(replaced)}), |answer| answer.status == 200)?;
+    stage.run_until("the member is replaced", |stage| {
+        let voters = stage.cluster.voters(shard);
+        voters.len() == 5 && !voters.contains(&replaced)
+    })?;
+    let grant = emberfall_check::Event::Grant { room: room(0), player: name(0), gold: 5 };
+    assert!(committed(&stage.call(grant)?));
+    let Outcome::Ok(_, before) = stage.call(look(0))? else { panic!("a look failed") };
+    stage.run_for(ms(500))?;
+    let voters = stage.cluster.voters(shard);
+    assert!(voters.contains(&survivor));
+    let new_member = *voters.iter().find(|node| !old_voters.contains(node)).unwrap();
+
+    let mut lost: Vec<_> = old_voters.into_iter().filter(|&node| node != survivor).collect();
+    lost.extend(is_new_member_wiped.then_some(new_member));
+    lost.iter().for_each(|&node| stage.cluster.kill(node));
+    lost.iter().for_each(|&node| stage.cluster.harm(node, Harm::Wipe));
+    stage.cluster.stop_holding();
+    stage.cluster.hold(move |packet| is_for_survivor(packet) && has_records(packet));
+    lost.iter().for_each(|&node| stage.cluster.start(node));
+    stage.run_for(ms(3000))?;
+    // The survivor is told first.
+    let asked = (0..12).find(|node| !voters.contains(node) && *node != replaced).unwrap();
+    for is_new_member_told in [false, true] {
+        stage.cluster.set_cut(asked, new_member, !is_new_member_told);
+        let request = stage.ask(asked, "salvage", json!({"shard": format!("{:016x}", shard.0)}));
+        stage.run_for(ms(1000))?;
+        assert_eq!(stage.answer(request).map(|answer| answer.status), Some(200), "{:?}", stage.answer(request));
+    }
+    stage.run_until("the shard is salvaged", |stage| stage.cluster.leader(shard).is_some())?;
+
+    stage.cluster.stop_holding();
+    stage.run_for(ms(3000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    for shard in status["shards"].as_array().unwrap() {
+        stage.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
+    }
+    let Outcome::Ok(_, after) = stage.call(look(0))? else { panic!("a look failed") };
+    Ok(after == before)
+}
+
+#[test]
+fn a_survivor_whose_directory_is_out_of_date_gives_way_to_a_better_one() -> Verdict {
+    assert!(salvage_with_a_survivor_that_is_behind(false)?, "an event that a disk still had was given up");
+    Ok(())
+}
+
+#[test]
+fn a_survivor_does_not_wait_for_good_for_a_wiped_member_that_it_never_knew() -> Verdict {
+    assert!(!salvage_with_a_survivor_that_is_behind(true)?, "the survivor was not behind");
+    Ok(())
+}
+
+#[test]
+fn a_node_that_has_only_its_saved_directory_refuses_to_salvage() -> Verdict {
+    let mut stage = stage()?;
+    let shard = stage.shard_of(look(0))?;
+    stage.cluster.kill(GATEWAY);
+    stage.cluster.set_isolated(GATEWAY, true);
+    stage.cluster.start(GATEWAY);
+    stage.run_for(ms(100))?;
+    let request = stage.ask(GATEWAY, "salvage", json!({"shard": format!("{:016x}", shard.0)}));
+    stage.run_for(ms(100))?;
+    let answer = stage.answer(request).unwrap();
+    assert!(answer.status == 503 && answer.body.to_string().contains("only just started"), "{answer:?}");
     Ok(())
 }

@@ -128,3 +128,46 @@ fn all_timers_of_one_moment_fire_though_they_are_loaded_in_parts() {
     fail_over(&mut world);
     assert_eq!(events_until(&mut world, due), count);
 }
+
+/// Sends one call many times, with these ids, to a shard whose log has no room. Returns the ids that are answered before it
+/// has room again, and those that are answered with the call's result then.
+fn repeat_while_queued(ids: impl Iterator<Item = u64>) -> (Vec<u64>, BTreeSet<u64>) {
+    let mut world = world();
+    settle(&mut world);
+    let (now, engine) = (world.now, &mut world.shards[0].engine);
+    engine.work(now, false);
+    for id in ids {
+        let (at, to, args) = (now.unix_ms, Path::root(), args(&0_usize));
+        let request = Request {
+            id: RequestId(id),
+            purpose: Purpose::FollowUp,
+            caller: player(),
+            call: Call { client: "sender".into(), seq: 1, at, ack: 0, to, event: "reply".into(), args },
+            home: None,
+            after: None,
+            arrived_ms: at,
+            number: None,
+        };
+        engine.handle(now, Incoming::Shard(ShardId(0x200), BetweenShards::FollowUp(Rc::new(request))));
+        engine.work(now, false);
+    }
+    let answer = |message| match message {
+        Outgoing::Shard(_, BetweenShards::FollowUpResponse(id, response)) => Some((id.0, response)),
+        _ => None,
+    };
+    let early = engine.outbox().drain(..).filter_map(answer).map(|(id, _)| id).collect();
+    let results = settle(&mut world).into_iter().filter_map(answer);
+    (early, results.filter(|(_, it)| matches!(it, Response::Done(Outcome::Ok(..)))).map(|(id, _)| id).collect())
+}
+
+#[test]
+fn a_queued_follow_up_that_is_repeated_under_its_id_gets_no_answer_but_its_result() {
+    assert_eq!(repeat_while_queued(std::iter::repeat_n(7, 30)), (Vec::new(), [7].into()));
+}
+
+#[test]
+fn each_sending_with_an_id_of_its_own_is_either_superseded_or_given_the_result() {
+    let (superseded, served) = repeat_while_queued(0..30);
+    assert_eq!(served.len(), crate::message::MAX_SENDINGS);
+    assert_eq!(superseded, (0..30).filter(|id| !served.contains(id)).collect::<Vec<_>>());
+}
