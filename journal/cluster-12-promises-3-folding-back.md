@@ -16,5 +16,11 @@ So did the present rule while it went by momentary events, which dip in a stall 
 
 **What remains.** An owner whose usual load is over both 55% and that limit does not get all its rooms back. Of rooms that only made way, and never cooled, the last few may stay away.
 
-**balancer-1, which is open,** was found by these tests, and is the same without this fix. With the mean at 25% or 40%, and each lane at full CPU for 2 s in every 19, there are about 140 moves in every 90 s. Such a stall alone is enough
-strain to shed, unless the whole cluster is warm. It was not seen on real nodes, and no fix was tried. `moves_stop_in_a_cool_cluster_whose_lanes_stall` is expected to fail.
+These tests also found [balancer-1](balancer-1-stalls-taken-for-load.md).
+
+## A second opinion
+
+The model was run on 2 to 8 shards at means of 20% to 80%, with five spreads of load, with and without stalls, and with every leader changed under steady load. Without stalls, at most two moves came later than 90 s after the change.
+
+A new leader does return contexts that are still hot, as the cost says. Without stalls that took no owner more than about 10 points over the mean, or over 55%. Stalls raise the mean that gossip shows, and with it the limit: an owner reached 73% at a mean of 50%.
+In the worst case, at 60%, the owner had to shed three times, since other new leaders filled the room that it had made. That ended after six minutes and 74 moves. It was left so, because a lower limit would keep a festival from folding back after a failover.

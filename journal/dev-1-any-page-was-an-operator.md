@@ -12,3 +12,7 @@ since any site can get it from a sandboxed frame. A `GET` after DNS rebinding ha
 **Cost.** A page that is opened as a file, a tunnel, or a dashboard under another node's public name needs a local server or the flag.
 
 **What remains.** From other machines `Host` is not checked, since a node can't know its names. So after rebinding, a page can still read, but not change, an insecure node that listens on a network.
+
+## A second opinion
+
+The Chromium tests of the TypeScript client and of the dashboard pass, with the demo's buttons and the auction's two windows. Reading found no way in for another site beyond what remains above.

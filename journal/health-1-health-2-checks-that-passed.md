@@ -15,3 +15,10 @@ unless the cluster was founded with `tolerate` 0. Its old meaning is `/caughtupz
 **Cost.** There is one more endpoint. A probe that steers calls by `/readyz` must be changed. While no shard has a quorum, an operator must dial a node, since a load balancer has none left.
 
 **What remains.** A node that is cut off passes for 3 s after it has noticed, or has started. Kubernetes goes on with an update although other pods are down, and only the drain holds it up.
+
+## A second opinion
+
+The checks agree with P106 and the protocol. Nothing that waits for a node, in the project or its checkers, depends on `/readyz` with no machine to spare. The pods' own service publishes those that are not ready, so nodes still find each other.
+
+One test could now fail by chance. `chart::a_cluster_is_founded_once_and_its_probes_tell_how_each_node_is` waited for `/healthz` to pass at a node without a quorum, which it does only for those 3 s. It now waits until that node says that it is cut off,
+which it does only once it has passed all the check's earlier conditions. The readiness probe must fail at every look until then, and not only once.

@@ -10,3 +10,7 @@ A secret in the set is still an error, and so is a folder with no usable key at 
 **Tests.** The last four of `crates/keys/tests/tokens.rs`, of which three were expected to fail.
 
 **Cost.** A key that was garbled now shows as a warning and refused tokens, and no longer stops the start.
+
+## A second opinion
+
+Reading found no break. A key that is ignored checks no token, and an `alg` can only narrow what its key's family allows.

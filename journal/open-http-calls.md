@@ -12,3 +12,7 @@
 **Cost.** An abandoned request keeps its connection until it is answered: 5 s at most for a call, and its own time limit for an operator's. A call without an id whose reply is withheld is in doubt, as after a timeout.
 
 **What remains.** The buffers of idle HTTP connections are bounded only by their number.
+
+## A second opinion
+
+Reading found no break. A withheld reply is `unavailable`, which never claims that the call was not applied.

@@ -10,3 +10,7 @@ file is opened or removed, since the directory can be cleaned away and made agai
 **Test.** `a_rollback_guard_in_the_hands_of_another_user_is_not_used`. It needs root, to give a file away.
 
 **Cost.** Such a user can now keep a node from starting, until `LOOM_WITNESS_DIR` is set. To go on without a guard would be the very tampering that this prevents.
+
+## A second opinion
+
+By reading, an upgrade in place keeps its marks. The directory, the files' names and their format are those of f884216, which made the directory as the node's own user. Another user's directory stops the start, so a mark is never silently passed over.

@@ -721,3 +721,53 @@ fn many_players_together_are_bounded_and_the_largest_are_refused_first() {
     shard.wait(3 * WINDOW);
     assert!(fill(&mut shard, |seq| greedy(99, seq)) > 75, "the room comes back");
 }
+
+fn with_room_for_players(room_bytes: usize) -> Shard {
+    let mut shard = roomy();
+    shard.engine.handle_log_limits(crate::LogLimits { players_record_bytes: room_bytes, ..crate::LogLimits::NONE });
+    shard
+}
+
+#[test]
+fn an_ack_frees_other_homes_when_other_players_have_lowered_the_bound() {
+    let mut shard = with_room_for_players(2 << 20);
+    let honest = |seq: u64| call("c", seq, seq - 1, 10_000).by("honest", Role::Player).to(seq % 12);
+    let mut seq = 0;
+    for player in 0..24 {
+        // Each call is at another home than the last, and acknowledges all before it.
+        for _ in 0..3 {
+            seq += 1;
+            let is_served = (0..3).any(|_| {
+                shard.wait(Duration::from_millis(200));
+                is_ok(&shard.call(honest(seq)))
+            });
+            assert!(is_served, "call {seq} is refused, beside {player} players who never acknowledge");
+        }
+        fill(&mut shard, |seq| call("c", seq, 0, 4000).by(&format!("greedy{player}"), Role::Player));
+    }
+    assert_eq!(find_wrong_account(SHARD, &shard.store), Ok(None));
+}
+
+#[test]
+#[should_panic(expected = "known-3")]
+fn many_servers_together_are_bounded() {
+    let mut shard = Shard::new(RecordLimits { server_bytes: 100 << 10, ..RecordLimits::default() }, WINDOW);
+    // That is a quarter of the shard's part of the disk.
+    shard.engine.handle_log_limits(crate::LogLimits { players_record_bytes: 512 << 10, ..crate::LogLimits::NONE });
+    for server in 0..30 {
+        fill(&mut shard, |seq| call("c", seq, 0, 4000).by(&format!("server{server}"), Role::Server));
+    }
+    assert!(shard.stored_bytes() < 2 << 20, "known-3: servers' records take {} bytes", shard.stored_bytes());
+}
+
+#[test]
+#[should_panic(expected = "known-3")]
+fn very_many_players_who_never_acknowledge_keep_no_other_out() {
+    let mut shard = with_room_for_players(256 << 10);
+    assert!(is_ok(&shard.call(call("c", 1, 0, 1).by("honest", Role::Player))));
+    for player in 0..200 {
+        shard.call(call("c", 1, 0, 2000).by(&format!("greedy{player}"), Role::Player));
+    }
+    let outcome = shard.call(call("c", 2, 1, 1).by("honest", Role::Player));
+    assert!(is_ok(&outcome), "known-3: a player who acknowledges gets {outcome:?}");
+}

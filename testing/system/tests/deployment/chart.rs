@@ -190,15 +190,20 @@ fn a_cluster_is_founded_once_and_its_probes_tell_how_each_node_is() {
     assert_eq!((caller.count(), &release.status(0)["cluster"]), (3, &status["cluster"]));
     release.await_probe([0], "readinessProbe");
 
-    // A node that can't catch up is alive and takes calls, but holds a rolling update back.
+    // A node that can't catch up is alive, but holds a rolling update back. It does so from its start, and not only once
+    // it counts as cut off, which is the last reason that `/healthz` gives.
     delete(&mut pods[4]);
     for pod in &pods[..3] {
         pod.signal(Signal::STOP);
     }
     pods[4] = release.start_pod(4);
     release.await_probe([4], "livenessProbe");
-    eventually("the node to serve", || release.outsider.probe(&release.engine.address(4), "/healthz"));
-    assert!(!release.passes(4, "readinessProbe"));
+    eventually("the node to have started, and to find no quorum", || {
+        let health = release.outsider.ask_without_token(&release.engine.address(4), "/healthz");
+        assert!(!release.passes(4, "readinessProbe"));
+        health.is_some_and(|(_, why)| why.starts_with("cut off"))
+    });
+    assert!(release.passes(4, "livenessProbe"));
     for pod in &pods[..3] {
         pod.signal(Signal::CONT);
     }

@@ -165,8 +165,12 @@ impl Outsider {
 
     /// Whether a `GET` passes without a valid token.
     pub(crate) fn probe(&self, address: &str, path: &str) -> bool {
+        self.ask_without_token(address, path).is_some_and(|(status, _)| status == 200)
+    }
+
+    pub(crate) fn ask_without_token(&self, address: &str, path: &str) -> Option<(u16, String)> {
         let stranger = Operator::new(Some(&Access { token: "none".into(), ..self.access.clone() })).unwrap();
-        stranger.request(address, path, None).is_ok_and(|(status, _)| status == 200)
+        stranger.request(address, path, None).ok()
     }
 
     pub(crate) fn caller(&self, addresses: Vec<String>) -> Caller {

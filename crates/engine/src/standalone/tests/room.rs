@@ -127,3 +127,57 @@ fn a_shards_tasks_are_bounded_and_the_contexts_with_most_are_refused_first() {
         assert_eq!(world.shards.iter().map(|shard| shard.engine.open_tasks()).sum::<u64>(), orders + 1);
     }
 }
+
+fn give_room_for_tasks(world: &mut Standalone, tasks: usize) {
+    let limits = MemoryLimits { task_bytes: tasks * 512, ..MemoryLimits::NONE };
+    world.shards.iter_mut().for_each(|shard| shard.engine.handle_memory_limits(limits));
+}
+
+#[test]
+fn a_call_that_one_shard_refuses_for_its_tasks_leaves_nothing_on_a_third() {
+    let mut world = world_in(Layout::Apart, |scope, method, number| {
+        let field = FieldId::of("orders");
+        let orders = || scope.get(field, &[], |orders| orders.map_or(0, <[u8]>::len));
+        let child = |name| Path::root().child("kind", name).unwrap();
+        match method {
+            "create" => assert!(scope.create_child("kind", &number.to_string())),
+            "order" => {
+                scope.call(&child("0"), "count", args(&0).bytes);
+                scope.call(&child("1"), "start", args(&0).bytes);
+            }
+            "count" => scope.put(field, &[], &vec![0; orders() + 1]),
+            "start" => _ = scope.start_task("task", &[]),
+            "check" => _ = scope.call(&child("0"), "compare", args(&number).bytes),
+            _ => assert_eq!(orders() as u64, number),
+        }
+    });
+    (0..2).for_each(|child| commit(&mut world, "create", child));
+    give_room_for_tasks(&mut world, 20);
+    let outcomes = (0..30).map(|_| world.call(&player(), &Path::root(), "order", args(&0)));
+    let orders = outcomes.filter(|outcome| matches!(outcome, Outcome::Ok(..))).count() as u64;
+    assert!((10..20).contains(&orders), "{orders} tasks");
+    commit(&mut world, "check", orders);
+    give_room_for_tasks(&mut world, 1000);
+    commit(&mut world, "order", 0);
+    commit(&mut world, "check", orders + 1);
+}
+
+#[test]
+#[should_panic(expected = "known-3")]
+fn the_tasks_that_timers_start_are_bounded_too() {
+    let mut world = world_of(|scope, method, number| match method {
+        "order" => {
+            let (method, args) = ("start".into(), args(&0));
+            let timer = Timer { due: 0, every: None, method, args, by_later_clock: None, never_skips: false };
+            scope.set_timer_after(&number.to_string(), 100, timer);
+        }
+        _ => _ = scope.start_task("task", &[]),
+    });
+    give_room_for_tasks(&mut world, 20);
+    for number in 0..60 {
+        world.call(&player(), &Path::root(), "order", args(&number));
+        world.advance(Duration::from_millis(200));
+    }
+    let tasks = world.shards[0].engine.open_tasks();
+    assert!(tasks <= 20, "known-3: {tasks} tasks in a room for 20");
+}

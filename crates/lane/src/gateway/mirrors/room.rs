@@ -1,7 +1,10 @@
 //! Bounds the memory that all of a lane's views take together. The largest is not counted, so any one view fits.
 //!
-//! Each view's bytes are split among its viewers. When room is short, the views go that only the largest users have. So
-//! a player who mirrors many loses his own, and not one that he shares with somebody modest.
+//! When room is short, the views' histories go first. They only spare a snapshot to a copy that is behind, and a small view
+//! that is busy has far more of history than of entries.
+//!
+//! If that is not enough, each view's bytes are split among its viewers, and the views go that only the largest users have.
+//! So a player who mirrors many loses his own, and not one that he shares with somebody modest.
 
 use std::collections::BTreeMap;
 
@@ -39,6 +42,19 @@ impl Mirrors {
         if !self.room.is_over(self.room.bound) {
             return;
         }
+        let target = self.room.bound - self.room.bound / 8;
+        for history_bytes in [self.room.bound / 2 / self.topics.len(), 0] {
+            // A picking that lost its steps would go on as a snapshot, of which the beginning is missing.
+            for topic in self.topics.values_mut().filter(|topic| topic.picking.is_none()) {
+                topic.assembly.limit_history(history_bytes, &mut self.litter);
+                let bytes = topic.assembly.bytes();
+                self.room.change(std::mem::replace(&mut topic.bytes, bytes), bytes);
+            }
+            self.room.largest = self.topics.values().map(|topic| topic.bytes).max().expect("only a view takes room");
+            if !self.room.is_over(target) {
+                return;
+            }
+        }
         // Servers and operators have no name, and count as one user.
         let mut usage = BTreeMap::<Option<&str>, usize>::new();
         for topic in self.topics.values() {
@@ -52,12 +68,12 @@ impl Mirrors {
         }));
         ranked.sort_unstable_by(|a, b| b.cmp(a));
         let largest = (0..ranked.len()).max_by_key(|&at| ranked[at].1).expect("only a view takes room");
-        self.room.largest = ranked.remove(largest).1;
+        ranked.remove(largest);
 
         let error = CallError::new(ErrorCode::Overloaded, "this node has no memory for so many views: mirror fewer");
         let error = CallError { after_ms: Some(COME_BACK_AFTER_MS), ..error };
         for (_, _, context) in ranked {
-            if !self.room.is_over(self.room.bound - self.room.bound / 8) {
+            if !self.room.is_over(target) {
                 break;
             }
             for id in Vec::from_iter(self.topics[&context].mirrors.keys().copied()) {
