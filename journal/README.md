@@ -118,6 +118,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [clients-9: on a slow link, a large call was sent again for ever](clients-9-slow-link.md)
 - [clients-11: the Rust client sent its token in the clear](clients-11-token-in-the-clear.md)
 - [clients-12: calls were refused and subscriptions ended while the source of tokens failed](clients-12-source-of-tokens-fails.md)
+- [clients-12, by another route: a call overtook one whose refusal was lost in a deploy](clients-12-refusal-lost-in-a-deploy.md)
 - [clients-13: numbers changed on the way through a client](clients-13-numbers-that-change.md)
 - [clients-14: a panic in the Rust client's source of tokens hung it for good](clients-14-panic-in-the-source.md)
 - [cluster-1: `drain` said that machines may go while they held the only replicas](cluster-1-drain-said-machines-may-go.md)

@@ -42,3 +42,8 @@ It costs a client that sends no `ack` one retry after a late `auth`. The protoco
 | Clients hold back new calls from `auth` until a `ping` is answered. | It costs a round trip at every renewal, and helps no client of another author. |
 | The node closes the connection at a late `auth`. | Its refusal invites one, and a client may rely on that. |
 | The refusal leaves a gap itself. | It is final, so a client that sends no `ack` would never close the gap. |
+
+## A second opinion on that
+Duplicates, `ack`s and gaps around a late `auth` were gone through by reading, and none lets a call pass for a client that keeps the protocol. A client that sends the later call
+twice, without the refused one and before it has any reply, can still be reordered. It has then skipped an event whose outcome is open, which the protocol forbids and Loom's clients never do.
+The same weakness showed with [refusals that depend on the build](clients-12-refusal-lost-in-a-deploy.md).

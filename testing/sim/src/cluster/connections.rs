@@ -50,7 +50,8 @@ impl Cluster {
         machine.process.as_ref().filter(|process| !process.is_paused).map(|process| process.running_since)
     }
 
-    pub(crate) fn send(&mut self, id: ConnectionId, message: ClientMessage) {
+    /// Sends a client's message on an open connection.
+    pub fn send(&mut self, id: ConnectionId, message: ClientMessage) {
         self.send_input(id, FromClient::Message(Box::new(message)));
     }
 

@@ -335,6 +335,25 @@ fn a_retry_gets_its_first_result_at_a_node_of_any_build() -> Verdict {
     Ok(())
 }
 
+/// The replies on the first connection are lost with its node, which comes back with a build that has the refused event.
+#[test]
+fn a_call_does_not_overtake_one_whose_refusal_is_lost_in_a_deploy() -> Verdict {
+    for (node, pause) in [(0, 0), (0, 100), (1, 0), (1, 100)] {
+        let mut stage = stage(1)?;
+        let first = call(&stage, "a", ("/", "buy", json!({"gems": 1})));
+        let second = Call { seq: 2, ..call(&stage, "a", ("/", "swap", json!({"tower": "north"}))) };
+        let connection = stage.send_once(node, ClientMessage::Call(first.clone()));
+        stage.run_for(ms(pause))?;
+        stage.cluster.send(connection, ClientMessage::Call(second.clone()));
+        stage.run_for(ms(500))?;
+        restart::<second::Town>(&mut stage, &[0, 1, 2]);
+        stage.run_for(ms(8000))?;
+        let stamps = (stamp(&send(&mut stage, node, &first)?), stamp(&send(&mut stage, node, &second)?));
+        assert!(stamps.0 < stamps.1, "at n{node}, after {pause} ms, the second call has taken effect first");
+    }
+    Ok(())
+}
+
 #[test]
 fn an_old_node_stops_showing_a_field_that_has_lost_its_mark() -> Verdict {
     let mirror = |stage: &mut Stage| {

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use serde_json::json;
+use serde_json::{Value, json};
 use tungstenite::Message;
 
 use crate::support::{Fixture, code, connect, exchange, garbage};
@@ -19,13 +19,25 @@ fn bad_calls_are_answered_by_their_ids_and_spoil_no_neighbour() {
         (socket.prepare("/", "count", json!({"padding": "a".repeat(3 << 20)})), "too_large"),
         (socket.prepare("/", "count", json!({})), "no error"),
     ];
-    socket.send(&calls.iter().map(|(call, _)| call.clone()).collect());
-    let mut replies: Vec<_> = calls.iter().map(|_| socket.next().unwrap()).collect();
-    replies.sort_by_key(|reply| reply["seq"].as_u64());
-    for ((call, expected), reply) in calls.iter().zip(&replies) {
-        assert_eq!((&reply["seq"], code(reply)), (&call["seq"], *expected));
+    let mut send_together = |calls: Vec<Value>| {
+        socket.send(&json!(calls));
+        let mut replies: Vec<_> = calls.iter().map(|_| socket.next().unwrap()).collect();
+        replies.sort_by_key(|reply| reply["seq"].as_u64());
+        assert!(calls.iter().zip(&replies).all(|(call, reply)| call["seq"] == reply["seq"]), "{replies:?}");
+        replies.iter().map(|reply| code(reply).to_owned()).collect::<Vec<_>>()
+    };
+    let (mut calls, expected): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
+
+    // One client's call that would run behind a refusal is sent again first, since that refusal might have been lost.
+    assert_eq!(send_together(calls.clone()), [expected[0], expected[1], "unavailable", expected[3], "unavailable"]);
+    assert_eq!(send_together(vec![calls[2].clone(), calls[4].clone()]), [expected[2], "unavailable"]);
+    assert_eq!(send_together(vec![calls[4].clone()]), [expected[4]]);
+
+    for (number, call) in calls.iter_mut().enumerate() {
+        call["client"] = format!("neighbour-{number}").into();
     }
-    assert_eq!(socket.count(), 3);
+    assert_eq!(send_together(calls), expected);
+    assert_eq!(socket.count(), 4);
 }
 
 #[test]

@@ -217,6 +217,10 @@ impl OpenCall {
         !self.was_out_of_order && before.sent_to() == Some(shard)
     }
 
+    pub(super) fn was_out_of_order(&self) -> bool {
+        self.was_out_of_order
+    }
+
     /// Whether it has had so many redirects that only a scan follows the next.
     pub(super) fn waits_for_scan(&self) -> bool {
         self.hops > MAX_HOPS

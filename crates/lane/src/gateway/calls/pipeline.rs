@@ -33,6 +33,10 @@ pub(super) struct ClientPipeline {
     calls: SmallVec<[(u64, usize); 2]>,
     /// The calls that got a retryable error and have not come again.
     gaps: BTreeSet<u64>,
+    /// The lowest and the highest call that got a refusal which the client may lack, and which another build might not give.
+    refused: Option<(u64, u64)>,
+    /// No further call will join, so a refusal matters only while calls are open.
+    is_closed: bool,
     /// The highest call that has been answered `ok` or `rejected`.
     latest_outcome: u64,
     /// The first call that was held back for the client's window.
@@ -50,7 +54,7 @@ impl ClientPipeline {
     /// Whether it can be forgotten.
     #[inline]
     pub(super) fn is_idle(&self) -> bool {
-        self.calls.is_empty() && self.gaps.is_empty()
+        self.calls.is_empty() && self.gaps() == 0
     }
 
     #[inline]
@@ -69,7 +73,7 @@ impl ClientPipeline {
 
     /// The slot of its last call and the number of its calls, unless something keeps later ones from being sent.
     pub(super) fn last_if_plain(&self) -> Option<(usize, usize)> {
-        let is_plain = self.gaps.is_empty() && self.declined.is_none() && self.paused_until.is_none();
+        let is_plain = self.gaps() == 0 && self.declined.is_none() && self.paused_until.is_none();
         self.calls.last().filter(|_| is_plain).map(|&(_, slot)| (slot, self.calls.len()))
     }
 
@@ -90,6 +94,31 @@ impl ClientPipeline {
             return None;
         }
         Some((calls[0].1, pause_ends))
+    }
+
+    pub(super) fn note_refusal(&mut self, seq: u64) {
+        let (lowest, highest) = self.refused.unwrap_or((seq, seq));
+        self.refused = Some((lowest.min(seq), highest.max(seq)));
+    }
+
+    /// The call `seq` is acknowledged, has an outcome or has left a gap, so the refusals up to it hold nothing up any more.
+    #[inline]
+    fn pass_refusals(&mut self, seq: u64) {
+        let later = self.refused.filter(|&(_, highest)| highest > seq);
+        self.refused = later.map(|(lowest, highest)| (lowest.max(seq), highest));
+    }
+
+    #[inline]
+    fn has_refusal_before(&self, seq: u64) -> bool {
+        self.refused.is_some_and(|(lowest, _)| lowest < seq)
+    }
+
+    /// The slot of the first call, if sending it again could let it overtake a refused one.
+    #[inline]
+    pub(super) fn overtaking_call(&self, open: &OpenCalls) -> Option<usize> {
+        let &(seq, slot) = self.calls.first()?;
+        (self.has_refusal_before(seq) && open[slot].sent_to().is_none() && open[slot].was_out_of_order())
+            .then_some(slot)
     }
 
     /// Where the call `seq` is, or would be.
@@ -139,7 +168,13 @@ impl ClientPipeline {
             // The router learns of the root shard only at the start of a turn.
             let Some(shard) = uplink.owner(home) else { return };
             let mut after = None;
-            if at > 0 {
+            if self.has_refusal_before(call.seq()) {
+                if at > 0 || call.was_out_of_order() {
+                    return;
+                }
+                // The shard can still give the call's recorded outcome, or refuse it too.
+                after = Some(Predecessor { seq: call.seq() - 1, home: None });
+            } else if at > 0 {
                 let before = &open[self.calls[at - 1].1];
                 if !call.may_follow(before, shard) {
                     return;
@@ -159,6 +194,7 @@ impl ClientPipeline {
     #[inline]
     pub(super) fn note_outcome(&mut self, seq: u64) {
         self.latest_outcome = self.latest_outcome.max(seq);
+        self.pass_refusals(seq);
     }
 
     /// Replies come in any order, so the latest outcome may be ahead of a call that still awaits its own.
@@ -167,9 +203,10 @@ impl ClientPipeline {
         awaited.map(|seq| seq.saturating_sub(1)).fold(self.latest_outcome, u64::min)
     }
 
+    /// Its refusals count as one, since they too are kept for as long as the connection lasts.
     #[inline]
     pub(super) fn gaps(&self) -> usize {
-        self.gaps.len()
+        self.gaps.len() + usize::from(self.refused.is_some() && !self.is_closed)
     }
 
     #[inline]
@@ -182,10 +219,15 @@ impl ClientPipeline {
         self.gaps.insert(seq);
         self.declined.take_if(|&mut (declined, _)| declined > seq);
         let first_later = self.calls.partition_point(|&(other, _)| other <= seq);
-        let mut slots = Vec::new();
+        let (mut slots, mut last) = (Vec::new(), seq);
         for (later, slot) in self.calls.drain(first_later..) {
             self.gaps.insert(later);
             slots.push(slot);
+            last = later;
+        }
+        // The gaps hold up no call that stays open.
+        if self.calls.last().is_none_or(|&(open, _)| !self.has_refusal_before(open)) {
+            self.pass_refusals(last);
         }
         // The client sends all its unanswered calls again, lowest first, so the lowest are the ones that matter.
         while self.gaps.len() > MAX_CALLS {
@@ -197,9 +239,10 @@ impl ClientPipeline {
     /// Closes the gaps that a call fills or acknowledges. Returns whether it fills one, and so is a retry.
     #[inline]
     pub(super) fn close_gaps(&mut self, call: &Call, blocked: &mut BlockedClients) -> bool {
-        if self.gaps.is_empty() {
+        if self.gaps() == 0 {
             return false;
         }
+        self.pass_refusals(call.ack);
         while self.gaps.first().is_some_and(|&gap| gap <= call.ack) {
             self.gaps.pop_first();
         }
@@ -209,12 +252,13 @@ impl ClientPipeline {
     /// Returns whether there was a gap at `seq`.
     pub(super) fn close_gap(&mut self, seq: u64, client: &str, blocked: &mut BlockedClients) -> bool {
         let was_gap = self.gaps.remove(&seq);
-        blocked.note(client, self.gaps.len());
+        blocked.note(client, self.gaps());
         was_gap
     }
 
-    pub(super) fn forget_gaps(&mut self) {
+    pub(super) fn close(&mut self) {
         self.gaps.clear();
+        self.is_closed = true;
     }
 
     /// A call has come that has no gap before it.

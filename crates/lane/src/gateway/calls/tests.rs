@@ -338,6 +338,77 @@ fn a_call_without_an_answer_leaves_a_gap_though_a_later_one_has_had_one() {
     });
 }
 
+fn forbidden() -> CallError {
+    CallError::new(ErrorCode::Forbidden, "no")
+}
+
+/// The `seq` that the shard is told must have ended before the only open call.
+fn awaited(bench: &Bench) -> Option<u64> {
+    let (_, call) = bench.calls.open.iter().next().unwrap();
+    call.request().after.as_ref().map(|after| after.seq)
+}
+
+#[test]
+fn a_call_behind_a_refusal_is_applied_only_once_its_client_is_known_to_have_that() {
+    for acks in [false, true] {
+        with_gateway(|bench| {
+            bench.refuse((CONNECTION, "client".into()), 1, forbidden());
+            let mut second = request(2, "/");
+            second.call.ack = acks.into();
+            bench.take(second.clone());
+            if !acks {
+                assert_eq!(awaited(bench), Some(1));
+                respond_to(bench, 2, Response::OutOfOrder);
+                bench.take(request(3, "/"));
+                assert_eq!(replies(bench), [1, 2, 3].map(|seq| (seq, false)));
+                bench.take(second);
+            }
+            assert_eq!((sent(bench), awaited(bench)), (1, None));
+            answer_seq(bench, 2, ok());
+            assert_eq!(bench.calls.pipelines.is_empty(), acks, "only the third call's gap may be left");
+        });
+    }
+}
+
+#[test]
+fn a_call_is_not_applied_behind_a_refusal_that_its_closed_connection_has_lost() {
+    for closes_first in [false, true] {
+        with_gateway(|bench| {
+            (1..=2).for_each(|seq| bench.take(request(seq, "/")));
+            if closes_first {
+                bench.calls.handle_close(CONNECTION);
+            }
+            answer_seq(bench, 1, CallError::new(ErrorCode::UnknownEvent, "no").into());
+            bench.calls.handle_close(CONNECTION);
+            respond_to(bench, 2, Response::OutOfOrder);
+            assert!(bench.calls.len() == 0 && bench.calls.pipelines.is_empty());
+        });
+    }
+}
+
+#[test]
+fn the_failure_of_a_later_call_lets_none_overtake_a_refusal() {
+    with_gateway(|bench| {
+        bench.refuse((CONNECTION, "client".into()), 1, forbidden());
+        bench.take(request(2, "/"));
+        bench.refuse((CONNECTION, "client".into()), 3, full());
+        respond_to(bench, 2, Response::OutOfOrder);
+        assert_eq!(bench.calls.len(), 0);
+    });
+}
+
+#[test]
+fn calls_that_are_all_refused_need_no_retry() {
+    with_gateway(|bench| {
+        (1..=3).for_each(|seq| bench.take(request(seq, "/")));
+        (1..=3).for_each(|seq| answer_seq(bench, seq, forbidden().into()));
+        bench.take(request(4, "/"));
+        answer_seq(bench, 4, forbidden().into());
+        bench.calls.handle_close(CONNECTION);
+        assert!(bench.calls.pipelines.is_empty());
+    });
+}
+
 #[test]
 fn blocked_clients_are_counted_and_too_many_close_their_connection() {
     with_gateway(|bench| {
