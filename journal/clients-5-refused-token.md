@@ -30,3 +30,8 @@ fault may be a node's clock or key. One node that refuses beside one that works 
 The tests are the script "what waits fails while the only token is refused", for all four clients, and
 `a_call_fails_when_the_only_token_is_refused_after_the_client_has_connected`. Both fail without the fix. The cost is that a client with a fixed
 token fails its calls, where it used to wait, if one node has a wrong key while all others are down.
+
+## A second opinion
+It broke after an outage of the client's own network. Every node's latest dial had then failed, so one refusal by a misconfigured node locked the client out, and
+failed its calls, though all other nodes were sound. Now a failure counts only if its dial began after the first refusal, so each node is tried again first. The script
+"one node that refuses the only token fails nothing" failed in all four clients. A lock-out can take one more wait between dials.

@@ -25,6 +25,7 @@ OPTIONAL = ("auth", "sync", "unsubscribe", "unmirror")
 ANONYMOUS_FRAME_BYTES = 64 << 10
 # Unless a script is about silence, a busy machine must not look like a silent node.
 LONG_SILENCE_MS = 60_000
+NEXT_DIALLED = object()
 
 # Connections are broken here on purpose.
 logging.getLogger("websockets").setLevel(logging.CRITICAL)
@@ -81,6 +82,9 @@ class Stage:
         self.wants_token = False
         self.clock_shift = 0
         self.revoked = set()
+        self.is_down = False
+        # The address of the node that refuses every token. It is `NEXT_DIALLED` until that is known.
+        self.misconfigured = None
         self.variables = {}
         # Each connection has the name that the script gave it at its first message.
         self.connections = {}
@@ -94,8 +98,17 @@ class Stage:
     def now_ms(self):
         return int((cluster_time() + self.clock_shift) * 1000)
 
-    def check_request(self, socket, request):
-        if request.headers.get("Authorization", "").removeprefix("Bearer ") in self.revoked:
+    def refuses(self, socket, token):
+        return token in self.revoked or (token and socket.local_address == self.misconfigured)
+
+    async def check_request(self, socket, request):
+        if self.is_down:
+            return socket.respond(503, "")
+        if self.misconfigured is NEXT_DIALLED:
+            self.misconfigured = socket.local_address
+        elif self.misconfigured not in (None, socket.local_address):
+            await asyncio.sleep(0.3)
+        if self.refuses(socket, request.headers.get("Authorization", "").removeprefix("Bearer ")):
             return socket.respond(401, "")
 
     async def serve(self, socket):
@@ -110,7 +123,7 @@ class Stage:
                     return
                 parsed = json.loads(frame)
                 for message in parsed if isinstance(parsed, list) else [parsed]:
-                    if message.get("token") in self.revoked:
+                    if self.refuses(socket, message.get("token")):
                         error = {"code": "unauthorized", "message": "the signature is wrong", "retry": False}
                         return await socket.send(json.dumps({"op": "error", "error": error}))
                     if message["op"] == "ping":
@@ -154,6 +167,10 @@ class Stage:
                 self.revoked.add(self.variables[variable])
             case ["accept", variable]:
                 self.revoked.remove(self.variables[variable])
+            case ["outage"]:
+                self.is_down = True
+            case ["misconfigure"]:
+                self.is_down, self.misconfigured = False, NEXT_DIALLED
             case ["outlive", variable]:
                 claims = json.loads(base64.urlsafe_b64decode(self.variables[variable].split(".")[1] + "=="))
                 await asyncio.sleep(claims["exp"] - cluster_time())

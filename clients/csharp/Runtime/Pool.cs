@@ -76,6 +76,8 @@ namespace Loom
         readonly Random random = new Random(Guid.NewGuid().GetHashCode());
         double nextHedge;
         double strainedUntil;
+        /// <summary>Since when some node's latest dial has been a refusal of the token.</summary>
+        double refusedSince;
         int stalls;
         /// <summary>The nodes that those were at, each once, and the latest last.</summary>
         readonly List<KnownNode> stalled = new List<KnownNode>();
@@ -205,7 +207,7 @@ namespace Loom
             node.RedialAt = now + wait * (1 - random.NextDouble() / 2);
             node.Link = null;
             node.LastFault = why;
-            if (double.IsInfinity(link.OpenedAt)) node.LastDial = link.WasRefused ? DialResult.Unauthorized : DialResult.Failed;
+            if (double.IsInfinity(link.OpenedAt)) NoteFailedDial(node, link);
             // A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
             if (link == Primary || (link.IsCandidate && now - link.DialledAt < LongestHedge)) nextHedge = now;
             ChoosePrimary();
@@ -251,6 +253,18 @@ namespace Loom
             if (stalled.Remove(link.Node) || stalls <= StallsBeforeGrace) stalls++;
             stalled.Add(link.Node);
             graceFrom = Clock.Now;
+        }
+
+        /// <summary>A failure counts only if its dial began after the first refusal. The network may have been down before.</summary>
+        void NoteFailedDial(KnownNode node, Link link)
+        {
+            if (link.WasRefused && nodes.Values.All(it => it.LastDial != DialResult.Unauthorized))
+            {
+                refusedSince = Clock.Now;
+                foreach (var it in nodes.Values) it.LastDial = DialResult.None;
+            }
+            if (link.WasRefused) node.LastDial = DialResult.Unauthorized;
+            else if (link.DialledAt >= refusedSince) node.LastDial = DialResult.Failed;
         }
 
         /// <summary>Until then the link does not count as silent.</summary>

@@ -95,6 +95,8 @@ class Pool:
         self._candidates: set[Link] = set()
         self._next_hedge = self._strained_until = -math.inf
         self._last_silence = ("", -math.inf)
+        # Since when some node's latest dial has been a refusal of the token.
+        self._refused_since = -math.inf
         self._stalls = 0
         # The addresses that those were at, each once, and the latest last.
         self._stalled: list[str] = []
@@ -205,7 +207,7 @@ class Pool:
         node.link = None
         node.last_fault = why
         if link.opened_at == math.inf:
-            node.last_dial = "unauthorized" if link.was_refused else "failed"
+            self._note_failed_dial(node, link)
         # A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
         if link is self.primary or (link in self._candidates and now - link.dialled_at < LONGEST_HEDGE):
             self._next_hedge = now
@@ -257,6 +259,17 @@ class Pool:
             self._stalls += 1
         self._stalled = [address for address in self._stalled if address != link.address] + [link.address]
         self._grace_from = monotonic()
+
+    def _note_failed_dial(self, node: _Node, link: Link) -> None:
+        """A failure counts only if its dial began after the first refusal. The network may have been down before."""
+        if link.was_refused and all(it.last_dial != "unauthorized" for it in self._nodes.values()):
+            self._refused_since = monotonic()
+            for it in self._nodes.values():
+                it.last_dial = None
+        if link.was_refused:
+            node.last_dial = "unauthorized"
+        elif link.dialled_at >= self._refused_since:
+            node.last_dial = "failed"
 
     def _grace_until(self, link: Link) -> float:
         """Until then the link does not count as silent."""

@@ -78,6 +78,8 @@ export class Pool implements LinkOwner {
   private readonly candidates = new Set<Link>();
   private nextHedge = 0;
   private strainedUntil = 0;
+  /** Since when some node's latest dial has been a refusal of the token. */
+  private refusedSince = 0;
   private lastSilence?: { address: string; at: number };
   private stalls = 0;
   /** The addresses that those were at, each once, and the latest last. */
@@ -192,7 +194,7 @@ export class Pool implements LinkOwner {
     node.redialAt = performance.now() + wait;
     node.link = undefined;
     node.lastFault = why;
-    if (link.openedAt === Infinity) node.lastDial = link.wasRefused ? "unauthorized" : "failed";
+    if (link.openedAt === Infinity) this.noteFailedDial(node, link);
     // A lost home or a refused dial is followed by another dial at once. A dial that ran out of time is not.
     const wasRefused = this.candidates.delete(link) && performance.now() - link.dialledAt < LONGEST_HEDGE_MS;
     if (wasRefused || link === this.home) this.nextHedge = 0;
@@ -226,6 +228,17 @@ export class Pool implements LinkOwner {
     this.nextHedge = performance.now() + Math.min(wait, LONGEST_HEDGE_MS);
     node.link = new Link(node.address, this);
     this.candidates.add(node.link);
+  }
+
+  /** A failure counts only if its dial began after the first refusal. The network may have been down before. */
+  private noteFailedDial(node: KnownNode, link: Link): void {
+    const nodes = [...this.nodes.values()];
+    if (link.wasRefused && !nodes.some((it) => it.lastDial === "unauthorized")) {
+      this.refusedSince = performance.now();
+      for (const it of nodes) it.lastDial = undefined;
+    }
+    if (link.wasRefused) node.lastDial = "unauthorized";
+    else if (link.dialledAt >= this.refusedSince) node.lastDial = "failed";
   }
 
   /** After several stalls, the first dial is to a node that has stalled, since only that can get a long grace. */

@@ -64,6 +64,8 @@ pub(super) struct Nodes {
     strained_until: Moment,
     /// Which node was last found silent, and when.
     last_silence: Option<(NodeIndex, Moment)>,
+    /// Since when some node's latest dial has been a refusal of the token.
+    refused_since: Moment,
     stalls: u32,
     /// The nodes that those were at, each once, and the latest last.
     stalled: Vec<NodeIndex>,
@@ -155,6 +157,7 @@ impl Nodes {
             next_hedge: Moment(0),
             strained_until: Moment(0),
             last_silence: None,
+            refused_since: Moment(0),
             stalls: 0,
             stalled: Vec::new(),
             fell_silent_at: Moment(0),
@@ -334,6 +337,9 @@ impl Nodes {
     }
 
     pub(super) fn handle_closed(&mut self, now: Moment, index: NodeIndex, why: String) {
+        if !std::mem::take(&mut self.nodes[index].has_opened) {
+            self.note_failed_dial(now, index);
+        }
         let node = &mut self.nodes[index];
         // A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
         if self.primary == Some(index)
@@ -353,10 +359,21 @@ impl Nodes {
         node.in_flight = 0;
         node.window = None;
         node.has_been_primary = false;
-        let dial = if std::mem::take(&mut node.is_refused) { FailedDial::Unauthorized } else { FailedDial::Other };
-        node.last_dial = (!std::mem::take(&mut node.has_opened)).then_some(dial);
         self.unflushed.retain(|other| *other != index);
         self.choose_primary(now);
+    }
+
+    /// A failure counts only if its dial began after the first refusal. The network may have been down before.
+    fn note_failed_dial(&mut self, now: Moment, index: NodeIndex) {
+        if std::mem::take(&mut self.nodes[index].is_refused) {
+            if self.whole_nodes().all(|node| self.nodes[node].last_dial != Some(FailedDial::Unauthorized)) {
+                self.refused_since = now;
+                self.nodes.iter_mut().for_each(|node| node.last_dial = None);
+            }
+            self.nodes[index].last_dial = Some(FailedDial::Unauthorized);
+        } else if matches!(self.nodes[index].state, State::Candidate { since } if since >= self.refused_since) {
+            self.nodes[index].last_dial = Some(FailedDial::Other);
+        }
     }
 
     /// Keeps a sound primary, and closes connections that are silent or not needed.
