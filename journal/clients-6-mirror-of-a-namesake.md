@@ -45,3 +45,7 @@ of an end (data format 5; older records and intents are read as of identity 0), 
 
 A mirror still ends if its client stays away for longer than ends are kept, for over 256 departures from its path, or for over 32 moves of its
 context. In the last case the error has the next path.
+
+## A second opinion on that
+Nothing broke, by reading: older records and intents, a context that leaves and comes back, a first copy that begins after forgotten ends, and a viewer without a seat.
+A view's departures are not counted in its size, but are at most 256 paths.

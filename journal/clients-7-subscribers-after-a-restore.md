@@ -54,3 +54,10 @@ The tests are `a_subscription_from_before_a_salvage_ends_though_its_context_has_
 It costs a field in a move's offer (peer protocol 7), and a cell in the shard's page (data format 5) that is absent until a salvage. A subscription
 that is older than a salvage is ended, though it lacks nothing, if it *resumes* after its context has passed through the salvaged shard or has
 come beneath such a prefix.
+
+## A second opinion on that
+By reading, a context's era never falls, through moves, aborted moves and the merging of prefixes, so no feed is dropped for good. Two salvages of one shard get different eras.
+Those of two shards can get the same, which is harmless if both were down together: the second has answered nothing that could raise a cursor to it.
+
+It would do harm only if the second shard still answered after the first salvage was known, and was then lost and salvaged by a node that had not heard of the first, and whose clock
+was not yet past that era. That was not shown by a test.

@@ -42,3 +42,6 @@ Still open: behind a load balancer every connection has the same address, so fiv
 falls silent, returns and falls silent again among such others. A browser sees the same events then as with a large reply, so no rule in the client can tell them
 apart. A node would have to announce each large frame to clients that ask for it, which was not tried.
 `a_fifth_connection_in_a_row_to_one_address_that_falls_silent_is_left_within_ten_seconds` shows it, and is expected to fail.
+
+## A second opinion on that
+The rule was compared in all four clients by reading, and the whole of `testing.clients` passes. Nothing broke.

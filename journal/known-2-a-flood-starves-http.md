@@ -21,3 +21,7 @@ too soon gains nothing. Only a client's first open call is remembered, as at the
 A lookup for each queued call while any call has lately been declined, and about 7 MB for a shard that has declined 100,000 in a few seconds. Beyond
 that number the oldest are forgotten. Nothing is logged, so a call loses one turn when its shard gets a new leader or its context moves. An HTTP call
 without an id can't be told from a new one.
+
+## A second opinion
+Nothing broke, by reading. The key is a hash under the process's secret, with the caller in it, so nobody can aim at another's entry. An entry counts once, and only after its pause. Both
+tables stay within 100,000 entries, and a call that passes is still held to the queue's bytes. A client that sends a different event under a declined id passes with it, but has waited for that.

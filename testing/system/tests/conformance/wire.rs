@@ -42,6 +42,9 @@ impl Socket {
                 other => assert!(other.is_ping(), "{other:?}"),
             }
             // A node that is busy may send one at any time.
+            for window in self.unread.iter().filter(|message| message["op"] == "window") {
+                assert!(window["calls"].as_u64() >= Some(1), "{window}");
+            }
             self.unread.retain(|message| message["op"] != "window");
         }
         self.unread.pop_front().unwrap()
