@@ -32,3 +32,6 @@ say `number`, so arithmetic that mixes such a `bigint` with a `number` throws. R
 It still became `null`. JSON has no such number, and to reject the event would refuse results that binary clients get correctly, and would not help a view. So a node now writes `"NaN"`, `"Infinity"` or `"-Infinity"`,
 as Protocol Buffers' JSON does. `a_result_with_nan_does_not_reach_a_json_client_as_null` was expected to fail, and passes. A JSON client that wants a number there gets a string, or an error from its decoder, in place of a
 silent `None`. The golden text of the transcoder changed with it.
+
+That was checked by reading. The protocol had promised nothing about such numbers. The golden test pins every byte, as before. A typed Rust or C# client that asks for a float gets an error. TypeScript and Python hand on the string,
+though TypeScript's generated types say `number`, as its README now says.

@@ -51,3 +51,5 @@ notes too. The three tests that were expected to fail pass. It costs a look at a
 for the two variants, so it could only refuse every type without `==`, `BinaryHeap` among them. `so_it_is_in_an_enum_that_is_derived_by_hand` is expected to fail.
 
 An unreadable entry can be removed by naming its field as one of JSON values. The guide now says so, and `an_entry_that_can_not_be_read_can_be_removed_as_json` tests it with an entry of another type.
+
+The notes of variants were read by someone else, who found no fault. Nothing more was run.

@@ -59,4 +59,18 @@ and then make a fresh struct of its type.
 An old build's `|purse| purse.coins = 0` and `|purse| *purse = Purse::default()` can compile to the same code, and the new build's differ. So nothing at run time can be right for both, short of refusing both, which would fail the commonest event
 of a rollout. Only the source tells, and a macro does not see that of other functions, such as `Purse::reset`. That case has a test that is expected to fail. A changed copy within one value can't be told from a new item in the same way.
 
-The rejections break the promise of a rollout with no failed event, and have such a test too. An old build can't compute what the new one would, so the only other way is to wait for a new node, which is the second attempt above.
+That has such a test too, and so have the rejections that are left when no node of the new build is up.
+
+## A second opinion on the copies
+**The rejections broke the promise of a rollout with no failed event,** and the checks for copies had made them more frequent. The second attempt above is now made, with an answer to each of its faults. The call gets `unavailable` only
+while a node is up whose build is ahead of the one that refuses, so not after a rollback. And it is rejected as before once it is half a retry window old, so that it gets an outcome and does not expire.
+
+The scripts are `no_event_fails_in_a_rollout_because_the_new_build_has_added_a_member`, which failed before, and `a_call_does_not_wait_for_the_new_build_until_it_expires_nor_once_that_has_been_turned_back`.
+`a_new_member_is_not_dropped_on_its_way_to_or_from_an_old_node` now expects the retryable error where it expected the rejection.
+
+It costs availability: the session's later calls wait behind that one, until the rollout reaches the shard's leader. Each retry, two a second, takes a run and an empty entry. To hand the shard to a replica with the new build
+would shorten the wait, and was not tried. No format has changed.
+
+A struct is recognised only in a place for which a later build has that member, and only by an event that has read the member in use. So a rollout that adds no member meets no refusal.
+
+**The script that withheld the gossip for good had been relaxed** to 3 s, after which an old node that had taken the call was no longer tested by the call back. It now runs both ways.

@@ -35,5 +35,16 @@ The refusal does show which node leads the path's shard, by its `via`, and takes
 It knew of other builds only by gossip, so one that had been cut off since before the deploy still answered `unknown_event`. Now no gateway gives that answer, or `bad_request` for arguments, by itself: it sends every such call on
 unadmitted. A leader that would look for the record at another home than the gateway named answers `unavailable`. `a_gateway_that_has_not_heard_of_the_new_build_does_not_deny_its_events` was expected to fail, and passes.
 
-Each such refusal now takes a commit at the target's shard, also for a player who may call nothing there, and waits while that shard is down. One gap is left, by reading: if the event has a home on another shard, and the target's leader
+Each such refusal now takes a commit at the target's shard, also for a player who may call nothing there, and waits while that shard is down. One gap is left: if the event has a home on another shard, and the target's leader
 can commit but has not heard of the build either, nobody looks there.
+
+## A second opinion on that
+Two things had become open to any player, since no access rule is asked about an unknown event. Each has a script in `rollouts` that failed before.
+
+- **The refusal named the node that leads the target,** by `via`. No error of an unadmitted call has `via` or `lane` any more: `the_refusal_of_an_unknown_event_does_not_tell_where_its_target_is`.
+- **A path of any length reached a shard,** which made a page for it. Nothing can have been applied at a path of over `PATH_BYTES`, so the gateway refuses that by itself: `an_unknown_event_with_a_huge_path_is_refused_by_its_gateway`.
+
+The commit stays. It stores nothing for the caller, and is shared with the shard's other calls. `SECURITY.md` names it.
+
+The gap now has a test that is expected to fail, `nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere`. Only the root shard's log knows every build, so a denial would have to be confirmed there.
+That would bring every malformed call to one shard, and was not built.

@@ -34,5 +34,6 @@ Not running the upgrade on an empty root would skip it for a root of version 1 w
 
 Its tests pass. Two cases are open, each with a test in `crates/runtime/tests/api/restores.rs` that is expected to fail.
 
-- restore-4: a root whose upgrade creates children is `not_empty` once anything has read it.
+- restore-4: a root whose upgrade creates children is `not_empty` once anything has read it. A restore would have to prove that no such child has changed, on whatever shard, and then delete them all with their names
+  and timers. That was not built. The refusal changes nothing.
 - tasks-1: a context whose state is full of tasks can't be deleted until some have ended, since the deletion writes each again as an orphan. It has [since been fixed](tasks-1-deleting-a-context-full-of-tasks.md).

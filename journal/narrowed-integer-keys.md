@@ -20,3 +20,4 @@ A few decodings when a node starts. A map's type has one more optional member in
 Maps in arguments and in untagged enums were not compared, and had tests in `stored_schema.rs` that were expected to fail. Both pass now. Each method's arguments are searched as a field is. An untagged enum complains in other words,
 so it is given a complete value with the greatest key of each width, until it takes one. That fails if the variant also needs a value that can't be guessed, such as an address. The range then stays unknown, and a value that the
 new build can't read fails its events and is never overwritten.
+`nor_may_those_in_an_untagged_variant_that_also_needs_an_address` shows that, and is expected to fail.

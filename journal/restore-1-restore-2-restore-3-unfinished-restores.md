@@ -21,4 +21,16 @@ The tests of restore-2 and restore-3 now pass. The first marks its parts as the 
 Five more events for a subtree's restore, and one more look for a cell in each call. A client that calls into an unfinished restore waits until an operator resumes it. There is one more cell of an address, which no backup has.
 
 ## What remains
-Nothing stops `--resume` while the first command still runs, which is why it must be asked for. An owner's event is still not held back. A garbled record that is split between parts, so of over 64 KiB, is still found only by the import.
+An owner's event is still not held back. A garbled record that is split between parts, so of over 64 KiB, is still found only by the import, as `so_is_one_that_is_split_between_parts` shows.
+
+## A second opinion
+- **`--resume` beside a first command that was only paused destroyed data.** That one's later parts overwrote what events had confirmed since, and left the tail of a long value in place of the whole. Each run now has a number.
+  `loom.restore.resume` takes the next one at the root, and the vetting leaves it at every address, which then rejects the imports and notes of earlier runs. Nor can one restore note its progress over that of another.
+  `a_run_of_a_restore_changes_nothing_once_another_has_resumed_it` and `a_restore_notes_no_further_stage_once_it_is_resumed_and_none_over_that_of_another` failed before. It costs a cell at each address of a resumed restore, for good.
+  That is a new kind of cell within format 5, which no backup has.
+- **A subtree that its owner had deleted during the listing was listed again** by `--resume`, though it did not exist. The command now looks first, removes the marks, and says so. This was found by reading, and
+  `one_whose_restore_was_interrupted_is_resumed` now covers it. Its pretended restores have different ids, since a second one with the first one's id would be an earlier run.
+- **The root was not always woken last.** It came last in its chunk, but a shard wakes all its paths of a chunk at once, so an owner's mirror could show the subtree without its parts on other shards. It now has an event of its own.
+  This too was found by reading, and has no test. No other fault of a live mirror was found, by reading alone.
+
+The changed tests are as strict as before. That of restore-1 asked for a remedy that does not exist, and its successor checks every point of interruption. That of restore-2 now sends what the command sends.

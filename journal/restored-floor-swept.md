@@ -23,3 +23,8 @@ be down, or its follow-up postponed.
 ## Cost
 
 One small cell stays for good for each pair of contexts that had such a record in the backup, and goes into later backups.
+
+## A second opinion
+
+By reading, such heads grow only with each restore, and not with time or load. They expire no good call: new follow-ups have names without a `~`, and a head that stays adds nothing to the expired dates.
+The test's hour in place of nine minutes is stricter.

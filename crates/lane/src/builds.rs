@@ -73,8 +73,10 @@ impl KnownBuilds {
             return;
         }
         let mut kinds = directory.kinds();
+        if has_new_kinds || running != self.running_digests {
+            self.builds = Rc::new(Builds::new(own, &kinds).while_running(&running));
+        }
         if has_new_kinds {
-            self.builds = Rc::new(Builds::new(own, &kinds));
             self.takes_over = own.differences(&kinds).is_empty();
             self.authors = id_of(own).into_iter().chain(self.builds.kinds_ahead()).collect();
         }

@@ -31,6 +31,8 @@ pub const VET: &str = "loom.restore.vet";
 pub const PROGRESS: &str = "loom.restore.progress";
 /// Sent there with a [`Progress`], notes it. Without one, notes that the restore has ended.
 pub const NOTE: &str = "loom.restore.note";
+/// Sent there, takes that restore over from all its earlier runs. Gives its [`Progress`], which has the next [`Restore::run`].
+pub const RESUME: &str = "loom.restore.resume";
 /// Gives whether its target exists.
 pub const PROBE: &str = "loom.restore.probe";
 /// Sent to the first part's context with an [`Import`]. Gives the positions of the parts that live on other shards,
@@ -222,7 +224,7 @@ impl Extent {
 /// use loom_protocol::backup::{Extent, Restore};
 ///
 /// fn of_region(random: u64) -> Restore {
-///     Restore { id: random, extent: Extent::subtree("/region:7".parse().unwrap()) }
+///     Restore { id: random, run: 0, extent: Extent::subtree("/region:7".parse().unwrap()) }
 /// }
 /// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,6 +233,9 @@ pub struct Restore {
     pub id: u64,
     /// The backup's. A follow-up that would leave it may have been applied there, and is kept as a dead letter.
     pub extent: Extent,
+    /// How often it has been resumed. An address that a run has vetted rejects the earlier runs with `superseded`.
+    #[serde(default)]
+    pub run: u32,
 }
 
 /// Asks whether a backup can be restored.

@@ -15,7 +15,10 @@ pub(crate) fn fail(scope: &Scope, reason: impl Display) -> ! {
 /// Ends an event in which this build would drop `member` from `what`.
 #[cold]
 pub(crate) fn would_lose(scope: &Scope, what: &str, member: &str) -> ! {
-    fail(scope, format_args!("a later build has put `{member}` in {what}, and this build would lose it"))
+    let path = scope.path();
+    scope.leave_to_later_build(format!(
+        "{path}: a later build has put `{member}` in {what}, and this build would lose it"
+    ))
 }
 
 /// Ends the event unless this build `knows` all of the value that `came`.

@@ -40,7 +40,7 @@ pub(crate) struct RestoreArgs {
     /// Restore it even though the cluster's build would lose or misread some of its state
     #[arg(long)]
     force_schema: bool,
-    /// Finish an interrupted restore of this subtree's backup. The command that began it must have stopped
+    /// Finish an interrupted restore of this subtree's backup. If the command that began it still runs, that fails
     #[arg(long)]
     resume: bool,
 }
@@ -79,7 +79,12 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         let loaded = loader.load(findings, stage, progress("Restoring")).await;
         let remedy =
             if header.extent().is_whole() { "start it again in a new cluster" } else { "run it again with --resume" };
-        loaded.with_context(|| format!("the restore stopped halfway, so {remedy}"))?;
+        let is_there = loaded.with_context(|| format!("the restore stopped halfway, so {remedy}"))?;
+        ensure!(
+            is_there,
+            "{} has been deleted or moved since it was loaded; to load it anew, run this without --resume",
+            header.root
+        );
     }
     screen.show(&summary(&header, &totals), |_| {
         let taken = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(header.at));
@@ -92,7 +97,7 @@ async fn where_to_begin(session: &Session, header: &Header, resumes: bool) -> Re
     let (root, backup, extent) = (&header.root, header.stamp.to_string(), header.extent());
     let Some(earlier) = call::<Option<Progress>>(session, root, backup::PROGRESS, &()).await? else {
         ensure!(!resumes, "no restore of {root} is unfinished; run it without --resume");
-        let restore = Restore { id: RandomState::new().hash_one(header.at), extent };
+        let restore = Restore { id: RandomState::new().hash_one(header.at), run: 0, extent };
         return Ok(Progress { backup, restore, stage: Stage::Loading });
     };
     ensure!(
@@ -101,7 +106,9 @@ async fn where_to_begin(session: &Session, header: &Header, resumes: bool) -> Re
         earlier.backup
     );
     ensure!(resumes, "a restore of this backup is unfinished; if its command has stopped, add --resume");
-    Ok(earlier)
+    let resumed: Progress = call(session, root, backup::RESUME, &()).await?;
+    ensure!(resumed.restore.id == earlier.restore.id, "another restore of {root} has begun meanwhile");
+    Ok(resumed)
 }
 
 fn verify(file: &File, bar: ProgressBar) -> Result<(Header, Totals, Vec<Kind>)> {
@@ -229,17 +236,20 @@ impl Loader<'_> {
         Ok(())
     }
 
+    /// Returns false if a resumed restore finds that the subtree has left since it was loaded.
     async fn load(
         &self,
         Findings { unique, present, forwarding }: Findings,
         from: Stage,
         bar: ProgressBar,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         self.note(Some(from)).await?;
         let (session, mut reader) = (&self.session, self.read_again(&bar)?);
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
+        let mut has_root = false;
         while let Some(mut parts) = reader.chunk()? {
             for part in &mut parts {
+                has_root |= part.exists && part.context == self.header.root;
                 if forwarding.contains(&part.context) {
                     part.sleeps = true;
                 } else if part.sleeps {
@@ -259,7 +269,10 @@ impl Loader<'_> {
             }
         }
 
-        if from <= Stage::Listing {
+        // Once its owner lists it, that may delete it. The deletion frees its names, and only the marks are left to remove.
+        let is_there =
+            from == Stage::Loading || !has_root || call(session, &self.header.root, backup::PROBE, &()).await?;
+        if from <= Stage::Listing && is_there {
             self.note(Some(Stage::Listing)).await?;
             let mut child = self.header.root.clone();
             while let Some(owner) = child.parent() {
@@ -273,13 +286,14 @@ impl Loader<'_> {
             self.note(Some(Stage::Waking)).await?;
         }
         sleepers.dedup();
-        let mut in_order = Vec::from_iter(closed.into_iter().chain(sleepers).chain(forwarding));
-        // Its owners' views show the subtree from the moment that its root is woken.
-        in_order.sort_by_key(|path| *path == self.header.root && !path.is_root());
-        for paths in in_order.chunks(WAKES_PER_EVENT) {
+        // Its owners' views show the subtree from the moment that its root is woken. Within one chunk the shards have no order.
+        let in_order = closed.into_iter().chain(sleepers).chain(forwarding);
+        let (root, rest): (Vec<_>, Vec<_>) = in_order.partition(|path| *path == self.header.root && !path.is_root());
+        for paths in rest.chunks(WAKES_PER_EVENT).chain(root.chunks(WAKES_PER_EVENT)) {
             spread(paths.to_vec(), async |paths| call(session, &paths[0], backup::WAKE, &paths).await).await?;
         }
-        self.note(None).await
+        self.note(None).await?;
+        Ok(is_there)
     }
 }
 

@@ -153,22 +153,31 @@ pub(crate) fn one_whose_restore_was_interrupted_is_resumed() {
     let (cluster, loom) = with_payments_on_their_way();
     let file = file(&cluster, "eu");
     let stamp = loom.json(&format!("backup {file} --context /region:eu"))["stamp"].take();
-    let interrupt = |loom: &Shell, stage: &str| {
-        let restore = r#"{"id":7,"extent":{"root":"/region:eu","without":[]}}"#;
+    let interrupt = |loom: &Shell, id: u64, stage: &str| {
+        let restore = format!(r#"{{"id":{id},"extent":{{"root":"/region:eu","without":[]}}}}"#);
         let progress = format!(r#"{{"backup":{stamp},"restore":{restore},"stage":"{stage}"}}"#);
         loom.says(&format!("call /region:eu loom.restore.note {progress}"), "[]");
     };
     let (_restored, loom) = start();
     loom.ends_with(1, &format!("restore {file} --resume"), "without --resume");
-    interrupt(&loom, "loading");
+    interrupt(&loom, 7, "loading");
     loom.ends_with(1, &format!("restore {file}"), "add --resume");
     loom.says(&format!("restore {file} --resume"), "Restored");
     gate(&loom, BOB, false);
     await_coins(&loom, BOB, 2);
 
     // What has been woken is not loaded again.
-    interrupt(&loom, "waking");
+    interrupt(&loom, 8, "waking");
     loom.says(&format!("restore {file} --resume"), "Restored");
     loom.says(&format!("call {BOB} coins"), "has 2 coins");
     loom.ends_with(1, &format!("restore {file} --resume"), "without --resume");
+
+    // What its owner has deleted, once it listed it, is not listed again.
+    let (_restored, loom) = start();
+    loom.says(&format!("restore {file}"), "Restored");
+    interrupt(&loom, 9, "listing");
+    loom.says(r#"call / raze {"region":"eu"}"#, "{}");
+    loom.ends_with(1, &format!("restore {file} --resume"), "has been deleted");
+    assert_eq!(loom.json("inspect /")["fields"]["regions"], serde_json::json!([]));
+    loom.says(&format!("restore {file}"), "Restored");
 }

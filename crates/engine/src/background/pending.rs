@@ -94,7 +94,7 @@ impl Pending {
         Self { at, ..self }
     }
 
-    pub(crate) fn restored_by(self, Restore { id, extent }: &Restore) -> Self {
+    pub(crate) fn restored_by(self, Restore { id, extent, .. }: &Restore) -> Self {
         let (mut id, mut extent) = (*id, extent.clone());
         if let Some(earlier) = &self.restored {
             id = id.wrapping_add(earlier.id);

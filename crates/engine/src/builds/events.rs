@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 
 use super::{Builds, kind_of};
+use crate::limits::PATH_BYTES;
 use crate::message::Purpose;
 
 /// The events that some other build admits otherwise than this one, by their names and then by their kinds.
@@ -62,6 +63,8 @@ impl Builds {
             Err(error) if is_known && !matches!(error.code, ErrorCode::UnknownEvent | ErrorCode::BadRequest) => {
                 Err(error)
             }
+            // No shard can look there, and no build can have applied anything there.
+            _ if call.to.as_str().len() > PATH_BYTES => verdict.map(|_| (Purpose::Event, None)),
             _ => Ok((Purpose::Unadmitted, event.and_then(|event| home_of(call, event.home.as_ref()?)))),
         }
     }
@@ -116,7 +119,9 @@ fn home_of(call: &Call, expression: &str) -> Option<Path> {
         _ => None,
     });
     match named? {
-        Argument::Address(home) => Some(home).filter(|home| *home != call.to && call.to.contains(home)),
+        Argument::Address(home) if home.as_str().len() <= PATH_BYTES => {
+            Some(home).filter(|home| *home != call.to && call.to.contains(home))
+        }
         _ => None,
     }
 }

@@ -1,12 +1,13 @@
 //! How jobs end. An event's stamp, its effects, its decision and its retry record all go into one batch.
 
 use loom_protocol::backup::{self, Opened};
-use loom_protocol::{Encoding, Outcome, Payload, Rejection};
+use loom_protocol::{Encoding, ErrorCode, Outcome, Payload, Rejection};
 use loom_units::Moment;
 use serde_bytes::ByteBuf;
 
 use super::Executor;
 use crate::backup::{LAYOUT, LEASE, arguments, attempt_of, lost, read_chunk, result, snapshot_id};
+use crate::core::Core;
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{AdminOp, Failure, Mode, PrepareResult, Response, Returned};
@@ -27,6 +28,12 @@ impl Executor {
             Err(Failure::Rejected(rejection)) => Err(rejection),
             Err(Failure::Outdated) => unreachable!("the event is run again instead"),
             Err(Failure::Unable(reason)) => Err(Rejection::new("handler_failed", reason)),
+            // It has waited for a later build, and must get an outcome before it expires, as must its client's later calls.
+            Err(Failure::Refused(error))
+                if error.code == ErrorCode::Unavailable && is_half_expired(&parts.core, &job) =>
+            {
+                Err(Rejection::new("handler_failed", error.message))
+            }
             Err(Failure::Refused(error)) => {
                 // A later leader with another build may have applied the call. The commit proves that there is none.
                 job.respond_after_commit(&mut parts.core, error.into());
@@ -196,4 +203,10 @@ fn answer_backup(parts: &mut Parts, job: &Job, answer: Result<Payload, Rejection
         Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
     };
     job.respond_after_commit(&mut parts.core, outcome);
+}
+
+/// Whether this is a call that was first sent more than half a retry window ago.
+fn is_half_expired(core: &Core, job: &Job) -> bool {
+    let Origin::Call(call) = &job.origin else { return false };
+    u128::from(core.now.unix_ms.saturating_sub(call.id.at)) > core.retry_window.as_millis() / 2
 }

@@ -473,6 +473,60 @@ fn a_restore_in_place_that_was_interrupted_after_any_part_can_be_resumed() {
     }
 }
 
+/// The first command was only paused, or one of its calls was late.
+#[test]
+fn a_run_of_a_restore_changes_nothing_once_another_has_resumed_it() {
+    let mut world = World::with_towns(&["a"]);
+    world.run("/town:a", "store", json!({"key": 0, "bytes": 300_000}));
+    let mut parts = world.back_up("/town:a");
+    parts.iter_mut().for_each(|part| part.sleeps = part.exists);
+    world.run("/", "raze", json!({"town": "a"}));
+    let Import { stamp, restore: first, .. } = import_of("/town:a", &[]);
+    let progress = |restore: &Json, stage| json!({"backup": "b", "restore": restore, "stage": stage});
+    world.run("/town:a", backup::NOTE, progress(&first, "loading"));
+    world.import("/town:a", &parts[..2]);
+
+    let mut second = first.clone();
+    second["run"] = 1.into();
+    let mut continued = Vec::new();
+    for part in &parts {
+        let restore = serde_json::from_value(second.clone()).unwrap();
+        let vet = Vet { stamp, parts: vec![part.clone()], restore, continued, resumes: true };
+        continued = world.call::<Vetted>("/town:a", backup::VET, vet).unwrap().unfinished;
+    }
+    for parts in parts.chunks(1) {
+        world.run("/town:a", backup::IMPORT, Import { stamp, parts, restore: second.clone() });
+    }
+    world.run("/", backup::ADOPT, "/town:a");
+    world.run("/", backup::WAKE, ["/town:a"]);
+    world.run("/town:a", backup::NOTE, ());
+    world.run("/town:a", "store", json!({"key": 0, "bytes": 5}));
+
+    let late =
+        parts[2..].chunks(1).map(|part| world.call::<IgnoredAny>("/", backup::IMPORT, import_of("/town:a", part)));
+    let late = Vec::from_iter(late.map(Result::err));
+    assert_eq!(world.call("/town:a", "stored", json!({})), Ok(5));
+    assert!(late.iter().all(|code| code.as_deref() == Some("superseded")), "{late:?}");
+    let noted = world.call::<IgnoredAny>("/town:a", backup::NOTE, progress(&first, "listing"));
+    assert_eq!(noted, Err("superseded".into()));
+}
+
+#[test]
+fn a_restore_notes_no_further_stage_once_it_is_resumed_and_none_over_that_of_another() {
+    let mut world = World::new("restorer");
+    let progress = |id, run, stage| {
+        let restore = json!({"id": id, "run": run, "extent": {"root": "/town:a", "without": []}});
+        json!({"backup": "b", "restore": restore, "stage": stage})
+    };
+    world.run("/town:a", backup::NOTE, progress(7, 0, "loading"));
+    assert!(world.call::<IgnoredAny>("/town:a", backup::NOTE, progress(8, 0, "loading")).is_err());
+    for run in [1, 2] {
+        assert_eq!(world.call("/town:a", "loom.restore.resume", ()), Ok(progress(7, run, "loading")));
+        assert!(world.call::<IgnoredAny>("/town:a", backup::NOTE, progress(7, run - 1, "waking")).is_err());
+    }
+    world.run("/town:a", backup::NOTE, progress(7, 2, "listing"));
+}
+
 #[test]
 fn a_follow_up_that_reaches_a_context_halfway_through_its_restore_is_not_lost() {
     let mut world = World::with_towns(&["a", "b"]);
@@ -512,6 +566,26 @@ fn a_garbled_retry_record_is_found_before_anything_is_written() {
     let vetted = world.call::<IgnoredAny>("/", backup::VET, import_of("/", &parts));
     assert!(world.call::<IgnoredAny>("/", backup::IMPORT, import_of("/", &parts)).is_err());
     assert!(vetted.is_err(), "only the import finds it");
+}
+
+#[test]
+#[should_panic(expected = "restore-3")]
+fn so_is_one_that_is_split_between_parts() {
+    let mut world = World::new("restorer");
+    let stretch = |is_last: bool| [sized(b"\x10garbled"), sized(&[0xff]), vec![is_last.into()]].concat();
+    let start = part("/town:a", &[]);
+    let rest = Part { exists: false, cells: stretch(true).into(), ..start.clone() };
+    let parts = [Part { cells: [start.cells.to_vec(), stretch(false)].concat().into(), ..start }, rest];
+    let mut vetted = Ok(Vec::new());
+    for part in &parts {
+        let Ok(continued) = vetted else { break };
+        let (stamp, restore) = Default::default();
+        let vet = Vet { stamp, parts: vec![part.clone()], restore, continued, resumes: false };
+        vetted = world.call::<Vetted>("/", backup::VET, vet).map(|vetted| vetted.unfinished);
+    }
+    world.import("/", &parts[..1]);
+    assert!(world.call::<IgnoredAny>("/", backup::IMPORT, import_of("/", &parts[1..])).is_err());
+    assert!(vetted.is_err(), "restore-3: only the import finds it");
 }
 
 /// Ada changes town between the two backups.

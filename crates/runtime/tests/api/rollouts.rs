@@ -180,6 +180,11 @@ macro_rules! build {
                         "entries" => drop(self.purses.insert(&copy, self.purses.entries().remove(0).1)),
                         "push" => self.chest.update(|chest| chest.list.push(self.purse.get())),
                         "within" => self.chest.update(|chest| chest.list.push(chest.best.clone())),
+                        "changed within" => self.chest.update(|chest| {
+                            let mut purse = chest.best.clone();
+                            purse.coins = 9;
+                            chest.list.push(purse);
+                        }),
                         "call" => self.packets.get_or_create(&copy).wrap(self.purse.get()),
                         "send" => cx.send(&cx.address()).wrap(self.purse.get()),
                         "timer" => cx.timer("wrap").after(std::time::Duration::from_secs(1)).wrap(self.purse.get()),
@@ -507,6 +512,17 @@ fn no_copy_lacks_the_new_members_of_its_original() {
     }
 }
 
+#[test]
+#[should_panic(expected = "features-1")]
+fn nor_does_a_changed_copy_within_the_same_value() {
+    let chest = json!({"opened": 0, "best": purse(2, 5, 3), "list": [], "named": {}, "weight": 0.5, "counts": {}});
+    let inn = taken_over(&[("pack", json!({ "chest": chest }))]);
+    let is_refused = inn.call("/", "copy", json!({"how": "changed within"})).is_err();
+    let list = inn.upgrade::<new::Inn>().inspect("/")["chest"]["list"].clone();
+    assert!(is_refused || list == json!([purse(9, 5, 3)]), "features-1: the copy is {list}");
+}
+
+/// No node of the later build is running here, so the call does not wait for one.
 #[test]
 #[should_panic(expected = "features-1")]
 fn no_event_fails_because_a_later_build_has_added_a_member() {

@@ -319,6 +319,26 @@ fn the_integer_keys_within_an_untagged_enum_may_not_narrow() {
 }
 
 #[test]
+#[should_panic(expected = "narrowed-integer-keys")]
+fn nor_may_those_in_an_untagged_variant_that_also_needs_an_address() {
+    #[loom::context]
+    struct Vault {}
+
+    #[loom::events]
+    impl Vault {}
+
+    #[loom::data]
+    #[serde(untagged)]
+    enum Slots<K: Ord> {
+        Some { vault: Address<Vault>, slots: BTreeMap<K, u8> },
+        None,
+    }
+
+    let verdict = verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>);
+    assert!(verdict.is_err(), "narrowed-integer-keys: the build is let in");
+}
+
+#[test]
 fn an_event_keeps_its_home() {
     #[loom::context]
     struct AtPayer {}

@@ -8,16 +8,23 @@ use loom_sim::{Harm, Shape, Simulation, Violation};
 use loom_units::ShardId;
 use serde_json::{Value, json};
 
-use crate::belfry::{Belfry, NORTH};
+use crate::belfry::{BELL, Belfry, NORTH};
 use crate::stage::{Verdict, committed, ms, path, stamp};
 
-/// Declares what all builds have: a town of towers, whose root is the `Town` in scope.
+/// Declares what all builds have: a town of towers, whose root is the `Town` in scope. Given a description, it adds `ring`.
 macro_rules! towers {
-    () => {
+    ($($ring:literal)?) => {
+        #[loom::context(owner = Tower)]
+        struct Bell {}
+
+        #[loom::events]
+        impl Bell {}
+
         #[loom::context(owner = Town)]
         struct Tower {
             coins: Counter,
             safe: Value<Purse>,
+            bells: Children<Bell>,
         }
 
         #[loom::events]
@@ -32,6 +39,19 @@ macro_rules! towers {
             fn swap(&self, purse: Purse) -> Purse {
                 self.safe.update(|safe| std::mem::replace(safe, purse))
             }
+
+            #[event]
+            fn hang(&self, bell: Name) {
+                self.bells.create(&bell);
+            }
+
+            $(
+                #[doc = $ring]
+                #[event(home = bell)]
+                fn ring(cx: &Cx<Self>, bell: Address<Bell>) -> bool {
+                    cx.owned(&bell).is_some()
+                }
+            )?
         }
     };
 }
@@ -81,11 +101,11 @@ mod first {
     }
 }
 
-/// Purses have gems, the plan is secret, `pay` has a home, `reward` is new and `earn` is gone.
+/// Purses have gems, the plan is secret, `pay` has a home, `reward` and `ring` are new and `earn` is gone.
 mod second {
     use loom::prelude::*;
 
-    towers!();
+    towers!("Its home is not its target.");
 
     #[loom::data]
     #[derive(Default)]
@@ -288,7 +308,8 @@ fn a_new_member_is_not_dropped_on_its_way_to_or_from_an_old_node() -> Verdict {
         let swap = call(stage, client, ("/", "swap", json!({"tower": "north"})));
         send(stage, 0, &swap)
     };
-    let is_refused = |outcome| matches!(outcome, Outcome::Rejected(_, why) if why.message.contains("`gems`"));
+    let is_refused =
+        |outcome| matches!(outcome, Outcome::Error(why) if why.code.is_retryable() && why.message.contains("`gems`"));
     let mut stage = stage(1)?;
     roll::<second::Town>(&mut stage, &[0])?;
     stage.place(&path(NORTH), 1)?;
@@ -302,6 +323,76 @@ fn a_new_member_is_not_dropped_on_its_way_to_or_from_an_old_node() -> Verdict {
     stage.place(&path("/"), 1)?;
     stage.place(&path(NORTH), 0)?;
     assert!(is_refused(swap(&mut stage, "from the new node")?));
+    Ok(())
+}
+
+/// Node 0 has the second build and the root, with 500 gems. The call would hand those to the first build, on node 1.
+fn with_a_call_that_needs_the_new_build() -> Result<(Stage, Call), Violation> {
+    let mut stage = stage(1)?;
+    roll::<second::Town>(&mut stage, &[0])?;
+    stage.place(&path(NORTH), 1)?;
+    let buy = call(&stage, "a", ("/", "buy", json!({"gems": 500})));
+    assert!(committed(&send(&mut stage, 0, &buy)?));
+    let swap = call(&stage, "there", ("/", "swap", json!({"tower": "north"})));
+    Ok((stage, swap))
+}
+
+#[test]
+fn no_event_fails_in_a_rollout_because_the_new_build_has_added_a_member() -> Verdict {
+    let (mut stage, swap) = with_a_call_that_needs_the_new_build()?;
+    for node in [2, 1] {
+        let outcome = send(&mut stage, 0, &swap)?;
+        assert!(matches!(&outcome, Outcome::Error(error) if error.code.is_retryable()), "{outcome:?}");
+        roll::<second::Town>(&mut stage, &[node])?;
+    }
+    assert!(committed(&send(&mut stage, 0, &swap)?));
+    for (client, event, gems) in [("look", "buy", Some(0)), ("back", "swap", None), ("again", "buy", Some(500))] {
+        let call = call(&stage, client, ("/", event, json!({"tower": "north", "gems": 0})));
+        assert_eq!(result(&send(&mut stage, 0, &call)?)["gems"].as_u64(), gems);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_call_does_not_wait_for_the_new_build_until_it_expires_nor_once_that_has_been_turned_back() -> Verdict {
+    let is_rejected = |outcome| matches!(outcome, Outcome::Rejected(_, why) if why.message.contains("`gems`"));
+    let (mut stage, swap) = with_a_call_that_needs_the_new_build()?;
+    let window_ms = Shape::of(3).tuning.retry_window.as_millis() as u64;
+    let old = Call { client: "old".into(), at: swap.at - window_ms * 2 / 3, ..swap.clone() };
+    assert!(is_rejected(send(&mut stage, 0, &old)?));
+    roll::<first::Town>(&mut stage, &[0])?;
+    let swap = Call { at: stage.cluster.unix_ms(), ..swap };
+    assert!(is_rejected(send(&mut stage, 0, &swap)?));
+    Ok(())
+}
+
+/// Any player can send these. No shard is to route by such a path, or keep a page for it, so none is needed for the answer.
+#[test]
+fn an_unknown_event_with_a_huge_path_is_refused_by_its_gateway() -> Verdict {
+    let mut stage = stage(1)?;
+    let far = format!("/loom.names:1{}", "/a:a".repeat(200_000));
+    for is_isolated in [false, true] {
+        stage.cluster.set_isolated(1, is_isolated);
+        let call = call(&stage, "stranger", (&far, "nothing", json!({})));
+        assert!(matches!(send(&mut stage, 1, &call)?, Outcome::Error(error) if error.code == ErrorCode::UnknownEvent));
+    }
+    Ok(())
+}
+
+/// No access rule has been asked about it.
+#[test]
+fn the_refusal_of_an_unknown_event_does_not_tell_where_its_target_is() -> Verdict {
+    let mut stage = stage(1)?;
+    stage.place(&path(NORTH), 1)?;
+    for node in [0, 1] {
+        let call = call(&stage, "stranger", (NORTH, "nothing", json!({})));
+        let connection = stage.send_once(node, ClientMessage::Call(call));
+        assert!(matches!(reply_on(&mut stage, connection)?, Outcome::Error(error) if !error.code.is_retryable()));
+        for message in stage.received(connection) {
+            let NodeMessage::Reply(reply) = message else { continue };
+            assert_eq!((&reply.via, reply.lane), (&None, None), "at n{node}");
+        }
+    }
     Ok(())
 }
 
@@ -473,19 +564,24 @@ fn with_one_new_node(hears: bool) -> Result<Stage, Violation> {
     Ok(stage)
 }
 
-/// Whether the gems outlast an event that hands them to the old node and takes them back.
-fn gems_outlast_a_call(hears: bool) -> Result<bool, Violation> {
+/// Whether the gems outlast an event that hands them to the old node and takes them back. If that is `late` to hear of the new
+/// build, it does so once the first call has had 3 s.
+fn gems_outlast_a_call(hears: bool, late: bool) -> Result<bool, Violation> {
     let mut stage = with_one_new_node(hears)?;
     let buy = call(&stage, "a", ("/", "buy", json!({"gems": 500})));
     assert!(committed(&send(&mut stage, 0, &buy)?));
     for client in ["there", "back"] {
         let swap = call(&stage, client, ("/", "swap", json!({"tower": "north"})));
         let connection = stage.send_once(0, ClientMessage::Call(swap));
-        // It may wait for the gossip.
-        stage.run_for(ms(3000))?;
-        stage.cluster.stop_holding();
+        if late {
+            stage.run_for(ms(3000))?;
+            stage.cluster.stop_holding();
+        }
         reply_on(&mut stage, connection)?;
     }
+    // A call that has had no outcome yet may still get one.
+    stage.cluster.stop_holding();
+    stage.run_for(ms(3000))?;
     let look = call(&stage, "b", ("/", "buy", json!({"gems": 0})));
     Ok(result(&send(&mut stage, 0, &look)?)["gems"] == 500)
 }
@@ -500,15 +596,35 @@ fn retry_is_not_denied(hears: bool) -> Result<bool, Violation> {
 
 #[test]
 fn an_old_node_that_has_heard_of_the_new_build_loses_no_member_and_denies_no_event() {
-    assert!(gems_outlast_a_call(true).unwrap() && retry_is_not_denied(true).unwrap());
+    assert!(gems_outlast_a_call(true, false).unwrap() && retry_is_not_denied(true).unwrap());
 }
 
 #[test]
 fn a_call_that_outruns_the_gossip_about_its_build_loses_no_member() {
-    assert!(gems_outlast_a_call(false).unwrap(), "the old node has dropped the gems");
+    for late in [true, false] {
+        assert!(gems_outlast_a_call(false, late).unwrap(), "the old node has dropped the gems");
+    }
 }
 
 #[test]
 fn a_gateway_that_has_not_heard_of_the_new_build_does_not_deny_its_events() {
     assert!(retry_is_not_denied(false).unwrap(), "the retry of an applied call got `unknown_event`");
+}
+
+/// Node 1 is the gateway and leads the target. The retry record is at the event's home, on node 0.
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere() {
+    let denies = || {
+        let mut stage = with_one_new_node(false)?;
+        let hang = call(&stage, "hang", (NORTH, "hang", json!({"bell": "great"})));
+        assert!(committed(&send(&mut stage, 1, &hang)?));
+        stage.place(&path(BELL), 0)?;
+        let ring = call(&stage, "a", (NORTH, "ring", json!({ "bell": BELL })));
+        let first = send(&mut stage, 0, &ring)?;
+        assert!(committed(&first), "{first:?}");
+        let retry = send(&mut stage, 1, &ring)?;
+        Ok::<_, Violation>(matches!(retry, Outcome::Error(error) if error.code == ErrorCode::UnknownEvent))
+    };
+    assert!(!denies().unwrap(), "gateway-6: the retry of an applied call got `unknown_event`");
 }
