@@ -237,6 +237,7 @@ These have no id:
 - [The sweep dropped restored forwarding addresses](restored-forwarding-addresses.md)
 - [A retried dead letter went to the path that its name once had](retry-by-name.md)
 - [Another local user could tamper with the rollback guard](rollback-guard-of-another-user.md)
+- [A large frame took sixteen budgets of a slow turn](a-large-frame-in-slow-turns.md)
 - [A salvage passed over the best replica if another survivor had missed its joining](salvage-across-a-change-of-members.md)
 - [A salvage could go on from a replica that had some events in part](salvage-from-a-bare-snapshot.md)
 - [`salvage` erased the log of a damaged only replica](salvage-of-a-damaged-only-replica.md)

@@ -24,3 +24,7 @@ Afterwards `engine_cold_move` was answered after 1.0 s, and `engine_large_answer
 An event that carries megabytes holds its locks for longer when a shard falls silent: 16 ms more for each MB, and up to 32 times that after several timeouts. No format has changed.
 
 The first burst of calls or answers still overfills the queue. Other calls on that link are dropped with it, and wait for their own repeats. Pacing answers at their shard was not tried.
+
+## A second opinion
+Reading found nothing more: an attempt repeats its calls only after 256 KiB of new answers, so it can't wait for ever, and chunks leave in the order in which they were made. `a_wide_event_leaves_room_on_its_link` shows the
+first burst, and is expected to fail.

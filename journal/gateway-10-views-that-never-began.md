@@ -41,3 +41,6 @@ Both reproductions pass; the first update came after 9.3 s on a busy machine. A 
 Eight slices may now wait for their commits, and a context that is in memory counts for a sixteenth of one that must be loaded.
 `a_view_of_many_children_is_copied_in_time_though_a_commit_takes_100_ms`, in the engine, failed without that. By arithmetic, commits of 100 ms now carry 10 MB or 20,000 cold contexts a
 second. A view that needs 10 s even so is late, as [the limits](../docs/limits.md) say.
+
+That test lets the rendering take no time, as it did when it was one call, so it is as strict as before. But it commits after every slice, and so says nothing of slices in flight. `several_slices_of_a_first_copy_share_a_commit` does.
+`a_huge_view_has_its_first_update_in_time`, with 64 MiB and commits of 200 ms, is expected to fail.

@@ -34,3 +34,11 @@ rendering in one slice. The simulator's seeds for mirrors also pass with slices 
 
 The cells that one event changes in one context are still applied and rendered in one turn, as that event was run in one. After a move or a failover the whole view is rendered again,
 which delays its changes by a second or two for each million entries. Comparing the new copy with the old was not tried.
+
+## A second opinion
+Reading found no leak: rights are checked and an update is picked at one stamp, a screened view renders nothing, and a mirror that closes takes its picking with it.
+
+One thing broke. A view that grew too large while it was held counted all questions as answered, so the update that was being picked would have answered a `sync` with older state, just before its mirror ended. A held view
+now concludes nothing. `a_view_that_is_held_answers_no_question_though_it_has_grown_too_large` failed without that.
+
+The pause after a move is shown by `a_change_does_not_wait_for_the_whole_view_after_a_move`, which is expected to fail.

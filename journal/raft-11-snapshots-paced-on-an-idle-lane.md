@@ -37,3 +37,13 @@ With that alone, the script `full_disks_refuse_events_lose_nothing_and_recover_b
 for a follower that lags, so followers there get several snapshots a second, and each began by erasing all that they had. A follower now also keeps the segments of its own saved manifest
 that the snapshot lists. It does not if it is damaged, suspects a bad sector, or has them from before a salvage. The others are removed only once its state on the disk says `Partial`.
 So a snapshot no longer heals rot that has not been noticed, which is left to the scrub.
+
+## A second opinion on kept segments
+Nothing broke. A segment's id has the term of the one leader that made it, and only committed ones are stored, so within an era no two differ. The record that ends a snapshot flushes all that was written
+before it, and any crash until then leaves `Partial`, which clears all.
+
+The random group tests passed on seeds 910000 to 910249. They passed on 920000 to 920399 too, with small messages, a slow pace and no retained log, so that segments were kept some 7,000 times.
+Four tests in the group's `repair` now cover a follower's own segments: that they are kept (which fails without the change), a loss of power at either end, a lost first chunk or first answer, and rot in a kept
+segment, which is found later and mended. The test of an interrupted snapshot was moved unchanged.
+
+Followers on full disks still get one snapshot after another. That was not looked into further.

@@ -22,7 +22,7 @@ fn run(grove: &mut Simulation<Grove>, at: &str, steps: Vec<Step>) -> Verdict {
 }
 
 /// Has `/branch:a/branch:c` call 40 children on another node at once, with about 100 KB for each.
-fn check_wide_event(at: &str, wrap: fn(Step) -> Step) -> Verdict {
+fn after_wide_event(at: &str, wrap: fn(Step) -> Step) -> Result<Simulation<Grove>, Violation> {
     let mut grove = grove()?;
     grove.place(&path("/branch:a"), REGION)?;
     grove.place(&path("/branch:a/branch:c"), FIRST)?;
@@ -33,6 +33,11 @@ fn check_wide_event(at: &str, wrap: fn(Step) -> Step) -> Verdict {
     grove.cluster.narrow_links(BYTES_PER_SECOND, QUEUE_BYTES);
     let steps = [vec![Step::Mix(1), Step::Delete("x".repeat(60_000))], vec![Step::Digest; 5000]].concat();
     run(&mut grove, at, vec![wrap(Step::Each(steps))])?;
+    Ok(grove)
+}
+
+fn check_wide_event(at: &str, wrap: fn(Step) -> Step) -> Verdict {
+    let mut grove = after_wide_event(at, wrap)?;
     assert!(grove.cluster.overflows() > 0, "the burst fits the queue");
     grove.finish()
 }
@@ -45,6 +50,14 @@ fn an_event_whose_calls_and_answers_overfill_a_link_ends() -> Verdict {
 #[test]
 fn so_does_one_whose_callee_makes_those_calls() -> Verdict {
     check_wide_event("/branch:a", |step| Step::Call("c".into(), vec![step]))
+}
+
+/// While the queue is full, it drops the packets of all who share the link.
+#[test]
+#[should_panic(expected = "engine-9")]
+fn a_wide_event_leaves_room_on_its_link() {
+    let grove = after_wide_event("/branch:a/branch:c", |step| step).unwrap();
+    assert_eq!(grove.cluster.overflows(), 0, "engine-9: the first burst overfills the link");
 }
 
 /// A context is filled, its leader restarts, and it is moved before anything has loaded it.

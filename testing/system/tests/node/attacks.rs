@@ -179,7 +179,7 @@ fn a_token_is_read_at_once_though_a_stranger_has_used_up_the_rate_of_its_address
 }
 
 #[test]
-fn a_large_frame_is_served_over_many_turns_and_each_repeat_in_it_is_answered() {
+fn each_repeat_in_a_large_frame_is_answered() {
     const REPEATS: usize = 30_000;
     let fixture = Fixture::insecure(1);
     let mut socket = fixture.socket(0, "c");
@@ -189,13 +189,32 @@ fn a_large_frame_is_served_over_many_turns_and_each_repeat_in_it_is_answered() {
     for _ in 0..REPEATS {
         assert_eq!(socket.next().unwrap()["ok"], 2);
     }
+}
 
-    // A turn ends with a write, so if the frame were served in one, no reply could come among its pings' answers.
-    let Value::Array(mut messages) = pings(200_000) else { unreachable!() };
-    messages.insert(0, socket.prepare("/", "no_such_event", json!({})));
-    socket.send(&messages.into());
-    let place = std::iter::from_fn(|| socket.next()).position(|message| message["op"] == "reply");
-    assert!(place.unwrap() < 5000, "{place:?}");
+/// A turn ends with a write, so if the frame were served in one, no reply could come among its pings' answers. Its calls are
+/// refused by the gateway itself, so their replies wait for no disk.
+#[test]
+fn a_large_frame_is_served_over_many_turns_even_if_those_are_slow() {
+    const PINGS_BETWEEN: usize = 10_000;
+    let fixture = Fixture::secure(1, &[]);
+    let (mut socket, mut dawdler) = (fixture.socket(0, "c"), fixture.socket(0, "dawdler"));
+    socket.count();
+    for dawdles in [0, 200] {
+        for _ in 0..dawdles {
+            let call = dawdler.prepare("/", "dawdle", json!({"ms": 15}));
+            dawdler.send(&call);
+        }
+        let Value::Array(mut messages) = pings(200_000) else { unreachable!() };
+        let places: Vec<_> = (0..messages.len()).step_by(PINGS_BETWEEN + 1).collect();
+        for &place in &places {
+            messages.insert(place, socket.prepare("/", loom_protocol::backup::OPEN, json!({})));
+        }
+        let count = messages.len();
+        socket.send(&messages.into());
+        let replies = (0..count).filter(|_| socket.next().unwrap()["op"] == "reply");
+        let delays: Vec<_> = replies.zip(&places).map(|(answered, sent)| answered - sent).collect();
+        assert!(delays.len() == places.len() && delays.iter().all(|&delay| delay < 5000), "{delays:?}");
+    }
 }
 
 #[test]

@@ -119,3 +119,26 @@ fn a_result_that_is_larger_than_a_lanes_buffers_waits_for_a_slow_reader() {
     let reply = reader.next().expect("the connection was dropped with its reply");
     assert_eq!(code(&reply), "no error");
 }
+
+/// As above, but a lane spares only one such connection at a time.
+#[test]
+#[should_panic(expected = "clients-8")]
+fn two_results_that_are_larger_than_a_lanes_buffers_wait_for_their_slow_readers() {
+    let fixture = Fixture::secure(1, &["--memory-mib=128", "--handler-limit-ms=20000"]);
+    let mut readers = ["one", "other"].map(|name| fixture.player(name));
+    for reader in &mut readers {
+        reader.count();
+    }
+    for (reader, replies) in readers.iter_mut().zip([3.0, 4.0]) {
+        let call = reader.prepare("/", "answer", json!({"bytes": 40 << 20}));
+        reader.send(&call);
+        eventually("the reply to be made", || fixture.metric("loom_call_duration_seconds_count") >= replies);
+    }
+    let patience = Instant::now() + Duration::from_secs(10);
+    while Instant::now() < patience && fixture.metric("loom_clients_evicted_total") == 0.0 {
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    for reader in &mut readers {
+        assert!(reader.next().is_some(), "clients-8: a connection was dropped with its reply");
+    }
+}

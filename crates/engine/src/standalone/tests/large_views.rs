@@ -9,7 +9,7 @@ use serde_json::Value;
 use super::bench::*;
 use super::*;
 use crate::view::{Assembly, Group, KindView, Shown, ViewField, ViewShape, Viewer, Views};
-use crate::view_stream::{News, ViewFeed};
+use crate::view_stream::{News, Record, Step, ViewFeed};
 
 const TILES: u64 = 50_000;
 
@@ -21,6 +21,8 @@ struct Table {
     shown: Arc<AtomicUsize>,
     fed_bytes: usize,
     last_feed: Option<ViewFeed>,
+    /// How long a commit takes, and when the next ends.
+    commits: (Duration, Moment),
 }
 
 impl Table {
@@ -29,6 +31,9 @@ impl Table {
             "paint" => {
                 (0..number).for_each(|tile| scope.put(FieldId::of("tiles"), &tile.to_be_bytes(), &[tile as u8 % 2]))
             }
+            "pave" => (0..64).for_each(|tile| {
+                scope.put(FieldId::of("tiles"), &(TILES + number * 64 + tile).to_be_bytes(), &[0; 16 << 10])
+            }),
             "seat" => scope.put(FieldId::of("seats"), b"someone", &[number as u8]),
             _ => scope.clear(FieldId::of("tiles")),
         });
@@ -49,7 +54,7 @@ impl Table {
         );
         let mut assembly = Assembly::new(world.now.moment, GATEWAY.0, Path::root(), Arc::new(views), 1).screened();
         assembly.expect(world.now.moment, &viewer(), false);
-        Self { world, assembly, shown, fed_bytes: 0, last_feed: None }
+        Self { world, assembly, shown, fed_bytes: 0, last_feed: None, commits: (Duration::ZERO, Moment(0)) }
     }
 
     fn step(&mut self) {
@@ -59,7 +64,13 @@ impl Table {
         for ask in asks {
             hand(&mut self.world, Incoming::Gateway(GATEWAY, FromGateway::View(Box::new(ask))));
         }
-        self.world.shards[0].turn(self.world.now);
+        let (now, shard) = (self.world.now, &mut self.world.shards[0]);
+        if now.moment >= self.commits.1 {
+            self.commits.1 = now.moment + self.commits.0;
+            shard.turn(now);
+        } else {
+            shard.engine.work(now, true);
+        }
         self.world.now.moment = self.world.now.moment + Duration::from_millis(2);
         for message in self.world.shards[0].engine.outbox().drain(..) {
             if let Outgoing::Gateway(_, ToGateway::View(feed)) = message {
@@ -142,4 +153,80 @@ fn a_rendering_starts_over_with_its_stream() {
     let over = ViewFeed { news: News::Over, ..table.last_feed.take().unwrap() };
     assert!(table.assembly.handle_feed(table.world.now.moment, over));
     table.check_copy(&mut Default::default(), Some(1));
+}
+
+/// How many tiles are rendered before a change of one is shown, if the stream `starts_over` as after a move, or does not.
+fn rendered_before_a_change(starts_over: bool) -> usize {
+    let mut table = Table::new();
+    table.play("seat", 0);
+    table.catch_up();
+    let before = table.shown.load(Relaxed);
+    if starts_over {
+        let over = ViewFeed { news: News::Over, ..table.last_feed.take().unwrap() };
+        assert!(table.assembly.handle_feed(table.world.now.moment, over));
+    }
+    table.play("paint", 1);
+    table.catch_up();
+    table.shown.load(Relaxed) - before
+}
+
+#[test]
+fn a_change_does_not_wait_for_the_whole_view() {
+    assert!(rendered_before_a_change(false) < 5000);
+}
+
+#[test]
+#[should_panic(expected = "gateway-10")]
+fn a_change_does_not_wait_for_the_whole_view_after_a_move() {
+    assert!(rendered_before_a_change(true) < 5000, "gateway-10: changes pause while all is rendered again");
+}
+
+/// Whether a view of about so many MiB has its first update within the 10 s that are promised, if a commit takes 200 ms.
+fn is_first_update_in_time(mebibytes: u64) -> bool {
+    let mut table = Table::new();
+    (0..mebibytes).for_each(|number| commit(&mut table.world, "pave", number));
+    commit(&mut table.world, "seat", 0);
+    table.commits.0 = Duration::from_millis(200);
+    let deadline = table.world.now.moment + Duration::from_secs(10);
+    while table.assembly.answered() == 0 && table.world.now.moment < deadline {
+        table.step();
+    }
+    assert!(table.fed_bytes > 16 << 20, "the copy is not getting on");
+    table.assembly.answered() > 0
+}
+
+#[test]
+fn several_slices_of_a_first_copy_share_a_commit() {
+    assert!(is_first_update_in_time(16));
+}
+
+#[test]
+#[should_panic(expected = "gateway-10")]
+fn a_huge_view_has_its_first_update_in_time() {
+    assert!(is_first_update_in_time(64), "gateway-10: the first update is late");
+}
+
+/// The update that is being picked would tell its client that it is in sync.
+#[test]
+fn a_view_that_is_held_answers_no_question_though_it_has_grown_too_large() {
+    let mut table = Table::new();
+    table.play("seat", 0);
+    table.catch_up();
+    table.assembly.hold(true);
+    let over = ViewFeed { news: News::Over, ..table.last_feed.take().unwrap() };
+    assert!(table.assembly.handle_feed(table.world.now.moment, over));
+    let question = table.assembly.question();
+    table.step_until(|table| table.last_feed.is_some());
+    let mut feed = table.last_feed.take().unwrap();
+    let News::Slice(slice) = &mut feed.news else { panic!("the new copy has not begun") };
+    let mut records = Vec::new();
+    let step = Step::Put(b"a huge cell", &vec![0; 129 << 20]);
+    Record { stamp: Stamp::default(), path: "/", step }.append_to(&mut records);
+    (slice.number, slice.records) = (slice.number + 1, records.into());
+    assert!(table.assembly.handle_feed(table.world.now.moment, feed));
+    table.step();
+    assert!(table.assembly.answered() < question);
+    table.assembly.hold(false);
+    table.step();
+    assert!(table.assembly.has_given_up());
 }
