@@ -34,3 +34,5 @@ before, and their retries are spared in turn. `a_result_that_is_larger_than_a_la
 It costs memory: a lane can hold one connection's unsent bytes beyond its bound, which is 64 MiB and one message at most. A caller that reads such a reply very slowly keeps
 the place, and other replies of that size must meanwhile be read within about 2 s, or be asked for at another node.
 `two_results_that_are_larger_than_a_lanes_buffers_wait_for_their_slow_readers` shows that, and is expected to fail.
+
+With this, `clients_large_result` still passes for the Rust and TypeScript clients.

@@ -37,3 +37,10 @@ at 100 Mbit/s. Its nodes have one lane each.
 ## Two sizes that nothing counted
 Both were found by reading. A leader that did not serve yet kept 16,384 messages of any size, and now also stops at the lane's memory for queued calls
 (`a_leader_that_does_not_serve_yet_keeps_only_so_many_bytes`). Every chunk of a snapshot carried the whole manifest, outside the window, and now only the first does. That has no test of its own.
+
+## A second opinion
+Nothing broke. `raft_large_event` also has no new term with two lanes on each node, with 2, 1, 3, 1 and 2, and with 1, 3, 2, 4 and 2. If no packet is divided, the first two tests of the link fail, and without
+`handle_receiving` so does the first of the group's. The other three guard what had to stay, such as that a leader whose pieces stop is replaced within a second.
+
+Vital packets now pass replication on a node of one lane, as they always could where that has links of its own. The pinned `Hello` gained only the number of lanes. The test of a flood now asks the link,
+which has taken that choice over from the queue, what goes next. Both are as strict as before.
