@@ -19,3 +19,4 @@ Each node counts the five minutes itself, and begins again when it restarts. No 
 ## A second opinion
 Reading found no break. A node that returns or ends its drain changes the roster, so the limit is worked out again at once. The placer then wants at most two in a zone, and each of its steps is checked against the newcomer's
 zone alone, so a zone that has too many does not block it. That waits until all of the shard's replicas work. The first test checks the return.
+The reproduction `cluster_repair_after_a_zone_is_retired` passes.

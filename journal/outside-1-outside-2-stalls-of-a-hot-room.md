@@ -30,3 +30,11 @@ There is none, since no way to provoke either is known. `emberfall play scenario
 ## Cost
 
 None.
+
+## A search in the simulator
+
+At c191fe7, before [raft-10's fix](raft-10-promises-4-promises-7-handovers-that-stop-a-shard.md), a busy shard also stalled for 0.5 to 1 s just after its killed leader had been restarted, in two runs of two.
+With that fix the simulator does not show it. In 40 runs with 200 events of 2 KB a second, the leader was away for 3 or 8 s. After its return the lead changed once at most, and the longest wait was 105 ms,
+or 285 ms if the returned node's flushes took 5 to 40 ms. A follower whose page store keeps it from applying entries, and that would therefore refuse `timeout-now`, always lagged too far to be handed the lead.
+
+The simulator charges nothing for computing. So what is left to suspect is the cost of catching the returned node up, which is not paced for a preferred leader, and of the new leader's cold pages. Neither was measured.

@@ -32,3 +32,4 @@ A handover takes two more round trips, during which events go on. An `ack` lists
 ## A second opinion
 `a_transfer_confirms_what_was_proposed_first` is as strict as before: its 20 ms now cover more steps, and it checks that proposals are open when the drain begins. So is the finer sampling of raft-11's test.
 Reading found no transfer that can never end: the leader counts itself among those reached, every wait ends or falls back to a majority, and the time to drain grows to the 500 ms that it had before.
+The reproduction `promises_handover` passes, with waits of 20 ms.

@@ -30,3 +30,4 @@ An `ack` has two more bytes, under peer protocol 7. A disk that takes over 3 s f
 ## A second opinion
 `a_replica_whose_page_store_hangs_stops_acknowledging` is as strict as before. It keeps every assertion, and the handover that it now prevents has a test of its own.
 By reading, disks that are all slow together cause no handover, since a follower that is stuck too is not chosen. If they are slow in turn, each checkpoint can cost several, because the patience starts afresh with it. That was not run.
+The reproduction `raft_reads_hang` passes.
