@@ -17,7 +17,7 @@ Found by reading, and mended with it: a queue wrote up to 128 whole follow-ups a
 
 ## Test
 `forwarding::a_player_who_fills_a_shared_contexts_dead_letters_stops_only_his_own_sends` and `a_context_with_too_many_bytes_on_their_way_can_send_no_more`, in the runtime's tests.
-The full batch has no test of its own.
+The full batch has `backlogs::large_follow_ups_that_are_redirected_together_are_spread_over_entries_and_keep_their_order`, in the engine's.
 
 Afterwards the reproduction gave "another's letter: ok; leaving the town: ok".
 
@@ -27,3 +27,7 @@ Afterwards the reproduction gave "another's letter: ok; leaving the town: ok".
 
 ## What remains
 A player who can have a shared context's *timer* send the letters uses up the share of that context's timers. `TASKS` and the bounds on pending follow-ups know no callers. The latter free themselves as follow-ups arrive, but parked tasks don't.
+
+## A second opinion
+`restores::a_callers_share_of_dead_letters_is_restored_with_them` passed, as did the new test of the full batch. A move was only read: it copies the shares with the page. Nothing broke.
+`tasks::a_player_whose_tasks_are_parked_at_a_shared_context_stops_only_his_own` is an expected failure for what remains. A fix would store a caller with each task, and move the shares with their context.

@@ -22,3 +22,7 @@ A new message between shards, within version 7.
 
 ## What remains
 Each arrival still starts a try, until the first result is in. To wait a timeout first would delay every task whose try was lost, or had not begun. A result is dropped if a namesake lives where its try began.
+
+## A second opinion
+`tasks::a_result_is_never_given_to_a_namesake_and_its_own_context_gets_one` has a namesake with a task of its own stay at the address or leave it, and ends three tries. The result counted once, at the right context.
+By reading, a result that waits for a step whose context then moves to another shard is dropped, which costs one more try. Nothing broke.

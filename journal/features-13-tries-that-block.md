@@ -22,3 +22,7 @@ Each poll of a try wakes another thread. It was not measured.
 
 ## What remains
 A Tokio task that a try spawns, and that blocks, still takes one of the shared threads.
+
+## A second opinion
+The test was seen to fail without `block_in_place`. It waits for states and not for times, so a busy machine only slows it. Nothing broke by reading. One more cost: a try that blocks for longer than its timeout and
+then succeeds used to count, and is now a failure.

@@ -41,4 +41,23 @@ and `engine_destructor` its result.
   would have to guess which lane grew, and would lose the race on a small machine.
 - Access rules, and threads and Tokio tasks that the application spawns, are not watched.
 - A quarantine is for one call and one retry window. To quarantine a method for all its contexts would let one player's input stop everybody's ticks.
-- A destructor still aborts if it panics on a made-up value, if its result's type refuses one (an `Address`, say), or if it fails in a way that is not a total, as with too long a key. That stops one node, by the first fix.
+- A destructor still aborts if it panics on a made-up value, if its result's type refuses one, or if it fails in a way that is not a total, as with too long a key. That stops one node, by the first fix.
+
+## A second opinion
+The three tests on real processes were seen to fail without the signal's handler. These broke, and were mended. Each test was seen to fail before, but for the hang in the second.
+
+| what broke | why | fix | test |
+| --- | --- | --- | --- |
+| **Where peers have host names, an overflow stopped all three nodes of three.** A node that listens on all addresses advertises its host's name. | The standard library aborts while it holds a lock that every new thread needs, and a name is looked up on a new thread once the last has been idle for 10 s. So nobody was told. | The watchdog keeps one such thread from ending. | `an_overflow_stops_only_one_node_where_peers_have_host_names` |
+| A node whose handler overflowed while it wrote to standard error did not restart. | The watchdog waited for the same lock, as it would for a handler that hangs there. | Other threads write its lines, and it waits 3 s at most. | `a_node_restarts_itself_though_its_handler_overflowed_or_hung_while_writing_to_the_log` |
+| A destructor aborted, so that a good call was poisoned, if its shard had no room for its task, | That refusal still unwound. | It is noted, like a total. | `room::a_destructor_that_finds_no_room_for_its_task_has_its_call_refused` |
+| or if it deleted a partly read child during a rollout, | The same. | The same. | `rollouts::it_refuses_just_the_same_if_destructors_copy_and_delete` |
+| or if it called a method that returns an `Address`. | The made-up text was no path. | An address makes itself up. | `a_destructor_calls_a_method_that_returns_an_address` |
+
+The cost is one more idle thread or a few, and a line in the log that can be lost.
+
+By reading, no call that has committed is rejected, since its record is looked up before its quarantine. A SIGABRT from another process blames nobody. The signal's handler takes no lock. An overflow within
+an allocator that takes locks can still hold up the watchdog, and the process then ends after 10 s with no call blamed. The tests that count stops need the watchdog to be quicker than an election, as the older test of a hang does.
+
+Three of the remainders are now expected failures in `handlers.rs`: a handler that gets its node killed, an access rule that overflows, and a timer that stops its node again. To watch access rules would take a copy of every call
+at its gateway, and a quarantine there. That was not tried.

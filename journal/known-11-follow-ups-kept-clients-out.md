@@ -18,4 +18,14 @@ Afterwards the reproduction's client "got ok after 0.2 s".
 A client's call can pass follow-ups that were queued before it. Nothing ordered the two. A unit that is flooded with both gets two shares of the fair half of the time.
 
 ## What remains
-Follow-ups to very many units of one shard still fill its queue. The other half of known-11, a lane that is full only of reading very large calls, was not touched.
+A lane that is full only of reading very large calls narrows no window. `handlers::calls_that_are_slow_to_read_are_answered_or_declined_within_10_s` is an expected failure, in which a slow access rule stands for the reading.
+
+## A second opinion
+Order holds, by reading: a follow-up joins the list of its predecessor, and the executor checks that one in any case. But `features_turn_of_follow_ups` still had "0% had arrived after 71 s", for two reasons.
+
+- **Each of its 100,000 receivers had a list,** so a client's call seemed to have all of them ahead of it, and every one was declined. Now the follow-ups of only 16 units have a list of their own, and the others share one.
+  `follow_ups_to_very_many_contexts_keep_no_client_out_of_their_shard` fails without that. The cost is that the shared list is first come, first served, and waits behind a home that has no room.
+- **Each tick looked at all 100,000 queues for a timeout,** which took over 80% of the lane in a profile. With only the first fix, 52% arrived in a minute. A tick now looks only at the queues that have a deadline.
+  That changes nothing but the time taken, so only the reproduction shows it.
+
+Afterwards "100% had arrived after 19 s", on a crowded machine.

@@ -21,3 +21,9 @@ also fails if the follow-up is given up within the window.
 ## Cost
 - **Memory and disk.** A cell for each context that left an address to another within the window, as for the retry records of the events that moved them.
 - **Format.** Both cells changed within format 5 and layout 4. The old ones are read.
+
+## A second opinion
+The old test did ask for what the promise forbids, so it had to change. But the new one was less strict in two ways: nothing ran under the default window, and now that a chase can end, a dead letter also satisfied the control.
+The control has its old window again and must end in a receipt. The chase must end in one dead letter and no receipt, both under 20 s and within a minute of the default window.
+
+By reading, a follow-up that is given up has not been sent to the next address, since a redirect is committed before it is followed. Nothing broke.

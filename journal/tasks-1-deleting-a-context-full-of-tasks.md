@@ -17,3 +17,6 @@ To leave the cells in place and convert them bit by bit would have spared the la
 
 ## Cost
 An event can now write 208 MiB, and its lane and its links are held for as long as that takes. A small disk refuses it with `unavailable`, like any large event. An answer between shards has one more number, within version 7.
+
+## A second opinion
+It was only read. The new total is summed across shards and counted against the disks' room, and no single task can pass `EVENT_BYTES`. Nothing broke.

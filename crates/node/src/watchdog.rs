@@ -15,7 +15,7 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use loom_engine::{Culprit, ProbeSample, Quarantine};
@@ -35,6 +35,8 @@ const RENEW_AFTER_POLLS: u32 = 20;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// How long the restart waits for the other nodes to hear of the quarantine.
 const TELLING_LIMIT: Duration = Duration::from_secs(1);
+/// And for its reason to be in the log.
+const LOGGING_LIMIT: Duration = Duration::from_secs(3);
 
 /// A turn is watched from this age on. No ordinary one gets so old.
 const LONG_TURN: Duration = Duration::from_millis(25);
@@ -135,6 +137,7 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
             node.history.lock().sample(node.cluster_time(), metrics);
             let sample = MachineSample::take();
             node.machine.lock().add(sample);
+            keep_a_spare_thread(node);
         }
         let is_watching = runs.iter().any(Option::is_some) || turns.iter().any(Option::is_some);
         std::thread::sleep(if is_watching { BUSY_POLL } else { IDLE_POLL });
@@ -148,20 +151,29 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
     }
 }
 
-/// The log comes last, since a thread may have overflowed its stack while it was writing there.
+/// No thread can start after a stack overflow, since the standard library aborts with the lock that a new one needs. But it
+/// takes one to look up a peer's name, and the acceptor lets those end that have been idle for 10 s.
+fn keep_a_spare_thread(node: &Node) {
+    node.acceptor.spawn_blocking(|| ());
+}
+
 fn look_for_aborts(node: &Arc<Node>) {
-    if let Some(culprit) = node.lanes.iter().find_map(|lane| lane.probe.aborted_call()) {
-        poison(node, culprit.event);
-        tracing::error!(
-            handler = culprit.label,
-            "a handler aborted, as at a stack overflow or a failed allocation, and the node restarts itself: a \
-             client's call will be rejected with handler_failed, and a timer or follow-up postponed. Fix the handler"
-        );
+    if let Some(Culprit { event, label, .. }) = node.lanes.iter().find_map(|lane| lane.probe.aborted_call()) {
+        poison(node, event, move || {
+            tracing::error!(
+                handler = label,
+                "a handler aborted, as at a stack overflow or a failed allocation, and the node restarts itself: a \
+                 client's call will be rejected with handler_failed, and a timer or follow-up postponed. Fix the handler"
+            );
+        });
         restart_or_halt(node, "a handler aborted");
     }
     if let Some(task) = aborts::aborted_task() {
-        poison(node, task);
-        tracing::error!("a try of a task aborted, and the node restarts itself: `loom tasks` will list it as parked");
+        poison(node, task, || {
+            tracing::error!(
+                "a try of a task aborted, and the node restarts itself: `loom tasks` will list it as parked"
+            );
+        });
         restart_or_halt(node, "a task aborted");
     }
 }
@@ -201,27 +213,47 @@ fn watch(node: &Arc<Node>, lane: &LaneHandle, watched: Option<WatchedRun>) -> Op
 /// This node's own lanes are not told. A handler that is only slow may have to be run again to finish its event.
 fn suspect(node: &Arc<Node>, culprit: &Culprit, polls: u32) {
     node.acceptor.spawn(peers::spread_quarantine(node.clone(), culprit.fingerprint, Quarantine::Suspected));
-    let ms = (BUSY_POLL * polls).as_millis();
-    tracing::warn!(handler = culprit.label, ms, "a handler is still running, and holds up all else on its core");
+    let (handler, ms) = (culprit.label.clone(), (BUSY_POLL * polls).as_millis());
+    // It is not written here, for the same reason as in `poison`.
+    node.acceptor.spawn_blocking(move || {
+        tracing::warn!(handler, ms, "a handler is still running, and holds up all else on its core");
+    });
 }
 
 fn quarantine_and_restart(node: &Arc<Node>, culprit: &Culprit) {
-    tracing::error!(
-        handler = culprit.label,
-        "a handler never returned, and the node restarts itself: a client's call will be rejected with \
-         handler_failed, and a timer or follow-up postponed. Fix the handler, or raise --handler-limit-ms if it is \
-         only slow"
-    );
-    poison(node, culprit.event);
+    let handler = culprit.label.clone();
+    poison(node, culprit.event, move || {
+        tracing::error!(
+            handler,
+            "a handler never returned, and the node restarts itself: a client's call will be rejected with \
+             handler_failed, and a timer or follow-up postponed. Fix the handler, or raise --handler-limit-ms if it is \
+             only slow"
+        );
+    });
     restart_or_halt(node, "a handler never returned");
 }
 
-fn poison(node: &Arc<Node>, fingerprint: u64) {
+/// Tells the other nodes of a quarantine, saves it, and has `log` say why.
+///
+/// The culprit may hold the lock of standard error for good, and other threads may be waiting for that. So the watchdog
+/// writes no line itself, and waits only so long for any other thread.
+fn poison(node: &Arc<Node>, fingerprint: u64, log: impl FnOnce() + Send + 'static) {
+    let ((told, is_told), (logged, is_logged)) = (mpsc::channel(), mpsc::channel());
     let telling = peers::spread_quarantine(node.clone(), fingerprint, Quarantine::Poisoned);
-    let _some_were_slow = node.acceptor.block_on(async { tokio::time::timeout(TELLING_LIMIT, telling).await });
-    if let Err(error) = poisoned::add(&node.config, fingerprint) {
-        tracing::error!(%error, "can't save the quarantine");
-    }
+    node.acceptor.spawn(async move {
+        telling.await;
+        told.send(())
+    });
+    let saved = poisoned::add(&node.config, fingerprint);
+    let _some_were_slow = is_told.recv_timeout(TELLING_LIMIT);
+    node.acceptor.spawn(async move {
+        log();
+        if let Err(error) = saved {
+            tracing::error!(%error, "can't save the quarantine");
+        }
+        logged.send(())
+    });
+    let _is_locked = is_logged.recv_timeout(LOGGING_LIMIT);
 }
 
 fn restart_or_halt(node: &Node, why: &str) {

@@ -171,6 +171,44 @@ impl Yard {
         recurse(levels)
     }
 
+    /// Recurses so deep while it writes to standard error, where the node's log goes.
+    #[event]
+    fn descend_aloud(&self, levels: u64) -> u64 {
+        let _stderr = std::io::stderr().lock();
+        recurse(levels)
+    }
+
+    /// Has an access rule that recurses so deep for a player.
+    #[event(allow = recurse(levels) == 0)]
+    fn petition(&self, levels: u64) -> u64 {
+        levels
+    }
+
+    /// Takes a player's gateway so long to admit, as a very large call does to read.
+    #[event(allow = { std::thread::sleep(std::time::Duration::from_millis(ms)); true })]
+    fn drone(&self, ms: u64) -> u64 {
+        ms
+    }
+
+    /// Never returns, while it writes to standard error.
+    #[event]
+    fn hang_aloud(&self) {
+        let _stderr = std::io::stderr().lock();
+        self.hang();
+    }
+
+    /// Sets a timer that recurses so deep.
+    #[event]
+    fn descend_later(&self, cx: &Cx<Self>, levels: u64) {
+        cx.timer("descent").after(std::time::Duration::from_secs(1)).descend(levels);
+    }
+
+    /// Has its process killed, as the kernel does when a handler fills the machine's memory.
+    #[event]
+    fn perish(&self) {
+        let _never_ends = std::process::Command::new("sh").args(["-c", "kill -KILL $PPID"]).status();
+    }
+
     /// Counts, and then asks for so much memory.
     #[event]
     fn allocate(&self, bytes: u64) -> usize {

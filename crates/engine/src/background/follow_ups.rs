@@ -11,7 +11,7 @@
 //! The cell also holds the call's date, which changes only when the receiver has logged it as expired. So a duplicate,
 //! however late, has either an expired date or the one with which it was applied, just as a client's has.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ const SENDERS_PER_TURN: usize = 256;
 #[derive(Default)]
 pub(crate) struct FollowUps {
     queues: BTreeMap<QueueId, Queue>,
+    /// Includes all that have a deadline. Each tick looks at these, and has no time for those that only wait in line.
+    timed: BTreeSet<QueueId>,
     /// Queues that have something to do now: those of the round that is being served, and those for the next.
     serving: VecDeque<QueueId>,
     active: Vec<QueueId>,
@@ -222,9 +224,10 @@ impl FollowUps {
 
     /// Has what went to `shard` sent again at the next tick.
     pub(crate) fn hurry(&mut self, shard: ShardId) {
-        for queue in self.queues.values_mut() {
+        for (id, queue) in &mut self.queues {
             if queue.route.as_ref().is_some_and(|(_, sent_to)| *sent_to == shard) {
                 queue.deadline = Moment::default();
+                self.timed.insert(id.clone());
             }
         }
     }
@@ -339,6 +342,9 @@ impl FollowUps {
             self.activate(id.clone());
         }
         if !queue.sent.is_empty() || queue.is_reporting || queue.is_in_line {
+            if queue.deadline != Moment::NEVER {
+                self.timed.insert(id.clone());
+            }
             self.queues.insert(id, queue);
         }
         report
@@ -540,6 +546,7 @@ impl FollowUps {
         let queue = self.queues.get_mut(&id).expect("a queue is kept while it has anything in flight");
         let sent = queue.sent.iter_mut().find(|sent| sent.request == request).expect("a queue knows what it has sent");
         let now = core.now.moment;
+        self.timed.insert(id.clone());
         match response {
             // It was sent twice.
             _ if sent.outcome.is_some() => {}
@@ -615,15 +622,19 @@ impl FollowUps {
     }
 
     pub(super) fn time_out(&mut self, now: Moment) {
-        for (id, queue) in self.queues.iter_mut().filter(|(_, queue)| now >= queue.deadline) {
-            // A queue that is hurried or redirected has no deadline, and has learnt nothing about its receiver's load.
-            if std::mem::replace(&mut queue.deadline, Moment::NEVER) == Moment::default() {
-                queue.forget_sent(&mut self.in_flight);
-            } else {
-                queue.note_timeout(&mut self.in_flight);
+        self.timed.retain(|id| {
+            let Some(queue) = self.queues.get_mut(id) else { return false };
+            if now >= queue.deadline {
+                // A queue that is hurried or redirected has no deadline, and has learnt nothing about its receiver's load.
+                if std::mem::replace(&mut queue.deadline, Moment::NEVER) == Moment::default() {
+                    queue.forget_sent(&mut self.in_flight);
+                } else {
+                    queue.note_timeout(&mut self.in_flight);
+                }
+                self.active.push(id.clone());
             }
-            self.active.push(id.clone());
-        }
+            queue.deadline != Moment::NEVER
+        });
         self.in_flight.forget_idle_shards();
     }
 }

@@ -68,7 +68,7 @@ impl Run {
         if count > i128::from(self.conditions.task_share) && !self.job.facts.caller.subject.starts_with('/') {
             let error =
                 CallError::new(ErrorCode::Overloaded, "a shard has too many tasks for this call to start another");
-            self.interrupt(Interrupt::Failed(Failure::Refused(CallError {
+            self.interrupt_unless_unwinding(Interrupt::Failed(Failure::Refused(CallError {
                 after_ms: Some(COME_BACK_AFTER_MS),
                 ..error
             })));

@@ -27,7 +27,8 @@ use crate::{
 /// `reply` gives a result of the length that it is told. `attach` plants its arguments as a parcel. `store` sets
 /// a cell to a megabyte, and `clear` removes all those. `arm` sets as many timers as it may. `create`, `detach` and
 /// `delete` do that to the child that they are told, and `alternate` writes to it and its owner in turn. `emit` emits.
-/// `scatter` sends a follow-up to so many contexts, and `spread` sets so many timers so many ms apart.
+/// `scatter` sends a follow-up to so many contexts, `heap` sends so many of a megabyte to one, and `spread` sets so many
+/// timers so many ms apart.
 struct Obliging;
 
 impl Application for Obliging {
@@ -72,6 +73,12 @@ impl Application for Obliging {
             "scatter" => {
                 for number in 0..layout::decode::<u32>(&args.bytes).unwrap() {
                     scope.send(&format!("/kind:{number}").parse().unwrap(), "reply", vec![0], false);
+                }
+                Vec::new()
+            }
+            "heap" => {
+                for _ in 0..layout::decode::<u32>(&args.bytes).unwrap() {
+                    scope.send(&"/kind:0".parse().unwrap(), "reply", vec![0; 1 << 20], false);
                 }
                 Vec::new()
             }
@@ -584,30 +591,40 @@ fn homes_that_wait_for_another_shard_narrow_no_window_of_others() {
     assert!(stuck.iter().all(|call| matches!(swamp.responses_to(call)[..], [Response::Declined(_)])));
 }
 
-#[test]
-fn a_flood_of_follow_ups_keeps_no_client_out_of_their_receiver() {
+/// Whether clients of one context are served in time behind 10 s of follow-ups, which go to it and others, so many in all.
+fn serves_clients_behind_follow_ups(receivers: u64) -> bool {
     let mut swamp = Swamp::new();
     let like = swamp.offer(1, 0);
     for sender in 0..10_000 {
+        let to = format!("/kind:{}", sender % receivers).parse().unwrap();
         let request = Request {
             id: RequestId(u64::MAX - sender),
             purpose: Purpose::FollowUp,
             caller: Caller { subject: format!("/kind:{sender}").into(), role: Role::Server },
-            call: Call { client: "".into(), ..like.call.clone() },
+            call: Call { client: "".into(), to, ..like.call.clone() },
             number: None,
             ..like.clone()
         };
         let message = Incoming::Shard(ROOT_SHARD, BetweenShards::FollowUp(Rc::new(request)));
         swamp.world.shards[0].engine.handle(swamp.world.now, message);
     }
-    for client in 2..10 {
+    (2..10).all(|client| {
         swamp.run_for(200);
         let call = swamp.offer(client, 0);
         swamp.run_for(100);
-        let responses = swamp.responses_to(&call);
         // It has run, and found no context there.
-        assert!(matches!(responses[..], [Response::Done(Outcome::Rejected(..))]), "{responses:?}");
-    }
+        matches!(swamp.responses_to(&call)[..], [Response::Done(Outcome::Rejected(..))])
+    })
+}
+
+#[test]
+fn a_flood_of_follow_ups_keeps_no_client_out_of_their_receiver() {
+    assert!(serves_clients_behind_follow_ups(1));
+}
+
+#[test]
+fn follow_ups_to_very_many_contexts_keep_no_client_out_of_their_shard() {
+    assert!(serves_clients_behind_follow_ups(5000));
 }
 
 #[test]

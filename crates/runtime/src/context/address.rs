@@ -9,6 +9,7 @@ use loom_protocol::Path;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::encoding::is_making_up;
 use crate::likeness::{Compare, Likeness};
 use crate::{Context, Name, OwnedBy, Root};
 
@@ -150,6 +151,9 @@ impl<C> Serialize for Address<C> {
 
 impl<'de, C: Context> Deserialize<'de> for Address<C> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if is_making_up() {
+            return Ok(Self::trusted(Path::root().child(C::KIND, "1").expect("a kind is checked when it is made")));
+        }
         Path::deserialize(deserializer)?.try_into().map_err(serde::de::Error::custom)
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! Such a call can neither wait nor unwind, so it must return something. The run is undone, so it does not matter what.
 
+use std::cell::Cell;
+
 use serde::de::value::{Error, MapDeserializer, SeqDeserializer};
 use serde::de::{DeserializeOwned, DeserializeSeed, EnumAccess, Error as _, IntoDeserializer, VariantAccess, Visitor};
 use serde::{Deserializer, forward_to_deserialize_any};
@@ -9,9 +11,22 @@ use serde::{Deserializer, forward_to_deserialize_any};
 /// An enum's first variant may hold that enum.
 const MAX_DEPTH: u8 = 32;
 
+thread_local! {
+    static IS_MAKING_UP: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Whether the value that is being deserialized is made up. Only the type itself can make up a path of the right kind.
+#[inline]
+pub(crate) fn is_making_up() -> bool {
+    std::thread::panicking() && IS_MAKING_UP.get()
+}
+
 /// None if the type refuses it. Numbers and strings are one, which more types accept than zero or nothing.
 pub(crate) fn stand_in<T: DeserializeOwned>() -> Option<T> {
-    T::deserialize(StandIn { depth: 0 }).ok()
+    IS_MAKING_UP.set(true);
+    let value = std::panic::catch_unwind(|| T::deserialize(StandIn { depth: 0 }).ok());
+    IS_MAKING_UP.set(false);
+    value.ok().flatten()
 }
 
 #[derive(Clone, Copy)]

@@ -20,7 +20,7 @@ enum Receipt {
     Torn,
 }
 
-struct OnDrop<F: FnMut()>(F);
+pub(crate) struct OnDrop<F: FnMut()>(pub(crate) F);
 
 impl<F: FnMut()> Drop for OnDrop<F> {
     fn drop(&mut self) {
@@ -52,6 +52,13 @@ impl Inn {
     }
 
     #[event]
+    fn ask_the_way(&self, table: Name) -> i64 {
+        let table = self.tables.get_or_create(&table);
+        let _ask = OnDrop(|| assert!(!table.whereabouts().name().is_empty()));
+        table.tips()
+    }
+
+    #[event]
     fn brawl(&self, table: Name) {
         let _tip = OnDrop(|| drop(self.tables.get_or_create(&table).tip()));
         panic!("a brawl");
@@ -72,6 +79,11 @@ impl Table {
     fn tip(&self) -> Receipt {
         self.tips.add(1);
         Receipt::Signed { by: crate::name("ada"), tips: self.tips.get(), notes: Vec::new() }
+    }
+
+    #[internal]
+    fn whereabouts(&self, cx: &Cx<Self>) -> Address<Self> {
+        cx.address()
     }
 
     #[internal]
@@ -99,5 +111,12 @@ fn a_destructor_does_not_change_how_its_handler_fails() {
             assert!(failure.contains(why), "{failure}");
         }
         assert!(inn.root().dine_everywhere().is_empty());
+    }
+}
+
+#[test]
+fn a_destructor_calls_a_method_that_returns_an_address() {
+    for inn in [Sandbox::<Inn>::together(), Sandbox::new()] {
+        assert_eq!(inn.root().ask_the_way(crate::name("first")), 0);
     }
 }

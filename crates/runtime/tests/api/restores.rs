@@ -112,6 +112,14 @@ impl Town {
     }
 
     #[event]
+    fn write_to(&self, cx: &Cx, town: Address<Self>, bytes: usize) {
+        cx.send(&town).file("x".repeat(bytes));
+    }
+
+    #[event]
+    fn file(&self, _letter: String) {}
+
+    #[event]
     fn store_at(&self, cx: &Cx, town: Address<Self>, key: u32, bytes: usize) {
         cx.send(&town).store(key, bytes);
     }
@@ -320,6 +328,28 @@ fn a_restored_task_replaces_the_orphan_that_its_deletion_left() {
     let [task] = &world.shards.parked_tasks()[..] else { panic!("one task is parked") };
     world.shards.remedy_task(&task.id, TaskRemedy::Discard);
     assert!(world.shards.parked_tasks().is_empty());
+}
+
+#[test]
+fn a_callers_share_of_dead_letters_is_restored_with_them() {
+    let post = |world: &mut World, bytes: usize| {
+        world.call::<IgnoredAny>("/town:a", "write_to", json!({"town": "/town:nowhere", "bytes": bytes})).map(drop)
+    };
+    let mut old = World::with_towns(&["a"]);
+    (0..4).for_each(|_| post(&mut old, 4 << 20).unwrap());
+    let parts = old.back_up("/town:a");
+
+    let mut new = World::new("restorer");
+    new.import("/town:a", &parts);
+    new.run("/", backup::WAKE, ["/town:a"]);
+    // A world numbers its calls itself, and the founder's must come after those in the backup.
+    (0..10).for_each(|_| new.run("/", "tax", json!({})));
+    new.operator = "founder";
+    assert_eq!(post(&mut new, 1), Err("handler_failed".into()));
+    new.operator = "another";
+    post(&mut new, 64 << 10).unwrap();
+    post(&mut new, 1).unwrap_err();
+    assert_eq!(new.shards.dead_letters().len(), 5);
 }
 
 #[test]

@@ -235,6 +235,17 @@ macro_rules! build {
                     self.rooms.get_or_create(&to).arrive(guest);
                 }
 
+                /// Copies the gift's purse and deletes the gift, each in a destructor.
+                #[event]
+                fn tidy_up(&self, is_copy_first: bool) {
+                    let purse = self.packets.get("gift").unwrap().content("value").unwrap();
+                    let copy = crate::destructors::OnDrop(|| _ = self.purses.insert(&loom::name!("copy"), purse.clone()));
+                    let _delete = crate::destructors::OnDrop(|| _ = self.packets.delete("gift"));
+                    if is_copy_first {
+                        drop(copy);
+                    }
+                }
+
                 #[event]
                 fn close(&self, room: Name) {
                     self.rooms.delete(&room);
@@ -377,6 +388,17 @@ fn it_refuses_to_delete_a_context_out_of_which_it_has_read_a_value_without_its_n
             unwrap(0, how).expect(how);
         }
         unwrap(5, "unseen").unwrap();
+    }
+}
+
+#[test]
+fn it_refuses_just_the_same_if_destructors_copy_and_delete() {
+    for is_copy_first in [false, true] {
+        let inn = Sandbox::<new::Inn>::together();
+        inn.call("/", "wrap", json!({"purse": purse(1, 5, 3)})).unwrap();
+        let inn = inn.force_upgrade::<old::Inn>();
+        let declined = inn.call("/", "tidy_up", json!({ "is_copy_first": is_copy_first })).unwrap_err();
+        assert!(declined.message.contains("`gems`"), "{declined}");
     }
 }
 

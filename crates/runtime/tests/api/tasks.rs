@@ -88,6 +88,11 @@ impl Player {
         if cents == "all" { Err(Refusal::TooMuch) } else { Ok(key) }
     }
 
+    #[event(allow = true)]
+    fn haggle(&self, cx: &Cx<Self>, count: usize) {
+        (0..count).for_each(|_| drop(cx.start::<charge>(String::new())));
+    }
+
     #[event]
     fn splurge(&self, cx: &Cx<Self>, count: usize, bytes: usize) {
         for _ in 0..count {
@@ -253,6 +258,42 @@ fn a_result_goes_after_a_context_that_has_changed_owner_since_its_try_began() {
             assert!(world.tasks::<charge>().is_empty());
         }
     }
+}
+
+#[test]
+fn a_result_is_never_given_to_a_namesake_and_its_own_context_gets_one() {
+    for has_namesake_left in [false, true] {
+        for world in worlds() {
+            buy(&world, "7");
+            let first = world.tasks::<charge>();
+            world.root().wander(name("a"), name("b"));
+            let second = world.tasks::<charge>();
+            world.root().join();
+            buy(&world, "9");
+            if has_namesake_left {
+                world.root().wander(name("a"), name("c"));
+            }
+            for task in [&first[0], &second[0], &first[0]] {
+                task.finish(7);
+            }
+            let namesake = if has_namesake_left { "/town:c/player:ada" } else { ADA };
+            assert_eq!(["/town:b/player:ada", namesake].map(|player| world.inspect(player)["gems"].clone()), [7, 0]);
+            assert_eq!(Vec::from_iter(world.tasks::<charge>().iter().map(|task| task.input.clone())), ["9"]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "features-11")]
+fn a_player_whose_tasks_are_parked_at_a_shared_context_stops_only_his_own() {
+    let [_, world] = worlds();
+    let haggle = |player, count: usize| world.call_as(player, ADA, "haggle", json!({ "count": count }));
+    for _ in 0..10 {
+        let _may_be_refused = haggle("mallory", 10_000);
+    }
+    world.jump(3600 * SECOND);
+    let outcome = haggle("bob", 1);
+    assert!(outcome.is_ok(), "features-11: {outcome:?}");
 }
 
 #[test]

@@ -280,19 +280,17 @@ fn one_finds_its_way_past_an_address_that_twenty_namesakes_have_left() {
     assert!(arrives_behind(20).unwrap(), "the forwarding address was dropped within the retry window");
 }
 
-/// Whether a letter is received or kept as a dead letter within a minute, if its rider hops so often just ahead of it.
-/// It must go after him for a retry window, which is therefore less than that minute.
-fn ends_behind(hops: usize) -> Result<bool, Violation> {
-    let mut shape = Shape::of(7);
-    shape.tuning.retry_window = ms(20_000);
-    let mut stage = stage_in(&shape)?;
+/// How often a letter has been received, and how often kept as a dead letter, after so many rounds of 200 ms, if its rider
+/// hops so often just ahead of it. It must go after him for a retry window.
+fn ends_behind(shape: &Shape, hops: usize, rounds: usize) -> Result<(usize, usize), Violation> {
+    let mut stage = stage_in(shape)?;
     let window_ends = stage.cluster.time() + shape.tuning.retry_window;
     let (mut seat, mut other) = (OLD, NEW);
     stage.cluster.hold(is_follow_up);
     write(&mut stage, OLD, 1, 1, Fallback::Nothing)?;
     stage.await_held()?;
     // Each sending is under way for up to 200 ms, and the rider changes owner once in that time.
-    for round in 0..300 {
+    for round in 0..rounds {
         if round % 10 == 0 && stage.cluster.time() < window_ends {
             assert!(stage.dead_letters()?.is_empty(), "it was given up within the retry window");
         }
@@ -305,15 +303,26 @@ fn ends_behind(hops: usize) -> Result<bool, Violation> {
         stage.release_all();
         stage.cluster.hold_if_any(is_follow_up);
     }
-    Ok(received(&mut stage, seat)? == [1] || !stage.dead_letters()?.is_empty())
+    let letters = received(&mut stage, seat)?;
+    assert!(letters.iter().all(|&letter| letter == 1), "{letters:?}");
+    Ok((letters.len(), stage.dead_letters()?.len()))
 }
 
 #[test]
 fn one_catches_up_with_a_receiver_that_comes_to_rest() {
-    assert!(ends_behind(10).unwrap());
+    assert_eq!(ends_behind(&Shape::of(7), 10, 300).unwrap(), (1, 0));
 }
 
 #[test]
 fn one_whose_receiver_never_rests_ends_after_a_retry_window() {
-    assert!(ends_behind(usize::MAX).unwrap(), "after a minute it is neither applied nor a dead letter");
+    let mut shape = Shape::of(7);
+    shape.tuning.retry_window = ms(20_000);
+    assert_eq!(ends_behind(&shape, usize::MAX, 300).unwrap(), (0, 1));
+}
+
+#[test]
+fn one_whose_receiver_never_rests_ends_within_a_minute_of_the_default_window() {
+    let shape = Shape::of(7);
+    let rounds = shape.tuning.retry_window.as_millis() as usize / 200 + 300;
+    assert_eq!(ends_behind(&shape, usize::MAX, rounds).unwrap(), (0, 1));
 }

@@ -1,8 +1,13 @@
 //! Handlers that fail, panic, abort or never return, and tasks that abort or block.
 
+use std::time::{Duration, Instant};
+
 use serde_json::{Value, json};
 
-use crate::support::{Fixture, code, eventually};
+use crate::support::{Fixture, PATIENCE, Socket, code, eventually};
+
+/// No stack has room for so many levels.
+const ENDLESS: u64 = 1 << 40;
 
 #[test]
 fn a_handler_that_errs_or_panics_changes_nothing_and_the_node_lives() {
@@ -115,12 +120,94 @@ fn a_handler_that_computes_for_ever_is_quarantined_like_one_that_sleeps() {
 
 #[test]
 fn a_handler_that_overflows_its_stack_is_named_and_stops_only_one_node() {
-    check_one_stop(Fixture::secure(5, &[]), "descend", json!({"levels": 1_u64 << 40}));
+    check_one_stop(Fixture::secure(5, &[]), "descend", json!({"levels": ENDLESS}));
 }
 
 #[test]
 fn a_lone_node_remembers_a_handler_whose_allocation_failed() {
     check_one_stop(Fixture::insecure(1), "allocate", json!({"bytes": 1_u64 << 60}));
+}
+
+/// To look up a name takes a thread, and none can be started after an overflow.
+#[test]
+fn an_overflow_stops_only_one_node_where_peers_have_host_names() {
+    let fixture = Fixture::secure(3, &["--advertise", "localhost"]);
+    // The threads that looked up the names for the links end when they have been idle for 10 s.
+    std::thread::sleep(Duration::from_secs(15));
+    check_one_stop(fixture, "descend", json!({"levels": ENDLESS}));
+}
+
+#[test]
+fn a_node_restarts_itself_though_its_handler_overflowed_or_hung_while_writing_to_the_log() {
+    for (event, args) in [("descend_aloud", json!({"levels": ENDLESS})), ("hang_aloud", json!({}))] {
+        let fixture = Fixture::insecure(1);
+        let call = fixture.socket(0, "c").prepare("/", event, args);
+        assert_eq!(code(&retry_everywhere(&fixture, &call)), "handler_failed", "{event}");
+    }
+}
+
+/// Each client has one call open, and no connection has more than the narrowest window. Together they take 15 s to read.
+#[test]
+#[should_panic(expected = "known-11")]
+fn calls_that_are_slow_to_read_are_answered_or_declined_within_10_s() {
+    let fixture = Fixture::secure(1, &[]);
+    let mut sockets = Vec::from_iter((0..10).map(|player| fixture.player(&format!("player{player}"))));
+    let began = Instant::now();
+    for socket in &mut sockets {
+        let mut call = socket.prepare("/", "drone", json!({"ms": 50}));
+        let calls = (0..30).map(|client| {
+            call["client"] = client.to_string().into();
+            call.clone()
+        });
+        socket.send(&calls.collect());
+    }
+    let replies = sockets
+        .iter_mut()
+        .flat_map(|socket| std::iter::from_fn(|| socket.next()).filter(|message| message["op"] == "reply").take(30));
+    let (count, took) = (replies.count(), began.elapsed());
+    assert!(count == 300 && took < Duration::from_secs(10), "known-11: {count} replies after {took:?}");
+}
+
+/// Sends a call to a lone node, and again each time that it has ended and been started anew. False if it is answered.
+fn ends_its_node_twice(mut fixture: Fixture, connect: impl Fn(&Fixture) -> Socket, event: &str, args: Value) -> bool {
+    let call = connect(&fixture).prepare("/", event, args);
+    (0..2).all(|_| {
+        let has_ended = connect(&fixture).settle(&call).is_none();
+        if has_ended {
+            eventually("the node to end", || !fixture.cluster.take_exits().is_empty());
+            fixture.cluster.restart(0).unwrap();
+        }
+        has_ended
+    })
+}
+
+#[test]
+#[should_panic(expected = "features-7")]
+fn a_handler_that_gets_its_node_killed_does_so_only_once() {
+    let connect = |fixture: &Fixture| fixture.socket(0, "c");
+    assert!(!ends_its_node_twice(Fixture::insecure(1), connect, "perish", json!({})), "features-7: it was run again");
+}
+
+#[test]
+#[should_panic(expected = "features-7")]
+fn an_access_rule_that_overflows_its_stack_ends_its_node_only_once() {
+    let (fixture, connect) = (Fixture::secure(1, &[]), |fixture: &Fixture| fixture.player("mallory"));
+    assert!(!ends_its_node_twice(fixture, connect, "petition", json!({"levels": ENDLESS})), "features-7: twice");
+}
+
+#[test]
+#[should_panic(expected = "features-7")]
+fn a_timer_that_overflows_its_stack_stops_its_node_only_once() {
+    let fixture = Fixture::secure(1, &["--retry-window", "10"]);
+    let mut socket = fixture.socket(0, "c");
+    let call = socket.prepare("/", "descend_later", json!({"levels": ENDLESS}));
+    // The timer may stop the node before the answer has left.
+    socket.settle(&call);
+    let began = Instant::now();
+    while began.elapsed() < 2 * PATIENCE {
+        assert!(fixture.log(0).matches("overflowed its stack").count() < 2, "features-7: again after the retry window");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }
 
 fn parked_tasks(fixture: &Fixture) -> Vec<Value> {
@@ -132,7 +219,7 @@ fn parked_tasks(fixture: &Fixture) -> Vec<Value> {
 #[test]
 fn a_task_that_overflows_its_stack_stops_only_one_node_and_is_parked() {
     let mut fixture = Fixture::secure(5, &[]);
-    let start = fixture.socket(0, "digger").prepare("/", "start_digging", json!({"levels": 1_u64 << 40}));
+    let start = fixture.socket(0, "digger").prepare("/", "start_digging", json!({"levels": ENDLESS}));
     assert_eq!(retry_everywhere(&fixture, &start)["ok"], json!({}));
     eventually("the task to be parked", || parked_tasks(&fixture).len() == 1);
     fixture.cluster.await_health().unwrap();

@@ -2,6 +2,8 @@
 
 use std::cell::Cell;
 
+use loom_protocol::Rejection;
+
 use super::*;
 use crate::standalone::shard::Pages;
 use crate::state::{Damaged, SomeKeys};
@@ -47,26 +49,24 @@ fn fail_over(world: &mut Standalone) -> Rc<Cell<usize>> {
     listed
 }
 
-/// Has the root send follow-ups to so many contexts, and answers each after `delay`. Returns how many were answered in
-/// time, and the most that were on their way at once.
-fn scatter(receivers: u32, delay: Duration) -> (usize, usize) {
+/// A world whose root has been sent this event, and whose follow-ups the test is to answer.
+fn sender(event: &str, count: u32) -> Standalone {
     let mut world = world();
     settle(&mut world);
     fail_over(&mut world);
     let at = world.now.unix_ms;
-    let call = Call {
-        client: "c".into(),
-        seq: 1,
-        at,
-        ack: 0,
-        to: Path::root(),
-        event: "scatter".into(),
-        args: args(&receivers),
-    };
+    let call =
+        Call { client: "c".into(), seq: 1, at, ack: 0, to: Path::root(), event: event.into(), args: args(&count) };
     let (id, purpose, caller) = (RequestId(1), Purpose::Event, player());
     let request = Request { id, purpose, caller, call, home: None, after: None, arrived_ms: at, number: None };
     world.shards[0].engine.handle(world.now, Incoming::Gateway(GATEWAY, FromGateway::Request(Rc::new(request))));
+    world
+}
 
+/// Has the root send follow-ups to so many contexts, and answers each after `delay`. Returns how many were answered in
+/// time, and the most that were on their way at once.
+fn scatter(receivers: u32, delay: Duration) -> (usize, usize) {
+    let mut world = sender("scatter", receivers);
     let (mut on_the_way, mut most, mut released) = (VecDeque::new(), 0, 0);
     for _ in 0..3000 {
         for message in settle(&mut world) {
@@ -100,6 +100,49 @@ fn follow_ups_end_though_every_answer_comes_after_their_timeout() {
 fn a_wide_fan_out_leaves_a_part_at_a_time() {
     let (ended, most_at_once) = scatter(20_000, Duration::from_millis(20));
     assert!(ended == 20_000 && most_at_once <= 1024, "{ended} ended, and {most_at_once} were sent at once");
+}
+
+fn follow_ups_sent(world: &mut Standalone) -> Vec<Rc<Request>> {
+    let follow_up = |message| match message {
+        Outgoing::Shard(_, BetweenShards::FollowUp(request)) => Some(request),
+        _ => None,
+    };
+    settle(world).into_iter().filter_map(follow_up).collect()
+}
+
+fn answer(world: &mut Standalone, request: &Request, outcome: Outcome) {
+    let message = BetweenShards::FollowUpResponse(request.id, Response::Done(outcome));
+    world.shards[0].engine.handle(world.now, Incoming::Shard(ROOT_SHARD, message));
+}
+
+#[test]
+fn large_follow_ups_that_are_redirected_together_are_spread_over_entries_and_keep_their_order() {
+    let (mut world, mut sent) = (sender("heap", 60), Vec::new());
+    let moved_to: Path = "/kind:1".parse().unwrap();
+    let rejection = Rejection { moved_to: Some(moved_to.clone()), ..Rejection::new("loom.redirected", "1.1.") };
+    let redirect = Outcome::Rejected(Stamp::default(), rejection.into());
+    // The first answer comes last, so that all are acted on at once.
+    for _ in 0..60 {
+        for request in follow_ups_sent(&mut world) {
+            if !sent.is_empty() {
+                answer(&mut world, &request, redirect.clone());
+            }
+            sent.push(request);
+        }
+    }
+    assert_eq!(sent.len(), 60);
+    answer(&mut world, &sent[0], redirect);
+    world.shards[0].engine.work(world.now, true);
+    assert!(world.shards[0].engine.unsealed().unwrap() < 32 << 20);
+
+    let mut arrived = Vec::new();
+    for _ in 0..60 {
+        for request in follow_ups_sent(&mut world) {
+            answer(&mut world, &request, Outcome::Ok(Stamp::default(), args(&())));
+            arrived.push((request.call.to.clone(), request.call.seq));
+        }
+    }
+    assert_eq!(arrived, Vec::from_iter(sent.iter().map(|request| (moved_to.clone(), request.call.seq))));
 }
 
 /// Lets the new leader catch up with the clock, and returns how many events that took.

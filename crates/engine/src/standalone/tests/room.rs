@@ -181,3 +181,22 @@ fn the_tasks_that_timers_start_are_bounded_too() {
     let tasks = world.shards[0].engine.open_tasks();
     assert!(tasks <= 20, "known-3: {tasks} tasks in a room for 20");
 }
+
+#[test]
+fn a_destructor_that_finds_no_room_for_its_task_has_its_call_refused() {
+    struct Order<'a>(&'a Scope);
+
+    impl Drop for Order<'_> {
+        fn drop(&mut self) {
+            self.0.start_task("task", &[]);
+        }
+    }
+
+    let mut world = world_in(Layout::Together, |scope, _, _| {
+        let _orders = [Order(scope), Order(scope)];
+    });
+    give_room_for_tasks(&mut world, 8);
+    let mut outcomes = (0..100).map(|_| world.call(&player(), &Path::root(), "order", args(&0)));
+    let refusal = outcomes.find(|outcome| !matches!(outcome, Outcome::Ok(..)));
+    assert!(matches!(&refusal, Some(Outcome::Error(error)) if error.code.is_retryable()), "{refusal:?}");
+}
