@@ -18,3 +18,8 @@ beneath it, and a random model of the maps found such a circle in 2 of 24,000 ru
 shard's election if it is silent, since its map no longer has the entry by which to pass it.
 
 **What remains.** Only the last holder's entry goes. One stays at each earlier holder of a context that moved more than once or had parts elsewhere, where `Absorbed` is lost in a failover, and for a deleted owner at the shards that had its `Apart` children.
+`an_address_that_returns_from_a_second_shard_leaves_no_entry` is expected to fail.
+
+**A second opinion.** The random model of salvages was given `Absorbed` too, and found a circle of redirects that never ends. The target is salvaged, and forgets the root into which it took the address. It learns the way on from the
+entries that its survey shows. A late `Absorbed` then points the source at that forgotten root. So a shard now absorbs no entry that a survey may have seen: none from before the last survey, or from an earlier term. That leaves
+one more entry where the source fails over just after such a move. Test: `that_also_holds_if_entries_are_absorbed_before_or_after_a_salvage`. No path ever had two owners.

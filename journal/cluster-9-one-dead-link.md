@@ -15,3 +15,6 @@ No answer rests on this, since packets could already be lost, repeated and reord
 **Cost.** Three more kinds of envelope, within peer protocol 7. The first event over a dead link waits for about half a second, as does the next after 10 s without any.
 
 **What remains.** Only the log tells of a detour. Raft, gossip and operators' queries take none, and two nodes that no third can reach both of still can't work together.
+
+**A second opinion.** Nothing broke. Only a node of the same cluster is relayed for, and the node in between names the sender itself. A relayed packet can't hold another, so none goes round in a circle, and it can't
+carry Raft or control messages. A numbered sending that comes twice or late is `Misnumbered`, as before. A new script has several lanes, clients at both ends and repeated packets. Refused connections and packets in pieces were only read.

@@ -29,3 +29,6 @@ just as it got the cell, and no event of over 3 s could ever end.
 
 **What remains.** The cell still serves one event in two commits, so clients that never give up wait for the backlog. Events whose hot cell is at their own
 home, and is read before a call and written after it, are declined in the same way but form no line.
+
+**A second opinion.** No way was found to apply a declined call. A new script has a crowd amid repeated packets, while the coordinator or a callee fails. Moves were only read. A job may now also be declined with a sending that has no number, but the gateway holds such a call to be in doubt, or it is a direct call, which no
+link can repeat. Copies that have joined one job are declined together, and a copy that is still queued is not declined. A `CrowdedOut` for an earlier attempt, or after the final answer, is ignored.

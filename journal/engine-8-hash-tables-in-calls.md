@@ -19,3 +19,7 @@
 
 **What remains.** A table under `#[serde(flatten)]`, directly inside an internally tagged enum, or of a type with another name is not sorted. Nor can the calls that a handler makes while it iterates over a table be.
 Across shards such an event is now rejected unless it gets through by chance, while on one shard it commits.
+Two tests in `determinism.rs` are expected to fail: one with a flattened table, and one that calls while it iterates.
+
+**A second opinion.** A slice has no name of its own, so a slice whose items are or begin with hash tables, such as `Box<[HashSet<u32>]>`, passed for a table and was sorted. The check that arguments come back unchanged then rejected
+the event, in every placement. Slices now keep their order (`a_slice_of_hash_tables_keeps_its_order`). By reading, no false verdict was found: what a run peeks at without an access only decides whether it passes a limit.

@@ -287,15 +287,33 @@ mod tests {
 
     #[test]
     fn whatever_moves_any_shards_forget_each_path_has_one_owner_and_can_be_reached() {
+        check_salvages(false);
+    }
+
+    #[test]
+    fn that_also_holds_if_entries_are_absorbed_before_or_after_a_salvage() {
+        check_salvages(true);
+    }
+
+    fn check_salvages(absorbs: bool) {
         let paths = PATHS.map(|path| path.parse::<Path>().unwrap());
         for seed in 0..5000 {
             let (mut random, mut maps, mut epoch) = (Random(seed), founded(), 0);
-            let mut history = Vec::new();
+            let (mut history, mut under_way) = (Vec::new(), Vec::new());
             for _ in 0..3 {
                 for _ in 0..random.below(25) {
                     history.push(maps.iter().map(routes_of).collect::<Vec<_>>());
                     epoch += 1;
-                    move_any(&mut maps, &paths, epoch, &mut random);
+                    let owners = paths.each_ref().map(|path| owner(&maps, path));
+                    if let Some(route) = move_any(&mut maps, &paths, epoch, &mut random).filter(|_| absorbs) {
+                        let into = maps[route.shard.0 as usize].route(&route.prefix).unwrap().clone();
+                        let source = owners[paths.iter().position(|path| *path == route.prefix).unwrap()];
+                        under_way.extend((into.prefix != route.prefix).then_some((source, route, into)));
+                    }
+                    for (source, route, into) in under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0) {
+                        maps[source].absorb(&route, into, &mut Default::default());
+                        assert_all_in_reach(&maps, &paths, seed, &mut Random(seed));
+                    }
                 }
                 let owners = paths.each_ref().map(|path| owner(&maps, path));
                 let mut salvaged: BTreeSet<usize> = (0..maps.len()).filter(|_| random.below(3) == 0).collect();
@@ -311,6 +329,7 @@ mod tests {
                     let reports = others.map(|shard| (ShardId(shard as u64), report(shard))).collect();
                     epoch += 1;
                     maps[me] = true_map(&maps[me], ShardId(me as u64), &reports, epoch);
+                    maps.iter_mut().for_each(|map| map.note_survey(epoch));
                 }
                 for (path, before) in paths.iter().zip(owners) {
                     assert!(owner(&maps, path) == before || !spared.contains(&before), "seed {seed}: {path} was taken");

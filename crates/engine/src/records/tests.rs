@@ -473,6 +473,51 @@ fn an_ack_frees_the_floors_at_any_number_of_homes_and_their_calls_stay_expired()
     assert!(is_none_applied_again(&mut shard));
 }
 
+/// The floor is forgotten at the move's target while that waits for the decision. Its clock is then set back.
+#[test]
+fn a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move() {
+    use crate::expiry::{Expiry, Floor};
+    use crate::message::{AttemptId, BetweenShards, Offer, Resolution, Seal};
+
+    let (mut shard, source) = (roomy(), ShardId(0x200));
+    let (old, attempt) = (call("c", 1, 0, 0).to(1).at(START_MS), AttemptId { shard: source, term: Term(1), number: 1 });
+    let state = &mut *shard.engine.parts.core.state;
+    state.map.give(crate::Route { prefix: old.to.clone(), shard: source, epoch: 1 }, &mut state.log);
+    shard.settle();
+    let send = |shard: &mut Shard, message| {
+        shard.engine.handle(shard.now, Incoming::Shard(source, message));
+        shard.engine.work(shard.now, true);
+        std::mem::take(shard.engine.outbox())
+    };
+
+    let (prefix, eras) = (old.to.clone(), Default::default());
+    let offer = Offer { attempt, prefix, terms: Vec::new(), holes: Vec::new(), kinds: Vec::new(), eras };
+    let acceptance = send(&mut shard, BetweenShards::Offer(Box::new(offer))).into_iter().find_map(|it| match it {
+        Outgoing::Shard(_, BetweenShards::Accept(_, acceptance)) => acceptance.ok(),
+        _ => None,
+    });
+    let (mut expiry, floor) = (Expiry::default(), Floor { seq: 2, at: START_MS + 5000 });
+    [START_MS, floor.at].into_iter().for_each(|at| expiry.note_call(at));
+    let chunk = crate::message::Chunk {
+        attempt,
+        acceptance: acceptance.unwrap(),
+        number: 0,
+        batch: Default::default(),
+        seal: Some(Seal { expiry, contexts: 0, dead_letters: 0, charges: Vec::new() }),
+        floors: vec![(super::client_key(&old.caller, "c").to_vec().into(), floor)],
+    };
+    send(&mut shard, BetweenShards::Chunk(Box::new(chunk)));
+    shard.wait(3 * WINDOW);
+    let stamp = Some(Stamp { clock: 2, shard: source.0 });
+    send(&mut shard, BetweenShards::Resolve(Box::new(Resolution { attempt, stamp, apply: Vec::new() })));
+    shard.settle();
+
+    shard.now.unix_ms = floor.at;
+    shard.fail_over();
+    let outcome = shard.call(old);
+    assert!(has_code(&outcome, ErrorCode::Expired), "{outcome:?}");
+}
+
 #[test]
 fn a_new_leader_finds_the_records_that_an_ack_frees_at_other_homes() {
     let mut shard = cramped();

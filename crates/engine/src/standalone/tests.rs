@@ -7,6 +7,7 @@ mod large_views;
 mod limits_of_a_context;
 mod mirrors;
 mod outputs;
+mod restored_floors;
 mod room;
 mod snapshot_reads;
 

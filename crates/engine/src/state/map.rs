@@ -23,6 +23,8 @@ pub(crate) struct Map {
     pub(crate) version: u32,
     /// How often an entry has been set or removed.
     changes: u64,
+    /// No entry up to this epoch is [absorbed](Self::absorb).
+    kept_up_to: u64,
 }
 
 /// A shard's committed map. Any copy can tell it, so that finding a context never waits for an election elsewhere.
@@ -38,7 +40,7 @@ impl Map {
     /// The map of the shard `me` that has these entries.
     pub(crate) fn of(me: ShardId, routes: &[Route]) -> Self {
         let routes = routes.iter().map(|route| (route.prefix.clone(), route.clone())).collect();
-        Self { me, routes, version: 0, changes: 0 }
+        Self { me, routes, version: 0, changes: 0, kept_up_to: 0 }
     }
 
     /// Takes the entries of `other` in place of its own, after a salvage.
@@ -150,13 +152,19 @@ impl Map {
         let has_changed = self.routes.get(&route.prefix) != Some(route)
             || known.as_ref().is_some_and(|known| known.epoch > route.epoch)
             || self.owns(&into.prefix);
-        if has_others || has_changed {
+        if has_others || has_changed || route.epoch <= self.kept_up_to {
             return;
         }
         self.remove(&route.prefix, log);
         if known.as_ref() != Some(&into) {
             self.set(into, log);
         }
+    }
+
+    /// A salvaged shard may have surveyed this map at `clock`. It may have forgotten what it had absorbed, and then knows
+    /// the way on only from the entries that it was shown.
+    pub(crate) fn note_survey(&mut self, clock: u64) {
+        self.kept_up_to = clock;
     }
 
     fn owns_parent(&self, path: &Path) -> bool {
@@ -208,7 +216,7 @@ pub(crate) mod tests {
     }
 
     pub(crate) fn founded() -> Vec<Map> {
-        let empty = |shard| Map { me: ShardId(shard), routes: BTreeMap::new(), version: 0, changes: 0 };
+        let empty = |shard| Map::of(ShardId(shard), &[]);
         let mut maps: Vec<_> = (0..SHARDS).map(empty).collect();
         maps[0].take(&Subtree::whole(Path::root()), 0, &mut Log::default());
         maps
@@ -289,6 +297,32 @@ pub(crate) mod tests {
             }
         }
         assert!(dropped > 1000, "{dropped}");
+    }
+
+    /// Moves an address from the root's shard through these shards and back, where it is absorbed. Returns how many maps
+    /// still have an entry for it.
+    fn entries_left_after_stays_at(shards: &[usize]) -> usize {
+        let (mut maps, log, prefix) = (founded(), &mut Log::default(), PATHS[1].parse::<Path>().unwrap());
+        for (epoch, &to) in (1..).zip(shards.iter().chain(&[0])) {
+            let (from, route) = (owner(&maps, &prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
+            maps[from].give(route.clone(), log);
+            maps[to].take(&Subtree::whole(prefix.clone()), epoch, log);
+            if let Some(into) = maps[to].route(&prefix).filter(|into| into.prefix != prefix).cloned() {
+                maps[from].absorb(&route, into, log);
+            }
+        }
+        maps.iter().filter(|map| map.routes.contains_key(&prefix)).count()
+    }
+
+    #[test]
+    fn an_address_that_returns_from_one_shard_leaves_no_entry() {
+        assert_eq!(entries_left_after_stays_at(&[1]), 0);
+    }
+
+    #[test]
+    #[should_panic(expected = "cluster-10")]
+    fn an_address_that_returns_from_a_second_shard_leaves_no_entry() {
+        assert_eq!(entries_left_after_stays_at(&[1, 2]), 0, "cluster-10: its first holder keeps an entry");
     }
 
     #[test]

@@ -34,8 +34,30 @@ struct Manifest {
     order: Vec<u32>,
 }
 
+#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+struct Labels {
+    #[serde(flatten)]
+    all: HashMap<String, u32>,
+}
+
 #[loom::events]
 impl Port {
+    #[event]
+    fn stack(&self, layers: Box<[HashSet<u32>]>, crates: Box<[(u32, HashMap<String, u32>)]>) -> Vec<u32> {
+        self.ships.get_or_create(&crate::name("a")).stack(layers, crates)
+    }
+
+    #[event]
+    fn label(&self, labels: Labels) -> u32 {
+        self.ships.get_or_create(&crate::name("a")).label(labels)
+    }
+
+    #[event]
+    fn weigh_each(&self, weights: HashMap<String, u32>) -> u32 {
+        let ship = self.ships.get_or_create(&crate::name("a"));
+        weights.into_values().map(|weight| ship.weigh(weight)).sum()
+    }
+
     #[event]
     fn load(&self, manifest: Manifest) -> Vec<u32> {
         count_run();
@@ -56,6 +78,22 @@ impl Port {
 
 #[loom::events]
 impl Ship {
+    #[internal]
+    fn stack(&self, layers: Box<[HashSet<u32>]>, crates: Box<[(u32, HashMap<String, u32>)]>) -> Vec<u32> {
+        layers.into_iter().flatten().chain(crates.into_iter().map(|(number, _)| number)).collect()
+    }
+
+    #[internal]
+    fn label(&self, labels: Labels) -> u32 {
+        labels.all.values().sum()
+    }
+
+    #[internal]
+    fn weigh(&self, weight: u32) -> u32 {
+        self.cargo.set(vec![weight]);
+        weight
+    }
+
     #[internal]
     fn load(&self, manifest: Manifest) -> Vec<u32> {
         self.cargo.set([manifest.order, vec![manifest.holds.values().flatten().sum()]].concat());
@@ -78,4 +116,36 @@ fn an_event_that_calls_differently_in_every_run_is_rejected() {
     let declined = format!("{:?}", port.call("/", "load_at_random", json!({})).unwrap_err());
     assert!(declined.contains("handler_failed") && declined.contains("not deterministic"), "{declined}");
     assert_eq!(port.root().traces(), (0, false));
+}
+
+#[test]
+fn a_slice_of_hash_tables_keeps_its_order() {
+    for port in [Sandbox::<Port>::together(), Sandbox::new()] {
+        let stacked =
+            port.call("/", "stack", json!({"layers": [[3], [1], [2]], "crates": [[6, {}], [4, {}], [5, {}]]}));
+        assert_eq!(stacked.unwrap(), json!([3, 1, 2, 6, 4, 5]));
+    }
+}
+
+/// Gives an event a table of 40 entries, as its argument `name`. It must commit on one shard, and should on several.
+fn check_in_every_placement(event: &str, name: &str) {
+    let table: HashMap<_, u32> = (0..40).map(|entry| (format!("e{entry}"), entry)).collect();
+    assert_eq!(Sandbox::<Port>::together().call("/", event, json!({name: table})).unwrap(), json!(780));
+    match Sandbox::<Port>::new().call("/", event, json!({name: table})) {
+        Ok(sum) => assert_eq!(sum, json!(780)),
+        Err(declined) if declined.message.contains("not deterministic") => panic!("engine-8: {declined:?}"),
+        Err(declined) => panic!("{declined:?}"),
+    }
+}
+
+#[test]
+#[should_panic(expected = "engine-8")]
+fn a_flattened_hash_table_can_be_passed_to_another_shard() {
+    check_in_every_placement("label", "labels");
+}
+
+#[test]
+#[should_panic(expected = "engine-8")]
+fn another_shard_can_be_called_for_each_entry_of_a_hash_table() {
+    check_in_every_placement("weigh_each", "weights");
 }

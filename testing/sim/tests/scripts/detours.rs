@@ -1,6 +1,6 @@
 //! The link between two nodes is down, and all others work.
 
-use loom_sim::Shape;
+use loom_sim::{Shape, Weather};
 
 use crate::stage::*;
 
@@ -51,5 +51,22 @@ fn a_detour_goes_another_way_when_it_is_cut_too_and_ends_when_the_link_is_mended
     stage.cluster.record(|packet| packet.from == FIRST && packet.to == SECOND && is_between_shards(packet));
     travel_there_and_back(&mut stage, 100)?;
     assert!(!stage.cluster.take_recorded().is_empty());
+    stage.finish()
+}
+
+#[test]
+fn every_lane_finds_its_detour_and_repeats_on_it_change_no_answer() -> Verdict {
+    let mut stage = stage_in(&Shape { lanes: vec![2, 3, 2, 1, 3, 1, 2], ..Shape::of(7) })?;
+    stage.cluster.set_cut(FIRST, SECOND, true);
+    stage.cluster.set_cut(SECOND, FIRST, true);
+    stage.cluster.set_weather(Weather { duplication: 200, longest_delay: ms(50), ..Weather::default() });
+    let mut events = Vec::new();
+    for (node, player, room) in [(FIRST, 1, 1), (SECOND, 6, 0)].repeat(4) {
+        let client = stage.add_client(Some(node));
+        events.extend((0..10).map(|_| stage.submit(client, walk(player, room))));
+    }
+    travel_there_and_back(&mut stage, 3000)?;
+    stage.run_for(ms(5000))?;
+    assert!(events.iter().all(|&event| stage.outcome(event).is_some_and(committed)));
     stage.finish()
 }

@@ -2,7 +2,7 @@
 
 use loom_protocol::Outcome;
 use loom_sim::workloads::{Grove, GroveEvent, Step};
-use loom_sim::{EventHandle, Shape, Simulation, Violation};
+use loom_sim::{EventHandle, Shape, Simulation, Violation, Weather};
 
 use crate::stage::*;
 
@@ -86,4 +86,30 @@ fn a_crowd_that_never_gives_up_is_served_at_the_pace_of_the_cell() -> Verdict {
     grove.run_for(ms(30_000))?;
     assert_eq!(count_committed(&grove, &events), events.len());
     grove.finish()
+}
+
+/// The replay leaves out what was given up, so it fails if any of that was applied.
+#[test]
+fn what_is_declined_is_never_applied_amid_repeats_and_a_failover() -> Verdict {
+    for (failing, step) in [(0, call("b", Step::Mix(1))), (1, call("b", call("c", Step::Mix(1))))] {
+        let mut grove = grove()?;
+        grove.cluster.set_weather(Weather { duplication: 50, longest_delay: ms(500), ..Weather::default() });
+        let mut events = Vec::new();
+        for _ in 0..1500 {
+            let client = grove.add_client(Some(GATEWAY));
+            grove.give_up_when_declined(client);
+            events.push(grove.submit(client, GroveEvent::Run(path(TOP), vec![Step::Add(1), step.clone()])));
+            grove.run_for(ms(1))?;
+        }
+        // Calls are declined from 3 s on. One whose first sending was repeated is in doubt, and is never given up.
+        grove.run_for(ms(2400))?;
+        grove.cluster.kill(failing);
+        grove.run_for(ms(2000))?;
+        grove.cluster.start(failing);
+        grove.run_for(ms(10_000))?;
+        grove.finish()?;
+        let committed = count_committed(&grove, &events);
+        assert!((1..events.len()).contains(&committed), "{committed} committed after node {failing} failed");
+    }
+    Ok(())
 }

@@ -179,12 +179,22 @@ fn an_ack_frees_records_that_have_arrived_at_another_home() -> Verdict {
 }
 
 #[test]
+fn an_ack_frees_a_client_that_has_called_few_addresses() -> Verdict {
+    call_and_repeat_after_a_move(3)
+}
+
+#[test]
 fn an_ack_frees_a_client_that_has_called_many_addresses_and_its_calls_stay_expired_when_those_move() -> Verdict {
+    call_and_repeat_after_a_move(60)
+}
+
+/// A client that acknowledges all it can makes sixty calls to so many addresses, where forty records fit.
+fn call_and_repeat_after_a_move(addresses: u32) -> Verdict {
     let mut shape = loom_sim::Shape::of(7);
     shape.tuning.records.server_bytes = 40 * 256;
     let mut stage = stage_in(&shape)?;
     let client = stage.add_client(Some(GATEWAY));
-    let calls: Vec<_> = (0..60).map(|call| stage.submit(client, look(100 + call))).collect();
+    let calls: Vec<_> = (0..60).map(|call| stage.submit(client, look(100 + call % addresses))).collect();
     stage.run_for(ms(10_000))?;
     assert!(calls.iter().all(|&call| stage.outcome(call).is_some()));
 
