@@ -20,3 +20,12 @@ If a further voter is down, the shard waits until that is back or the full disk 
 
 ## Cost
 A snapshot that is under way is interrupted by the new term. No format has changed.
+
+## A second opinion
+Reading found no lost write, second leader or stale read. The election keeps every rule, a voter that restarts ends it, and no commit or answer rests on the lease.
+
+But if one voter's flushes took 450 ms, the shard held elections for ever, some 80 terms in a minute, and committed nothing. The candidate gave up before the slow vote came, and the three trusted replicas
+then won an ordinary election, which reset every back-off. Now a leader that is blocked says so in its heartbeats (`Succession::Recovery`, under peer protocol 7), and it and its followers give the election six
+election timeouts. `one_recovery_election_lets_replicas_rejoin_past_a_full_follower_though_flushes_are_slow` fails without that.
+
+If such a leader falls silent, its followers now campaign after 3 s, and not 0.6 s. A voter that answers but takes over 3 s to flush its vote still makes each try fail, by reading, and the next comes about 4 s later.

@@ -19,3 +19,7 @@ The back-off ends at 4 to 6 s, so with flushes of a second or more an election t
 
 ## Cost
 After several failed tries, the next may come up to 6 s later.
+
+## A second opinion
+The new term had another way to overtake the request. If two replicas were still trusted, the one with the shorter log kept asking for pre-votes, and the candidate's refusal carried its term. With flushes of 450 ms
+no election succeeded in a minute. A candidate now answers no such question while its request waits. `a_recovery_election_on_slow_disks_succeeds_though_a_trusted_replica_keeps_asking_for_pre_votes` fails without that.

@@ -171,6 +171,8 @@ pub(crate) enum Succession {
     Successor,
     /// It is about to be handed the lead, and gets ready now.
     Transferee,
+    /// The leader means to succeed itself by a recovery election, for which every replica is to leave it time.
+    Recovery,
 }
 
 impl Append {

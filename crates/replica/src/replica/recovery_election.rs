@@ -9,7 +9,7 @@ use loom_units::{LogIndex, Moment, NodeId, Term};
 
 use super::{Lifecycle, Replica};
 use crate::log::{FOUNDING, Position};
-use crate::message::{Body, Status};
+use crate::message::{Body, Status, Succession};
 use crate::outbox::LastStatus;
 use crate::saved::Contents;
 use crate::{RecoveryElectionView, RecoveryStatus, payload};
@@ -173,9 +173,14 @@ impl Replica {
         }
     }
 
+    /// Whether this candidate's request for recovery votes waits for a flush. It says nothing else meanwhile, since a vote is
+    /// granted only for a term above the voter's, and any message would raise that.
+    pub(super) fn is_recovery_term_untold(&self) -> bool {
+        self.campaign.recovery_election.is_some() && self.outbox.awaits_flush()
+    }
+
     pub(super) fn send_status(&mut self, to: NodeId, asks: bool) {
-        // The new term must not arrive before the request for a vote, which is granted only for a term above the voter's.
-        if self.campaign.recovery_election.is_some() && self.outbox.awaits_flush() {
+        if self.is_recovery_term_untold() {
             return;
         }
         let status = Status {
@@ -340,7 +345,7 @@ impl Replica {
             stale += usize::from(self.outbox.recovery_status_of(peer.node) == Some(RecoveryStatus::Stale));
         }
         let (with_room, quorum) = (self.members.voters.len() - held_up, self.members.quorum());
-        with_room >= quorum && with_room - fenced < quorum && stale <= self.members.tolerance()
+        held_up > 0 && with_room >= quorum && with_room - fenced < quorum && stale <= self.members.tolerance()
     }
 
     /// A leader ends its term with a recovery election that names every voter. Its followers vote at once.
@@ -348,6 +353,7 @@ impl Replica {
         if self.is_ready_to_campaign() {
             let named: Vec<_> = self.members.voters.iter().copied().filter(|&node| node != self.host.node).collect();
             self.become_follower(now, self.term());
+            self.campaign.succession = Succession::Recovery;
             self.hold_recovery_election(now, RecoveryElection { awaited: named.clone(), named, accepts_loss: false });
         }
     }

@@ -144,3 +144,31 @@ fn a_disk_that_fails_every_write_holds_up_no_recovery_election() {
     world.nodes[4].is_full = true;
     assert!(writes_after_a_reboot(world), "raft-5: four sound replicas confirm nothing");
 }
+
+#[test]
+fn one_recovery_election_lets_replicas_rejoin_past_a_full_follower_though_flushes_are_slow() {
+    for (full, rebooted) in [(&[4][..], &[2, 3][..]), (&[3, 4], &[2])] {
+        for slow in [&[0][..], &[2], &[4], &ALL] {
+            let mut world = World::five();
+            full.iter().for_each(|&node| world.use_up_disk(node, true));
+            world.write(100);
+            let term = world.view(0).term;
+            reboot(&mut world, rebooted);
+            slow.iter().for_each(|&node| world.nodes[node].flush_delay = 1800);
+            world.write(1);
+            assert_eq!(world.view(0).term, term.next());
+        }
+    }
+}
+
+#[test]
+fn followers_that_wait_for_their_leaders_recovery_election_go_on_without_it() {
+    let mut world = World::five();
+    world.use_up_disk(4, true);
+    world.write(100);
+    reboot(&mut world, &[2, 3]);
+    world.run_until("it stands", |world| world.leader().is_none());
+    world.power_off(0);
+    world.start(0);
+    world.write(1);
+}

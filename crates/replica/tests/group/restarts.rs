@@ -429,3 +429,14 @@ fn a_recovery_election_succeeds_though_each_flush_outlasts_a_round_of_statuses()
     ALL.into_iter().for_each(|node| world.nodes[node].flush_delay = 600);
     world.write(1);
 }
+
+#[test]
+fn a_recovery_election_on_slow_disks_succeeds_though_a_trusted_replica_keeps_asking_for_pre_votes() {
+    let mut world = World::five();
+    world.cut(&[1]);
+    world.write(100);
+    reboot(&mut world, &[2, 3, 4]);
+    world.cut(&[]);
+    ALL.into_iter().for_each(|node| world.nodes[node].flush_delay = 1200);
+    world.write(1);
+}
