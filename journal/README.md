@@ -154,6 +154,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [engine-8: an event that passed a `HashMap` to another shard never ended](engine-8-hash-tables-in-calls.md)
 - [engine-10, features-9: a counter that passed `i64::MAX` could not be read](engine-10-features-9-a-counter-that-wraps.md)
 - [engine-11: a call was refused as `expired`, and later applied](engine-11-expired-and-then-applied.md)
+- [entry-1, entry-2: an event's outcome could make its log entry larger than a packet](entry-1-entry-2-outcomes-too-large-for-a-packet.md)
 - [features-1: an old node erased a new member](features-1-old-node-erases-member.md)
 - [features-2: changing the `N` of a `Recent` overwrote its newest entries](features-2-recent-changes-size.md)
 - [features-3: a subtree that is restored into its own cluster](features-3-subtree-restored-in-place.md)
@@ -182,6 +183,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [gateway-9 and features-8 (d): a server could rewrite the directory of names](gateway-9-features-8-forged-relisting.md)
 - [gateway-10: two kinds of view could never be mirrored](gateway-10-views-that-never-began.md)
 - [health-1, health-2: the health checks passed at a node that was cut off, and with no machine to spare](health-1-health-2-checks-that-passed.md)
+- [json-1, json-2: a long key turned a value into `null`, and bindings mistyped integers of 128 bits](json-1-json-2-values-that-clients-misread.md)
 - [jwks-1, jwks-2: an unknown login key stopped a node, and `use` and `alg` were ignored](jwks-1-jwks-2-keys-of-a-login-service.md)
 - [known-2: a deep flood starved callers that keep no connection](known-2-a-flood-starves-http.md)
 - [known-3: many callers together had no bound](known-3-many-callers.md)

@@ -23,3 +23,6 @@ Two tests in `determinism.rs` are expected to fail: one with a flattened table, 
 
 **A second opinion.** A slice has no name of its own, so a slice whose items are or begin with hash tables, such as `Box<[HashSet<u32>]>`, passed for a table and was sorted. The check that arguments come back unchanged then rejected
 the event, in every placement. Slices now keep their order (`a_slice_of_hash_tables_keeps_its_order`). By reading, no false verdict was found: what a run peeks at without an access only decides whether it passes a limit.
+
+**By another route.** An `#[args]` struct was encoded as a whole, by the plain encoder, so its tables were not sorted and the event was rejected across shards. It now goes through `Arguments::whole`.
+`a_struct_of_all_the_arguments_can_take_hash_tables_to_another_shard` fails without that.

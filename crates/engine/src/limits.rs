@@ -10,6 +10,8 @@ pub const STATE_BYTES: usize = 128 << 20;
 /// the paths and names of its contexts and timers. Either takes about 100 bytes more for each context.
 /// Its result may take as many again.
 pub const EVENT_BYTES: usize = 64 << 20;
+/// The bytes of a rejection's message, which is logged like a result. A longer one is cut, and keeps its code.
+pub const REJECTION_BYTES: usize = 64 << 10;
 /// The reads, writes, calls and random numbers of one event. This also ends an endless loop that uses its context.
 pub const EVENT_STEPS: u32 = 5_000_000;
 /// A step counts once more for each so many bytes of its key, or of the path that it calls, since locks name those.
@@ -44,7 +46,7 @@ pub const TASKS: i128 = 100_000;
 /// The bytes of a task's input, and of its result. A task with a longer result is parked.
 pub const TASK_BYTES: usize = 1 << 20;
 /// The bytes of the tasks that one event parks by deleting their contexts. They don't count as [`EVENT_BYTES`], so that a
-/// context can be deleted though its state is full of tasks, each of which then gets a reason.
+/// context can be deleted though its state is full of tasks, each of which then gets a reason. The event's result counts here too.
 pub const DELETED_TASK_BYTES: usize = STATE_BYTES + (16 << 20);
 /// The bytes of the tasks that deleted contexts have left at one address. From here on no task can be started there,
 /// until an operator has retried or discarded some.

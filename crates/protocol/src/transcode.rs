@@ -9,8 +9,10 @@ use smallvec::SmallVec;
 use crate::json::{write_integer, write_string};
 use crate::message_pack::{SOME, Token, Tokens};
 
-/// A key that is not a string is written as JSON and then quoted. Keys within keys would double it at each level.
+/// A key that is not a string is written as JSON and then quoted. Keys within keys would double it at each level. So it
+/// may have so many bytes, or else so many for each byte of its MessagePack. No key without such keys in it needs more.
 const MAX_QUOTED_KEY_BYTES: usize = 1024;
+const MAX_KEY_GROWTH: usize = 8;
 
 /// An array or a map that has been opened.
 struct Container {
@@ -19,6 +21,8 @@ struct Container {
     items_left: u64,
     /// Where the current item begins in the output.
     item_start: usize,
+    /// How much of the input was left at that point.
+    input_left: usize,
 }
 
 /// Appends `input`, which must be exactly one value. After `None`, `out` ends in garbage.
@@ -40,12 +44,12 @@ pub(crate) fn write_as_json(input: &[u8], out: &mut Vec<u8>) -> Option<()> {
                 continue;
             }
             if container.is_map && container.items_left % 2 == 1 {
-                quote_key(container.item_start, out)?;
+                quote_key(container.item_start, container.input_left - input.bytes_left(), out)?;
                 out.push(b':');
             } else {
                 out.push(b',');
             }
-            container.item_start = out.len();
+            (container.item_start, container.input_left) = (out.len(), input.bytes_left());
             break;
         }
     }
@@ -73,8 +77,8 @@ fn write_head(input: &mut Tokens<'_>, out: &mut Vec<u8>) -> Option<Option<Contai
         Token::F64(number) => serde_json::to_writer(out, &number).ok()?,
         Token::Text(text) => write_string(str::from_utf8(text).ok()?, out),
         Token::Bytes(bytes) => serde_json::to_writer(out, bytes).ok()?,
-        Token::Array(length) => return Some(open_container(false, length, out)),
-        Token::Map(length) => return Some(open_container(true, length, out)),
+        Token::Array(length) => return Some(open_container(false, length, input, out)),
+        Token::Map(length) => return Some(open_container(true, length, input, out)),
         Token::Extension => return None,
     }
     Some(None)
@@ -89,20 +93,37 @@ fn name_of(number: f64) -> &'static str {
     }
 }
 
-fn open_container(is_map: bool, length: u32, out: &mut Vec<u8>) -> Option<Container> {
+fn open_container(is_map: bool, length: u32, input: &Tokens<'_>, out: &mut Vec<u8>) -> Option<Container> {
     if length == 0 {
         out.extend_from_slice(if is_map { b"{}" } else { b"[]" });
         return None;
     }
     out.push(if is_map { b'{' } else { b'[' });
-    Some(Container { is_map, items_left: u64::from(length) << u8::from(is_map), item_start: out.len() })
+    let items_left = u64::from(length) << u8::from(is_map);
+    Some(Container { is_map, items_left, item_start: out.len(), input_left: input.bytes_left() })
 }
 
-fn quote_key(start: usize, out: &mut Vec<u8>) -> Option<()> {
+fn quote_key(start: usize, input_bytes: usize, out: &mut Vec<u8>) -> Option<()> {
     if out[start] != b'"' {
         let key = SmallVec::<[u8; 32]>::from_slice(&out[start..]);
         out.truncate(start);
-        write_string(str::from_utf8(&key).ok().filter(|key| key.len() <= MAX_QUOTED_KEY_BYTES)?, out);
+        let most = MAX_QUOTED_KEY_BYTES.max(input_bytes.saturating_mul(MAX_KEY_GROWTH));
+        write_string(str::from_utf8(&key).ok().filter(|key| key.len() <= most)?, out);
     }
     Some(())
+}
+
+#[test]
+fn a_long_key_that_is_no_string_is_written_but_keys_within_keys_are_bounded() {
+    use std::collections::BTreeMap;
+
+    let key = (7, "\u{1}".repeat(5000), vec![false; 5000]);
+    let (input, mut text) = (rmp_serde::to_vec(&BTreeMap::from([(&key, 1)])).unwrap(), Vec::new());
+    assert_eq!(write_as_json(&input, &mut text), Some(()));
+    let seen: BTreeMap<String, u32> = serde_json::from_slice(&text).unwrap();
+    assert!(seen == BTreeMap::from([(serde_json::to_string(&key).unwrap(), 1)]));
+
+    let (maps_as_keys, mut text) = ([[0x81; 100].as_slice(), &[0; 101]].concat(), Vec::new());
+    assert_eq!(write_as_json(&maps_as_keys, &mut text), None);
+    assert!(text.len() < 8 * MAX_QUOTED_KEY_BYTES);
 }

@@ -244,7 +244,6 @@ impl<'a> Writer<'a> {
                 "int8" | "uint8" | "int16" | "uint16" | "int32" => Codec::basic("int", "Int32"),
                 "uint32" => Codec::basic("uint", "UInt32"),
                 "uint" | "uint64" => Codec::basic("ulong", "UInt64"),
-                "int128" | "uint128" => Codec::json(),
                 _ => Codec::basic("long", "Int64"),
             },
             Type::Float => Codec::basic("double", "Double"),

@@ -235,6 +235,8 @@ impl Type {
         match kind {
             "null" => Self::Null,
             "boolean" => Self::Boolean,
+            // A client sends one of these as a number, and gets it as an array of sixteen bytes.
+            "integer" if matches!(schema["format"].as_str(), Some("int128" | "uint128")) => Self::Any,
             "integer" => Self::Integer(text(&schema["format"])),
             "number" => Self::Float,
             "string" => Self::String,

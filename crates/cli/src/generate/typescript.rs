@@ -108,6 +108,7 @@ fn json_schema_becomes_typescript() {
     let cases = [
         (json!(true), "unknown"),
         (json!({"type": ["integer", "null"]}), "number | null"),
+        (json!({"type": "integer", "format": "uint128"}), "unknown"),
         (json!({"type": "string", "enum": ["a", "b"]}), r#""a" | "b""#),
         (json!({"type": "array", "items": {"anyOf": [{"$ref": "#/$defs/A-B"}, {"type": "null"}]}}), "(A_B | null)[]"),
         (json!({"type": "array", "prefixItems": [{"type": "string"}, {"type": "boolean"}]}), "[string, boolean]"),

@@ -65,6 +65,12 @@ impl Port {
     }
 
     #[event]
+    fn load_whole(&self, #[args] manifest: Manifest) -> Vec<u32> {
+        count_run();
+        self.ships.get_or_create(&crate::name("a")).load_whole(manifest)
+    }
+
+    #[event]
     fn load_at_random(&self) -> Vec<u32> {
         self.sailed.add(1);
         self.ships.get_or_create(&crate::name("a")).load(Manifest { holds: HashMap::new(), order: vec![count_run()] })
@@ -99,6 +105,11 @@ impl Ship {
         self.cargo.set([manifest.order, vec![manifest.holds.values().flatten().sum()]].concat());
         self.cargo.get()
     }
+
+    #[internal]
+    fn load_whole(&self, #[args] manifest: Manifest) -> Vec<u32> {
+        self.load(manifest)
+    }
 }
 
 #[test]
@@ -106,6 +117,15 @@ fn hash_tables_can_be_passed_to_another_shard_and_lists_keep_their_order() {
     let holds: HashMap<_, Vec<u32>> = (0..20).map(|hold| (format!("h{hold}"), (0..20).collect())).collect();
     for port in [Sandbox::<Port>::together(), Sandbox::new()] {
         let loaded = port.call("/", "load", json!({"manifest": {"holds": holds, "order": [3, 1, 2]}}));
+        assert_eq!(loaded.unwrap(), json!([3, 1, 2, 3800]));
+    }
+}
+
+#[test]
+fn a_struct_of_all_the_arguments_can_take_hash_tables_to_another_shard() {
+    let holds: HashMap<_, Vec<u32>> = (0..20).map(|hold| (format!("h{hold}"), (0..20).collect())).collect();
+    for port in [Sandbox::<Port>::together(), Sandbox::new()] {
+        let loaded = port.call("/", "load_whole", json!({"holds": holds, "order": [3, 1, 2]}));
         assert_eq!(loaded.unwrap(), json!([3, 1, 2, 3800]));
     }
 }

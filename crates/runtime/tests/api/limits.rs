@@ -31,6 +31,17 @@ impl Library {
     fn search(&self, times: u32, key_bytes: usize) -> u32 {
         self.shelves.get(&crate::name("only")).unwrap().look_up(times, "x".repeat(key_bytes))
     }
+
+    #[event]
+    fn borrow(&self, letters: usize, panics: bool) -> Result<(), Missing> {
+        self.shelves.get(&crate::name("only")).unwrap().lend(letters, panics)
+    }
+}
+
+#[loom::refusal]
+enum Missing {
+    /// there is no {title}
+    Book { title: String },
 }
 
 #[loom::events]
@@ -43,6 +54,12 @@ impl Shelf {
     #[internal]
     fn look_up(&self, times: u32, title: String) -> u32 {
         (0..times).filter_map(|_| self.books.get(&title)).sum()
+    }
+
+    #[internal]
+    fn lend(&self, letters: usize, panics: bool) -> Result<(), Missing> {
+        let title = "€".repeat(letters);
+        if panics { std::panic::resume_unwind(Box::new(title)) } else { Err(Missing::Book { title }) }
     }
 }
 
@@ -85,4 +102,18 @@ fn a_sequence_of_calls_is_limited_on_one_shard_too() {
     let exchange = |times| library.call("/", "exchange", json!({"times": times, "sent": 0, "returned": 1}));
     assert_eq!(exchange(CALLS_IN_SEQUENCE), Ok(json!(CALLS_IN_SEQUENCE)));
     assert_passed(exchange(CALLS_IN_SEQUENCE + 1), "CALLS_IN_SEQUENCE");
+}
+
+/// A rejection is logged with its call's retry record, and a panic's text may quote all of a context's state.
+#[test]
+fn a_long_message_of_a_rejection_is_cut_alike_in_every_placement() {
+    for panics in [false, true] {
+        let [together, apart] = [Sandbox::together(), Sandbox::new()]
+            .map(opened)
+            .map(|library| library.call("/", "borrow", json!({"letters": 1 << 20, "panics": panics})).unwrap_err());
+        assert_eq!(together.code, if panics { "handler_failed" } else { "book" });
+        let bytes = together.message.len();
+        assert!((63 << 10..=64 << 10).contains(&bytes), "the message has {bytes} bytes");
+        assert!(together == apart);
+    }
 }

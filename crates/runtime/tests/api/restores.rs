@@ -50,6 +50,12 @@ impl Land {
     }
 
     #[event]
+    fn raze_and_tell(&self, town: Name, bytes: usize) -> String {
+        self.towns.delete(&town);
+        "x".repeat(bytes)
+    }
+
+    #[event]
     fn raze(&self, town: Name) {
         self.towns.delete(&town);
     }
@@ -683,4 +689,17 @@ fn a_context_that_is_full_of_tasks_can_be_deleted() {
     let razed = world.call::<IgnoredAny>("/", "raze", json!({"town": "a"}));
     assert!(razed.is_ok(), "{razed:?}");
     assert!(world.shards.parked_tasks().len() >= 128 && world.shards.tries().is_empty());
+}
+
+/// The tasks, the handler's own writes and the result share one log entry, which must fit a packet.
+#[test]
+fn the_tasks_that_an_event_parks_leave_less_room_for_its_result() {
+    let mut world = World::with_towns(&["a"]);
+    for _ in 0..90 {
+        world.call::<IgnoredAny>("/town:a", "start_haul", json!({"bytes": 1_000_000})).unwrap();
+    }
+    let mut raze = |bytes: usize| world.outcome("/", "raze_and_tell", json!({"town": "a", "bytes": bytes}));
+    assert!(matches!(raze(63 << 20), Outcome::Rejected(_, why) if why.message.contains("DELETED_TASK_BYTES")));
+    assert!(matches!(raze(1 << 20), Outcome::Ok(..)));
+    assert_eq!(world.shards.parked_tasks().len(), 90);
 }
