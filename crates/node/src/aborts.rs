@@ -17,6 +17,9 @@ use std::time::Duration;
 
 use loom_engine::HandlerProbe;
 
+/// For each thread that runs the application's code. Handlers call each other down the tree, and a task must be able to decode
+/// whatever a handler could. Only what is touched takes memory.
+pub(crate) const STACK_BYTES: usize = 64 << 20;
 /// After an overflow, `abort` is called by the standard library's handler of SIGSEGV, whose own stack holds only one signal.
 const SIGNAL_STACK_BYTES: usize = 256 << 10;
 /// The thread may hold a lock that the watchdog needs, so after this long the abort takes its course.

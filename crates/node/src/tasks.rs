@@ -83,10 +83,7 @@ impl TaskExecutor {
         }
         let mut runtime = self.runtime.lock();
         if runtime.is_none() {
-            let mut builder = Builder::new_multi_thread();
-            builder.worker_threads(self.threads).max_blocking_threads(MAX_THREADS).thread_name("tasks").enable_all();
-            // `tokio` panics if it gets no thread.
-            *runtime = catch_unwind(AssertUnwindSafe(|| builder.build())).ok().and_then(Result::ok);
+            *runtime = start_threads(self.threads);
         }
         let Some(runtime) = &*runtime else {
             return report(shard, *task, TryEnding::failed("the node can't start a thread"), &lane);
@@ -105,6 +102,14 @@ impl Drop for TaskExecutor {
             runtime.shutdown_background();
         }
     }
+}
+
+fn start_threads(count: usize) -> Option<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(count).max_blocking_threads(MAX_THREADS).thread_name("tasks").enable_all();
+    builder.thread_stack_size(aborts::STACK_BYTES);
+    // `tokio` panics if it gets no thread.
+    catch_unwind(AssertUnwindSafe(|| builder.build())).ok()?.ok()
 }
 
 async fn run(shard: ShardId, task: TaskTry, fingerprint: u64, limit: &Limit, lane: &Inbox) {
@@ -137,4 +142,18 @@ fn report(shard: ShardId, task: TaskTry, ending: TryEnding, lane: &Inbox) {
         tracing::warn!(id = %task.id.task, kind = task.spec.name, why, skipped, "a try of a task failed");
     }
     lane.push(Input::TryEnded(shard, Box::new((task.id, ending))));
+}
+
+/// The address of a kind that owns its own is checked by one call for each segment, and a client's may have 260,000.
+#[test]
+fn a_try_has_as_much_stack_as_the_handler_that_started_it() {
+    fn descend(levels: usize) -> usize {
+        let frame = [0_u8; 1024];
+        let below = if levels == 0 { 0 } else { descend(levels - 1) };
+        below + std::hint::black_box(&frame).len()
+    }
+
+    let runtime = start_threads(MIN_THREADS).unwrap();
+    let used = runtime.block_on(runtime.spawn(async { block_in_place(|| descend(24 << 10)) }));
+    assert!(used.unwrap() > 24 << 20);
 }
