@@ -28,11 +28,11 @@ a subject can still fill its bound by using very many.
 ## A second opinion
 Two ways were found to apply an acknowledged call again. Both were shown by a test, and mended.
 - **A restore raised a backup's floors only on the shard that owned the top of their subtree.** An address beneath it that was on another shard already got neither a head nor a floor. The import now calls each such shard
-  (the built-in method `$floors`, within peer protocol 7), which does the same in turn, and it waits for moves that are frozen. Test: `a_restored_floor_holds_at_addresses_that_were_on_other_shards_already`. No test covers that wait.
+  (the built-in method `$expire`, within peer protocol 7), which does the same in turn, and it waits for moves that are frozen. Test: `a_restored_floor_holds_at_addresses_that_were_on_other_shards_already`. No test covers that wait.
+  A backup's expired dates had the same fault, which mattered if the new cluster had a longer window, and now go the same way (`so_do_restored_dates`). So such an import needs all those shards to be up.
 - **A move's target could forget a floor before the decision came,** and it learnt the dates of the source's calls only with the decision. So those dates were not expired, and a call ran again once the clock was set back. The
   dates are now taken in with the floors. Test: `a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move`.
 
 The expected failure had lost its control, with few addresses. That is back. The seeds are stricter without their exemption.
 
-Found by reading, and not changed: the limits bound the floors that a shard begins, and not those that moves bring, and a backup has a shard's floors once for each of its subtrees. A backup's *expired dates* still
-reach only the shard at the top of their subtree, which matters if the new cluster also has a longer window.
+Found by reading, and not changed: the limits bound the floors that a shard begins, and not those that moves bring, and a backup has a shard's floors once for each of its subtrees.

@@ -1,4 +1,4 @@
-//! A backup's floors are for all addresses of one of its shards. In another cluster, those can be on several.
+//! A backup's floors and expired dates are for all addresses of one of its shards. In another cluster, those can be on several.
 
 use loom_protocol::ErrorCode;
 use loom_protocol::backup::{IMPORT, Import, Part, Restore};
@@ -11,6 +11,16 @@ use crate::records::client_key;
 
 #[test]
 fn a_restored_floor_holds_at_addresses_that_were_on_other_shards_already() {
+    let floors = vec![(ByteBuf::from(&client_key(&player(), "test")[..]), Floor { seq: 100, at: 0 })];
+    check_that_it_expires_calls_everywhere(layout::SHARD_FLOORS, &layout::encode(&floors));
+}
+
+#[test]
+fn so_do_restored_dates() {
+    check_that_it_expires_calls_everywhere(layout::EXPIRED_STRETCHES, &layout::encode(&vec![0..1000_u64, 2000..3000]));
+}
+
+fn check_that_it_expires_calls_everywhere(key: &[u8], value: &[u8]) {
     let mut world = Standalone::with_layout(Arc::new(Obliging), 0, Layout::Apart);
     let addresses = ["/", "/kind:a", "/kind:a/kind:b", "/kind:c"].map(|path| path.parse::<Path>().unwrap());
     let is_expired = |world: &mut Standalone, to: &Path| {
@@ -19,8 +29,7 @@ fn a_restored_floor_holds_at_addresses_that_were_on_other_shards_already() {
     };
     assert!(!addresses.iter().any(|to| is_expired(&mut world, to)));
 
-    let floors = layout::encode(&vec![(ByteBuf::from(&client_key(&player(), "test")[..]), Floor { seq: 100, at: 0 })]);
-    let cells = layout::encode(&Fragment { key: layout::SHARD_FLOORS, value: &floors, is_last: true });
+    let cells = layout::encode(&Fragment { key, value, is_last: true });
     let part = Part { context: Path::root(), exists: false, sleeps: false, cells: cells.to_vec().into() };
     let import = Import { stamp: Stamp::default(), parts: vec![part], restore: Restore::default() };
     let operator = Caller { subject: "admin".into(), role: Role::Operator };
@@ -29,6 +38,6 @@ fn a_restored_floor_holds_at_addresses_that_were_on_other_shards_already() {
     assert!(matches!(imported, Outcome::Ok(..)), "{imported:?}");
 
     for to in &addresses {
-        assert!(is_expired(&mut world, to), "a call to {to} that was acknowledged has run again");
+        assert!(is_expired(&mut world, to), "a call to {to} that the backup refuses has run again");
     }
 }
