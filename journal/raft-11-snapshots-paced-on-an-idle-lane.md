@@ -46,4 +46,9 @@ The random group tests passed on seeds 910000 to 910249. They passed on 920000 t
 Four tests in the group's `repair` now cover a follower's own segments: that they are kept (which fails without the change), a loss of power at either end, a lost first chunk or first answer, and rot in a kept
 segment, which is found later and mended. The test of an interrupted snapshot was moved unchanged.
 
-Followers on full disks still get one snapshot after another. That was not looked into further.
+## Why followers on full disks get one snapshot after another
+The simulator sets `retained_log_bytes` to 2 KB, to provoke snapshots. A full disk makes several checkpoints a second, each of which logs more than that. So the leader trims at once, while
+a follower that thrifty replication feeds late is still three to five entries behind. `room::an_event_that_would_grow_another_full_shard_waits_and_holds_up_no_read_or_deletion` has 8 snapshots, and none with the default of 1 GiB.
+
+Waiting for a follower that keeps up, whatever that retains, also left none. It was not kept: it only overrides that setting, and with the changed timing both scripts of promises-6 in `open_bugs` failed. The control
+`slow_disks_pause_no_room_for_300_ms` saw 340 ms, and the move of the other did not succeed in time. They pass by the draw, since a simulated flush "of 80 ms" takes 40 to 320 ms.
