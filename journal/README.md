@@ -240,6 +240,8 @@ These have no id:
 - [The sweep dropped restored forwarding addresses](restored-forwarding-addresses.md)
 - [A retried dead letter went to the path that its name once had](retry-by-name.md)
 - [Another local user could tamper with the rollback guard](rollback-guard-of-another-user.md)
+- [A drill counted the time for which a connection was rightly left unread](flood-drill-counted-unread-time.md)
+- [Open bugs that had no test: ack-1, calls-1, nodes-1, slow-1, promises-8 and P114](open-bugs-that-had-no-test.md)
 - [A large frame took sixteen budgets of a slow turn](a-large-frame-in-slow-turns.md)
 - [A salvage passed over the best replica if another survivor had missed its joining](salvage-across-a-change-of-members.md)
 - [A salvage could go on from a replica that had some events in part](salvage-from-a-bare-snapshot.md)

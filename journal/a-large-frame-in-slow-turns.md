@@ -16,3 +16,7 @@ are twenty, all through the frame, and it is sent once more while another connec
 
 ## Cost
 A flooded lane whose turns take over 6 ms reads less in each, if fewer than four connections have input. That was not measured.
+
+## A second opinion
+The new test is as strict as the old. It has the same frame, bound and first call's place, and nineteen more calls. The old call was refused by the gateway itself when that test was written, as the new ones are. The half about
+repeats is unchanged. Without the fix the new test failed, and with it passed seven runs of seven. By reading, a reply can't overtake the answers to earlier pings, and is late by two turns at most, which is 4,096 of them.

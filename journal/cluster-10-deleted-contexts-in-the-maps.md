@@ -23,3 +23,6 @@ shard's election if it is silent, since its map no longer has the entry by which
 **A second opinion.** The random model of salvages was given `Absorbed` too, and found a circle of redirects that never ends. The target is salvaged, and forgets the root into which it took the address. It learns the way on from the
 entries that its survey shows. A late `Absorbed` then points the source at that forgotten root. So a shard now absorbs no entry that a survey may have seen: none from before the last survey, or from an earlier term. That leaves
 one more entry where the source fails over just after such a move. Test: `that_also_holds_if_entries_are_absorbed_before_or_after_a_salvage`. No path ever had two owners.
+
+**A further way.** An entry also stays if the context itself moved once, but its owner had moved before. In one such run the holder gave the address back to the owner's former shard, which passed it on, and so the holder became an earlier one.
+The scripts `nor_is_one_whose_owner_had_moved` and `nor_is_one_that_had_moved_more_often` are expected to fail.

@@ -49,3 +49,7 @@ A later reader attacked the ages. That script is as strict as the test that it r
 The second way is still open while the declaration is upheld, that is for 30 s. A saved record has no age, so the declarer can't tell the return from a restart that it had missed before the machine was lost, and in
 that case it must mark the later record. `nor_is_one_that_is_still_upheld` shows it, and is expected to fail. By reading, it is also open if the declarer knew the node only from its own saved directory, or if the node
 returned without hearing of its last version. To let saved records keep their rank was considered and not built: after a blackout they would outrank live ones, and bring back old addresses.
+
+## A third opinion, on the saved versions
+They held. A correction only ever turns *lost* into *down*, so at worst `lost` must be said again. A node that is wiped during a blackout starts below the versions that all disks have, and can still be declared lost:
+see `a_node_that_was_wiped_in_a_blackout_can_be_declared_lost`. The drills `lost_right_after_restarts`, `an_old_declaration_is_not_held_against_a_node` and `all_reboot_and_one_stays_away` held on real processes, once each.

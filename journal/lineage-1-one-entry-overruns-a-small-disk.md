@@ -46,3 +46,8 @@ Three of those twelve seeds still fail, by up to 2,627 bytes on a disk of 204,80
 It broke. With the leader or the follower restarted amid the large entry, or all powered off, 4 of 20 runs went over the budget, by up to 67,366 bytes of 409,600. A chunk counted from its submission only until the disk was next
 measured. If it was still being written then, its room was promised again. Each measure now counts the chunks that the lane's replicas are writing, and none of 200 such runs goes over.
 `room::a_follower_keeps_to_its_budget_when_nodes_restart_amid_an_entry_that_is_larger` fails without that. A chunk may count twice for 20 ms. The three seeds above were not run again.
+
+## A third opinion, on that measure
+
+It held in 20 runs with flushes of 30 and 150 ms at the follower, and its leader restarted at ten moments: `a_follower_with_a_slow_disk_keeps_to_its_budget_when_its_snapshot_starts_over`.
+By reading, two kinds of write in progress still count only until the next measure: the chunks of a snapshot that has been given up, and a checkpoint's images. Neither was seen to overrun a disk.

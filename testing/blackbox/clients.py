@@ -106,9 +106,18 @@ class Link:
 
     def _send(self, client, events):
         calls = [client.copy(event, self.socket.node) for event in events]
-        for call in calls:
-            self.unanswered.setdefault((client.name, call["seq"]), time.time())
+        keys, sent = [(client.name, call["seq"]) for call in calls], time.time()
+        for key in keys:
+            self.unanswered.setdefault(key, sent)
         self.socket.send(calls if len(calls) > 1 else calls[0])
+        # A node may leave a connection unread that has passed its window, and its 5 s run from when it reads a call.
+        if len(self.unanswered) > self.socket.window:
+            self.socket.when_read(lambda: self._begin_silence(keys, sent))
+
+    def _begin_silence(self, keys, sent):
+        for key in keys:
+            if self.unanswered.get(key) == sent:
+                self.unanswered[key] = self.socket.heard
 
     def _resend(self, client):
         client.backing_off = False

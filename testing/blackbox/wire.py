@@ -4,6 +4,7 @@ import asyncio
 import base64
 import email.utils
 import json
+import math
 import os
 import ssl
 import struct
@@ -52,6 +53,7 @@ class Socket:
     async def open(cls, address):
         socket = cls()
         socket.address, socket.writer = address, None
+        socket.window, socket.marks = math.inf, {}
         try:
             await asyncio.wait_for(socket._shake_hands(), SILENCE)
         except BaseException:
@@ -98,6 +100,11 @@ class Socket:
     def send(self, message):
         self.write(TEXT, encode(message).encode())
 
+    def when_read(self, then):
+        """Calls `then` when the node has read all that was sent so far, which a ping behind it shows."""
+        self.marks[mark := os.urandom(8)] = then
+        self.write(PING, mark)
+
     async def receive(self):
         """The messages of the next text frame that has more than windows."""
         text = b""
@@ -112,12 +119,18 @@ class Socket:
                 raise EOFError("the node closed the connection")
             if opcode == PING:
                 self.write(PONG, payload)
-            elif opcode != PONG:
+            elif opcode == PONG:
+                if then := self.marks.pop(payload, None):
+                    then()
+            else:
                 text += payload
                 if first & 128:
                     messages = json.loads(text)
                     messages = messages if isinstance(messages, list) else [messages]
-                    # These clients set their own pace, so they have no use for a connection's window.
+                    # These clients set their own pace, so they only take note of a connection's window.
+                    for message in messages:
+                        if message.get("op") == "window":
+                            self.window = message["calls"]
                     if messages := [message for message in messages if message.get("op") != "window"]:
                         return messages
                     text = b""

@@ -415,3 +415,39 @@ fn a_burst_of_news_is_told_in_few_messages() {
     let mean = network.nodes.iter().map(|node| node.sent).sum::<usize>() / 300;
     assert!(mean < 250, "{mean} messages from each node");
 }
+
+#[test]
+#[should_panic(expected = "nodes-1")]
+fn a_node_that_was_lost_a_year_ago_is_forgotten() {
+    let mut network = Network::founded(5, 1);
+    network.nodes[4].lanes.clear();
+    network.run(5.0);
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    network.run(5.0);
+    assert_eq!(network.directory(1).node(id(4)).unwrap().health, Health::Lost);
+    for _ in 0..12 {
+        network.now = network.now + std::time::Duration::from_secs(31 * 24 * 3600);
+        network.run(5.0);
+    }
+    assert!((0..4).all(|node| network.directory(1).is_up(id(node))));
+    assert!(network.directory(1).node(id(4)).is_none(), "nodes-1: its record is still kept");
+}
+
+/// It starts from version 1 again, which is below what all the disks have.
+#[test]
+fn a_node_that_was_wiped_in_a_blackout_can_be_declared_lost() {
+    let mut network = Network::founded(5, 1);
+    for _ in 0..5 {
+        network.restart(4);
+        network.run(20.0);
+    }
+    (0..4).for_each(|node| network.restart(node));
+    network.wipe(4);
+    network.run(5.0);
+    assert!(all_up(&network));
+    network.nodes[4].lanes.clear();
+    network.run(5.0);
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    network.run(40.0);
+    assert!(network.directories().all(|directory| directory.node(id(4)).unwrap().health == Health::Lost));
+}

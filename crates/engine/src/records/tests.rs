@@ -816,3 +816,23 @@ fn very_many_players_who_never_acknowledge_keep_no_other_out() {
     let outcome = shard.call(call("c", 2, 1, 1).by("honest", Role::Player));
     assert!(is_ok(&outcome), "known-3: a player who acknowledges gets {outcome:?}");
 }
+
+/// How many of 200 calls with results of a kilobyte are served.
+fn served_in_a_row(acknowledges: bool) -> usize {
+    let mut shard = cramped();
+    (1..=200).filter(|&seq| is_ok(&shard.call(call("c", seq, if acknowledges { seq - 1 } else { 0 }, 1000)))).count()
+}
+
+#[test]
+fn a_subject_that_acknowledges_is_served_beyond_its_bound() {
+    assert_eq!(served_in_a_row(true), 200);
+}
+
+/// The protocol says that `ack` is optional.
+#[test]
+#[should_panic(expected = "ack-1")]
+fn a_subject_that_never_acknowledges_is_served_beyond_its_bound() {
+    let served = served_in_a_row(false);
+    assert!(served > 75, "only {served} calls were served within the bound");
+    assert_eq!(served, 200, "ack-1: it is refused until its records expire");
+}

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_engine::{Committed, Damaged};
+use loom_engine::{Committed, Damaged, Route};
 use loom_replica::{DiskError, PUBLIC_PAGE, Pages, RecoveryStatus, Replica, View};
 use loom_units::{LogIndex, ShardId, Term};
 
@@ -158,6 +158,13 @@ impl Cluster {
             let wrong = loom_engine::find_wrong_account(shard, &Store(replica.pages())).ok()??;
             Some(format!("at {shard:?}, {wrong}"))
         })
+    }
+
+    /// The entries of all the maps that leaders have committed.
+    pub fn map_entries(&self) -> Vec<Route> {
+        let groups = self.groups();
+        let leaders = groups.values().filter_map(leader);
+        leaders.flat_map(|(_, replica, _)| loom_engine::read_map(&Store(replica.pages())).unwrap_or_default()).collect()
     }
 
     fn groups(&self) -> BTreeMap<ShardId, Group<'_>> {

@@ -10,6 +10,7 @@ use loom_sim::{Shape, Simulation, Violation, node_name};
 use loom_units::Random;
 use serde_json::json;
 
+use crate::belfry::Belfry;
 use crate::stage::*;
 
 /// Whether small disks take a deletion after five shards have each been sent a large event, one in each `interval_ms`.
@@ -133,4 +134,140 @@ fn audits_cross_a_lossy_link_that_repeats_after_20_ms() {
 fn audits_cross_a_lossy_link_that_repeats_after_200_ms() {
     let wait = longest_audit_over_a_lossy_link(200, 600).unwrap();
     assert!(wait <= 10_000, "known-1: an audit has waited for over 10 s");
+}
+
+mod climbing {
+    use std::cell::Cell;
+
+    use loom::prelude::*;
+
+    thread_local! {
+        /// The rounds of the loop in `climb`, over all its runs.
+        pub(super) static ROUNDS: Cell<u64> = const { Cell::new(0) };
+    }
+
+    #[loom::context]
+    pub(super) struct Town {
+        towers: Children<Tower>,
+    }
+
+    #[loom::context(owner = Town)]
+    struct Tower {
+        height: Counter,
+    }
+
+    #[loom::events]
+    impl Town {
+        #[event]
+        fn build(&self, tower: Name) {
+            self.towers.create(&tower);
+        }
+
+        #[event]
+        fn climb(&self, tower: Name, calls: u64) {
+            let (tower, mut step) = (self.towers.get_or_create(&tower), 0);
+            for _ in 0..calls {
+                ROUNDS.set(ROUNDS.get() + 1);
+                step = tower.rise(step);
+            }
+        }
+    }
+
+    #[loom::events]
+    impl Tower {
+        #[internal]
+        fn rise(&self, step: u64) -> u64 {
+            self.height.add(1);
+            step + 1
+        }
+    }
+}
+
+/// Whether twice as many calls in sequence to a child on this node take under three times the work.
+fn is_work_linear(node: usize) -> Result<bool, Violation> {
+    let mut town = Simulation::<Belfry<climbing::Town>>::found(&Shape::of(7), 1)?;
+    town.place(&path("/"), WORLD)?;
+    town.place(&path("/tower:north"), node)?;
+    let mut rounds = |calls: u64| {
+        assert!(committed(&town.call(("/", "climb", json!({"tower": "north", "calls": calls})))?));
+        Ok::<_, Violation>(climbing::ROUNDS.take())
+    };
+    Ok(3 * rounds(100)? > rounds(200)?)
+}
+
+#[test]
+fn calls_to_a_child_on_the_same_shard_take_linear_work() {
+    assert!(is_work_linear(WORLD).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "calls-1")]
+fn calls_to_a_child_on_another_shard_take_linear_work() {
+    assert!(is_work_linear(FIRST).unwrap(), "calls-1: the caller runs again from its start for each answer");
+}
+
+/// The longest wait in ms, if five slow nodes each have a branch that keeps them so busy, and one of them is killed.
+/// It stops at the first that passes 10 s.
+fn longest_wait_after_a_kill(busy_percent: u64) -> Result<u128, Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.stopwatch = Some(loom_sim::stopwatch);
+    shape.tuning.slow_call = ms(3_600_000);
+    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    let branches =
+        ["/branch:b", "/branch:a/branch:c", "/branch:a/branch:d", "/branch:b/branch:c", "/branch:b/branch:d"];
+    for (node, branch) in branches.into_iter().enumerate() {
+        grove.place(&path(branch), node)?;
+    }
+    grove.cluster.slow_down("run", ms(busy_percent));
+    let (mut open, mut longest) = (Vec::new(), 0);
+    for step in 0..400 {
+        if step == 30 {
+            assert!(longest < 1000, "a call waited for {longest} ms before the kill");
+            grove.cluster.kill(4);
+        }
+        for (node, branch) in branches.into_iter().enumerate() {
+            let client = grove.add_client(Some(node % 4));
+            open.push((grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Add(1)])), grove.cluster.time()));
+        }
+        grove.run_for(ms(100))?;
+        open.retain(|&(call, _)| grove.outcome(call).is_none());
+        longest = longest.max(open.first().map_or(0, |&(_, sent)| (grove.cluster.time() - sent).as_millis()));
+        if longest > 10_000 {
+            break;
+        }
+    }
+    Ok(longest)
+}
+
+#[test]
+fn no_wait_passes_10_s_when_a_node_with_time_to_spare_is_killed() {
+    let wait = longest_wait_after_a_kill(30).unwrap();
+    assert!(wait <= 10_000, "{wait} ms");
+}
+
+/// The four that are left have cores enough for all the work, but one of them gets all that the fifth had.
+#[test]
+#[should_panic(expected = "promises-8")]
+fn no_wait_passes_10_s_when_a_busy_node_is_killed() {
+    assert!(longest_wait_after_a_kill(70).unwrap() <= 10_000, "promises-8: a call has waited for over 10 s");
+}
+
+/// Whether an event commits that creates so many branches, each within the last. Each makes the path 68 bytes longer.
+fn creates_nested_branches(depth: usize) -> Result<bool, Violation> {
+    let mut grove = Simulation::<Grove>::found(&Shape::of(7), 1)?;
+    let name = "n".repeat(60);
+    let steps =
+        (0..depth).fold(Vec::new(), |inner, _| vec![Step::Create(name.clone()), Step::Call(name.clone(), inner)]);
+    Ok(committed(&grove.call(GroveEvent::Run(path("/branch:a"), steps))?))
+}
+
+#[test]
+fn a_context_is_created_at_a_path_of_689_bytes() {
+    assert!(creates_nested_branches(10).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "P114")]
+fn a_context_is_created_at_a_path_of_757_bytes() {
+    assert!(creates_nested_branches(11).unwrap(), "P114: the path has legal segments, but is too long");
 }

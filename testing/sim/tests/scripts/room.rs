@@ -334,3 +334,32 @@ fn a_follower_keeps_to_its_budget_when_nodes_restart_amid_an_entry_that_is_large
     }
     Ok(())
 }
+
+/// A new leader begins the snapshot again, while the follower's disk is still writing chunks of the first.
+#[test]
+fn a_follower_with_a_slow_disk_keeps_to_its_budget_when_its_snapshot_starts_over() -> Verdict {
+    const SMALL_DISK_BYTES: u64 = 400 << 10;
+    for (flush_ms, after) in [30, 150].into_iter().flat_map(|flush_ms| (0..60).step_by(6).map(move |at| (flush_ms, at)))
+    {
+        let mut orchard = Orchard::plant(1 << 30, None, 0)?;
+        orchard.grove.run_for(ms(2000))?;
+        orchard.grove.cluster.limit_disk(SECOND, Some(SMALL_DISK_BYTES));
+        orchard.grove.cluster.slow_disk(SECOND, Some(ms(flush_ms)));
+        orchard.grove.run_for(ms(500))?;
+        let steps = vec![Step::Noise(2 * SMALL_DISK_BYTES as usize)];
+        orchard.grove.submit(orchard.client, GroveEvent::Run(orchard.branch.clone(), steps));
+        for step in 0..300 {
+            if step == after {
+                orchard.grove.cluster.kill(FIRST);
+                orchard.grove.cluster.start(FIRST);
+            }
+            orchard.grove.run_for(ms(10))?;
+            let bytes = orchard.grove.cluster.disk_bytes(SECOND);
+            assert!(
+                bytes <= SMALL_DISK_BYTES,
+                "it has {bytes}, with flushes of {flush_ms} ms and a restart at step {after}"
+            );
+        }
+    }
+    Ok(())
+}

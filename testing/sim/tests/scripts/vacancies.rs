@@ -79,3 +79,44 @@ fn deleted_contexts_give_their_places_up_even_after_a_restart_and_get_new_ones_w
     }
     town.finish()
 }
+
+/// How many entries the maps have for a tower that was placed on these nodes in turn and then deleted, five minutes later.
+fn entries_left_after(nodes: &[usize], has_owner_moved: bool) -> Result<usize, Violation> {
+    let mut town = Town::found(&Shape::of(7), 1)?;
+    town.run_for(ms(2000))?;
+    if has_owner_moved {
+        town.place(&path("/"), WORLD)?;
+    }
+    let (tower, arguments) = (path("/tower:gone"), json!({"tower": "gone"}));
+    let entries = |town: &Town| town.cluster.map_entries().iter().filter(|route| route.prefix == tower).count();
+    assert!(committed(&town.call(("/", "build", arguments.clone()))?));
+    town.run_for(ms(3000))?;
+    for &node in nodes {
+        town.place(&tower, node)?;
+    }
+    assert!(entries(&town) > 0);
+    assert!(committed(&town.call(("/", "raze", arguments))?));
+    town.run_for(ms(300_000))?;
+    Ok(entries(&town))
+}
+
+#[test]
+fn a_deleted_context_that_had_moved_once_is_in_no_map() {
+    assert_eq!(entries_left_after(&[], false).unwrap(), 0);
+}
+
+#[test]
+#[should_panic(expected = "cluster-10")]
+fn nor_is_one_that_had_moved_more_often() {
+    assert_eq!(
+        entries_left_after(&[FIRST, SECOND], false).unwrap(),
+        0,
+        "cluster-10: its earlier holders keep their entries"
+    );
+}
+
+#[test]
+#[should_panic(expected = "cluster-10")]
+fn nor_is_one_whose_owner_had_moved() {
+    assert_eq!(entries_left_after(&[], true).unwrap(), 0, "cluster-10: its holder keeps its entry");
+}

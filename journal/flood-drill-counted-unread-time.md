@@ -1,0 +1,21 @@
+# A drill counted the time for which a connection was rightly left unread
+
+## How it showed
+`a_home_is_flooded` failed its check "answers within 5 s" (P42) at f884216 and at c191fe7, with answers after 5.0 to 5.2 s. All that it showed were on the one connection that many of its clients share.
+
+## Cause
+The drill was wrong. The protocol's 5 s run from when a call is read, and a node may read a connection slowly that ignores its window. That connection does ignore it, so the gateway
+[stops reading it](../docs/overload.md) for a while, and then answers each call within its usual 4 s. The drill counted from when it had sent the call.
+
+## Fix
+If a connection has more calls open than the window that it was told, the checker sends a ping behind each frame. The answer to that shows that the frame has been read, and the 5 s of its calls run from then.
+All other calls are timed from their sending as before, and so is one whose ping is not answered. The limit, the calls and their timing are unchanged. The bound of 10 s on a wait still runs from the first sending.
+
+If a node stops reading in the middle of a frame, the calls before that point are timed from too late. That is the one case in which the check asks for less than the promise.
+
+## Runs
+These were on a busy machine, with a release build of 368b123.
+
+- `a_home_is_flooded` was run twice, and P42 held in both. In the first, the slowest answer on the shared connection came 4.05 s after its reading, as on the others.
+- **That first run broke the bound on waits:** one call of a client that ignores `after_ms` took 10.46 s. In the second the longest took 9.46 s, and on a quiet machine at c191fe7, 8.79 s. The cause was not looked for.
+- `a_shard_is_flooded` was run once and held. It reached overload: 1,046 calls were turned away. Its size still comes from a short timing, so it may not do so every time.
