@@ -107,6 +107,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [access-6: a player's text was run by the operator's terminal](access-6-escapes-in-the-terminal.md)
 - [advice-1: `status` had no advice after too many were declared lost, or during a stuck founding](advice-1-no-advice.md)
 - [balancer-1: moves never ended in a cool cluster whose lanes stall](balancer-1-stalls-taken-for-load.md)
+- [backtraces-1: a node that was short of memory hung in place of ending](backtraces-1-a-start-without-memory-hung.md)
 - [clients-1, clients-10: one key in a player's map reordered calls, and stopped Rust mirrors](clients-1-reserved-key.md)
 - [clients-2: a call was applied twice, the second time as another caller](clients-2-another-caller.md)
 - [clients-3: the TypeScript client never connected again once 64 KiB of calls were waiting](clients-3-token-in-a-large-frame.md)

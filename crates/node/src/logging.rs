@@ -2,12 +2,14 @@
 
 use std::cell::OnceCell;
 use std::io::IsTerminal;
+use std::panic::PanicHookInfo;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Context;
 use loom_engine::HandlerProbe;
+use rustix::process::{Resource, getrlimit};
 use tracing_subscriber::EnvFilter;
 
 use crate::{NodeArgs, clock};
@@ -46,11 +48,14 @@ fn log_handler_panics_briefly() {
     static LINES: Throttle = Throttle::new();
     static OTHERS: Throttle = Throttle::new();
     let usual = std::panic::take_hook();
+    // The usual report hangs for good if an allocation fails while it looks up the symbols of a backtrace.
+    let can_run_out = [Resource::As, Resource::Data].into_iter().any(|memory| getrlimit(memory).current.is_some());
+    let report = move |panic: &PanicHookInfo<'_>| if can_run_out { tracing::error!("{panic}") } else { usual(panic) };
     std::panic::set_hook(Box::new(move |panic| {
         let running = |probe: &Arc<HandlerProbe>| Some((probe.clone(), probe.look()?.run));
         let Some((probe, run)) = PROBE.try_with(|cell| running(cell.get()?)).ok().flatten() else {
             // Access rules run outside handlers. A panic that ends the node is reported in any case.
-            return OTHERS.pass().map_or((), |_| usual(panic));
+            return OTHERS.pass().map_or((), |_| report(panic));
         };
         HANDLER_PANICS.fetch_add(1, Relaxed);
         if let Some(skipped) = LINES.pass() {

@@ -57,15 +57,21 @@ const ONLY_LOG_FILE: &str = "log/0000000000000001.raftlog";
 const IN_HEADER: usize = 33;
 const IN_FIRST_BATCH: usize = 48;
 
-/// Starts the first node under a shell's `ulimit`, and kills it if it gets going. Returns what it said if it did not.
-fn failure_under(fixture: &Fixture, guards: &Path, limit: &str) -> Option<String> {
+/// A shell that runs `script`, with the first node's command line as its arguments.
+fn node_under(fixture: &Fixture, guards: &Path, script: &str) -> Command {
     let mut command = Command::new("sh");
-    command.arg("-c").arg(format!("ulimit {limit} && exec \"$@\"")).args(["sh", PROGRAM]);
+    command.arg("-c").arg(script).args(["sh", PROGRAM]);
     command.args(["node", "--name=n0", "--machine=n0", "--cores=1", "--insecure"]);
     command.args(["--listen", &fixture.cluster.address(0), "--peer-listen", &fixture.cluster.peer_address(0)]);
     command.arg("--data").arg(fixture.cluster.data_directory(0)).env("LOOM_WITNESS_DIR", guards);
     // Root is exempt from the limit on threads. With stacks this large, a limit on address space has the same effect.
     command.env("RUST_MIN_STACK", (512 << 20).to_string()).env("MALLOC_ARENA_MAX", "1");
+    command
+}
+
+/// Starts the first node under a shell's `ulimit`, and kills it if it gets going. Returns what it said if it did not.
+fn failure_under(fixture: &Fixture, guards: &Path, limit: &str) -> Option<String> {
+    let mut command = node_under(fixture, guards, &format!("ulimit {limit} && exec \"$@\""));
     let mut child = command.stderr(Stdio::piped()).spawn().unwrap();
     let mut said = String::new();
     let mut lines = BufReader::new(child.stderr.take().unwrap());
@@ -94,6 +100,19 @@ fn nothing_is_lost_under(limits: impl Iterator<Item = String>, expected_failure:
 #[cfg(target_os = "linux")]
 fn a_start_without_threads_loses_nothing() {
     nothing_is_lost_under((1..60).map(|step| format!("-v {}", step * (256 << 10))), "the storage library panicked");
+}
+
+/// Somewhere in this range the threads of the log's recovery don't fit, and nor would the symbols for a backtrace.
+#[test]
+#[cfg(target_os = "linux")]
+fn a_start_without_memory_ends_though_backtraces_are_asked_for() {
+    let (mut fixture, guards) = counted(1);
+    fixture.cluster.terminate(0).unwrap();
+    for mebibytes in (512..1280).step_by(8) {
+        let limits = format!("ulimit -v {} && RUST_BACKTRACE=1 exec timeout 60 \"$@\"", mebibytes << 10);
+        let ended = node_under(&fixture, guards.path(), &limits).output().unwrap();
+        assert_ne!(ended.status.code(), Some(124), "it hangs with {mebibytes} MiB");
+    }
 }
 
 #[test]
