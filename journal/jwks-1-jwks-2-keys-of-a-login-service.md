@@ -14,3 +14,6 @@ A secret in the set is still an error, and so is a folder with no usable key at 
 ## A second opinion
 
 Reading found no break. A key that is ignored checks no token, and an `alg` can only narrow what its key's family allows.
+
+## An `exp` in milliseconds
+The same finding says that such a token is accepted for ever. That is not a bug. RFC 7519 counts `exp` in seconds, so the issuer has signed a date in the far future, and a node honours it as it does a token with no `exp`.
