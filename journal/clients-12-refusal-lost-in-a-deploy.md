@@ -30,3 +30,15 @@ same bound for its connection. No format changes.
 | --- | --- |
 | Hold calls up only while two builds are running. | The refusal can come before the deploy, and the restart is what loses it. |
 | Give a refusal a retry record. | Another build may look for it at another home, and a player could write records where he may call nothing. |
+
+## A second opinion
+**The replaced test is as strict,** but for the one demand that was the bug. The five calls must still get their old answers in one frame, as different clients, and as one client after two retries. The count still proves that no bad call
+was applied. The protocol allows a retryable error for any call, and says what to send then.
+
+**A client that repeats its whole batch was refused for good.** The protocol lets it send an answered call again at any time. If it sends the refused call with each retry, that is refused anew, and the good call behind it got `unavailable` each time.
+
+- With an `ack` that is mended. The `ack` came before the second refusal, and so lifted nothing. A refusal that the last open call acknowledges is no longer noted. `an_ack_lifts_a_refusal_that_is_given_again_after_it` failed before.
+- **Without one it is open, as ack-2,** and `a_refused_call_may_be_sent_again_with_each_retry_and_no_ack` is expected to fail. Such a client sends just what one sends that has read no reply and takes its calls for lost, so the gateway can't let either pass.
+  It would take a record of the refusal, which was turned down above. Loom's clients send only unanswered calls again. The fix stays, since a wrong order is worse than an error.
+
+By reading, no call hangs, and a client that sends only unanswered calls again gets at least one outcome in every two rounds. A round takes Loom's clients 10 ms and a commit or more, so a good call behind a thousand with bad arguments waits for over 10 s.

@@ -19,3 +19,7 @@ These were on a busy machine, with a release build of 368b123.
 - `a_home_is_flooded` was run twice, and P42 held in both. In the first, the slowest answer on the shared connection came 4.05 s after its reading, as on the others.
 - **That first run broke the bound on waits:** one call of a client that ignores `after_ms` took 10.46 s. In the second the longest took 9.46 s, and on a quiet machine at c191fe7, 8.79 s. The cause was not looked for.
 - `a_shard_is_flooded` was run once and held. It reached overload: 1,046 calls were turned away. Its size still comes from a short timing, so it may not do so every time.
+
+## A second opinion
+By reading, the check is as strict as the promise, but for the one case named above. The old one asked for more than the protocol does. Only a connection with more open calls than its window is timed from a ping's answer, and
+a ping can't be read before the frame ahead of it. A node can't gain by leaving it unanswered, nor by reading slowly for long, since the 10 s still run from the sending. The pings are the only addition to the load.

@@ -27,3 +27,5 @@ The old test did ask for what the promise forbids, so it had to change. But the 
 The control has its old window again and must end in a receipt. The chase must end in one dead letter and no receipt, both under 20 s and within a minute of the default window.
 
 By reading, a follow-up that is given up has not been sent to the next address, since a redirect is committed before it is followed. Nothing broke.
+
+That change of `ends_behind` was read by a third, and is stricter than both earlier forms. It keeps the seed, the hops and the rounds, and asks for exact counts where either ending passed. Only the first form's minute under the default window is gone, which the promise forbids.

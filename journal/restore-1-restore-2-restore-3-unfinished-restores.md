@@ -34,3 +34,5 @@ An owner's event is still not held back. A garbled record that is split between 
   This too was found by reading, and has no test. No other fault of a live mirror was found, by reading alone.
 
 The changed tests are as strict as before. That of restore-1 asked for a remedy that does not exist, and its successor checks every point of interruption. That of restore-2 now sends what the command sends.
+
+Someone else read the change to `one_whose_restore_was_interrupted_is_resumed`, and found it as strict. Every assertion is kept, and only the second pretended restore's id differs. To load it again would still fail the test, by an error or by the coins.

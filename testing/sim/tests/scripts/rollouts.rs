@@ -323,6 +323,12 @@ fn a_new_member_is_not_dropped_on_its_way_to_or_from_an_old_node() -> Verdict {
     stage.place(&path("/"), 1)?;
     stage.place(&path(NORTH), 0)?;
     assert!(is_refused(swap(&mut stage, "from the new node")?));
+
+    // Unlike a rejection, a retryable error does not say that nothing has changed.
+    stage.place(&path("/"), 0)?;
+    assert!(committed(&swap(&mut stage, "back")?));
+    let look = call(&stage, "b", ("/", "buy", json!({"gems": 0})));
+    assert_eq!(result(&send(&mut stage, 0, &look)?)["gems"], 500);
     Ok(())
 }
 

@@ -96,7 +96,11 @@ impl ClientPipeline {
         Some((calls[0].1, pause_ends))
     }
 
-    pub(super) fn note_refusal(&mut self, seq: u64) {
+    pub(super) fn note_refusal(&mut self, seq: u64, open: &OpenCalls) {
+        // An answered call may be sent again, and the `ack` that covers it then comes before its second refusal.
+        if self.calls.last().is_some_and(|&(last, slot)| last > seq && open[slot].request().call.ack >= seq) {
+            return;
+        }
         let (lowest, highest) = self.refused.unwrap_or((seq, seq));
         self.refused = Some((lowest.min(seq), highest.max(seq)));
     }

@@ -397,6 +397,35 @@ fn the_failure_of_a_later_call_lets_none_overtake_a_refusal() {
     });
 }
 
+/// Whether a good call gets to run, if its client sends the refused call before it again with each retry, as the protocol allows.
+fn runs_behind_a_repeated_refusal(acks: bool) -> bool {
+    let mut runs = false;
+    with_gateway(|bench| {
+        runs = (0..100).any(|round| {
+            for seq in 1..=2 {
+                let mut request = request(seq, "/");
+                request.call.ack = (acks && round > 0).into();
+                bench.take(request);
+            }
+            answer_seq(bench, 1, CallError::new(ErrorCode::UnknownEvent, "no").into());
+            respond_to(bench, 2, Response::OutOfOrder);
+            sent(bench) == 1 && awaited(bench).is_none()
+        });
+    });
+    runs
+}
+
+#[test]
+fn an_ack_lifts_a_refusal_that_is_given_again_after_it() {
+    assert!(runs_behind_a_repeated_refusal(true));
+}
+
+#[test]
+#[should_panic(expected = "ack-2")]
+fn a_refused_call_may_be_sent_again_with_each_retry_and_no_ack() {
+    assert!(runs_behind_a_repeated_refusal(false), "ack-2: the good call gets `unavailable` each time");
+}
+
 #[test]
 fn calls_that_are_all_refused_need_no_retry() {
     with_gateway(|bench| {
