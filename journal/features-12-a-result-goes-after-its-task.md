@@ -26,3 +26,7 @@ Each arrival still starts a try, until the first result is in. To wait a timeout
 ## A second opinion
 `tasks::a_result_is_never_given_to_a_namesake_and_its_own_context_gets_one` has a namesake with a task of its own stay at the address or leave it, and ends three tries. The result counted once, at the right context.
 By reading, a result that waits for a step whose context then moves to another shard is dropped, which costs one more try. Nothing broke.
+
+## A test that relied on the bug
+`a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period` demands a third try after its player has moved. It then failed once with two: the second's result had arrived before the third began,
+which is what this fix is for. It now holds the answers back until the third try has come. Its faults and its assertions are the same, and two results now race for the one credit.

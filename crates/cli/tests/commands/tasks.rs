@@ -106,9 +106,12 @@ pub(crate) fn a_payment_whose_node_is_killed_is_credited_once_and_the_clock_lose
     let second = provider.next();
     let elsewhere = (0..5).find(|&node| node != host && node != cluster.host_of(ADA).unwrap()).unwrap();
     loom.soon_says(&format!("move {ADA} {}", cluster.name(elsewhere)), " is on ");
-    let mut keys = vec![first.key.clone(), second.key.clone()];
+    // The second's result goes after the player, and would spare him a third try if it came first.
+    let third = provider.next();
+    let mut keys = vec![first.key.clone(), second.key.clone(), third.key.clone()];
     first.answer(200);
     second.answer(200);
+    third.answer(200);
     keys.extend(provider.pay_until(&loom, ADA, 100));
     assert!(keys.len() >= 3 && keys.iter().all(|key| *key == keys[0]), "{keys:?}");
 
