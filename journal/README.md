@@ -212,7 +212,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [raft-14: on slow disks no recovery election succeeded](raft-14-recovery-elections-on-slow-disks.md)
 - [tasks-1: a context with 64 MiB of tasks could not be deleted](tasks-1-deleting-a-context-full-of-tasks.md)
 - [tasks-2: a client's long address in a task's input could abort a node](tasks-2-a-long-address-in-a-task.md)
-- [restore-1, restore-2, restore-3: restores that have not ended](restore-1-restore-2-restore-3-unfinished-restores.md)
+- [restore-1, restore-2, restore-3, restore-6: restores that have not ended](restore-1-restore-2-restore-3-unfinished-restores.md)
 - [redirects-1: after some moves, the redirects for a path went round in a circle](redirects-1-a-circle-of-redirects.md)
 - [txn-1: a local event's outputs overtook those of an earlier event that it conflicts with](txn-1-outputs-that-overtake.md)
 - [txn-2: a mirror lacked a child that existed before its owner listed it](txn-2-a-mirror-that-lacks-a-child.md)

@@ -15,3 +15,6 @@ Under a limit on address space or data, a panic is logged with its message and p
 
 ## Cost
 No backtraces under `ulimit -v` or `ulimit -d`. A machine with `vm.overcommit_memory` 2 can still meet the hang, if `RUST_BACKTRACE` is set.
+
+## A second opinion
+This was only read. A handler's panic takes no backtrace, and the errors that end a node are printed without theirs, so no symbols are looked up. With `RUST_BACKTRACE`, each error still notes its frames under the same lock, but that takes only a few KB.

@@ -12,3 +12,5 @@ cancels the catching up against the dip. A rise, a step and a surge all bring mo
 **Tests.** `moves_stop_in_a_cool_cluster_whose_lanes_stall`, which was expected to fail, and `a_lane_that_stays_saturated_without_more_events_sheds_within_five_seconds`.
 
 **Cost.** A lane that is saturated at once without more events, as when they become costlier, sheds after 4 s instead of one. A stall of over 4 s still counts as load.
+
+**A second opinion.** By reading only, no fault was found. A spell's time only grows while there is strain, so nothing passes for a stall for over 4 s.

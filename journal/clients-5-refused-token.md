@@ -35,3 +35,5 @@ token fails its calls, where it used to wait, if one node has a wrong key while 
 It broke after an outage of the client's own network. Every node's latest dial had then failed, so one refusal by a misconfigured node locked the client out, and
 failed its calls, though all other nodes were sound. Now a failure counts only if its dial began after the first refusal, so each node is tried again first. The script
 "one node that refuses the only token fails nothing" failed in all four clients. A lock-out can take one more wait between dials.
+
+That change was read once more in all four clients, and not run. No fault was found: only the first refusal resets the dials, so a client whose token all nodes refuse is still locked out.

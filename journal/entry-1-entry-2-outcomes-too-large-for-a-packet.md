@@ -20,3 +20,6 @@ A client gets only the start of a very long message. An event that deletes over 
 
 ## What remains
 By reading only: an intent also names its locks, which `EVENT_STEPS` bounds at about 100 MB. A call to another shard that is near that limit, `EVENT_BYTES` and `DELETED_TASK_BYTES` all at once could still pass a packet.
+
+## A second opinion
+By reading only, no fault was found. A callee's message is cut before it leaves its shard, so every placement gives the same text. A rejection's code is not cut, but `#[loom::refusal]` makes it from a variant's name.

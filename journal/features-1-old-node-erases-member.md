@@ -77,3 +77,5 @@ A struct is recognised only in a place for which a later build has that member, 
 
 **The change to `a_new_member_is_not_dropped_on_its_way_to_or_from_an_old_node` was checked by someone else.** It was a little less strict: a rejection says that nothing has changed, and a retryable error does not.
 The script now ends by fetching the purse back, and finds all its gems.
+
+**A second opinion on that wait,** by reading only, found no fault. The refusal is sent only after a commit and leaves no record, and a timer, a task or a follow-up is postponed as before.

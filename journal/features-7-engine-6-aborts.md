@@ -61,3 +61,5 @@ an allocator that takes locks can still hold up the watchdog, and the process th
 
 Three of the remainders are now expected failures in `handlers.rs`: a handler that gets its node killed, an access rule that overflows, and a timer that stops its node again. To watch access rules would take a copy of every call
 at its gateway, and a quarantine there. That was not tried.
+
+Those five changes were read once more, and not run. No fault was found: a destructor's refusal never replaces the interrupt that is under way, and the quarantine is saved before any wait for the log.

@@ -36,3 +36,6 @@ Two ways were found to apply an acknowledged call again. Both were shown by a te
 The expected failure had lost its control, with few addresses. That is back. The seeds are stricter without their exemption.
 
 Found by reading, and not changed: the limits bound the floors that a shard begins, and not those that moves bring, and a backup has a shard's floors once for each of its subtrees.
+
+**A second opinion on that.** No client of any role reaches `$expire`, since only a call between shards runs a built-in method (`no_client_can_send_what_shards_tell_each_other_of_that`). A backup of layout 2 has a bound and no stretches, and
+that still reached only the top shard. It is now spread too: `so_does_the_bound_of_a_backup_that_is_older_than_stretches` failed before. The wait for moves, and the dates that come with a move's floors, were only read.

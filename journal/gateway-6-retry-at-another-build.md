@@ -48,3 +48,5 @@ The commit stays. It stores nothing for the caller, and is shared with the shard
 
 The gap now has a test that is expected to fail, `nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere`. Only the root shard's log knows every build, so a denial would have to be confirmed there.
 That would bring every malformed call to one shard, and was not built.
+
+Those two changes were read once more, and not run. No fault was found.

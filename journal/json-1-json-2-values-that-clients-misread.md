@@ -20,3 +20,6 @@ None.
 
 ## What remains
 A value with maps as keys of maps, many levels deep, is still shown as `null` in JSON.
+
+## A second opinion
+By reading only, no fault was found. Each level of keys within keys doubles its quotes, so a long key passes its bound within a few dozen levels, and can't be copied without end.

@@ -29,3 +29,8 @@ Order holds, by reading: a follow-up joins the list of its predecessor, and the 
   That changes nothing but the time taken, so only the reproduction shows it.
 
 Afterwards "100% had arrived after 19 s", on a crowded machine.
+
+## A second opinion on the shared list
+**Homes that waited for another shard stopped the follow-ups to healthy ones.** With 40 such homes, some were always at the front of the shared list, and none of 100 follow-ups to a healthy context ran in 20 s. A follow-up whose home has no room now
+gets its unit's own list, however many there are. `follow_ups_to_homes_that_wait_for_another_shard_hold_up_no_others` failed before. By reading, those that were queued just before their home filled up still hold up the shared list, until they are declined.
+The list of queues that have a deadline was only read, and no fault was found. The reproduction was not run again.

@@ -35,3 +35,5 @@ so a failover can't double or half apply the event. No token's subject can pass 
 
 Three tests are expected to fail for what remains: `many_servers_together_are_bounded`, `the_tasks_that_timers_start_are_bounded_too` and `very_many_players_who_never_acknowledge_keep_no_other_out`. By reading, one
 result that is as large as the room also keeps all players out, until it is acknowledged or expires.
+
+Those two changes were read once more, and not run. No fault was found: the notes only decide what an `ack` frees, and a view that is being picked keeps its history.

@@ -1,4 +1,4 @@
-# restore-1, restore-2, restore-3: restores that have not ended
+# restore-1, restore-2, restore-3, restore-6: restores that have not ended
 
 ## How it showed
 Each had a test in `crates/runtime/tests/api/restores.rs` that was expected to fail. A subtree's restore that was interrupted left contexts that no owner listed, and a second run was `not_empty` (restore-1).
@@ -36,3 +36,10 @@ An owner's event is still not held back. A garbled record that is split between 
 The changed tests are as strict as before. That of restore-1 asked for a remedy that does not exist, and its successor checks every point of interruption. That of restore-2 now sends what the command sends.
 
 Someone else read the change to `one_whose_restore_was_interrupted_is_resumed`, and found it as strict. Every assertion is kept, and only the second pretended restore's id differs. To load it again would still fail the test, by an error or by the coins.
+
+## A second opinion on that (restore-6)
+**A command that was paused between its vetting and its first note still destroyed data.** It had left nothing to resume, so a second command restored the subtree afresh, and the first then overwrote what events had confirmed since. The same happened if the
+owner created the subtree's root meanwhile. The first note is now `not_empty` if that context exists. `a_restore_does_not_begin_if_its_subtree_has_come_to_exist_since_the_vetting` failed before. It costs one read.
+
+That check can't serve a restore of `/`. The root always exists, the restore's own unique names have changed it by then, and a whole world has no note. `nor_does_one_of_the_root` is expected to fail. A remedy would mark the root before the names are taken, and
+was not tried. By reading, the wakes and the last note name no run, so a command that is paused before those could open a later restore of the same subtree too soon.

@@ -16,3 +16,6 @@ They have a lane's, `aborts::STACK_BYTES`. So a task can decode whatever a handl
 
 ## Cost
 Address space, 64 MiB for each try that blocks a thread. Only what is touched takes memory.
+
+## A second opinion
+By reading only, no fault was found. The size also holds for the threads that take over from a try that blocks, since one runtime starts them all.

@@ -408,6 +408,21 @@ impl Swamp {
         request
     }
 
+    /// Sends the first follow-up of this sender.
+    fn offer_follow_up(&mut self, like: &Request, sender: u64, home: u64) -> Request {
+        let request = Request {
+            id: RequestId(u64::MAX - sender),
+            purpose: Purpose::FollowUp,
+            caller: Caller { subject: format!("/kind:{sender}").into(), role: Role::Server },
+            call: Call { client: "".into(), to: format!("/kind:{home}").parse().unwrap(), ..like.call.clone() },
+            number: None,
+            ..like.clone()
+        };
+        let message = Incoming::Shard(ROOT_SHARD, BetweenShards::FollowUp(Rc::new(request.clone())));
+        self.world.shards[0].engine.handle(self.world.now, message);
+        request
+    }
+
     fn deliver(&mut self, request: Request) {
         let message = Incoming::Gateway(GATEWAY, FromGateway::Request(Rc::new(request)));
         self.world.shards[0].engine.handle(self.world.now, message);
@@ -419,7 +434,10 @@ impl Swamp {
             self.world.now.moment = self.world.now.moment + Duration::from_millis(1);
             for message in self.world.shards[0].engine.outbox().drain(..) {
                 match message {
-                    Outgoing::Gateway(_, ToGateway::Response(id, response)) => self.responses.push((id, response)),
+                    Outgoing::Gateway(_, ToGateway::Response(id, response))
+                    | Outgoing::Shard(_, BetweenShards::FollowUpResponse(id, response)) => {
+                        self.responses.push((id, response));
+                    }
                     Outgoing::Gateway(_, ToGateway::Allowances(allowances)) => self.allowances = Some(*allowances),
                     _ => {}
                 }
@@ -597,17 +615,7 @@ fn serves_clients_behind_follow_ups(receivers: u64) -> bool {
     let mut swamp = Swamp::new();
     let like = swamp.offer(1, 0);
     for sender in 0..10_000 {
-        let to = format!("/kind:{}", sender % receivers).parse().unwrap();
-        let request = Request {
-            id: RequestId(u64::MAX - sender),
-            purpose: Purpose::FollowUp,
-            caller: Caller { subject: format!("/kind:{sender}").into(), role: Role::Server },
-            call: Call { client: "".into(), to, ..like.call.clone() },
-            number: None,
-            ..like.clone()
-        };
-        let message = Incoming::Shard(ROOT_SHARD, BetweenShards::FollowUp(Rc::new(request)));
-        swamp.world.shards[0].engine.handle(swamp.world.now, message);
+        swamp.offer_follow_up(&like, sender, sender % receivers);
     }
     (2..10).all(|client| {
         swamp.run_for(200);
@@ -643,4 +651,23 @@ fn a_turn_of_slow_handlers_ends_in_time() {
     swamp.run_for(1);
     let events = swamp.world.shards[0].engine.take_counts().events;
     assert!((1..10).contains(&events), "{events}");
+}
+
+#[test]
+fn follow_ups_to_homes_that_wait_for_another_shard_hold_up_no_others() {
+    let mut swamp = Swamp::new();
+    let like = swamp.offer(1, 100);
+    for home in 0..40 {
+        let jobs = swamp.world.shards[0].engine.executor.jobs_mut();
+        jobs.change_load(&format!("/kind:{home}").parse().unwrap(), |load| load.attempts = u32::MAX);
+    }
+    let mut late = 0;
+    for round in 1..=100 {
+        (0..40).for_each(|home| _ = swamp.offer_follow_up(&like, 1000 * round + home, home));
+        let bystander = swamp.offer_follow_up(&like, 1000 * round + 100, 100);
+        swamp.run_for(200);
+        // It has run, and found no context there.
+        late += u32::from(!matches!(swamp.responses_to(&bystander)[..], [Response::Done(Outcome::Rejected(..))]));
+    }
+    assert_eq!(late, 0);
 }

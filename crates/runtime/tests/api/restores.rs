@@ -563,6 +563,45 @@ fn a_restore_notes_no_further_stage_once_it_is_resumed_and_none_over_that_of_ano
     world.run("/town:a", backup::NOTE, progress(7, 2, "listing"));
 }
 
+/// What is stored at `/town:a` after a command has vetted a backup of `root`, has been paused while another restored it and
+/// an event stored 5 bytes, and has gone on as far as it may.
+fn stored_after_a_paused_restore(root: &str) -> Result<usize, String> {
+    let mut old = World::with_towns(&["a"]);
+    old.run("/town:a", "store", json!({"key": 0, "bytes": 300}));
+    let (parts, mut world) = (old.back_up(root), World::new("restorer"));
+    let Import { stamp, restore, .. } = import_of(root, &[]);
+    let vet = Vet {
+        stamp,
+        parts: parts.clone(),
+        restore: serde_json::from_value(restore.clone()).unwrap(),
+        continued: Vec::new(),
+        resumes: false,
+    };
+    world.call::<Vetted>(root, backup::VET, vet).unwrap();
+
+    world.import(root, &parts);
+    world.run("/", backup::ADOPT, "/town:a");
+    world.run("/", backup::WAKE, ["/town:a"]);
+    world.run("/town:a", "store", json!({"key": 0, "bytes": 5}));
+
+    let progress = json!({"backup": "b", "restore": restore, "stage": "loading"});
+    if world.call::<IgnoredAny>(root, backup::NOTE, progress).is_ok() {
+        world.import(root, &parts);
+    }
+    world.call("/town:a", "stored", json!({}))
+}
+
+#[test]
+fn a_restore_does_not_begin_if_its_subtree_has_come_to_exist_since_the_vetting() {
+    assert_eq!(stored_after_a_paused_restore("/town:a"), Ok(5));
+}
+
+#[test]
+#[should_panic(expected = "restore-6")]
+fn nor_does_one_of_the_root() {
+    assert_eq!(stored_after_a_paused_restore("/"), Ok(5), "restore-6");
+}
+
 #[test]
 fn a_follow_up_that_reaches_a_context_halfway_through_its_restore_is_not_lost() {
     let mut world = World::with_towns(&["a", "b"]);
