@@ -28,4 +28,11 @@ But if one voter's flushes took 450 ms, the shard held elections for ever, some 
 then won an ordinary election, which reset every back-off. Now a leader that is blocked says so in its heartbeats (`Succession::Recovery`, under peer protocol 7), and it and its followers give the election six
 election timeouts. `one_recovery_election_lets_replicas_rejoin_past_a_full_follower_though_flushes_are_slow` fails without that.
 
-If such a leader falls silent, its followers now campaign after 3 s, and not 0.6 s. A voter that answers but takes over 3 s to flush its vote still makes each try fail, by reading, and the next comes about 4 s later.
+If such a leader falls silent, its followers now campaign after 3 s, and not 0.6 s. A voter that answers but takes about 3 s to flush its vote still makes each try fail.
+
+## A second opinion on the longer wait
+Only timers have changed, so no vote or commit can differ, and the next heartbeat, campaign or win ends the longer wait. With flushes of 225 ms, each voter was killed, lost power or was cut off at each of 14 moments
+around the election. In all 210 runs a write was confirmed within 7 s of its return, and every replica ended with the right pages. `a_leaders_recovery_election_on_slow_disks_outlives_a_fault_of_any_voter` keeps some of those.
+
+The remainder is real, though not new. With one follower's flushes at 2 s, one election was enough. At 2.9 s two of three followers tried, and at 3.2 s all three, kept the shard from confirming anything for a minute, through 23 to 82 terms.
+Without a full disk the same runs confirmed in about 7 s at most. `replicas_rejoin_past_a_full_follower_though_one_voter_takes_seconds_to_flush` is expected to fail. A fix needs a back-off that outlives the ordinary election between two tries.

@@ -23,3 +23,7 @@ After several failed tries, the next may come up to 6 s later.
 ## A second opinion
 The new term had another way to overtake the request. If two replicas were still trusted, the one with the shorter log kept asking for pre-votes, and the candidate's refusal carried its term. With flushes of 450 ms
 no election succeeded in a minute. A candidate now answers no such question while its request waits. `a_recovery_election_on_slow_disks_succeeds_though_a_trusted_replica_keeps_asking_for_pre_votes` fails without that.
+
+## A second opinion on the silent candidate
+By reading, nothing breaks. To the asker, a withheld answer is a lost message, and it asks again. The silence lasts only while a message waits for a flush, and a vote of the candidate's would have to wait for that flush too.
+Statuses were already withheld for the same time, so the candidate counts as absent no sooner than before.

@@ -105,6 +105,11 @@ fn a_leader_keeps_its_term_if_no_recovery_election_would_let_it_commit() {
 /// Whether a write is confirmed within half a minute after all five have rebooted.
 fn writes_after_a_reboot(mut world: World) -> bool {
     reboot(&mut world, &ALL);
+    writes_soon(world)
+}
+
+/// Whether a write is confirmed within half a minute.
+fn writes_soon(mut world: World) -> bool {
     let confirmed = world.confirmed.len();
     (0..300).any(|_| {
         ALL.into_iter().for_each(|node| world.propose(node));
@@ -171,4 +176,37 @@ fn followers_that_wait_for_their_leaders_recovery_election_go_on_without_it() {
     world.power_off(0);
     world.start(0);
     world.write(1);
+}
+
+#[test]
+#[should_panic(expected = "raft-13")]
+fn replicas_rejoin_past_a_full_follower_though_one_voter_takes_seconds_to_flush() {
+    let mut world = World::five();
+    world.use_up_disk(4, true);
+    world.write(100);
+    reboot(&mut world, &[2, 3]);
+    // That is 3.5 s.
+    world.nodes[4].flush_delay = 7000;
+    assert!(writes_soon(world), "raft-13: four sound replicas confirm nothing");
+}
+
+#[test]
+fn a_leaders_recovery_election_on_slow_disks_outlives_a_fault_of_any_voter() {
+    let faults: [fn(&mut World, usize); 2] = [World::kill, World::power_off];
+    for (wait, fault) in (0..3000).step_by(500).flat_map(|wait| faults.map(|fault| (wait, fault))) {
+        for victim in ALL {
+            let mut world = World::five();
+            world.use_up_disk(4, true);
+            world.write(100);
+            reboot(&mut world, &[2, 3]);
+            ALL.into_iter().for_each(|node| world.nodes[node].flush_delay = 450);
+            world.run(wait);
+            fault(&mut world, victim);
+            world.run(700);
+            world.start(victim);
+            world.write(1);
+            world.use_up_disk(4, false);
+            world.settle();
+        }
+    }
 }
