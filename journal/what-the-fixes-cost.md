@@ -11,6 +11,13 @@ The two builds took turns, three runs each. Every run served 258,000 trades a se
 | 1bd8b49 | 22.7, 22.9, 23.0 | 10.9, 9.9, 10.8 |
 
 The median cost has risen by 5%, which is within the spread of the older build's runs. The first of those was held up by its runner. Trades stay on one shard, so this says nothing of events across shards.
-A few small fixes came after that build.
 
-The waits of `scenarios/failures.toml` have not been compared: the runs of both builds were cut off at 200 s, before their reports.
+The same comparison was made again after the second batch of fixes, and found no cost that it can tell from noise.
+
+| build | CPU for each event, µs | worst p99 of 10 s, ms |
+| --- | --- | --- |
+| f884216 | 23.2, 23.2, 22.0 | 17.9, 19.2, 9.7 |
+| e3f24d4 | 23.6, 23.0, 22.8 | 14.1, 11.3, 12.5 |
+
+The waits of `scenarios/failures.toml` have not been compared in this way: the runs of both builds were cut off at 200 s, before their reports.
+[The outside check](../docs/promises.md) has single runs of it.
