@@ -23,3 +23,8 @@ These were on a busy machine, with a release build of 368b123.
 ## A second opinion
 By reading, the check is as strict as the promise, but for the one case named above. The old one asked for more than the protocol does. Only a connection with more open calls than its window is timed from a ping's answer, and
 a ping can't be read before the frame ahead of it. A node can't gain by leaving it unanswered, nor by reading slowly for long, since the 10 s still run from the sending. The pings are the only addition to the load.
+
+## A flood that falls short
+In the outside check of 82a6175 no answer was late, and the longest wait was 7.2 s. But the drill failed its demand that "calls were turned away, and others sent behind them", which counts only the heedful clients.
+The flood turned away 368 calls of six other manners and none of theirs, and only one call was sent behind a refusal. Its 2.5 s of open work, sized from a short timing, stood in the queue for 2.3 s at p50, which is
+under the 3 s at which calls are declined. So whether a given manner is refused seems to be left to chance. The drill was not run again, and has not been mended.

@@ -38,3 +38,10 @@ With that fix the simulator does not show it. In 40 runs with 200 events of 2 KB
 or 285 ms if the returned node's flushes took 5 to 40 ms. A follower whose page store keeps it from applying entries, and that would therefore refuse `timeout-now`, always lagged too far to be handed the lead.
 
 The simulator charges nothing for computing. So what is left to suspect is the cost of catching the returned node up, which is not paced for a preferred leader, and of the new leader's cold pages. Neither was measured.
+
+## Seen again at 82a6175
+
+Raft-10's fix did not end outside-1. In `failures`, the hot room's leader was killed at 12.2 s and restarted at 20.2 s, and events of second 22 took up to 922 ms. Its leader was wiped at 54.2 s and came back at 59.2 s,
+and events of second 60 took up to 803 ms. The failover at the kill itself took as long, 803 ms in second 12, although the election after a kill takes only milliseconds. The returns after a pause and after a cut,
+whose nodes had kept their memory, cost under 40 ms. So the time seems to go to a new leader that loads a room of 2,000 players under 20,000 events a second, and nothing has a preferred leader load pages before it is handed the lead.
+That is inferred from the timing, since the nodes' logs were not kept. `convoy` held, with a worst p99 of 10 ms.
