@@ -45,11 +45,32 @@ A later reader attacked the ages. That script is as strict as the test that it r
   answers an earlier record that says *lost* with that version and *down*. See `a_declaration_is_not_held_against_a_node_whose_return_is_known_only_from_disks`. No format has changed. The cost is that `lost` may have to be said
   again, if a node that knew a later record than any other starts over 30 s after the declaration.
 
-## What remains
-The second way is still open while the declaration is upheld, that is for 30 s. A saved record has no age, so the declarer can't tell the return from a restart that it had missed before the machine was lost, and in
-that case it must mark the later record. `nor_is_one_that_is_still_upheld` shows it, and is expected to fail. By reading, it is also open if the declarer knew the node only from its own saved directory, or if the node
-returned without hearing of its last version. To let saved records keep their rank was considered and not built: after a blackout they would outrank live ones, and bring back old addresses.
-
 ## A third opinion, on the saved versions
 They held. A correction only ever turns *lost* into *down*, so at worst `lost` must be said again. A node that is wiped during a blackout starts below the versions that all disks have, and can still be declared lost:
 see `a_node_that_was_wiped_in_a_blackout_can_be_declared_lost`. The drills `lost_right_after_restarts`, `an_old_declaration_is_not_held_against_a_node` and `all_reboot_and_one_stays_away` held on real processes, once each.
+
+## While the declaration is upheld
+For its 30 s the declarer marked the corrected record again, since that had the age of the old one. But one thing is known of a saved record: it was published before its holder started.
+The correction now has that age. If the holder started before the declaration, so did that life of the node, and the declarer marks it. Otherwise it may be a return, and the declaration ends.
+The test is `nor_is_one_that_is_still_upheld`.
+
+A node that meets only restarted nodes can return below its last version, as when it was wiped. The old mark then outranked the records of its new life, at any time. A node that has a younger record of another
+generation now answers the mark with that record, one version higher, and *down*. The test is `a_declaration_is_not_held_against_a_node_that_returned_below_its_last_version`. Both tests fail without the fix.
+
+No format has changed. The cost is that `lost` must be said again if no running node knew the lost one's last version, and one that has it on its disk starts after the declaration, or just before it, by as much as gossip takes.
+`one_declaration_is_enough_if_those_who_knew_better_had_started_before_it` has the other side.
+
+## What remains
+In each case a holder of the declaration is cut off, and all who saw the return restart.
+
+- **Their disks have no trace of the return,** because they were rewound, or because the directory had yet to be saved. Every node then holds just what it would if the lost node had stayed away, and
+  there the declaration must count. So no rule on what they hold can mend it. `a_declaration_is_not_held_against_a_return_that_all_have_forgotten` is expected to fail.
+  What could is to keep a returned node from voting until a majority of the others have saved its return, and a declaration from counting until a majority have it. That changes replication, and was not tried.
+- **The declarer knew the node only from its own disk.** Its mark has version 0, and is not corrected. Take two runs in which the declarer starts alone and takes the command, and the others start 5 s later
+  with a newer record on their disks. In one that record is from before a blackout, and in the other from a return within those 5 s. Only wall clocks tell them apart.
+  In the first run one `lost` must be enough (P104), and the drill `lost_right_after_restarts` demands it. So this can be mended only by giving that up, or by trusting that no wall clock jumps across a restart. The runs are
+  `one_declaration_is_enough_at_the_first_node_to_start_after_a_blackout` and, expected to fail, `a_declaration_at_a_node_that_has_just_started_is_not_held_against_a_return_that_is_known_only_from_disks`.
+- **The node returned below its last version** (by reading). The disks then have a lower version of another generation, and so does that of any node which was down during the lost node's last restart. To doubt the mark for
+  that would let each such node undo a declaration by starting.
+
+To let saved records keep their rank was considered and not built: after a blackout they would outrank live ones, and bring back old addresses.

@@ -359,11 +359,10 @@ fn merge(now: Moment, state: &mut State, delta: &mut Delta) -> (crate::Cursor, c
             if is_late && node.id() != state.id {
                 continue;
             }
-            if state.has_outlived_loss(node) {
-                (node.version, node.health) = (state.saved_version(node.id()), crate::Health::Down);
-                is_corrected = true;
-            }
             node.published = age_ms.map(|ms| Moment(now.0.saturating_sub(ms.saturating_mul(1_000_000))));
+            if let Some(corrected) = state.correct_loss(node) {
+                (*node, is_corrected) = (corrected, true);
+            }
         }
         state.learn(now, record);
     }

@@ -112,12 +112,27 @@ impl State {
         self.saved_versions.get(&node).copied().unwrap_or(0)
     }
 
-    /// Whether we would come to believe that this node is lost, though our disk shows that it has lived since. A record of
-    /// version 0 was itself read from a disk, so it tells nothing of when the node was declared lost.
-    pub(super) fn has_outlived_loss(&self, heard: &NodeRecord) -> bool {
-        heard.health == Health::Lost
-            && (1..self.saved_version(heard.id())).contains(&heard.version)
-            && self.directory.node(heard.id()).is_none_or(|known| known.rank() < heard.rank())
+    /// What to believe instead, if we would come to believe that a node is lost though we know of a later life of it. That
+    /// says that it is down, and has an age by which a declarer can tell whether the life may have followed its declaration.
+    ///
+    /// A record of version 0 was itself read from a disk, so it tells nothing of when the node was declared lost.
+    pub(super) fn correct_loss(&self, heard: &NodeRecord) -> Option<NodeRecord> {
+        if heard.health != Health::Lost || self.lane != LaneKey::FIRST {
+            return None;
+        }
+        let id = heard.id();
+        let known = self.directory.node(id).filter(|known| id != self.id && known.rank() < heard.rank())?;
+        let saved = self.saved_version(id);
+        // A node that returns without hearing of its last version goes on from a lower one.
+        let later = if known.generation != heard.generation && known.published > heard.published {
+            NodeRecord { version: saved.max(heard.version.saturating_add(1)), ..known.clone() }
+        } else if (1..saved).contains(&heard.version) {
+            // All that is known of a saved record's age is that it was published before this node started.
+            NodeRecord { version: saved, published: heard.published.max(Some(self.started)), ..heard.clone() }
+        } else {
+            return None;
+        };
+        Some(NodeRecord { health: Health::Down, ..later })
     }
 
     /// Merges a record from anywhere, unless it is about ourselves: then it is refuted. A malformed one is dropped.

@@ -281,11 +281,118 @@ fn a_declaration_is_not_held_against_a_node_whose_return_is_known_only_from_disk
     }
 }
 
-/// It is still open: a saved record has no age, so this looks like a declarer that had missed the node's last restart.
+#[test]
+fn nor_is_one_that_is_still_upheld() {
+    for restarts in [1, 2] {
+        assert_eq!(
+            health_after_a_return_and_restarts(1.0, restarts),
+            Health::Down,
+            "nobody has declared it lost since"
+        );
+    }
+}
+
+/// Those whom it meets know it only from their disks, so it starts from version 1 again.
+#[test]
+fn a_declaration_is_not_held_against_a_node_that_returned_below_its_last_version() {
+    for seconds_away in [1.0, 40.0] {
+        let mut network = Network::founded(5, 1);
+        for _ in 0..5 {
+            network.restart(4);
+            network.run(2.0);
+        }
+        network.nodes[4].lanes.clear();
+        network.run(5.0);
+        network.parted = [0].into();
+        network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+        (1..4).for_each(|node| network.restart(node));
+        network.run(seconds_away);
+        network.wipe(4);
+        network.run(5.0);
+        assert!(network.directory(1).is_up(id(4)));
+        network.nodes[4].lanes.clear();
+        network.run(5.0);
+        network.parted.clear();
+        network.run(10.0);
+        assert!(network.directories().all(|directory| directory.node(id(4)).unwrap().health == Health::Down));
+    }
+}
+
+/// Node 0 is cut off, and has missed the last restart of node 4, which is gone. All who saw it have stopped.
+fn with_a_restart_known_only_from_disks() -> Network {
+    let mut network = Network::founded(5, 1);
+    network.nodes[4].lanes.clear();
+    network.run(5.0);
+    network.parted = [0].into();
+    network.restart(4);
+    network.run(5.0);
+    (1..5).for_each(|node| network.nodes[node].lanes.clear());
+    network
+}
+
+fn is_lost_in_the_end(mut network: Network) -> bool {
+    network.parted.clear();
+    network.run(40.0);
+    network.directories().all(|directory| directory.node(id(4)).unwrap().health == Health::Lost)
+}
+
+#[test]
+fn one_declaration_is_enough_if_those_who_knew_better_had_started_before_it() {
+    let mut network = with_a_restart_known_only_from_disks();
+    (1..4).for_each(|node| network.restart(node));
+    network.run(0.5);
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    assert!(is_lost_in_the_end(network));
+}
+
+#[test]
+fn one_declaration_is_enough_at_the_first_node_to_start_after_a_blackout() {
+    let mut network = with_a_restart_known_only_from_disks();
+    network.restart(0);
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    network.run(5.0);
+    (1..4).for_each(|node| network.restart(node));
+    assert!(is_lost_in_the_end(network));
+}
+
+/// It is still open: every node ends up knowing just what it does in the test above, which demands the opposite.
 #[test]
 #[should_panic(expected = "known-10")]
-fn nor_is_one_that_is_still_upheld() {
-    assert_eq!(health_after_a_return_and_restarts(1.0, 1), Health::Down, "known-10: nobody has declared it lost since");
+fn a_declaration_at_a_node_that_has_just_started_is_not_held_against_a_return_that_is_known_only_from_disks() {
+    let mut network = Network::founded(5, 1);
+    network.nodes[4].lanes.clear();
+    network.run(5.0);
+    network.parted = [0].into();
+    network.restart(0);
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    network.restart(4);
+    network.run(5.0);
+    assert!(network.directory(1).is_up(id(4)));
+    network.nodes[4].lanes.clear();
+    (1..4).for_each(|node| network.restart(node));
+    assert!(!is_lost_in_the_end(network), "known-10: nobody has declared it lost since");
+}
+
+/// It is still open: no node has any trace of the return.
+#[test]
+#[should_panic(expected = "known-10")]
+fn a_declaration_is_not_held_against_a_return_that_all_have_forgotten() {
+    let mut network = Network::founded(5, 1);
+    network.nodes[4].lanes.clear();
+    network.run(5.0);
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    network.run(1.0);
+    let old_disks: Vec<_> = network.nodes.iter().map(|node| node.saved.clone()).collect();
+    network.parted = [0].into();
+    network.restart(4);
+    network.run(5.0);
+    assert!(network.directory(1).is_up(id(4)));
+    network.nodes[4].lanes.clear();
+    for (node, saved) in old_disks.into_iter().enumerate().take(4).skip(1) {
+        network.nodes[node].saved = saved;
+        network.restart(node);
+    }
+    assert!(!is_lost_in_the_end(network), "known-10: nobody has declared it lost since");
 }
 
 /// Stops all of 40 nodes but these, the seeds among them, and sees that those left find each other.
