@@ -60,4 +60,16 @@ By reading, a context's era never falls, through moves, aborted moves and the me
 Those of two shards can get the same, which is harmless if both were down together: the second has answered nothing that could raise a cursor to it.
 
 It would do harm only if the second shard still answered after the first salvage was known, and was then lost and salvaged by a node that had not heard of the first, and whose clock
-was not yet past that era. That was not shown by a test.
+was not yet past that era.
+
+## Eras need no order
+That was real. In `a_subscription_ends_though_its_shard_is_salvaged_by_a_node_that_is_behind_on_news_and_time`, one node hears no gossip of a first salvage, and salvages its own shard while the clocks are an hour behind.
+(One wrong clock is not enough, since it is outvoted.) A subscriber that had seen three outputs which were given up then resumed at number 4. The test fails without the fix.
+
+The cluster's era was the *highest* of its shards', which a salvage with a low era did not raise. It is now their *sum*, which every salvage raises. A salvaged shard already waits for an answer from all others before it serves.
+Each answer now has its sender's era, and the shard logs the sum as the era of all its contexts. A date from before the salvage is a sum of eras that are no higher than those, and one of which is lower. So it is always less.
+Shards that are salvaged together find the same sum. A salvage's era no longer has to be beyond those of other shards.
+
+It costs a field in the answer to a survey (peer protocol 7), and uses the cell that moves already use. This still rests on each salvage of *one* shard getting a higher era than the last, as its terms do.
+
+To have the shard take the highest of the others' eras and add one was considered. Gateways would have needed a new record to learn of that era, and shards that were salvaged together would have outbid each other.

@@ -1,13 +1,20 @@
-//! Which salvages may have given up outputs of the subtrees that have moved to this shard.
+//! Which salvages may have given up outputs of this shard's contexts.
 //!
 //! A salvaged shard uses the numbers of such outputs again, so a subscription from before its [era](loom_units::Term::era)
 //! must end. That stays so wherever the context goes, and so a move takes the era along. An era here may only ever be too
 //! high. That ends an old subscription which could have gone on, and never lets one skip an output.
+//!
+//! Subscriptions are dated by the *cluster's* era, which is the sum of its shards'. A salvaged shard learns that by its survey,
+//! and gives it to all its contexts. It is above any date from before the salvage, in whatever order the shards' eras lie.
 
 use std::collections::BTreeMap;
 
+use loom_pages::Write;
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
+
+use crate::core::Core;
+use crate::state::layout::{ERAS, SHARD_PAGE, encode};
 
 const MAX_SUBTREES: usize = 256;
 
@@ -15,7 +22,19 @@ const MAX_SUBTREES: usize = 256;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Eras(BTreeMap<Path, u64>);
 
+/// Raises the shard's eras to these, and logs that.
+pub(crate) fn take_in(core: &mut Core, eras: Eras) {
+    if core.state.eras.merge(eras, core.term.era()) {
+        let eras = encode(&core.state.eras);
+        core.state.log.write_table(SHARD_PAGE, Write::Put(ERAS, &eras));
+    }
+}
+
 impl Eras {
+    pub(crate) fn everywhere(era: u64) -> Self {
+        Self(BTreeMap::from([(Path::root(), era)]))
+    }
+
     /// The era of `path` at a shard that is itself in the era `own`.
     pub(crate) fn of(&self, path: &Path, own: u64) -> u64 {
         self.0.iter().filter(|(prefix, _)| prefix.contains(path)).map(|(_, &era)| era).fold(own, u64::max)
@@ -28,7 +47,7 @@ impl Eras {
     }
 
     /// Returns whether any era has risen.
-    pub(crate) fn merge(&mut self, other: Self, own: u64) -> bool {
+    fn merge(&mut self, other: Self, own: u64) -> bool {
         let mut has_risen = false;
         for (prefix, era) in other.0 {
             if era > self.of(&prefix, own) {
@@ -38,7 +57,7 @@ impl Eras {
             }
         }
         if self.0.len() > MAX_SUBTREES {
-            self.0 = BTreeMap::from([(Path::root(), self.0.values().copied().fold(0, u64::max))]);
+            *self = Self::everywhere(self.0.values().copied().fold(0, u64::max));
         }
         has_risen
     }

@@ -18,6 +18,7 @@ use loom_units::{HashMap, Moment, ShardId};
 use super::ERASE_BUDGET;
 use crate::background::Background;
 use crate::core::Core;
+use crate::eras::{self, Eras};
 use crate::message::{AttemptId, BetweenShards, MapReport};
 use crate::routes::Route;
 use crate::state::layout::{
@@ -43,8 +44,8 @@ enum Phase {
         /// Those of the round before.
         earlier: Option<Reports>,
     },
-    /// Going through the pages whose owner changes. `erased_in` is the last batch that has erased any.
-    Adjusting { map: Map, scans: Vec<Scan>, given_up: GivenUp, erased_in: u64 },
+    /// Going through the pages whose owner changes. `era` is the cluster's. `erased_in` is the last batch that has erased any.
+    Adjusting { map: Map, era: u64, scans: Vec<Scan>, given_up: GivenUp, erased_in: u64 },
 }
 
 type Reports = BTreeMap<ShardId, MapReport>;
@@ -125,11 +126,12 @@ impl Survey {
             Phase::Asking { round, reports, .. } => {
                 // That number is above every clock of the round before, and every shard's clock has since passed it.
                 let map = true_map(&core.state.map, core.shard, reports, round.number);
+                let era = reports.values().map(|report| report.era).fold(core.term.era(), u64::saturating_add);
                 let changed = changed_subtrees(&core.state.map, &map);
                 let scans = changed.iter().map(|prefix| Scan::new(&core.state, page_key(prefix))).collect();
-                self.phase = Phase::Adjusting { map, scans, given_up: GivenUp::default(), erased_in: 0 };
+                self.phase = Phase::Adjusting { map, era, scans, given_up: GivenUp::default(), erased_in: 0 };
             }
-            Phase::Adjusting { map, scans, given_up, erased_in } => match scans.last_mut() {
+            Phase::Adjusting { map, era, scans, given_up, erased_in } => match scans.last_mut() {
                 Some(scan) if !scan.is_ready(&core.state) => return SurveyProgress::Waiting,
                 Some(scan) => {
                     let keys: Vec<_> = std::iter::from_fn(|| scan.next(&mut core.state)).take(ERASE_BUDGET).collect();
@@ -144,6 +146,7 @@ impl Survey {
                 // An owned page is loaded from the committed ones, which have the old copy until then.
                 None if core.state.log.committed < *erased_in => return SurveyProgress::Waiting,
                 None => {
+                    eras::take_in(core, Eras::everywhere(*era));
                     finish(core, background, map, given_up);
                     return SurveyProgress::Done;
                 }
@@ -323,8 +326,11 @@ mod tests {
                     maps[shard] = Map::of(ShardId(shard as u64), &then[shard]);
                 }
                 while let Some(me) = salvaged.pop_first() {
-                    let report =
-                        |shard| MapReport { is_salvaged: salvaged.contains(&shard), map: routes_of(&maps[shard]) };
+                    let report = |shard| MapReport {
+                        is_salvaged: salvaged.contains(&shard),
+                        era: 0,
+                        map: routes_of(&maps[shard]),
+                    };
                     let others = (0..maps.len()).filter(|&shard| shard != me);
                     let reports = others.map(|shard| (ShardId(shard as u64), report(shard))).collect();
                     epoch += 1;

@@ -1,6 +1,7 @@
 //! A salvage that gives up outputs. Such a run has lost events, so the checks of `finish` don't apply.
 
 use emberfall_check::Event;
+use loom_cluster::Record;
 use loom_lane::Start;
 use loom_protocol::{ErrorCode, NodeMessage};
 use loom_sim::{Harm, Shape, Violation};
@@ -89,6 +90,55 @@ fn a_subscription_from_before_a_salvage_ends_though_its_context_has_moved_on() -
         stage.place(&room_path(0), node)?;
         assert!(has_ended(&subscribe(&mut stage, node, before)?), "outputs are skipped");
         let heard = subscribe(&mut stage, node, after)?;
+        assert!(matches!(heard.last(), Some(NodeMessage::Output(_))), "{heard:?}");
+    }
+    Ok(())
+}
+
+/// Gives a shard's only node a disk that lacks something, and has that node salvage the shard.
+fn salvage_alone(stage: &mut Stage, node: usize, harm: Harm) -> Verdict {
+    stage.cluster.harm(node, harm);
+    stage.cluster.start(node);
+    stage.run_for(ms(3000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    for shard in status["shards"].as_array().unwrap() {
+        stage.ask(node, "salvage", json!({"shard": shard["id"]}));
+    }
+    stage.run_for(ms(3000))
+}
+
+#[test]
+fn a_subscription_ends_though_its_shard_is_salvaged_by_a_node_that_is_behind_on_news_and_time() -> Verdict {
+    let mut shape = Shape { tolerate: 0, ..Shape::of(7) };
+    shape.tuning.is_balancing_off = true;
+    shape.tuning.replicas = Default::default();
+    shape.tuning.resident_bytes = 1 << 30;
+    let mut stage = stage_in(&shape)?;
+    stage.run_for(ms(500))?;
+    stage.cluster.back_up(FIRST);
+    let is_salvaged = |record: &Record| matches!(record, Record::Shard(shard) if shard.term.era() > 0);
+    stage.cluster.hold(move |packet| {
+        packet.to == FIRST && packet.messages().any(|it| it.gossip().is_some_and(|all| all.iter().any(is_salvaged)))
+    });
+    salvage_alone(&mut stage, SPARE, Harm::Wipe)?;
+    emit(&mut stage, 3)?;
+    let before = place_now(&mut stage, GATEWAY)?;
+    assert!(!stage.cluster.held().is_empty(), "the first shard was not salvaged");
+
+    // One clock alone would be outvoted.
+    (0..7).for_each(|node| stage.cluster.skew_clock(node, -3_600_000));
+    salvage_alone(&mut stage, FIRST, Harm::Rewind)?;
+    stage.cluster.stop_holding();
+    (0..7).for_each(|node| stage.cluster.skew_clock(node, 0));
+    stage.run_for(ms(3000))?;
+    let after = place_now(&mut stage, GATEWAY)?;
+    assert!(after.from < before.from, "no output was given up");
+    emit(&mut stage, 5)?;
+    for node in [FIRST, SPARE, SECOND] {
+        stage.place(&room_path(0), node)?;
+        let heard = subscribe(&mut stage, GATEWAY, before)?;
+        assert!(has_ended(&heard), "outputs are skipped: {heard:?}");
+        let heard = subscribe(&mut stage, GATEWAY, after)?;
         assert!(matches!(heard.last(), Some(NodeMessage::Output(_))), "{heard:?}");
     }
     Ok(())
