@@ -74,3 +74,12 @@ In each case a holder of the declaration is cut off, and all who saw the return 
   that would let each such node undo a declaration by starting.
 
 To let saved records keep their rank was considered and not built: after a blackout they would outrank live ones, and bring back old addresses.
+
+## A fourth opinion, on the dated corrections
+They held. By reading, a correction only turns *lost* into *down*, and its age can only be too young, so it makes no node count as lost. The one test that changed was expected to fail, and now demands more.
+`whatever_came_before_one_declaration_is_enough_once_all_others_run` looks for a `lost` that can't take effect, after 100 random histories of restarts, wipes, partitions and declarations. It found none.
+
+There is one more cost. If a node returned below its last version, an old mark that turns up late is corrected even where the node has since been declared lost anew. `lost` must then be said again, which
+`a_declaration_that_an_older_one_has_undone_can_be_made_again` shows to work.
+
+The drills `lost_right_after_restarts`, `an_old_declaration_is_not_held_against_a_node` and `all_reboot_and_one_stays_away` held on real processes, once each.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use loom_cluster::{ClusterId, FormerCluster, Health, InitError, Place, ShardRecord};
-use loom_units::{GenerationId, Now, Term};
+use loom_units::{GenerationId, Now, Random, Term};
 
 use crate::network::{Network, id};
 
@@ -318,6 +318,31 @@ fn a_declaration_is_not_held_against_a_node_that_returned_below_its_last_version
     }
 }
 
+#[test]
+fn a_declaration_that_an_older_one_has_undone_can_be_made_again() {
+    let mut network = Network::founded(5, 1);
+    for _ in 0..5 {
+        network.restart(4);
+        network.run(2.0);
+    }
+    network.nodes[4].lanes.clear();
+    network.run(5.0);
+    network.parted = [0].into();
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    (1..4).for_each(|node| network.restart(node));
+    network.wipe(4);
+    network.run(5.0);
+    network.nodes[4].lanes.clear();
+    network.run(5.0);
+    network.nodes[1].lanes[0].declare_lost(network.now, id(4));
+    network.run(40.0);
+    network.parted.clear();
+    network.run(10.0);
+    assert_eq!(network.directory(1).node(id(4)).unwrap().health, Health::Down, "the older one has undone nothing");
+    network.nodes[1].lanes[0].declare_lost(network.now, id(4));
+    assert!(is_lost_in_the_end(network));
+}
+
 /// Node 0 is cut off, and has missed the last restart of node 4, which is gone. All who saw it have stopped.
 fn with_a_restart_known_only_from_disks() -> Network {
     let mut network = Network::founded(5, 1);
@@ -353,6 +378,49 @@ fn one_declaration_is_enough_at_the_first_node_to_start_after_a_blackout() {
     network.run(5.0);
     (1..4).for_each(|node| network.restart(node));
     assert!(is_lost_in_the_end(network));
+}
+
+/// Node 4 lives many lives, among restarts, wipes, partitions and declarations, and is gone in the end. So are some others.
+fn after_a_random_history(seed: u64) -> Network {
+    let (mut network, mut random) = (Network::founded(5, 2), Random(seed));
+    for _ in 0..25 {
+        let other = random.below(4) as usize;
+        match random.below(9) {
+            0 => network.restart(4),
+            1 => network.wipe(4),
+            2 => network.nodes[4].lanes.clear(),
+            3 | 4 => network.restart(other),
+            5 => network.nodes[other].lanes.clear(),
+            6 => network.parted = (0..5).filter(|_| random.below(3) == 0).collect(),
+            7 => (0..4).for_each(|node| network.restart(node)),
+            _ => network.nodes[other].lanes.iter_mut().for_each(|lane| lane.declare_lost(network.now, id(4))),
+        }
+        network.run([0.01, 0.05, 0.5, 3.0][random.below(4) as usize]);
+    }
+    network.nodes[4].lanes.clear();
+    network.parted.clear();
+    network
+}
+
+#[test]
+fn whatever_came_before_one_declaration_is_enough_once_all_others_run() {
+    for seed in 0..100 {
+        let mut network = after_a_random_history(seed);
+        for node in 0..4 {
+            if network.nodes[node].lanes.is_empty() {
+                network.restart(node);
+            }
+        }
+        network.run(10.0);
+        network.nodes[seed as usize % 4].lanes[0].declare_lost(network.now, id(4));
+        network.run(2.0);
+        for node in 0..4 {
+            let is_lost = network.directories().all(|directory| directory.node(id(4)).unwrap().health == Health::Lost);
+            assert!(is_lost, "seed {seed}, after {node} restarts");
+            network.restart(node);
+            network.run(2.0);
+        }
+    }
 }
 
 /// It is still open: every node ends up knowing just what it does in the test above, which demands the opposite.
