@@ -73,3 +73,17 @@ Shards that are salvaged together find the same sum. A salvage's era no longer h
 It costs a field in the answer to a survey (peer protocol 7), and uses the cell that moves already use. This still rests on each salvage of *one* shard getting a higher era than the last, as its terms do.
 
 To have the shard take the highest of the others' eras and add one was considered. Gateways would have needed a new record to learn of that era, and shards that were salvaged together would have outbid each other.
+
+## A second opinion: the sum caused a new bug, and was replaced
+A sum falls when shards are forgotten, and then no clock makes up for it. In `a_subscription_ends_though_the_cluster_has_forgotten_shards_that_were_salvaged_before`, a node joins and its shards are salvaged. While it is down, all others
+get disks from before it joined, and are salvaged. Their surveys don't ask its shards. Once it is back, a subscriber from before resumes at number 4 and skips three outputs. Every clock is right and no packet is lost,
+so that was worse than the bug that the sum had mended.
+
+The cluster's era is now the *highest* of its shards', plus the number of shards that were ever salvaged (`Term::cluster_era`). A salvage's era is again beyond all that its node knows of, and the survey still finds the cluster's.
+The highest follows the clock, which covers forgotten shards, unless they are about as many as the seconds since their salvage. The count covers a shard's first salvage, whatever its era. Both tests pass, and the new one fails with the sum.
+
+By reading, the cluster's number stays below 2^53, a shard that is founded later adds nothing, no shard's record is ever removed, and a directory of f884216 has no eras. The sum had changed no existing test.
+
+## What remains
+A shard's *second* salvage raises neither part, if another shard was salvaged in between, its node has not heard of that, and most clocks have gone back to before it. `it_ends_too_if_that_shard_had_been_salvaged_before` is expected to fail.
+The sum was the attempt at that. To count each shard's salvages would mend it unless those are forgotten too, but a term has no room for the count, and a record for it was not tried.

@@ -4,8 +4,8 @@
 //! must end. That stays so wherever the context goes, and so a move takes the era along. An era here may only ever be too
 //! high. That ends an old subscription which could have gone on, and never lets one skip an output.
 //!
-//! Subscriptions are dated by the *cluster's* era, which is the sum of its shards'. A salvaged shard learns that by its survey,
-//! and gives it to all its contexts. It is above any date from before the salvage, in whatever order the shards' eras lie.
+//! Subscriptions are dated by the [cluster's era](loom_units::Term::cluster_era). A salvaged shard learns that by its survey,
+//! and gives it to all its contexts.
 
 use std::collections::BTreeMap;
 

@@ -29,6 +29,15 @@ impl Term {
         self.0 >> Self::ERA_BITS
     }
 
+    /// The era of a cluster whose shards are in these: the highest, and one more for each shard that was ever salvaged.
+    ///
+    /// The highest follows the clock, so a salvage raises it even if earlier ones have been forgotten. The count rises even
+    /// if a shard's first salvage, by a node that is behind on both news and time, does not get the highest era.
+    pub fn cluster_era(eras: impl Iterator<Item = u64> + Clone) -> u64 {
+        let salvaged = eras.clone().filter(|&era| era > 0).count() as u64;
+        eras.max().unwrap_or(0).saturating_add(salvaged)
+    }
+
     /// The term with which a salvage begins this era.
     pub fn first_of_era(era: u64) -> Self {
         Self(era.saturating_mul(1 << Self::ERA_BITS))

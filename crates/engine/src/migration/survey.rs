@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use loom_pages::{Cells, Write};
 use loom_protocol::Path;
-use loom_units::{HashMap, Moment, ShardId};
+use loom_units::{HashMap, Moment, ShardId, Term};
 
 use super::ERASE_BUDGET;
 use crate::background::Background;
@@ -126,7 +126,7 @@ impl Survey {
             Phase::Asking { round, reports, .. } => {
                 // That number is above every clock of the round before, and every shard's clock has since passed it.
                 let map = true_map(&core.state.map, core.shard, reports, round.number);
-                let era = reports.values().map(|report| report.era).fold(core.term.era(), u64::saturating_add);
+                let era = Term::cluster_era(reports.values().map(|report| report.era).chain([core.term.era()]));
                 let changed = changed_subtrees(&core.state.map, &map);
                 let scans = changed.iter().map(|prefix| Scan::new(&core.state, page_key(prefix))).collect();
                 self.phase = Phase::Adjusting { map, era, scans, given_up: GivenUp::default(), erased_in: 0 };

@@ -109,6 +109,17 @@ fn salvage_alone(stage: &mut Stage, node: usize, harm: Harm) -> Verdict {
 
 #[test]
 fn a_subscription_ends_though_its_shard_is_salvaged_by_a_node_that_is_behind_on_news_and_time() -> Verdict {
+    salvage_behind_on_news_and_time(false)
+}
+
+/// It is still open: that salvage raises neither the highest era nor the count of salvaged shards.
+#[test]
+#[should_panic(expected = "outputs are skipped")]
+fn it_ends_too_if_that_shard_had_been_salvaged_before() {
+    salvage_behind_on_news_and_time(true).unwrap();
+}
+
+fn salvage_behind_on_news_and_time(was_salvaged_before: bool) -> Verdict {
     let mut shape = Shape { tolerate: 0, ..Shape::of(7) };
     shape.tuning.is_balancing_off = true;
     shape.tuning.replicas = Default::default();
@@ -116,7 +127,14 @@ fn a_subscription_ends_though_its_shard_is_salvaged_by_a_node_that_is_behind_on_
     let mut stage = stage_in(&shape)?;
     stage.run_for(ms(500))?;
     stage.cluster.back_up(FIRST);
-    let is_salvaged = |record: &Record| matches!(record, Record::Shard(shard) if shard.term.era() > 0);
+    if was_salvaged_before {
+        emit(&mut stage, 1)?;
+        salvage_alone(&mut stage, FIRST, Harm::Rewind)?;
+        stage.cluster.back_up(FIRST);
+    }
+    let own = stage.shard_of(look(0))?;
+    let is_salvaged =
+        move |record: &Record| matches!(record, Record::Shard(shard) if shard.id != own && shard.term.era() > 0);
     stage.cluster.hold(move |packet| {
         packet.to == FIRST && packet.messages().any(|it| it.gossip().is_some_and(|all| all.iter().any(is_salvaged)))
     });
@@ -141,5 +159,45 @@ fn a_subscription_ends_though_its_shard_is_salvaged_by_a_node_that_is_behind_on_
         let heard = subscribe(&mut stage, GATEWAY, after)?;
         assert!(matches!(heard.last(), Some(NodeMessage::Output(_))), "{heard:?}");
     }
+    Ok(())
+}
+
+/// Every clock is right, and no packet is lost. A node joins and is salvaged. While it is down, all others get disks from before it joined.
+#[test]
+fn a_subscription_ends_though_the_cluster_has_forgotten_shards_that_were_salvaged_before() -> Verdict {
+    let mut shape = Shape { tolerate: 0, ..Shape::of(7) };
+    shape.tuning.is_balancing_off = true;
+    shape.tuning.replicas = Default::default();
+    shape.tuning.resident_bytes = 1 << 30;
+    let mut stage = stage_in(&shape)?;
+    stage.run_for(ms(500))?;
+    (0..7).for_each(|node| stage.cluster.back_up(node));
+    let newcomer = stage.cluster.add_node(8);
+    stage.run_for(ms(3000))?;
+    let unsalvaged = place_now(&mut stage, GATEWAY)?;
+    salvage_alone(&mut stage, newcomer, Harm::Wipe)?;
+    emit(&mut stage, 3)?;
+    let before = place_now(&mut stage, GATEWAY)?;
+    assert!(before.cluster > unsalvaged.cluster, "the newcomer's shards were not salvaged");
+
+    (0..=newcomer).for_each(|node| stage.cluster.kill(node));
+    stage.run_for(ms(30_000))?;
+    (0..7).for_each(|node| stage.cluster.harm(node, Harm::Rewind));
+    (0..7).for_each(|node| stage.cluster.start(node));
+    stage.run_for(ms(3000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    for shard in status["shards"].as_array().unwrap() {
+        stage.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
+    }
+    assert!(committed(&stage.call(look(0))?));
+    let after = place_now(&mut stage, GATEWAY)?;
+    assert!(after.from < before.from, "no output was given up");
+    emit(&mut stage, 5)?;
+    stage.cluster.start(newcomer);
+    stage.run_for(ms(5000))?;
+    let heard = subscribe(&mut stage, GATEWAY, before)?;
+    assert!(has_ended(&heard), "outputs are skipped: {heard:?}");
+    let heard = subscribe(&mut stage, GATEWAY, after)?;
+    assert!(matches!(heard.last(), Some(NodeMessage::Output(_))), "{heard:?}");
     Ok(())
 }
