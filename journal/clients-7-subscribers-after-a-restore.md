@@ -60,4 +60,30 @@ By reading, a context's era never falls, through moves, aborted moves and the me
 Those of two shards can get the same, which is harmless if both were down together: the second has answered nothing that could raise a cursor to it.
 
 It would do harm only if the second shard still answered after the first salvage was known, and was then lost and salvaged by a node that had not heard of the first, and whose clock
-was not yet past that era. That was not shown by a test.
+was not yet past that era.
+
+## Eras need no order
+That was real. In `a_subscription_ends_though_its_shard_is_salvaged_by_a_node_that_is_behind_on_news_and_time`, one node hears no gossip of a first salvage, and salvages its own shard while the clocks are an hour behind.
+(One wrong clock is not enough, since it is outvoted.) A subscriber that had seen three outputs which were given up then resumed at number 4. The test fails without the fix.
+
+The cluster's era was the *highest* of its shards', which a salvage with a low era did not raise. It is now their *sum*, which every salvage raises. A salvaged shard already waits for an answer from all others before it serves.
+Each answer now has its sender's era, and the shard logs the sum as the era of all its contexts. A date from before the salvage is a sum of eras that are no higher than those, and one of which is lower. So it is always less.
+Shards that are salvaged together find the same sum. A salvage's era no longer has to be beyond those of other shards.
+
+It costs a field in the answer to a survey (peer protocol 7), and uses the cell that moves already use. This still rests on each salvage of *one* shard getting a higher era than the last, as its terms do.
+
+To have the shard take the highest of the others' eras and add one was considered. Gateways would have needed a new record to learn of that era, and shards that were salvaged together would have outbid each other.
+
+## A second opinion: the sum caused a new bug, and was replaced
+A sum falls when shards are forgotten, and then no clock makes up for it. In `a_subscription_ends_though_the_cluster_has_forgotten_shards_that_were_salvaged_before`, a node joins and its shards are salvaged. While it is down, all others
+get disks from before it joined, and are salvaged. Their surveys don't ask its shards. Once it is back, a subscriber from before resumes at number 4 and skips three outputs. Every clock is right and no packet is lost,
+so that was worse than the bug that the sum had mended.
+
+The cluster's era is now the *highest* of its shards', plus the number of shards that were ever salvaged (`Term::cluster_era`). A salvage's era is again beyond all that its node knows of, and the survey still finds the cluster's.
+The highest follows the clock, which covers forgotten shards, unless they are about as many as the seconds since their salvage. The count covers a shard's first salvage, whatever its era. Both tests pass, and the new one fails with the sum.
+
+By reading, the cluster's number stays below 2^53, a shard that is founded later adds nothing, no shard's record is ever removed, and a directory of f884216 has no eras. The sum had changed no existing test.
+
+## What remains
+A shard's *second* salvage raises neither part, if another shard was salvaged in between, its node has not heard of that, and most clocks have gone back to before it. `it_ends_too_if_that_shard_had_been_salvaged_before` is expected to fail.
+The sum was the attempt at that. To count each shard's salvages would mend it unless those are forgotten too, but a term has no room for the count, and a record for it was not tried.
