@@ -41,5 +41,20 @@ Someone else read the change to `one_whose_restore_was_interrupted_is_resumed`, 
 **A command that was paused between its vetting and its first note still destroyed data.** It had left nothing to resume, so a second command restored the subtree afresh, and the first then overwrote what events had confirmed since. The same happened if the
 owner created the subtree's root meanwhile. The first note is now `not_empty` if that context exists. `a_restore_does_not_begin_if_its_subtree_has_come_to_exist_since_the_vetting` failed before. It costs one read.
 
-That check can't serve a restore of `/`. The root always exists, the restore's own unique names have changed it by then, and a whole world has no note. `nor_does_one_of_the_root` is expected to fail. A remedy would mark the root before the names are taken, and
-was not tried. By reading, the wakes and the last note name no run, so a command that is paused before those could open a later restore of the same subtree too soon.
+That check could not serve a restore of `/`. The root always exists, the restore's own unique names may have changed it by then, and a whole world had no note.
+
+## Commands that are paused (the rest of restore-6)
+The tests are in `crates/cli/tests/commands/subtrees.rs`. They run the command behind a relay that holds back one of its calls.
+
+- **A restore of `/` that was paused after its vetting overwrote what was confirmed since a second one had ended.** Every restore now notes a first stage, `naming`, before it takes any name. At `/` that note checks again that the root is empty.
+  From then on it keeps other restores out, and a restore also asks its root's owners for their notes. One that is refused releases its names and removes its note. A whole world's still can't be resumed, since its contexts are open to calls.
+  `a_restore_of_the_root_that_was_paused_overwrites_nothing` and `nor_does_one_of_the_root` failed before. `one_that_stops_at_its_names_is_resumed_or_leaves_nothing` and `none_begins_within_a_restore_that_is_unfinished` cover the new steps.
+- **A command that was paused near its end opened a later restore of its subtree too soon,** once another had resumed its own. Its wakes, its listings at the owners and its last note named no run. They do now, and a run that resumes marks the owners too.
+  An address also remembered only the last restore that was resumed there, so a later one let the first one's imports in again. It now has a cell for each.
+  `a_command_that_was_paused_near_its_end_leaves_a_later_restore_alone` failed before, at the wakes. It pauses at each of these four steps.
+
+**Cost.** A subtree's restore takes one more event, and one for each owner, or two if it resumes. A whole world's takes five more. A restore that is interrupted while it takes its names now needs `--resume`.
+Each restore that is resumed leaves a cell at each of its addresses and owners. The note and that cell have changed within format 5, and no backup has either.
+
+**What remains.** The outer of two overlapping restores finds the inner one's note only while it vets. If the inner one begins after that and before the outer one's first note, both load.
+`a_restore_that_began_while_one_around_it_was_vetting_overwrites_nothing` is expected to fail. A remedy would make the first note before the vetting, and let `--resume` vet afresh at that stage. It was not tried.

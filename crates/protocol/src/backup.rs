@@ -29,10 +29,13 @@ pub const CHECK: &str = "loom.restore.check";
 pub const VET: &str = "loom.restore.vet";
 /// Sent to the backup's root, gives the [`Progress`] of a restore there that has not ended, if there is one.
 pub const PROGRESS: &str = "loom.restore.progress";
-/// Sent there with a [`Progress`], notes it. Without one, notes that the restore has ended.
+/// Sent there with a [`Progress`], notes it. Without one, notes that the restore has ended. The first note keeps other
+/// restores out, and rejects with `not_empty` if the root has been put to use since the vetting.
 pub const NOTE: &str = "loom.restore.note";
 /// Sent there, takes that restore over from all its earlier runs. Gives its [`Progress`], which has the next [`Restore::run`].
 pub const RESUME: &str = "loom.restore.resume";
+/// Sent with a [`Restore`] to each owner of its root, has that reject the earlier runs, as [`Vet::resumes`] does within.
+pub const SUPERSEDE: &str = "loom.restore.supersede";
 /// Gives whether its target exists.
 pub const PROBE: &str = "loom.restore.probe";
 /// Sent to the first part's context with an [`Import`]. Gives the positions of the parts that live on other shards,
@@ -238,6 +241,30 @@ pub struct Restore {
     pub run: u32,
 }
 
+/// The arguments of [`NOTE`], [`ADOPT`], [`REJOIN`] or [`WAKE`]. If they name their run, they are rejected with
+/// `superseded` once a later one has taken over.
+///
+/// ```
+/// use loom_protocol::backup::{Progress, Restore, Step};
+///
+/// fn last_note(by: Restore) -> Step<Option<Progress>> {
+///     Step::Of { by, args: None }
+/// }
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Step<T> {
+    /// A step of one run.
+    Of {
+        /// That run.
+        by: Restore,
+        /// What the event takes.
+        args: T,
+    },
+    /// Only what the event takes.
+    Bare(T),
+}
+
 /// Asks whether a backup can be restored.
 ///
 /// ```
@@ -304,13 +331,14 @@ pub struct Vet {
     pub resumes: bool,
 }
 
-/// How far the restore of a backup that is not whole has come. It is noted at the backup's root, so that it can be resumed.
+/// How far a restore has come. It is noted at the backup's root, so that no other begins there, and so that it can be
+/// resumed unless the backup is whole.
 ///
 /// ```
 /// use loom_protocol::backup::{Progress, Stage};
 ///
 /// fn must_import(progress: &Progress) -> bool {
-///     progress.stage == Stage::Loading
+///     progress.stage <= Stage::Loading
 /// }
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -333,6 +361,8 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
+    /// The unique names are taken.
+    Naming,
     /// The parts are imported.
     Loading,
     /// The owners list the subtree.

@@ -11,7 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Encoding, Error, Path, Session};
-use loom_protocol::backup::{self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Stage, Vet, Vetted};
+use loom_protocol::backup::{
+    self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Stage, Step, Vet, Vetted,
+};
 use loom_protocol::schema::{Build, Kind, Remembered, explain};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -72,14 +74,16 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         let Progress { restore, stage, .. } = where_to_begin(&session, &header, args.resume).await?;
         let loader = Loader { session, file: &file, header: &header, restore, resumes: args.resume };
         let findings = loader.vet(&build, progress("Vetting")).await?;
-        if !args.resume {
-            loader.reserve_names(&findings.unique).await?;
+        if stage == Stage::Naming {
+            loader.begin(&findings.unique).await?;
         }
-        cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
-        let loaded = loader.load(findings, stage, progress("Restoring")).await;
+        let load = async {
+            cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
+            loader.load(findings, stage.max(Stage::Loading), progress("Restoring")).await
+        };
         let remedy =
             if header.extent().is_whole() { "start it again in a new cluster" } else { "run it again with --resume" };
-        let is_there = loaded.with_context(|| format!("the restore stopped halfway, so {remedy}"))?;
+        let is_there = load.await.with_context(|| format!("the restore stopped halfway, so {remedy}"))?;
         ensure!(
             is_there,
             "{} has been deleted or moved since it was loaded; to load it anew, run this without --resume",
@@ -98,8 +102,13 @@ async fn where_to_begin(session: &Session, header: &Header, resumes: bool) -> Re
     let Some(earlier) = call::<Option<Progress>>(session, root, backup::PROGRESS, &()).await? else {
         ensure!(!resumes, "no restore of {root} is unfinished; run it without --resume");
         let restore = Restore { id: RandomState::new().hash_one(header.at), run: 0, extent };
-        return Ok(Progress { backup, restore, stage: Stage::Loading });
+        return Ok(Progress { backup, restore, stage: Stage::Naming });
     };
+    // Its contexts are open to calls, whose effects a second import would overwrite.
+    ensure!(
+        !earlier.restore.extent.is_whole(),
+        "a restore of the whole world is unfinished; if its command has stopped, start again in a new cluster"
+    );
     ensure!(
         earlier.backup == backup && earlier.restore.extent == extent,
         "the restore of another backup of {root}, with the stamp {}, is unfinished; finish that one with --resume",
@@ -155,21 +164,30 @@ impl Loader<'_> {
         Import { stamp: self.header.stamp, parts, restore: self.restore.clone() }
     }
 
-    /// Notes the stage that is about to begin, or the end. A whole world is restored into a new cluster, and needs no note.
+    fn step<T>(&self, args: T) -> Step<T> {
+        Step::Of { by: self.restore.clone(), args }
+    }
+
+    fn owners(&self) -> impl Iterator<Item = Path> {
+        std::iter::successors(self.header.root.parent(), Path::parent)
+    }
+
+    /// Notes the stage that is about to begin, or the end.
     async fn note(&self, stage: Option<Stage>) -> Result<()> {
-        if !self.restore.extent.is_whole() {
-            let backup = self.header.stamp.to_string();
-            let progress = stage.map(|stage| Progress { backup, restore: self.restore.clone(), stage });
-            call::<IgnoredAny>(&self.session, &self.header.root, backup::NOTE, &progress).await?;
-        }
-        Ok(())
+        let backup = self.header.stamp.to_string();
+        let progress = stage.map(|stage| Progress { backup, restore: self.restore.clone(), stage });
+        call::<IgnoredAny>(&self.session, &self.header.root, backup::NOTE, &self.step(progress)).await.map(drop)
     }
 
     /// Changes nothing, unless it resumes.
     async fn vet(&self, build: &Build, bar: ProgressBar) -> Result<Findings> {
         let (session, extent) = (&self.session, &self.restore.extent);
         let check = Check::Extent { layout: self.header.layout, extent: extent.clone() };
-        if !self.resumes {
+        if self.resumes {
+            for owner in self.owners() {
+                call::<IgnoredAny>(session, &owner, backup::SUPERSEDE, &self.restore).await?;
+            }
+        } else {
             once_settled(async || call::<IgnoredAny>(session, &extent.root, backup::CHECK, &check).await).await?;
         }
 
@@ -195,7 +213,7 @@ impl Loader<'_> {
             };
             spread(parts, vet).await?;
         }
-        for owner in std::iter::successors(extent.root.parent(), Path::parent).filter(needs_name) {
+        for owner in self.owners().filter(needs_name) {
             if call::<bool>(session, &owner, backup::PROBE, &()).await? {
                 findings.present.push(owner);
             } else {
@@ -205,18 +223,42 @@ impl Loader<'_> {
         Ok(findings)
     }
 
-    /// Takes all of the names, or none.
-    async fn reserve_names(&self, contexts: &[Path]) -> Result<()> {
+    /// Keeps other restores away from the root, and takes all of the names. If it is refused, it leaves neither note nor name.
+    async fn begin(&self, unique: &[Path]) -> Result<()> {
         let mut names = BTreeSet::new();
-        if let Some(path) = contexts.iter().find(|path| !names.insert(path.last())) {
+        if let Some(path) = unique.iter().find(|path| !names.insert(path.last())) {
             bail!("{path} can't be restored, since another context in the backup has its unique name");
         }
-        once_settled(async || self.enlist(contexts, EnlistStep::Check).await).await?;
-        let reserved = self.enlist(contexts, EnlistStep::Reserve).await;
-        if reserved.is_err() {
-            self.enlist(contexts, EnlistStep::Release).await?;
+        once_settled(async || self.note(Some(Stage::Naming)).await).await?;
+        let mut may_have_names = self.resumes;
+        let begun = async {
+            self.check_owners().await?;
+            once_settled(async || self.enlist(unique, EnlistStep::Check).await).await?;
+            may_have_names = true;
+            self.enlist(unique, EnlistStep::Reserve).await?;
+            self.note(Some(Stage::Loading)).await
+        };
+        let Err(refusal) = begun.await else { return Ok(()) };
+        if may_have_names {
+            // This fails if another run has resumed the restore, and needs them.
+            self.note(Some(Stage::Naming)).await?;
+            self.enlist(unique, EnlistStep::Release).await?;
         }
-        reserved
+        self.note(None).await?;
+        Err(refusal)
+    }
+
+    /// Refuses to begin within another restore, which would overwrite this one.
+    async fn check_owners(&self) -> Result<()> {
+        let root = &self.header.root;
+        for owner in self.owners() {
+            let outer: Option<Progress> = call(&self.session, &owner, backup::PROGRESS, &()).await?;
+            ensure!(
+                outer.is_none_or(|outer| !outer.restore.extent.contains(root)),
+                "a restore of {owner} is unfinished, and covers {root}"
+            );
+        }
+        Ok(())
     }
 
     async fn enlist(&self, contexts: &[Path], step: EnlistStep) -> Result<()> {
@@ -243,7 +285,6 @@ impl Loader<'_> {
         from: Stage,
         bar: ProgressBar,
     ) -> Result<bool> {
-        self.note(Some(from)).await?;
         let (session, mut reader) = (&self.session, self.read_again(&bar)?);
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         let mut has_root = false;
@@ -277,7 +318,7 @@ impl Loader<'_> {
             let mut child = self.header.root.clone();
             while let Some(owner) = child.parent() {
                 let event = if present.contains(&owner) { backup::REJOIN } else { backup::ADOPT };
-                call::<IgnoredAny>(session, &owner, event, &child).await?;
+                call::<IgnoredAny>(session, &owner, event, &self.step(child)).await?;
                 child = owner;
             }
             self.enlist(&unique, EnlistStep::Confirm).await?;
@@ -290,7 +331,8 @@ impl Loader<'_> {
         let in_order = closed.into_iter().chain(sleepers).chain(forwarding);
         let (root, rest): (Vec<_>, Vec<_>) = in_order.partition(|path| *path == self.header.root && !path.is_root());
         for paths in rest.chunks(WAKES_PER_EVENT).chain(root.chunks(WAKES_PER_EVENT)) {
-            spread(paths.to_vec(), async |paths| call(session, &paths[0], backup::WAKE, &paths).await).await?;
+            let wake = async |paths: Vec<Path>| call(session, &paths[0], backup::WAKE, &self.step(&paths)).await;
+            spread(paths.to_vec(), wake).await?;
         }
         self.note(None).await?;
         Ok(is_there)

@@ -6,6 +6,7 @@ mod deploys;
 mod everyday;
 mod mint;
 mod old_backup;
+mod paused;
 mod shell;
 mod subtrees;
 mod tasks;
@@ -66,6 +67,10 @@ fn main() -> ExitCode {
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
         subtrees::a_world_comes_back_region_by_region,
         subtrees::one_whose_restore_was_interrupted_is_resumed,
+        subtrees::a_restore_of_the_root_that_was_paused_overwrites_nothing,
+        subtrees::one_that_stops_at_its_names_is_resumed_or_leaves_nothing,
+        subtrees::a_command_that_was_paused_near_its_end_leaves_a_later_restore_alone,
+        subtrees::none_begins_within_a_restore_that_is_unfinished,
         subtrees::an_owner_that_a_restore_creates_has_its_unique_name_and_its_version,
         subtrees::a_dead_letter_that_was_sent_by_name_is_retried_by_name,
         old_backup::it_is_restored_with_all_that_it_held,

@@ -3,8 +3,10 @@
 use std::time::{Duration, Instant};
 
 use loom_local::{LocalCluster, Options};
+use loom_protocol::backup::{ADOPT, ENLIST, IMPORT, NOTE, WAKE};
 use serde_json::Value;
 
+use crate::paused::Paused;
 use crate::shell::Shell;
 
 const ADA: &str = "/region:eu/account:ada";
@@ -180,4 +182,102 @@ pub(crate) fn one_whose_restore_was_interrupted_is_resumed() {
     loom.ends_with(1, &format!("restore {file} --resume"), "has been deleted");
     assert_eq!(loom.json("inspect /")["fields"]["regions"], serde_json::json!([]));
     loom.says(&format!("restore {file}"), "Restored");
+}
+
+pub(crate) fn a_restore_of_the_root_that_was_paused_overwrites_nothing() {
+    let (cluster, loom) = start();
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
+    for (name, flags) in [("whole", ""), ("rest", " --without region")] {
+        let file = file(&cluster, name);
+        loom.says(&format!("backup {file}{flags}"), "contexts");
+        let restore = format!("restore {file}");
+
+        // It has only vetted the file, so the second is the one that counts.
+        let (_restored, loom) = start();
+        let first = Paused::start(&loom, &restore, |sent| sent.contains(NOTE) || sent.contains(IMPORT));
+        loom.says(&restore, "Restored");
+        loom.says(r#"call / proclaim {"motto":"plenty"}"#, "{}");
+        let (_, said) = first.finish();
+        assert_eq!(loom.json("inspect /")["fields"]["motto"], "plenty");
+        assert!(said.contains("not_empty"), "{said}");
+
+        // It has begun, though it has loaded nothing.
+        let (_restored, loom) = start();
+        let first = Paused::start(&loom, &restore, |sent| sent.contains(IMPORT));
+        loom.ends_with(1, &restore, "is unfinished");
+        if flags.is_empty() {
+            loom.ends_with(1, &format!("{restore} --resume"), "new cluster");
+        }
+        assert_eq!(first.finish().0, 0);
+        assert_eq!(loom.json("inspect /")["fields"]["motto"], "thrift");
+        loom.ends_with(3, &restore, "not_empty");
+    }
+}
+
+pub(crate) fn one_that_stops_at_its_names_is_resumed_or_leaves_nothing() {
+    let (cluster, loom) = start();
+    let file = file(&cluster, "eu");
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(&format!("backup {file} --context /region:eu"), "contexts");
+    let restore = format!("restore {file}");
+
+    let (_restored, loom) = start();
+    let first = Paused::start(&loom, &restore, |sent| sent.contains(ENLIST));
+    loom.says(&format!("{restore} --resume"), "Restored");
+    assert_ne!(first.finish().0, 0);
+    loom.ends_with(3, &sign_up("us", "ada"), "taken");
+
+    let (_restored, loom) = start();
+    loom.says(&sign_up("us", "ada"), "{}");
+    loom.ends_with(1, &restore, "has its unique name");
+    loom.ends_with(1, &format!("{restore} --resume"), "without --resume");
+}
+
+pub(crate) fn a_command_that_was_paused_near_its_end_leaves_a_later_restore_alone() {
+    let (cluster, loom) = start();
+    let (file, raze) = (file(&cluster, "eu"), r#"call / raze {"region":"eu"}"#);
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(&format!("backup {file} --context /region:eu"), "contexts");
+    let (restore, resume) = (format!("restore {file}"), format!("restore {file} --resume"));
+
+    // It is paused at the last of these events, once it has sent the others.
+    for mut events in [&[WAKE][..], &[WAKE, NOTE], &[ADOPT], &[IMPORT]] {
+        let (_restored, loom) = start();
+        let first = Paused::start(&loom, &restore, move |sent| {
+            events = &events[sent.contains(events[0]).into()..];
+            events.is_empty()
+        });
+        loom.says(&resume, "Restored");
+        loom.says(raze, "{}");
+        // The later restore is resumed too, which must not make the addresses forget the first.
+        let second = Paused::start(&loom, &restore, |sent| sent.contains(IMPORT));
+        let third = Paused::start(&loom, &resume, |sent| sent.contains(ADOPT));
+
+        let (_, said) = first.finish();
+        loom.ends_with(1, &format!("call {ADA} coins --timeout 500ms"), "no outcome in time");
+        assert_eq!(loom.json("inspect /")["fields"]["regions"], serde_json::json!([]), "{events:?}");
+        loom.ends_with(1, &restore, "add --resume");
+        assert!(said.contains("superseded"), "{events:?}: {said}");
+        assert_eq!([second.finish().0, third.finish().0], [3, 0]);
+        loom.says(&format!("call {ADA} coins"), "has 0 coins");
+    }
+}
+
+pub(crate) fn none_begins_within_a_restore_that_is_unfinished() {
+    let (cluster, loom) = start();
+    let [whole, rest, eu] = ["whole", "rest", "eu"].map(|name| file(&cluster, name));
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
+    for arguments in [whole.clone(), format!("{rest} --without region"), format!("{eu} --context /region:eu")] {
+        loom.says(&format!("backup {arguments}"), "contexts");
+    }
+    for (outer, code, said) in [(whole, 1, "is unfinished"), (rest, 0, "Restored")] {
+        let (_restored, loom) = start();
+        let first = Paused::start(&loom, &format!("restore {outer}"), |sent| sent.contains(IMPORT));
+        loom.ends_with(code, &format!("restore {eu}"), said);
+        assert_eq!(first.finish().0, 0);
+        loom.says(&format!("call {ADA} coins"), "has 0 coins");
+        loom.ends_with(1, &format!("restore {eu} --resume"), "without --resume");
+    }
 }
