@@ -52,9 +52,8 @@ The tests are in `crates/cli/tests/commands/subtrees.rs`. They run the command b
 - **A command that was paused near its end opened a later restore of its subtree too soon,** once another had resumed its own. Its wakes, its listings at the owners and its last note named no run. They do now, and a run that resumes marks the owners too.
   An address also remembered only the last restore that was resumed there, so a later one let the first one's imports in again. It now has a cell for each.
   `a_command_that_was_paused_near_its_end_leaves_a_later_restore_alone` failed before, at the wakes. It pauses at each of these four steps.
+- **A restore missed one within it that had begun during its vetting,** and both loaded. After its first note it now vets its addresses again, without their cells. So each of two looks for the other after its own note, and at least one is refused.
+  `none_begins_around_one_that_began_while_it_was_vetting` failed before. To note before the vetting would save that pass, but a command that was stopped while it vetted would then have changed the cluster.
 
-**Cost.** A subtree's restore takes one more event, and one for each owner, or two if it resumes. A whole world's takes five more. A restore that is interrupted while it takes its names now needs `--resume`.
+**Cost.** A subtree's restore takes one more event, and one for each owner, or two if it resumes. A whole world's takes five more. Each visits its addresses once more, and the command keeps their paths in memory. A restore that is interrupted while it takes its names now needs `--resume`.
 Each restore that is resumed leaves a cell at each of its addresses and owners. The note and that cell have changed within format 5, and no backup has either.
-
-**What remains.** The outer of two overlapping restores finds the inner one's note only while it vets. If the inner one begins after that and before the outer one's first note, both load.
-`a_restore_that_began_while_one_around_it_was_vetting_overwrites_nothing` is expected to fail. A remedy would make the first note before the vetting, and let `--resume` vet afresh at that stage. It was not tried.

@@ -75,7 +75,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         let loader = Loader { session, file: &file, header: &header, restore, resumes: args.resume };
         let findings = loader.vet(&build, progress("Vetting")).await?;
         if stage == Stage::Naming {
-            loader.begin(&findings.unique).await?;
+            loader.begin(&findings).await?;
         }
         let load = async {
             cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
@@ -149,6 +149,8 @@ struct Findings {
     present: Vec<Path>,
     /// See [`Vetted::forwarding`].
     forwarding: BTreeSet<Path>,
+    /// The addresses beneath the root, chunk by chunk.
+    within: Vec<Vec<Path>>,
 }
 
 impl Loader<'_> {
@@ -199,6 +201,8 @@ impl Loader<'_> {
         while let Some(parts) = reader.chunk()? {
             let contexts = parts.iter().filter(|part| part.exists).map(|part| part.context.clone());
             findings.unique.extend(contexts.filter(needs_name));
+            let addresses = parts.iter().map(|part| &part.context).filter(|path| **path != extent.root);
+            findings.within.push(addresses.cloned().collect());
             let vet = async |parts: Vec<Part>| {
                 let Import { stamp, parts, restore } = self.import_of(parts);
                 let vet = Vet { stamp, parts, restore, continued: continued.clone(), resumes: self.resumes };
@@ -224,7 +228,7 @@ impl Loader<'_> {
     }
 
     /// Keeps other restores away from the root, and takes all of the names. If it is refused, it leaves neither note nor name.
-    async fn begin(&self, unique: &[Path]) -> Result<()> {
+    async fn begin(&self, Findings { unique, within, .. }: &Findings) -> Result<()> {
         let mut names = BTreeSet::new();
         if let Some(path) = unique.iter().find(|path| !names.insert(path.last())) {
             bail!("{path} can't be restored, since another context in the backup has its unique name");
@@ -232,7 +236,9 @@ impl Loader<'_> {
         once_settled(async || self.note(Some(Stage::Naming)).await).await?;
         let mut may_have_names = self.resumes;
         let begun = async {
+            // Each of two restores that overlap looks for the other after its own note, so at least one is refused.
             self.check_owners().await?;
+            self.check_addresses(within).await?;
             once_settled(async || self.enlist(unique, EnlistStep::Check).await).await?;
             may_have_names = true;
             self.enlist(unique, EnlistStep::Reserve).await?;
@@ -261,6 +267,21 @@ impl Loader<'_> {
         Ok(())
     }
 
+    /// Vets the addresses again, without their cells.
+    async fn check_addresses(&self, chunks: &[Vec<Path>]) -> Result<()> {
+        let vet = async |paths: Vec<Path>| {
+            let empty = |context| Part { context, exists: false, sleeps: false, cells: Vec::new().into() };
+            let Import { stamp, parts, restore } = self.import_of(paths.into_iter().map(empty).collect());
+            let vet = Vet { stamp, parts, restore, continued: Vec::new(), resumes: false };
+            let ask = async || call::<Vetted>(&self.session, &vet.parts[0].context, backup::VET, &vet).await;
+            Ok(once_settled(ask).await?.elsewhere)
+        };
+        for paths in chunks {
+            spread(paths.clone(), &vet).await?;
+        }
+        Ok(())
+    }
+
     async fn enlist(&self, contexts: &[Path], step: EnlistStep) -> Result<()> {
         let send = |path: &Path| {
             self.session.call::<IgnoredAny>(&Path::root(), backup::ENLIST, &Enlist { path: path.clone(), step })
@@ -281,7 +302,7 @@ impl Loader<'_> {
     /// Returns false if a resumed restore finds that the subtree has left since it was loaded.
     async fn load(
         &self,
-        Findings { unique, present, forwarding }: Findings,
+        Findings { unique, present, forwarding, .. }: Findings,
         from: Stage,
         bar: ProgressBar,
     ) -> Result<bool> {

@@ -71,6 +71,7 @@ fn main() -> ExitCode {
         subtrees::one_that_stops_at_its_names_is_resumed_or_leaves_nothing,
         subtrees::a_command_that_was_paused_near_its_end_leaves_a_later_restore_alone,
         subtrees::none_begins_within_a_restore_that_is_unfinished,
+        subtrees::none_begins_around_one_that_began_while_it_was_vetting,
         subtrees::an_owner_that_a_restore_creates_has_its_unique_name_and_its_version,
         subtrees::a_dead_letter_that_was_sent_by_name_is_retried_by_name,
         old_backup::it_is_restored_with_all_that_it_held,

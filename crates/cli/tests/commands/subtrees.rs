@@ -281,3 +281,22 @@ pub(crate) fn none_begins_within_a_restore_that_is_unfinished() {
         loom.ends_with(1, &format!("restore {eu} --resume"), "without --resume");
     }
 }
+
+pub(crate) fn none_begins_around_one_that_began_while_it_was_vetting() {
+    let (cluster, loom) = start();
+    let [whole, eu, ada] = ["whole", "eu", "ada"].map(|name| file(&cluster, name));
+    loom.says(&sign_up("eu", "ada"), "{}");
+    for (file, root) in [(&whole, "/"), (&eu, "/region:eu"), (&ada, ADA)] {
+        loom.says(&format!("backup {file} --context {root}"), "contexts");
+    }
+    for outer in [whole, eu] {
+        let (_restored, loom) = start();
+        let first = Paused::start(&loom, &format!("restore {outer}"), |sent| sent.contains(NOTE));
+        let inner = Paused::start(&loom, &format!("restore {ada}"), |sent| sent.contains(ENLIST));
+        let (_, said) = first.finish();
+        assert!(said.contains("another restore has not finished"), "{said}");
+        assert_eq!(inner.finish().0, 0);
+        loom.says(&format!("call {ADA} coins"), "has 0 coins");
+        loom.ends_with(1, &format!("restore {outer} --resume"), "without --resume");
+    }
+}

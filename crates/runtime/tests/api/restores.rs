@@ -601,25 +601,6 @@ fn nor_does_one_of_the_root() {
     assert_eq!(stored_after_a_paused_restore("/"), Ok(5));
 }
 
-/// The inner restore begins between the outer one's vetting and its first note, and is paused.
-#[test]
-#[should_panic(expected = "restore-6")]
-fn a_restore_that_began_while_one_around_it_was_vetting_overwrites_nothing() {
-    let mut old = World::with_towns(&["a"]);
-    old.run("/town:a", "store", json!({"key": 0, "bytes": 300}));
-    let (whole, town, mut world) = (old.back_up("/"), old.back_up("/town:a"), World::new("restorer"));
-    let loading = |root| json!({"backup": "b", "restore": import_of(root, &[]).restore, "stage": "loading"});
-    world.run("/", backup::VET, import_of("/", &whole));
-    world.run("/town:a", backup::NOTE, loading("/town:a"));
-    world.run("/", backup::NOTE, loading("/"));
-    if world.call::<IgnoredAny>("/", backup::IMPORT, import_of("/", &whole)).is_ok() {
-        world.run("/", backup::NOTE, ());
-        world.run("/town:a", "store", json!({"key": 0, "bytes": 5}));
-        let _ = world.call::<IgnoredAny>("/town:a", backup::IMPORT, import_of("/town:a", &town));
-        assert_eq!(world.call("/town:a", "stored", json!({})), Ok(5), "restore-6");
-    }
-}
-
 #[test]
 fn a_follow_up_that_reaches_a_context_halfway_through_its_restore_is_not_lost() {
     let mut world = World::with_towns(&["a", "b"]);
