@@ -46,7 +46,7 @@ That check could not serve a restore of `/`. The root always exists, the restore
 ## Commands that are paused (the rest of restore-6)
 The tests are in `crates/cli/tests/commands/subtrees.rs`. They run the command behind a relay that holds back one of its calls.
 
-- **A restore of `/` that was paused after its vetting overwrote what was confirmed since a second one had ended.** Every restore now notes a first stage, `naming`, before it takes any name. At `/` that note checks again that the root is empty.
+- **A restore of `/` that was paused after its vetting overwrote what was confirmed since a second one had ended.** Every restore now notes a first stage before it takes any name. At `/` that note checks again that the root is empty.
   From then on it keeps other restores out, and a restore also asks its root's owners for their notes. One that is refused releases its names and removes its note. A whole world's still can't be resumed, since its contexts are open to calls.
   `a_restore_of_the_root_that_was_paused_overwrites_nothing` and `nor_does_one_of_the_root` failed before. `one_that_stops_at_its_names_is_resumed_or_leaves_nothing` and `none_begins_within_a_restore_that_is_unfinished` cover the new steps.
 - **A command that was paused near its end opened a later restore of its subtree too soon,** once another had resumed its own. Its wakes, its listings at the owners and its last note named no run. They do now, and a run that resumes marks the owners too.
@@ -57,3 +57,22 @@ The tests are in `crates/cli/tests/commands/subtrees.rs`. They run the command b
 
 **Cost.** A subtree's restore takes one more event, and one for each owner, or two if it resumes. A whole world's takes five more. Each visits its addresses once more, and the command keeps their paths in memory. A restore that is interrupted while it takes its names now needs `--resume`.
 Each restore that is resumed leaves a cell at each of its addresses and owners. The note and that cell have changed within format 5, and no backup has either.
+
+## A second opinion on the paused commands
+The fixes hold for the cases that they name, and are better than the bugs. Four more cases failed, each in a new test, and are mended.
+
+- **A restore that was resumed and then refused freed the names of another,** so a second context could take a unique name. This came with the stage `naming`. A command that had stopped just after its first note had not yet looked for overlapping restores,
+  but `--resume` took the addresses and names for its own. By reading, it would also have dropped the start of a long value that the other was loading. The first stage is now `checking`, and `naming` is noted only after that look.
+  `--resume` removes a note of the first stage, and begins anew. The test is `one_that_is_resumed_and_refused_leaves_the_names_of_another`.
+- **A whole world's restore that had written only its note barred every restore from that cluster.** It too is now begun anew by `--resume`. The test is `one_of_the_whole_world_that_has_only_its_note_is_resumed`.
+- **A command that was paused at its names took them for good,** if another had resumed its restore and the subtree had been deleted since. It could likewise have released or confirmed those of a later run.
+  `loom.enlist` now names its run, and a bucket of the directory rejects one if it has seen a later one. The test is `a_command_that_was_paused_at_its_names_takes_none_once_it_is_resumed`.
+- **An outer restore missed an inner one whose root was not in its backup.** The inner one then created the outer one's root, open to calls, and the outer one loaded over it. An owner now lists no child that its own unfinished restore covers,
+  so the inner one stops, and is resumed later. The test is `none_creates_an_owner_that_another_is_about_to_load`.
+
+This costs one more note for each restore, a read for each name and owner, and a cell for good in each bucket that a resumed restore has asked.
+
+**The tests.** With the fix of each taken out of the command, these failed: `none_begins_within_a_restore_that_is_unfinished`, both halves of `one_that_stops_at_its_names_is_resumed_or_leaves_nothing`, and the pauses at the last note and at the listing.
+The pause at the import did not fail when the first command's parts were let in, since they were the same as the later restore's. `one_that_was_paused_at_its_parts_loads_none_after_a_later_restore_was_resumed` does.
+The only older test that changed, `nor_does_one_of_the_root`, lost its mark as expected to fail and kept its assertion. A player who calls `loom.restore.supersede` is `forbidden`, which `testing/system/tests/client.rs` now checks.
+By reading, f884216 left neither notes nor runs, and the events still take the arguments of its command.

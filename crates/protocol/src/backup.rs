@@ -361,6 +361,8 @@ pub struct Progress {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Stage {
+    /// It looks for restores that overlap it. Its note is all that it has written.
+    Checking,
     /// The unique names are taken.
     Naming,
     /// The parts are imported.
@@ -376,7 +378,7 @@ pub enum Stage {
 /// ```
 /// use loom_protocol::backup::{Enlist, EnlistStep};
 ///
-/// let is_free = Enlist { path: "/region:7/player:ada".parse().unwrap(), step: EnlistStep::Check };
+/// let is_free = Enlist { path: "/region:7/player:ada".parse().unwrap(), step: EnlistStep::Check, by: None };
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Enlist {
@@ -385,6 +387,9 @@ pub struct Enlist {
     /// What to do.
     #[serde(default)]
     pub step: EnlistStep,
+    /// The run that asks. It is rejected with `superseded` once a later one has asked about that name.
+    #[serde(default)]
+    pub by: Option<Restore>,
 }
 
 /// See [`Enlist`].

@@ -129,8 +129,11 @@ pub(crate) fn claim(root: &Scope, path: &Path) -> bool {
 
 /// Runs [`ENLIST`](loom_protocol::backup::ENLIST) for the root, at the bucket's shard.
 pub(crate) fn enlist(root: &Scope, args: &Payload) -> Invocation {
-    let Enlist { path, step } = decode_arguments(args)?;
+    let Enlist { path, step, by } = decode_arguments(args)?;
     let Reach::Here(bucket) = root.reach(&bucket_of(&path)) else { fail(root, "an event ran away from its home") };
+    if let Some(Err(superseded)) = by.map(|by| bucket.admit_latest_run(&by)) {
+        return Ok(Err(superseded));
+    }
     let key = key_of(&path);
     let reservation = Cell::new(&bucket, RESERVED, key.as_bytes());
     let is_reserved = reservation.read::<Path>().as_ref() == Some(&path);

@@ -103,7 +103,7 @@ async fn a_player_plays_over_tls_for_longer_than_a_token_lasts() {
     let despawn = session.call::<Value>(&room, "despawn", &json!({"player": "p"}));
     assert_eq!(despawn.await.unwrap_err().code(), Some("forbidden"));
 
-    for event in ["loom.backup.open", "loom.restore.check"] {
+    for event in ["loom.backup.open", "loom.restore.check", "loom.restore.supersede"] {
         assert_eq!(session.call::<Value>(&room, event, &1).await.unwrap_err().code(), Some("forbidden"));
     }
 

@@ -72,9 +72,9 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         );
         let session = cluster.client(Encoding::Binary).await?.session();
         let Progress { restore, stage, .. } = where_to_begin(&session, &header, args.resume).await?;
-        let loader = Loader { session, file: &file, header: &header, restore, resumes: args.resume };
+        let loader = Loader { session, file: &file, header: &header, restore, resumes: stage > Stage::Checking };
         let findings = loader.vet(&build, progress("Vetting")).await?;
-        if stage == Stage::Naming {
+        if stage <= Stage::Naming {
             loader.begin(&findings).await?;
         }
         let load = async {
@@ -99,25 +99,37 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
 
 async fn where_to_begin(session: &Session, header: &Header, resumes: bool) -> Result<Progress> {
     let (root, backup, extent) = (&header.root, header.stamp.to_string(), header.extent());
+    let restore = Restore { id: RandomState::new().hash_one(header.at), run: 0, extent };
+    let anew = Progress { backup, restore, stage: Stage::Checking };
     let Some(earlier) = call::<Option<Progress>>(session, root, backup::PROGRESS, &()).await? else {
         ensure!(!resumes, "no restore of {root} is unfinished; run it without --resume");
-        let restore = Restore { id: RandomState::new().hash_one(header.at), run: 0, extent };
-        return Ok(Progress { backup, restore, stage: Stage::Naming });
+        return Ok(anew);
     };
-    // Its contexts are open to calls, whose effects a second import would overwrite.
+    check_resumable(&earlier)?;
     ensure!(
-        !earlier.restore.extent.is_whole(),
-        "a restore of the whole world is unfinished; if its command has stopped, start again in a new cluster"
-    );
-    ensure!(
-        earlier.backup == backup && earlier.restore.extent == extent,
+        earlier.backup == anew.backup && earlier.restore.extent == anew.restore.extent,
         "the restore of another backup of {root}, with the stamp {}, is unfinished; finish that one with --resume",
         earlier.backup
     );
     ensure!(resumes, "a restore of this backup is unfinished; if its command has stopped, add --resume");
     let resumed: Progress = call(session, root, backup::RESUME, &()).await?;
     ensure!(resumed.restore.id == earlier.restore.id, "another restore of {root} has begun meanwhile");
-    Ok(resumed)
+    check_resumable(&resumed)?;
+    if resumed.stage > Stage::Checking {
+        return Ok(resumed);
+    }
+    // Its addresses and names may be those of a restore that overlaps it, so it has no right to touch them.
+    call::<IgnoredAny>(session, root, backup::NOTE, &Step::Of { by: resumed.restore, args: None::<Progress> }).await?;
+    Ok(anew)
+}
+
+/// A whole world's contexts are open to calls, whose effects a second import would overwrite.
+fn check_resumable(earlier: &Progress) -> Result<()> {
+    ensure!(
+        earlier.stage == Stage::Checking || !earlier.restore.extent.is_whole(),
+        "a restore of the whole world is unfinished; if its command has stopped, start again in a new cluster"
+    );
+    Ok(())
 }
 
 fn verify(file: &File, bar: ProgressBar) -> Result<(Header, Totals, Vec<Kind>)> {
@@ -233,13 +245,16 @@ impl Loader<'_> {
         if let Some(path) = unique.iter().find(|path| !names.insert(path.last())) {
             bail!("{path} can't be restored, since another context in the backup has its unique name");
         }
-        once_settled(async || self.note(Some(Stage::Naming)).await).await?;
+        if !self.resumes {
+            once_settled(async || self.note(Some(Stage::Checking)).await).await?;
+        }
         let mut may_have_names = self.resumes;
         let begun = async {
             // Each of two restores that overlap looks for the other after its own note, so at least one is refused.
             self.check_owners().await?;
             self.check_addresses(within).await?;
             once_settled(async || self.enlist(unique, EnlistStep::Check).await).await?;
+            self.note(Some(Stage::Naming)).await?;
             may_have_names = true;
             self.enlist(unique, EnlistStep::Reserve).await?;
             self.note(Some(Stage::Loading)).await
@@ -284,7 +299,8 @@ impl Loader<'_> {
 
     async fn enlist(&self, contexts: &[Path], step: EnlistStep) -> Result<()> {
         let send = |path: &Path| {
-            self.session.call::<IgnoredAny>(&Path::root(), backup::ENLIST, &Enlist { path: path.clone(), step })
+            let enlist = Enlist { path: path.clone(), step, by: Some(self.restore.clone()) };
+            self.session.call::<IgnoredAny>(&Path::root(), backup::ENLIST, &enlist)
         };
         for paths in contexts.chunks(NAMES_AT_ONCE) {
             for (path, answer) in paths.iter().zip(Vec::from_iter(paths.iter().map(send))) {

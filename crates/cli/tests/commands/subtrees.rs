@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use loom_local::{LocalCluster, Options};
-use loom_protocol::backup::{ADOPT, ENLIST, IMPORT, NOTE, WAKE};
+use loom_protocol::backup::{ADOPT, ENLIST, IMPORT, NOTE, RESTORE, WAKE};
 use serde_json::Value;
 
 use crate::paused::Paused;
@@ -298,5 +298,104 @@ pub(crate) fn none_begins_around_one_that_began_while_it_was_vetting() {
         assert_eq!(inner.finish().0, 0);
         loom.says(&format!("call {ADA} coins"), "has 0 coins");
         loom.ends_with(1, &format!("restore {outer} --resume"), "without --resume");
+    }
+}
+
+/// Pauses a restore at the call that follows its first note.
+fn paused_after_its_note(loom: &Shell, file: &str) -> Paused {
+    let mut has_noted = false;
+    Paused::start(loom, &format!("restore {file}"), move |sent| {
+        has_noted |= sent.contains(NOTE);
+        has_noted && sent.contains(RESTORE) && !sent.contains(NOTE)
+    })
+}
+
+pub(crate) fn one_that_is_resumed_and_refused_leaves_the_names_of_another() {
+    let (cluster, loom) = start();
+    let [eu, ada] = ["eu", "ada"].map(|name| file(&cluster, name));
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(&format!("backup {eu} --context /region:eu"), "contexts");
+    loom.says(&format!("backup {ada} --context {ADA}"), "contexts");
+
+    let (_restored, loom) = start();
+    let outer = Paused::start(&loom, &format!("restore {eu}"), |sent| sent.contains(IMPORT));
+    let inner = paused_after_its_note(&loom, &ada);
+    loom.ends_with(1, &format!("restore {ada} --resume"), "is unfinished, and covers");
+    assert_eq!(outer.finish().0, 0);
+    assert_ne!(inner.finish().0, 0);
+    loom.says(&format!("call {ADA} coins"), "has 0 coins");
+    loom.ends_with(3, &sign_up("us", "ada"), "taken");
+}
+
+pub(crate) fn one_of_the_whole_world_that_has_only_its_note_is_resumed() {
+    let (cluster, loom) = start();
+    let file = file(&cluster, "whole");
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
+    loom.says(&format!("backup {file}"), "contexts");
+
+    let (_restored, loom) = start();
+    let first = paused_after_its_note(&loom, &file);
+    loom.says(&format!("restore {file} --resume"), "Restored");
+    loom.says(r#"call / proclaim {"motto":"plenty"}"#, "{}");
+    assert_ne!(first.finish().0, 0);
+    assert_eq!(loom.json("inspect /")["fields"]["motto"], "plenty");
+}
+
+pub(crate) fn a_command_that_was_paused_at_its_names_takes_none_once_it_is_resumed() {
+    let (cluster, loom) = start();
+    let file = file(&cluster, "eu");
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(&format!("backup {file} --context /region:eu"), "contexts");
+
+    let (_restored, loom) = start();
+    let reserves = |sent: &str| sent.contains(ENLIST) && sent.contains("reserve");
+    let first = Paused::start(&loom, &format!("restore {file}"), reserves);
+    loom.says(&format!("restore {file} --resume"), "Restored");
+    loom.says(r#"call / raze {"region":"eu"}"#, "{}");
+    loom.soon_says(&format!(r#"call / {ENLIST} {{"path":"{ADA}","step":"check"}}"#), "{}");
+    assert_ne!(first.finish().0, 0);
+    loom.says(&sign_up("us", "ada"), "{}");
+}
+
+pub(crate) fn none_creates_an_owner_that_another_is_about_to_load() {
+    let (cluster, loom) = start();
+    let [eu, bob] = ["eu", "bob"].map(|name| file(&cluster, name));
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(&format!("backup {eu} --context /region:eu"), "contexts");
+    loom.says(&sign_up("eu", "bob"), "{}");
+    loom.says(&format!("backup {bob} --context {BOB}"), "contexts");
+
+    // Bob's address is not among those that the outer one looks at.
+    let (_restored, loom) = start();
+    let [inner, outer] =
+        [&bob, &eu].map(|file| Paused::start(&loom, &format!("restore {file}"), |sent| sent.contains(IMPORT)));
+    let (_, said) = inner.finish();
+    assert_eq!(loom.json("inspect /")["fields"]["regions"], serde_json::json!([]));
+    assert!(said.contains("another restore has not finished") && said.contains("--resume"), "{said}");
+    assert_eq!(outer.finish().0, 0);
+    loom.says(&format!("restore {bob} --resume"), "Restored");
+    for account in [ADA, BOB] {
+        loom.says(&format!("call {account} coins"), "has 0 coins");
+    }
+}
+
+pub(crate) fn one_that_was_paused_at_its_parts_loads_none_after_a_later_restore_was_resumed() {
+    let (cluster, loom) = start();
+    let file = file(&cluster, "eu");
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(&format!("backup {file} --context /region:eu"), "contexts");
+
+    let (_restored, loom) = start();
+    let paused = [(); 2].map(|()| {
+        loom.run(r#"call / raze {"region":"eu"}"#);
+        let paused = Paused::start(&loom, &format!("restore {file}"), |sent| sent.contains(IMPORT));
+        loom.says(&format!("restore {file} --resume"), "Restored");
+        paused
+    });
+    for command in paused {
+        assert_ne!(command.finish().0, 0);
+        // Parts that were loaded now would leave it closed.
+        loom.says(&format!("call {ADA} coins"), "has 0 coins");
     }
 }
