@@ -11,7 +11,9 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Encoding, Error, Path, Session};
-use loom_protocol::backup::{self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Stage, Vet, Vetted};
+use loom_protocol::backup::{
+    self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Stage, Step, Vet, Vetted,
+};
 use loom_protocol::schema::{Build, Kind, Remembered, explain};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -70,16 +72,18 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         );
         let session = cluster.client(Encoding::Binary).await?.session();
         let Progress { restore, stage, .. } = where_to_begin(&session, &header, args.resume).await?;
-        let loader = Loader { session, file: &file, header: &header, restore, resumes: args.resume };
+        let loader = Loader { session, file: &file, header: &header, restore, resumes: stage > Stage::Checking };
         let findings = loader.vet(&build, progress("Vetting")).await?;
-        if !args.resume {
-            loader.reserve_names(&findings.unique).await?;
+        if stage <= Stage::Naming {
+            loader.begin(&findings).await?;
         }
-        cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
-        let loaded = loader.load(findings, stage, progress("Restoring")).await;
+        let load = async {
+            cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
+            loader.load(findings, stage.max(Stage::Loading), progress("Restoring")).await
+        };
         let remedy =
             if header.extent().is_whole() { "start it again in a new cluster" } else { "run it again with --resume" };
-        let is_there = loaded.with_context(|| format!("the restore stopped halfway, so {remedy}"))?;
+        let is_there = load.await.with_context(|| format!("the restore stopped halfway, so {remedy}"))?;
         ensure!(
             is_there,
             "{} has been deleted or moved since it was loaded; to load it anew, run this without --resume",
@@ -95,20 +99,37 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
 
 async fn where_to_begin(session: &Session, header: &Header, resumes: bool) -> Result<Progress> {
     let (root, backup, extent) = (&header.root, header.stamp.to_string(), header.extent());
+    let restore = Restore { id: RandomState::new().hash_one(header.at), run: 0, extent };
+    let anew = Progress { backup, restore, stage: Stage::Checking };
     let Some(earlier) = call::<Option<Progress>>(session, root, backup::PROGRESS, &()).await? else {
         ensure!(!resumes, "no restore of {root} is unfinished; run it without --resume");
-        let restore = Restore { id: RandomState::new().hash_one(header.at), run: 0, extent };
-        return Ok(Progress { backup, restore, stage: Stage::Loading });
+        return Ok(anew);
     };
+    check_resumable(&earlier)?;
     ensure!(
-        earlier.backup == backup && earlier.restore.extent == extent,
+        earlier.backup == anew.backup && earlier.restore.extent == anew.restore.extent,
         "the restore of another backup of {root}, with the stamp {}, is unfinished; finish that one with --resume",
         earlier.backup
     );
     ensure!(resumes, "a restore of this backup is unfinished; if its command has stopped, add --resume");
     let resumed: Progress = call(session, root, backup::RESUME, &()).await?;
     ensure!(resumed.restore.id == earlier.restore.id, "another restore of {root} has begun meanwhile");
-    Ok(resumed)
+    check_resumable(&resumed)?;
+    if resumed.stage > Stage::Checking {
+        return Ok(resumed);
+    }
+    // Its addresses and names may be those of a restore that overlaps it, so it has no right to touch them.
+    call::<IgnoredAny>(session, root, backup::NOTE, &Step::Of { by: resumed.restore, args: None::<Progress> }).await?;
+    Ok(anew)
+}
+
+/// A whole world's contexts are open to calls, whose effects a second import would overwrite.
+fn check_resumable(earlier: &Progress) -> Result<()> {
+    ensure!(
+        earlier.stage == Stage::Checking || !earlier.restore.extent.is_whole(),
+        "a restore of the whole world is unfinished; if its command has stopped, start again in a new cluster"
+    );
+    Ok(())
 }
 
 fn verify(file: &File, bar: ProgressBar) -> Result<(Header, Totals, Vec<Kind>)> {
@@ -140,6 +161,8 @@ struct Findings {
     present: Vec<Path>,
     /// See [`Vetted::forwarding`].
     forwarding: BTreeSet<Path>,
+    /// The addresses beneath the root, chunk by chunk.
+    within: Vec<Vec<Path>>,
 }
 
 impl Loader<'_> {
@@ -155,21 +178,30 @@ impl Loader<'_> {
         Import { stamp: self.header.stamp, parts, restore: self.restore.clone() }
     }
 
-    /// Notes the stage that is about to begin, or the end. A whole world is restored into a new cluster, and needs no note.
+    fn step<T>(&self, args: T) -> Step<T> {
+        Step::Of { by: self.restore.clone(), args }
+    }
+
+    fn owners(&self) -> impl Iterator<Item = Path> {
+        std::iter::successors(self.header.root.parent(), Path::parent)
+    }
+
+    /// Notes the stage that is about to begin, or the end.
     async fn note(&self, stage: Option<Stage>) -> Result<()> {
-        if !self.restore.extent.is_whole() {
-            let backup = self.header.stamp.to_string();
-            let progress = stage.map(|stage| Progress { backup, restore: self.restore.clone(), stage });
-            call::<IgnoredAny>(&self.session, &self.header.root, backup::NOTE, &progress).await?;
-        }
-        Ok(())
+        let backup = self.header.stamp.to_string();
+        let progress = stage.map(|stage| Progress { backup, restore: self.restore.clone(), stage });
+        call::<IgnoredAny>(&self.session, &self.header.root, backup::NOTE, &self.step(progress)).await.map(drop)
     }
 
     /// Changes nothing, unless it resumes.
     async fn vet(&self, build: &Build, bar: ProgressBar) -> Result<Findings> {
         let (session, extent) = (&self.session, &self.restore.extent);
         let check = Check::Extent { layout: self.header.layout, extent: extent.clone() };
-        if !self.resumes {
+        if self.resumes {
+            for owner in self.owners() {
+                call::<IgnoredAny>(session, &owner, backup::SUPERSEDE, &self.restore).await?;
+            }
+        } else {
             once_settled(async || call::<IgnoredAny>(session, &extent.root, backup::CHECK, &check).await).await?;
         }
 
@@ -181,6 +213,8 @@ impl Loader<'_> {
         while let Some(parts) = reader.chunk()? {
             let contexts = parts.iter().filter(|part| part.exists).map(|part| part.context.clone());
             findings.unique.extend(contexts.filter(needs_name));
+            let addresses = parts.iter().map(|part| &part.context).filter(|path| **path != extent.root);
+            findings.within.push(addresses.cloned().collect());
             let vet = async |parts: Vec<Part>| {
                 let Import { stamp, parts, restore } = self.import_of(parts);
                 let vet = Vet { stamp, parts, restore, continued: continued.clone(), resumes: self.resumes };
@@ -195,7 +229,7 @@ impl Loader<'_> {
             };
             spread(parts, vet).await?;
         }
-        for owner in std::iter::successors(extent.root.parent(), Path::parent).filter(needs_name) {
+        for owner in self.owners().filter(needs_name) {
             if call::<bool>(session, &owner, backup::PROBE, &()).await? {
                 findings.present.push(owner);
             } else {
@@ -205,23 +239,68 @@ impl Loader<'_> {
         Ok(findings)
     }
 
-    /// Takes all of the names, or none.
-    async fn reserve_names(&self, contexts: &[Path]) -> Result<()> {
+    /// Keeps other restores away from the root, and takes all of the names. If it is refused, it leaves neither note nor name.
+    async fn begin(&self, Findings { unique, within, .. }: &Findings) -> Result<()> {
         let mut names = BTreeSet::new();
-        if let Some(path) = contexts.iter().find(|path| !names.insert(path.last())) {
+        if let Some(path) = unique.iter().find(|path| !names.insert(path.last())) {
             bail!("{path} can't be restored, since another context in the backup has its unique name");
         }
-        once_settled(async || self.enlist(contexts, EnlistStep::Check).await).await?;
-        let reserved = self.enlist(contexts, EnlistStep::Reserve).await;
-        if reserved.is_err() {
-            self.enlist(contexts, EnlistStep::Release).await?;
+        if !self.resumes {
+            once_settled(async || self.note(Some(Stage::Checking)).await).await?;
         }
-        reserved
+        let mut may_have_names = self.resumes;
+        let begun = async {
+            // Each of two restores that overlap looks for the other after its own note, so at least one is refused.
+            self.check_owners().await?;
+            self.check_addresses(within).await?;
+            once_settled(async || self.enlist(unique, EnlistStep::Check).await).await?;
+            self.note(Some(Stage::Naming)).await?;
+            may_have_names = true;
+            self.enlist(unique, EnlistStep::Reserve).await?;
+            self.note(Some(Stage::Loading)).await
+        };
+        let Err(refusal) = begun.await else { return Ok(()) };
+        if may_have_names {
+            // This fails if another run has resumed the restore, and needs them.
+            self.note(Some(Stage::Naming)).await?;
+            self.enlist(unique, EnlistStep::Release).await?;
+        }
+        self.note(None).await?;
+        Err(refusal)
+    }
+
+    /// Refuses to begin within another restore, which would overwrite this one.
+    async fn check_owners(&self) -> Result<()> {
+        let root = &self.header.root;
+        for owner in self.owners() {
+            let outer: Option<Progress> = call(&self.session, &owner, backup::PROGRESS, &()).await?;
+            ensure!(
+                outer.is_none_or(|outer| !outer.restore.extent.contains(root)),
+                "a restore of {owner} is unfinished, and covers {root}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Vets the addresses again, without their cells.
+    async fn check_addresses(&self, chunks: &[Vec<Path>]) -> Result<()> {
+        let vet = async |paths: Vec<Path>| {
+            let empty = |context| Part { context, exists: false, sleeps: false, cells: Vec::new().into() };
+            let Import { stamp, parts, restore } = self.import_of(paths.into_iter().map(empty).collect());
+            let vet = Vet { stamp, parts, restore, continued: Vec::new(), resumes: false };
+            let ask = async || call::<Vetted>(&self.session, &vet.parts[0].context, backup::VET, &vet).await;
+            Ok(once_settled(ask).await?.elsewhere)
+        };
+        for paths in chunks {
+            spread(paths.clone(), &vet).await?;
+        }
+        Ok(())
     }
 
     async fn enlist(&self, contexts: &[Path], step: EnlistStep) -> Result<()> {
         let send = |path: &Path| {
-            self.session.call::<IgnoredAny>(&Path::root(), backup::ENLIST, &Enlist { path: path.clone(), step })
+            let enlist = Enlist { path: path.clone(), step, by: Some(self.restore.clone()) };
+            self.session.call::<IgnoredAny>(&Path::root(), backup::ENLIST, &enlist)
         };
         for paths in contexts.chunks(NAMES_AT_ONCE) {
             for (path, answer) in paths.iter().zip(Vec::from_iter(paths.iter().map(send))) {
@@ -239,11 +318,10 @@ impl Loader<'_> {
     /// Returns false if a resumed restore finds that the subtree has left since it was loaded.
     async fn load(
         &self,
-        Findings { unique, present, forwarding }: Findings,
+        Findings { unique, present, forwarding, .. }: Findings,
         from: Stage,
         bar: ProgressBar,
     ) -> Result<bool> {
-        self.note(Some(from)).await?;
         let (session, mut reader) = (&self.session, self.read_again(&bar)?);
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         let mut has_root = false;
@@ -277,7 +355,7 @@ impl Loader<'_> {
             let mut child = self.header.root.clone();
             while let Some(owner) = child.parent() {
                 let event = if present.contains(&owner) { backup::REJOIN } else { backup::ADOPT };
-                call::<IgnoredAny>(session, &owner, event, &child).await?;
+                call::<IgnoredAny>(session, &owner, event, &self.step(child)).await?;
                 child = owner;
             }
             self.enlist(&unique, EnlistStep::Confirm).await?;
@@ -290,7 +368,8 @@ impl Loader<'_> {
         let in_order = closed.into_iter().chain(sleepers).chain(forwarding);
         let (root, rest): (Vec<_>, Vec<_>) = in_order.partition(|path| *path == self.header.root && !path.is_root());
         for paths in rest.chunks(WAKES_PER_EVENT).chain(root.chunks(WAKES_PER_EVENT)) {
-            spread(paths.to_vec(), async |paths| call(session, &paths[0], backup::WAKE, &paths).await).await?;
+            let wake = async |paths: Vec<Path>| call(session, &paths[0], backup::WAKE, &self.step(&paths)).await;
+            spread(paths.to_vec(), wake).await?;
         }
         self.note(None).await?;
         Ok(is_there)

@@ -597,9 +597,8 @@ fn a_restore_does_not_begin_if_its_subtree_has_come_to_exist_since_the_vetting()
 }
 
 #[test]
-#[should_panic(expected = "restore-6")]
 fn nor_does_one_of_the_root() {
-    assert_eq!(stored_after_a_paused_restore("/"), Ok(5), "restore-6");
+    assert_eq!(stored_after_a_paused_restore("/"), Ok(5));
 }
 
 #[test]
