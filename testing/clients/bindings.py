@@ -42,6 +42,8 @@ async def for_awkward_types(languages):
             await generate("python", "awkward.py")
             (folder / "samples.py").write_text(f"import awkward\nall: list[awkward.Everything] = {samples!r}")
             await check_and_run_python(folder, "samples.py")
+            shutil.copy(HERE / "typed/nulls.py", folder)
+            await check_and_run_python(folder, "nulls.py")
         if "csharp" in languages:
             await generate("csharp", "Awkward.cs")
             await generate("csharp", "a/new/folder/Awkward.cs")
@@ -49,9 +51,8 @@ async def for_awkward_types(languages):
             (folder / "read.json").write_text(json.dumps(samples))
             await run("mono", program, "read.json", "written.json", cwd=folder)
             written = json.loads((folder / "written.json").read_text())
-            # To serde, an option that is null and one that is absent are the same.
-            written[1].setdefault("class", None)
             expect(written == samples, f"C# read\n{samples}\nand wrote\n{written}")
+            await run("mono", await compile_csharp("Nulls.exe", folder / "Awkward.cs", HERE / "typed/Nulls.cs"))
 
 
 async def for_emberfall(languages, address):

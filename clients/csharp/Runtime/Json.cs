@@ -198,6 +198,21 @@ namespace Loom
         }
     }
 
+    /// <summary>An argument that may be left out, which is not the same as null. Pass a <typeparamref name="T"/> for it.</summary>
+    public struct Optional<T>
+    {
+        public Optional(T value)
+        {
+            Value = value;
+            IsGiven = true;
+        }
+
+        public T Value { get; }
+        public bool IsGiven { get; }
+
+        public static implicit operator Optional<T>(T value) => new Optional<T>(value);
+    }
+
     /// <summary>Builds an object, as in <c>new JsonObject { { "x", 3 }, { "y", 4 } }</c>.</summary>
     public sealed class JsonObject : IEnumerable
     {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use loom::prelude::*;
+use loom::serde::{Deserialize, Deserializer};
 use serde_json::json;
 
 /// Ends a comment */, a "string" \ or an <element> & """ too.
@@ -14,6 +15,8 @@ struct Everything {
     class: Option<Class>,
     #[serde(rename = "odd-name", default, skip_serializing_if = "Option::is_none")]
     odd_name: Option<i32>,
+    #[serde(default = "five")]
+    limit: Option<u64>,
     everything: [Task; 2],
     external: Vec<External>,
     internal: Vec<Internal>,
@@ -21,6 +24,25 @@ struct Everything {
     untagged: Vec<Untagged>,
     flat: Flat,
     tree: Tree,
+}
+
+/// To each of these members, null means something else than absence.
+#[loom::data]
+struct Patch {
+    #[serde(default = "five")]
+    limit: Option<u64>,
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    class: Option<Option<Class>>,
+    #[serde(default, deserialize_with = "present", skip_serializing_if = "Option::is_none")]
+    title: Option<Option<String>>,
+}
+
+fn five() -> Option<u64> {
+    Some(5)
+}
+
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(deserializer).map(Some)
 }
 
 #[loom::data]
@@ -105,6 +127,11 @@ impl World {
     }
 
     #[event]
+    fn patch(&self, #[args] patch: Patch) -> Patch {
+        patch
+    }
+
+    #[event]
     fn list(&self, #[args] state: Internal) -> Vec<Internal> {
         vec![state]
     }
@@ -118,6 +145,7 @@ fn main() -> anyhow::Result<()> {
         nothing: (),
         class: Some(Class::Unrecognized),
         odd_name: Some(1),
+        limit: Some(2),
         everything: [task.clone(), task.clone()],
         external: vec![
             External::Unit,
@@ -135,8 +163,8 @@ fn main() -> anyhow::Result<()> {
         flat: Flat { id: 1, state: Internal::Working(task) },
         tree: Tree { branches: vec![Tree { branches: Vec::new() }] },
     };
-    let sparse =
-        Everything { class: None, odd_name: None, flat: Flat { id: 2, state: Internal::Idle }, ..full.clone() };
+    let flat = Flat { id: 2, state: Internal::Idle };
+    let sparse = Everything { class: None, odd_name: None, limit: None, flat, ..full.clone() };
     let schema: serde_json::Value = serde_json::from_str(&loom::application::<World>().schema())?;
     println!("{}", json!({"schema": schema, "samples": [full, sparse]}));
     Ok(())

@@ -174,6 +174,13 @@ impl<'a> Writer<'a> {
                     first.make_ascii_lowercase();
                 }
                 let parameter = scope.take(&parameter);
+                // A `Json` has `Json.Null`, and would lose its own conversions.
+                if codec.name != "Json" && self.application.may_be_null_or_absent(field) {
+                    parameters.push(format!("Optional<{0}> {parameter} = default(Optional<{0}>)", codec.name));
+                    let value = codec.writing(&format!("{parameter}.Value"));
+                    members.push((field, format!("({parameter}.IsGiven ? {value} ?? Json.Null : null)")));
+                    continue;
+                }
                 parameters.push(format!(
                     "{} {parameter}{}",
                     codec.name,
@@ -387,9 +394,21 @@ impl<'a> Writer<'a> {
                 continue;
             }
             let (name, codec) = (scope.take(&pascal_case(&field.name)), self.field_codec(field, hint));
-            body.fields.push(format!("{}public {} {name};", comment(&field.about), codec.name));
-            body.reads.push(format!("{name} = {},", codec.reading(&format!("{IT}[{}]", quoted(&field.name)))));
-            members.push((field, codec.writing(&name)));
+            let (about, content, key) = (comment(&field.about), &codec.name, quoted(&field.name));
+            let (read, write) = (codec.reading(&format!("{IT}[{key}]")), codec.writing(&name));
+            if self.application.may_be_null_or_absent(field) {
+                let held = scope.take(&format!("_{name}"));
+                let accessors = format!("get => {held}.Value; set => {held} = new Optional<{content}>(value);");
+                body.fields.push(format!("{about}public {content} {name} {{ {accessors} }}"));
+                body.fields.push(format!("internal Optional<{content}> {held};"));
+                let given = format!("new Optional<{content}>({read})");
+                body.reads.push(format!("{held} = {IT}.Find({key}) == null ? default(Optional<{content}>) : {given},"));
+                members.push((field, format!("({held}.IsGiven ? {write} ?? Json.Null : null)")));
+            } else {
+                body.fields.push(format!("{about}public {content} {name};"));
+                body.reads.push(format!("{name} = {read},"));
+                members.push((field, write));
+            }
         }
         Body { write: object(&members), ..body }
     }

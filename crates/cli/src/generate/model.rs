@@ -91,6 +91,20 @@ impl Application {
         if matches!(content, Type::Intersection(_)) { self.resolve(content) } else { content.clone() }
     }
 
+    /// Whether a member may be absent and may be null. Its schema does not tell if the application reads those alike.
+    pub(super) fn may_be_null_or_absent(&self, field: &Field) -> bool {
+        let (mut left, mut seen) = (vec![field.content.clone()], Vec::new());
+        while let Some(content) = left.pop().filter(|_| !field.is_required) {
+            match self.resolve(&content) {
+                Type::Any | Type::Null | Type::Constant(Value::Null) => return true,
+                Type::Union(choices) if !seen.contains(&content) => left.extend(choices),
+                _ => {}
+            }
+            seen.push(content);
+        }
+        false
+    }
+
     fn resolve_at(&self, content: &Type, depth: usize) -> Type {
         match content {
             _ if depth > MAX_DEPTH => Type::Any,

@@ -10,6 +10,7 @@ use super::names::{Scope, indented, pascal_case, quoted};
 const IMPORTS: &str = "from __future__ import annotations
 
 import asyncio
+from types import EllipsisType
 from typing import Any, Literal, Never, NotRequired, TypeAlias, TypedDict, final
 
 import loom_client";
@@ -17,7 +18,7 @@ import loom_client";
 /// The keywords, and the names that generated code uses.
 const RESERVED: &str = "False None True and as assert async await break class continue def del elif else except finally \
     for from global if import in is lambda nonlocal not or pass raise return try while with yield \
-    Any Literal Never NotRequired TypeAlias TypedDict final asyncio loom_client bool dict float int list str self";
+    Any EllipsisType Literal Never NotRequired TypeAlias TypedDict final asyncio loom_client bool dict float int list str self";
 
 pub(super) fn write(application: &Application) -> String {
     let mut writer = Writer::new(application);
@@ -105,6 +106,10 @@ impl<'a> Writer<'a> {
                 if field.is_required {
                     parameters.push(format!("{parameter}: {}", self.type_of(&field.content, &hint)));
                     members.push(member);
+                } else if self.application.may_be_null_or_absent(field) {
+                    let content = self.type_of(&field.content, &hint);
+                    parameters.push(format!("{parameter}: {content} | EllipsisType = ..."));
+                    members.push(format!("**({{}} if {parameter} is ... else {{{member}}})"));
                 } else {
                     let optional = Type::union([field.content.clone(), Type::Null]);
                     parameters.push(format!("{parameter}: {} = None", self.type_of(&optional, &hint)));
