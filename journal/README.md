@@ -234,6 +234,7 @@ These have no id:
 - [`create_unique` did not hold its address to `PATH_BYTES`](long-path-in-create-unique.md)
 - [An idle replica whose manifest was missing removed its segments](missing-manifest.md)
 - [The Python and C# bindings left out a null](bindings-left-out-a-null.md)
+- [An intent near three limits at once was larger than a packet](intent-too-large-for-a-packet.md)
 - [Narrowing the integer keys of a map inside a value passed the schema check](narrowed-integer-keys.md)
 - [The chart left the peer port open to every pod](network-policy.md)
 - [A player's open HTTP calls were outside his limits](open-http-calls.md)

@@ -18,8 +18,8 @@ the engine let such outcomes through. The stop itself was not run.
 ## Cost
 A client gets only the start of a very long message. An event that deletes over 80 MiB of tasks can return less than `EVENT_BYTES`. No format changes.
 
-## What remains
-By reading only: an intent also names its locks, which `EVENT_STEPS` bounds at about 100 MB. A call to another shard that is near that limit, `EVENT_BYTES` and `DELETED_TASK_BYTES` all at once could still pass a packet.
+## What remained
+An intent also names its locks, and so [could still pass a packet](intent-too-large-for-a-packet.md). That is mended too.
 
 ## A second opinion
 By reading only, no fault was found. A callee's message is cut before it leaves its shard, so every placement gives the same text. A rejection's code is not cut, but `#[loom::refusal]` makes it from a variant's name.

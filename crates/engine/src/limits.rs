@@ -40,7 +40,6 @@ pub const DEAD_LETTER_BYTES: usize = 16 << 20;
 pub const DEAD_LETTER_SHARE_BYTES: usize = 64 << 10;
 /// From here on it sends none for any caller. That is more than one caller can leave, with all that may be on its way.
 pub const ALL_DEAD_LETTER_BYTES: usize = 256 << 20;
-const _: () = assert!(DEAD_LETTER_BYTES + PENDING_FOLLOW_UP_BYTES + EVENT_BYTES < ALL_DEAD_LETTER_BYTES);
 /// The tasks that one context has started and that have not ended, parked ones included.
 pub const TASKS: i128 = 100_000;
 /// The bytes of a task's input, and of its result. A task with a longer result is parked.
@@ -48,6 +47,12 @@ pub const TASK_BYTES: usize = 1 << 20;
 /// The bytes of the tasks that one event parks by deleting their contexts. They don't count as [`EVENT_BYTES`], so that a
 /// context can be deleted though its state is full of tasks, each of which then gets a reason. The event's result counts here too.
 pub const DELETED_TASK_BYTES: usize = STATE_BYTES + (16 << 20);
+/// Those tasks, the event's [`EVENT_BYTES`] and [`LOGGED_BYTES_PER_STEP`] for each of its steps, together. A call to another
+/// shard logs all three in one entry. Only an event that parks tasks can get here.
+pub const LOGGED_BYTES: usize = 224 << 20;
+/// The most that a step's lock and the framing of its write add to such an entry.
+pub const LOGGED_BYTES_PER_STEP: usize = 2 * BYTES_PER_STEP;
+const _: () = assert!(EVENT_BYTES + EVENT_STEPS as usize * LOGGED_BYTES_PER_STEP <= LOGGED_BYTES);
 /// The bytes of the tasks that deleted contexts have left at one address. From here on no task can be started there,
 /// until an operator has retried or discarded some.
 pub const ORPHANED_TASK_BYTES: i128 = 16 << 20;

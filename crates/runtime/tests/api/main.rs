@@ -7,6 +7,7 @@ mod fields;
 mod forwarding;
 mod handlers;
 mod identity;
+mod large_intents;
 mod later;
 mod limits;
 mod lossy;
