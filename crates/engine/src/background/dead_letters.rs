@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::pending::{FollowUp, Pending, RETURNED, Undelivered, split_key};
 use crate::core::Core;
+use crate::limits;
 use crate::message::Remedy;
 use crate::state::layout::{
     DEAD_LETTER, DEAD_LETTER_PAGES, DEAD_LETTER_SHARE, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, Key, decode,
@@ -29,6 +30,16 @@ const SENDERS_PER_LISTING: usize = 128;
 const PAGE_BYTES_PER_LISTING: usize = 4 << 20;
 /// A listing leaves out longer arguments, and cuts longer messages.
 const LISTED_BYTES: usize = 4096;
+/// What is kept of each of a letter's two messages once its address has [`limits::DEAD_LETTER_BYTES`].
+const BRIEF_BYTES: usize = 128;
+// A letter is its follow-up, two messages and a little more. With all on their way, one caller's stay within the bound.
+const _: () = assert!(
+    limits::DEAD_LETTER_BYTES
+        + limits::PENDING_FOLLOW_UP_BYTES
+        + limits::EVENT_BYTES
+        + limits::PENDING_FOLLOW_UPS as usize * 3 * BRIEF_BYTES
+        < limits::ALL_DEAD_LETTER_BYTES
+);
 
 /// Names a dead letter, as `PATH@NUMBER`. Listings are in this order: a sender's dead letters as they were sent, and
 /// a subtree's senders together.
@@ -160,14 +171,19 @@ impl DeadLetters {
         let returned = if undelivered.event == RETURNED { undelivered.args.to_value().ok() } else { None };
         let pending = core.state.pages[slot].cells.get(key).and_then(|cell| Pending::decode(cell).ok());
         let caller = pending.as_ref().map_or(0, |pending| pending.caller);
-        let (Undelivered { to, event, args, rejection, has_handler }, why, redirect) = match returned {
+        let (Undelivered { to, event, args, mut rejection, has_handler }, why, redirect) = match returned {
             Some(original) => (original, undelivered.rejection.message.as_str(), None),
             None => (undelivered.clone(), why, pending.and_then(|pending| pending.redirect)),
         };
         let id = DeadLetterId { sender: core.state.pages[slot].path.clone(), number: split_key(key).1 };
         tracing::warn!(%id, %to, event, code = %rejection.code, rejection.message, why, "a rejected follow-up is kept as a dead letter");
         let pending = Pending { redirect, ..Pending::new(FollowUp { to, method: event, args }, has_handler) };
-        let stored = encode(&(Stored { pending, rejection, why: why.into(), at_ms: core.now.unix_ms }, caller));
+        // No limit held these when the follow-up was sent.
+        let dead = DeadLetterTally::from_cell(core.state.pages[slot].cells.get(DEAD_LETTER_TALLY)).bytes;
+        let most = if dead < limits::DEAD_LETTER_BYTES { LISTED_BYTES } else { BRIEF_BYTES };
+        rejection.message.truncate(rejection.message.floor_char_boundary(most));
+        let why = why[..why.floor_char_boundary(most)].to_owned();
+        let stored = encode(&(Stored { pending, rejection, why, at_ms: core.now.unix_ms }, caller));
         self.write(&mut core.state, slot, id.number, Some(&stored));
     }
 

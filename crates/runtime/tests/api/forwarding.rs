@@ -13,6 +13,12 @@ enum Refusal {
     Unwanted,
 }
 
+#[loom::refusal]
+enum Lecture {
+    /// {text}
+    Given { text: String },
+}
+
 #[loom::context]
 struct Town {
     houses: Children<House>,
@@ -91,6 +97,16 @@ impl House {
     #[event]
     fn knock(&self, cx: &Cx, to: Address<Self>, bytes: usize) {
         cx.send(&to).note("x".repeat(bytes));
+    }
+
+    #[event(allow = true)]
+    fn pester(&self, cx: &Cx, to: Address<Self>, times: u32) {
+        (0..times).for_each(|_| cx.send(&to).plead());
+    }
+
+    #[internal]
+    fn plead(&self) -> Result<(), Lecture> {
+        Err(Lecture::Given { text: "x".repeat(5000) })
     }
 
     #[internal]
@@ -259,6 +275,19 @@ fn a_player_who_fills_a_shared_contexts_dead_letters_stops_only_his_own_sends() 
     scribble("eve", NOWHERE, 64 << 10).unwrap();
     scribble("eve", NOWHERE, 1).unwrap_err();
     assert_eq!(town.dead_letters().len(), 6);
+}
+
+#[test]
+fn long_rejections_of_one_players_follow_ups_stop_nobody_elses() {
+    let town = town();
+    // Their messages come to 350 MB, or to 287 MB as far as they are listed.
+    town.call_as("mallory", A, "pester", json!({"to": B, "times": 70_000})).unwrap();
+    town.call_as("bob", A, "scribble", json!({"to": B, "bytes": 2})).unwrap();
+    assert_eq!(town.outputs(B), ["xx"]);
+    let letters = town.dead_letters();
+    assert_eq!(letters.len(), 70_000);
+    assert_eq!(letters[0]["message"], "x".repeat(4096));
+    assert!(letters.iter().all(|it| it["code"] == "given" && it["message"].as_str().unwrap().starts_with("xxx")));
 }
 
 #[test]
