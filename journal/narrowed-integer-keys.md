@@ -18,6 +18,14 @@ A few decodings when a node starts. A map's type has one more optional member in
 
 ## A second opinion
 Maps in arguments and in untagged enums were not compared, and had tests in `stored_schema.rs` that were expected to fail. Both pass now. Each method's arguments are searched as a field is. An untagged enum complains in other words,
-so it is given a complete value with the greatest key of each width, until it takes one. That fails if the variant also needs a value that can't be guessed, such as an address. The range then stays unknown, and a value that the
-new build can't read fails its events and is never overwritten.
-`nor_may_those_in_an_untagged_variant_that_also_needs_an_address` shows that, and is expected to fail.
+so it is given a complete value with the greatest key of each width, until it takes one.
+
+## Text of some form
+That failed if the variant also needed an address, other text of some form, or an array of a fixed length. A map within a map whose keys have a form was missed too.
+The complete value now has a real path for each kind of address, an example of each form that `schemars` names, and enough items. Each such text is tried as a key.
+`nor_may_those_in_an_untagged_variant_that_also_needs_an_address` and `nor_may_those_beside_a_deep_address_or_beside_or_beneath_text_of_a_usual_form` fail without that.
+
+## What remains
+A value that only the application's own decoder can tell from others, such as a colour that must begin with `#`, can't be guessed. Serde hides why a variant failed, and `schemars` hides a key's type.
+To refuse every unknown range would refuse each deploy of such an application, changed or not. So the range is not compared, and a value that the new build can't read fails its events and is never overwritten.
+`nor_may_those_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form` shows that, and is expected to fail.

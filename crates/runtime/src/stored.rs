@@ -13,7 +13,7 @@ use schemars::{JsonSchema, SchemaGenerator};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
-use self::integer_keys::note_integer_keys;
+use self::integer_keys::{Texts, note_integer_keys};
 use crate::context::{FieldVisitor, MethodSchemas};
 use crate::encoding::{Complain, complaint};
 use crate::view::ViewBuilder;
@@ -23,47 +23,60 @@ use crate::{Context, Root};
 pub(crate) fn describe<R: Root>() -> Build {
     let mut kinds = BTreeMap::new();
     describe_kind::<R>(ROOT, &mut kinds);
-    Build { kinds: kinds.into_values().collect() }
+    let texts = Texts::new(kinds.values().map(|(kind, _)| kind));
+    Build { kinds: kinds.into_values().map(|(kind, decoders)| with_integer_keys(kind, decoders, &texts)).collect() }
 }
 
-fn describe_kind<C: Context>(name: &'static str, kinds: &mut BTreeMap<&'static str, Kind>) {
+type Kinds = BTreeMap<&'static str, (Kind, Decoders)>;
+
+/// Those of one kind, by name.
+#[derive(Default)]
+struct Decoders {
+    fields: Vec<(&'static str, Complain)>,
+    methods: Vec<(String, Complain)>,
+}
+
+fn describe_kind<C: Context>(name: &'static str, kinds: &mut Kinds) {
     if kinds.contains_key(name) {
         return;
     }
     // Entered at once, since a type may own its own kind.
-    kinds.insert(name, Kind::default());
+    kinds.insert(name, Default::default());
     let retired = C::RETIRED.iter().map(|&name| name.to_owned()).collect();
     let (version, unique, findable) = (C::VERSION, C::UNIQUE, C::FINDABLE);
     let kind = Kind { name: name.to_owned(), version, unique, findable, retired, ..Kind::default() };
-    let mut fields = Fields { kind, kinds, generator: SchemaGenerator::default(), decoders: Vec::new() };
+    let mut fields = Fields { kind, kinds, generator: SchemaGenerator::default(), decoders: Decoders::default() };
     C::each_field(&mut fields);
-    let Fields { mut kind, mut generator, decoders, .. } = fields;
+    let Fields { mut kind, mut generator, mut decoders, .. } = fields;
     let mut methods = MethodSchemas { generator: &mut generator, methods: Vec::new() };
     C::describe_methods(&mut methods);
-    let mut argument_decoders = Vec::new();
     for method in methods.methods {
-        argument_decoders.push((method.name.clone(), method.complain));
+        decoders.methods.push((method.name.clone(), method.complain));
         let (arguments, home) = (reduce(method.arguments.as_value()), method.home.map(str::to_owned));
         kind.methods.insert(method.name, Method { arguments, is_event: method.is_event, home });
     }
     ViewBuilder::new(C::VERSION, C::describe_view).note_audiences(&mut kind);
     kind.types = generator.definitions().iter().map(|(name, schema)| (name.clone(), reduce(schema))).collect();
-    for (field, complain) in decoders {
+    kinds.insert(name, (kind, decoders));
+}
+
+fn with_integer_keys(mut kind: Kind, decoders: Decoders, texts: &Texts) -> Kind {
+    for (field, complain) in decoders.fields {
         let field = kind.fields.get_mut(field).expect("each decoder is a field's");
-        note_integer_keys(&mut field.value, &mut kind.types, complain);
+        note_integer_keys(&mut field.value, &mut kind.types, texts, complain);
     }
-    for (method, complain) in argument_decoders {
+    for (method, complain) in decoders.methods {
         let method = kind.methods.get_mut(&method).expect("each of these is a method's");
-        note_integer_keys(&mut method.arguments, &mut kind.types, complain);
+        note_integer_keys(&mut method.arguments, &mut kind.types, texts, complain);
     }
-    kinds.insert(name, kind);
+    kind
 }
 
 struct Fields<'a> {
     kind: Kind,
-    kinds: &'a mut BTreeMap<&'static str, Kind>,
+    kinds: &'a mut Kinds,
     generator: SchemaGenerator,
-    decoders: Vec<(&'static str, Complain)>,
+    decoders: Decoders,
 }
 
 impl<C> FieldVisitor<C> for Fields<'_> {
@@ -76,7 +89,7 @@ impl<C> FieldVisitor<C> for Fields<'_> {
         let key = Some(reduce(self.generator.subschema_for::<K>().as_value())).filter(|key| *key != Type::Null);
         let value = reduce(self.generator.subschema_for::<V>().as_value());
         self.kind.fields.insert(name.to_owned(), Field { shape: shape.to_owned(), key, value, kept: None });
-        self.decoders.push((name, complaint::<V>));
+        self.decoders.fields.push((name, complaint::<V>));
         self.kind.audiences.insert(name.to_owned(), Audience::Nobody);
     }
 

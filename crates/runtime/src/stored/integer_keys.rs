@@ -4,9 +4,10 @@
 //! "expected u16". Where it says anything else, as within an untagged enum, it is given ever smaller keys until it takes one.
 //! If it takes none, the range stays unknown and is not compared.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_protocol::schema::{Member, Type};
+use loom_protocol::schema::{Kind, Member, ROOT, Type};
 use rmp::Marker;
 use serde::Serialize;
 use serde_json::Value;
@@ -17,13 +18,58 @@ const NO_NUMBER: &str = "no number";
 /// Ends the search for a value of a recursive type.
 const EXAMPLE_DEPTH: u8 = 8;
 
-pub(super) fn note_integer_keys(value: &mut Type, types: &mut BTreeMap<String, Type>, complain: Complain) {
-    Search { types, seen: BTreeSet::new(), complain }.visit(value, &Way::default());
+/// A text of each form that `schemars` has a name for.
+const USUAL_TEXTS: [(&str, &str); 10] = [
+    ("date", "2000-01-01"),
+    ("date-time", "2000-01-01T00:00:00Z"),
+    ("ip", "0.0.0.0"),
+    ("ipv4", "0.0.0.0"),
+    ("ipv6", "::"),
+    ("partial-date-time", "2000-01-01T00:00:00"),
+    ("partial-time", "00:00:00"),
+    ("time", "00:00:00Z"),
+    ("uri", "a:a"),
+    ("uuid", "00000000-0000-0000-0000-000000000000"),
+];
+
+pub(super) fn note_integer_keys(
+    value: &mut Type,
+    types: &mut BTreeMap<String, Type>,
+    texts: &Texts,
+    complain: Complain,
+) {
+    Search { types, seen: BTreeSet::new(), texts, complain }.visit(value, &Way::default());
+}
+
+/// An example of each form of text that is known, by the form's name.
+pub(super) struct Texts(BTreeMap<String, String>);
+
+impl Texts {
+    /// The usual forms, and the addresses of these kinds.
+    pub(super) fn new<'a>(kinds: impl Iterator<Item = &'a Kind>) -> Self {
+        let kinds = BTreeMap::from_iter(kinds.map(|kind| (kind.name.as_str(), kind)));
+        let mut texts = BTreeMap::from(USUAL_TEXTS.map(|(form, text)| (form.to_owned(), text.to_owned())));
+        let mut owners = vec![(ROOT, String::new())];
+        while let Some((owner, path)) = owners.pop() {
+            for kind in &kinds[owner].owns {
+                if let Entry::Vacant(entry) = texts.entry(format!("{kind}-address")) {
+                    owners.push((kind, entry.insert(format!("{path}/{kind}:a")).clone()));
+                }
+            }
+        }
+        Self(texts)
+    }
+
+    fn of(&self, form: &str) -> &str {
+        // Only a root is of a kind that nothing owns.
+        self.0.get(form).map_or(if form.ends_with("-address") { "/" } else { "a" }, String::as_str)
+    }
 }
 
 struct Search<'a> {
     types: &'a mut BTreeMap<String, Type>,
     seen: BTreeSet<String>,
+    texts: &'a Texts,
     complain: Complain,
 }
 
@@ -81,10 +127,20 @@ impl Search<'_> {
                 if let (Some(pattern), None) = (pattern, &integer) {
                     *integer = self.integer_key(way, pattern.contains('-'), value).map(Box::new);
                 }
-                self.visit(value, &if pattern.is_some() { way.through_entry(&1) } else { way.through_entry(&"a") });
+                let way = if pattern.is_some() { way.through_entry(&1) } else { self.through_text(way, value) };
+                self.visit(value, &way);
             }
             _ => {}
         }
+    }
+
+    /// Leads into a map whose keys are text. The schema does not say of which form, so each is tried.
+    fn through_text(&self, way: &Way, value: &Type) -> Way {
+        let value = self.example(value, EXAMPLE_DEPTH);
+        let texts = ["a"].into_iter().chain(self.texts.0.values().map(String::as_str));
+        let taken =
+            texts.map(|text| way.through_entry(&text)).find(|way| (self.complain)(&way.filled(&value)).is_none());
+        taken.unwrap_or_else(|| way.through_entry(&"a"))
     }
 
     /// A tag comes before the member that is visited. The others come after it, since their examples may be refused.
@@ -124,8 +180,10 @@ impl Search<'_> {
             Type::Bool => false.into(),
             Type::Integer { min, .. } => i64::try_from(*min).unwrap_or(0).into(),
             Type::Float(_) => 0.into(),
-            Type::Text { .. } => "a".into(),
+            Type::Text { form, .. } => self.texts.of(form.as_deref().unwrap_or_default()).into(),
             Type::Constant(json) => serde_json::from_str(json).unwrap_or_default(),
+            // Serde has arrays of up to 32 items.
+            Type::List { item, min: min @ 1..=32, .. } => vec![self.example(item, depth); *min as usize].into(),
             Type::List { .. } => Value::Array(Vec::new()),
             Type::Map { .. } => Value::Object(Default::default()),
             Type::Tuple(parts) => parts.iter().map(|part| self.example(part, depth)).collect(),

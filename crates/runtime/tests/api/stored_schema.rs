@@ -319,7 +319,6 @@ fn the_integer_keys_within_an_untagged_enum_may_not_narrow() {
 }
 
 #[test]
-#[should_panic(expected = "narrowed-integer-keys")]
 fn nor_may_those_in_an_untagged_variant_that_also_needs_an_address() {
     #[loom::context]
     struct Vault {}
@@ -331,6 +330,93 @@ fn nor_may_those_in_an_untagged_variant_that_also_needs_an_address() {
     #[serde(untagged)]
     enum Slots<K: Ord> {
         Some { vault: Address<Vault>, slots: BTreeMap<K, u8> },
+        None,
+    }
+
+    let verdict = verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>);
+    assert!(verdict.is_err(), "the build is let in");
+}
+
+#[test]
+fn nor_may_those_beside_a_deep_address_or_beside_or_beneath_text_of_a_usual_form() {
+    use std::net::IpAddr;
+
+    #[loom::data]
+    #[serde(untagged)]
+    enum Slots<K: Ord> {
+        Some { drawer: Address<Drawer>, host: IpAddr, digest: [u8; 4], slots: BTreeMap<K, u8> },
+        None,
+    }
+
+    #[loom::context]
+    struct Wide {
+        chests: Children<Chest>,
+        slots: Map<Name, Slots<u64>>,
+        by_host: Value<BTreeMap<IpAddr, BTreeMap<u64, u8>>>,
+    }
+
+    #[loom::context]
+    struct NarrowBeside {
+        chests: Children<Chest>,
+        slots: Map<Name, Slots<u32>>,
+        by_host: Value<BTreeMap<IpAddr, BTreeMap<u64, u8>>>,
+    }
+
+    #[loom::context]
+    struct NarrowBeneath {
+        chests: Children<Chest>,
+        slots: Map<Name, Slots<u64>>,
+        by_host: Value<BTreeMap<IpAddr, BTreeMap<u32, u8>>>,
+    }
+
+    #[loom::context(owner = [Wide, NarrowBeside, NarrowBeneath])]
+    struct Chest {
+        drawers: Children<Drawer>,
+    }
+
+    #[loom::context(owner = Chest)]
+    struct Drawer {}
+
+    #[loom::events]
+    impl Wide {}
+
+    #[loom::events]
+    impl NarrowBeside {}
+
+    #[loom::events]
+    impl NarrowBeneath {}
+
+    #[loom::events]
+    impl Chest {}
+
+    #[loom::events]
+    impl Drawer {}
+
+    assert_refused(Sandbox::<Wide>::together().check_build::<NarrowBeside>(), "slots");
+    assert_refused(Sandbox::<Wide>::together().check_build::<NarrowBeneath>(), "by_host");
+    assert!(Sandbox::<NarrowBeside>::together().check_build::<Wide>().is_ok());
+    assert!(Sandbox::<NarrowBeneath>::together().check_build::<Wide>().is_ok());
+}
+
+#[test]
+#[should_panic(expected = "narrowed-integer-keys")]
+fn nor_may_those_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form() {
+    #[loom::data]
+    #[serde(try_from = "String")]
+    struct Colour(String);
+
+    impl TryFrom<String> for Colour {
+        type Error = &'static str;
+
+        fn try_from(text: String) -> Result<Self, Self::Error> {
+            if text.starts_with('#') { Ok(Self(text)) } else { Err("that is no colour") }
+        }
+    }
+
+    #[loom::data]
+    #[serde(untagged)]
+    enum Slots<K: Ord> {
+        Some { colour: Colour, slots: BTreeMap<K, u8> },
         None,
     }
 
