@@ -236,6 +236,7 @@ These have no id:
 - [The Python and C# bindings left out a null](bindings-left-out-a-null.md)
 - [An intent near three limits at once was larger than a packet](intent-too-large-for-a-packet.md)
 - [The messages of dead letters let one player pass `ALL_DEAD_LETTER_BYTES`](messages-of-dead-letters.md)
+- [`cx.random()` can be predicted, which breaks no promise](random-numbers-can-be-predicted.md)
 - [Narrowing the integer keys of a map inside a value passed the schema check](narrowed-integer-keys.md)
 - [The chart left the peer port open to every pod](network-policy.md)
 - [A player's open HTTP calls were outside his limits](open-http-calls.md)
