@@ -24,7 +24,6 @@ The simulator's `rollouts::a_retry_gets_its_first_result_at_a_node_of_any_build`
 Those two errors take a commit when a leader gives them, as they now are for an event that any earlier build had. Requests between nodes have a new purpose.
 
 ## What is left
-A gateway can find an unknown event's home only if that is an argument or a member of one.
 Records of earlier releases have no events, so the first deploy on this release is not covered.
 
 ## A second opinion
@@ -46,7 +45,19 @@ Two things had become open to any player, since no access rule is asked about an
 
 The commit stays. It stores nothing for the caller, and is shared with the shard's other calls. `SECURITY.md` names it.
 
-The gap now has a test that is expected to fail, `nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere`. Only the root shard's log knows every build, so a denial would have to be confirmed there.
-That would bring every malformed call to one shard, and was not built.
+The gap then had a test that was expected to fail, `nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere`. Only the root shard's log knows every build, so a denial would have to be confirmed there.
+That would bring every malformed call to one shard, and was not built at first.
 
 Those two changes were read once more, and not run. No fault was found.
+
+## The root shard confirms each denial
+That gap is closed. A gateway that gets `unknown_event` or `bad_request` for an unadmitted call sends it on to the root shard, as `Purpose::Denied`, unless it came from there. No build serves before that shard's leader has told of it,
+and a later leader reads it in the log. So that leader can work out where any build would have kept the record. If that is where the gateway has looked, it repeats the denial, and otherwise it answers `unavailable`, until
+the gateway has heard of the build. The answer waits for a commit, so that a deposed leader can't give it. It needs no context, since `/` may have moved to another shard. A player could already have any shard commit, so this opens nothing new.
+
+**A second way to the same denial** needed no lost gossip. A build that lacks an event can find its home only if that is an argument or a member of one, and for `home = bells[0]` it looked at the target. It now answers `unavailable`.
+
+The scripts are `nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere` and `nor_does_one_that_cannot_work_out_its_home`. Both fail without the change. Both also check that an event of no build is still denied.
+
+It costs a second round trip and commit for each such error, which now waits while the root shard is down. If no running build has an event that once had a home, a call in which that home can't be found gets `unavailable`
+until it expires, and its session's later calls wait behind it. Requests between nodes have one more purpose, in the unreleased peer protocol 7. A build that `--force-schema` lets in does not ask the root shard, which knows it only by gossip.

@@ -60,12 +60,15 @@ impl Builds {
         let is_known = event.is_none_or(|event| event.is_known);
         match verdict {
             Ok(home) if is_known => Ok((Purpose::Event, home.filter(|_| event.is_none_or(|it| it.home.is_some())))),
-            Err(error) if is_known && !matches!(error.code, ErrorCode::UnknownEvent | ErrorCode::BadRequest) => {
-                Err(error)
-            }
+            Err(error) if is_known && !is_denial(&error) => Err(error),
             // No shard can look there, and no build can have applied anything there.
             _ if call.to.as_str().len() > PATH_BYTES => verdict.map(|_| (Purpose::Event, None)),
-            _ => Ok((Purpose::Unadmitted, event.and_then(|event| home_of(call, event.home.as_ref()?)))),
+            _ => {
+                let named = event.and_then(|event| address_in(call, event.home.as_ref()?));
+                let is_home =
+                    |home: &Path| home.as_str().len() <= PATH_BYTES && *home != call.to && call.to.contains(home);
+                Ok((Purpose::Unadmitted, named.filter(is_home)))
+            }
         }
     }
 
@@ -77,19 +80,37 @@ impl Builds {
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Option<CallError> {
         let verdict = guarded(admit);
+        let expression = || self.foreign_event(call)?.home.as_ref();
+        let is_home_unknown = || expression().is_some_and(|expression| address_in(call, expression).is_none());
         match self.admit(call, || verdict.clone()) {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
-            Ok((_, wanted)) if wanted.as_ref() != home => {
+            Ok((_, wanted)) if wanted.as_ref() != home || is_home_unknown() => {
                 Some(CallError::new(ErrorCode::Unavailable, "the node's build can't tell where this event runs"))
             }
             _ => verdict.err().or_else(|| Some(CallError::new(ErrorCode::UnknownEvent, "this build has no such kind"))),
         }
     }
 
+    /// The root shard's last word on a call that was [denied](Purpose::Denied) at `home`.
+    pub(crate) fn review(
+        &self,
+        call: &Call,
+        home: Option<&Path>,
+        denial: &CallError,
+        admit: impl FnOnce() -> Result<Option<Path>, CallError>,
+    ) -> CallError {
+        self.refusal(call, home, admit).filter(|error| !is_denial(error)).unwrap_or_else(|| denial.clone())
+    }
+
     #[inline]
     fn foreign_event(&self, call: &Call) -> Option<&ForeignEvent> {
         self.events.0.get(call.event.as_str())?.get(kind_of(&call.to))
     }
+}
+
+/// Whether the error says that there is no such event, or no such arguments, and so that no copy of the call was applied.
+pub fn is_denial(error: &CallError) -> bool {
+    matches!(error.code, ErrorCode::UnknownEvent | ErrorCode::BadRequest)
 }
 
 /// Access rules and the decoding of arguments are the author's code, and any client can reach them.
@@ -99,8 +120,8 @@ fn guarded(admit: impl FnOnce() -> Result<Option<Path>, CallError>) -> Result<Op
         .unwrap_or_else(|_| Err(CallError::new(ErrorCode::Forbidden, "the event's access rule panicked")))
 }
 
-/// The home that `expression` names, if that is an argument or a member of one.
-fn home_of(call: &Call, expression: &str) -> Option<Path> {
+/// The address that `expression` names, if that is an argument or a member of one.
+fn address_in(call: &Call, expression: &str) -> Option<Path> {
     #[derive(Deserialize)]
     #[serde(untagged)]
     enum Argument {
@@ -119,9 +140,7 @@ fn home_of(call: &Call, expression: &str) -> Option<Path> {
         _ => None,
     });
     match named? {
-        Argument::Address(home) if home.as_str().len() <= PATH_BYTES => {
-            Some(home).filter(|home| *home != call.to && call.to.contains(home))
-        }
+        Argument::Address(address) => Some(address),
         _ => None,
     }
 }

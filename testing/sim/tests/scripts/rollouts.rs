@@ -11,7 +11,7 @@ use serde_json::{Value, json};
 use crate::belfry::{BELL, Belfry, NORTH};
 use crate::stage::{Verdict, committed, ms, path, stamp};
 
-/// Declares what all builds have: a town of towers, whose root is the `Town` in scope. Given a description, it adds `ring`.
+/// Declares what all builds have: a town of towers, whose root is the `Town` in scope. Given a description, it adds `ring` and `peal`.
 macro_rules! towers {
     ($($ring:literal)?) => {
         #[loom::context(owner = Tower)]
@@ -50,6 +50,11 @@ macro_rules! towers {
                 #[event(home = bell)]
                 fn ring(cx: &Cx<Self>, bell: Address<Bell>) -> bool {
                     cx.owned(&bell).is_some()
+                }
+
+                #[event(home = bells[0])]
+                fn peal(cx: &Cx<Self>, bells: Vec<Address<Bell>>) -> bool {
+                    cx.owned(&bells[0]).is_some()
                 }
             )?
         }
@@ -618,19 +623,37 @@ fn a_gateway_that_has_not_heard_of_the_new_build_does_not_deny_its_events() {
 }
 
 /// Node 1 is the gateway and leads the target. The retry record is at the event's home, on node 0.
+fn is_not_denied_away_from_its_home(
+    hears: bool,
+    event: &str,
+    args: Value,
+) -> Result<(Stage, Call, Outcome), Violation> {
+    let mut stage = with_one_new_node(hears)?;
+    let hang = call(&stage, "hang", (NORTH, "hang", json!({"bell": "great"})));
+    assert!(committed(&send(&mut stage, 1, &hang)?));
+    stage.place(&path(BELL), 0)?;
+    let ring = call(&stage, "a", (NORTH, event, args));
+    let first = send(&mut stage, 0, &ring)?;
+    assert!(committed(&first), "{first:?}");
+    let retry = send(&mut stage, 1, &ring)?;
+    assert!(retry == first || matches!(&retry, Outcome::Error(error) if error.code.is_retryable()), "{retry:?}");
+
+    let unknown = call(&stage, "b", (NORTH, "melt", json!({ "bell": BELL })));
+    let denial = send(&mut stage, 1, &unknown)?;
+    assert!(matches!(&denial, Outcome::Error(error) if error.code == ErrorCode::UnknownEvent), "{denial:?}");
+    Ok((stage, ring, first))
+}
+
 #[test]
-#[should_panic(expected = "gateway-6")]
-fn nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere() {
-    let denies = || {
-        let mut stage = with_one_new_node(false)?;
-        let hang = call(&stage, "hang", (NORTH, "hang", json!({"bell": "great"})));
-        assert!(committed(&send(&mut stage, 1, &hang)?));
-        stage.place(&path(BELL), 0)?;
-        let ring = call(&stage, "a", (NORTH, "ring", json!({ "bell": BELL })));
-        let first = send(&mut stage, 0, &ring)?;
-        assert!(committed(&first), "{first:?}");
-        let retry = send(&mut stage, 1, &ring)?;
-        Ok::<_, Violation>(matches!(retry, Outcome::Error(error) if error.code == ErrorCode::UnknownEvent))
-    };
-    assert!(!denies().unwrap(), "gateway-6: the retry of an applied call got `unknown_event`");
+fn nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere() -> Verdict {
+    let (mut stage, ring, first) = is_not_denied_away_from_its_home(false, "ring", json!({ "bell": BELL }))?;
+    stage.cluster.stop_holding();
+    stage.run_for(ms(3000))?;
+    assert_eq!(stamp(&send(&mut stage, 1, &ring)?), stamp(&first));
+    Ok(())
+}
+
+#[test]
+fn nor_does_one_that_cannot_work_out_its_home() -> Verdict {
+    is_not_denied_away_from_its_home(true, "peal", json!({ "bells": [BELL] })).map(drop)
 }

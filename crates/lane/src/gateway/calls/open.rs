@@ -5,10 +5,10 @@ use std::ops::{Index, IndexMut};
 use std::rc::Rc;
 
 use compact_str::CompactString;
-use loom_engine::{Predecessor, Request, RequestId};
+use loom_engine::{Predecessor, Purpose, Request, RequestId};
 use loom_pages::prefetch;
 use loom_protocol::timing::Cause;
-use loom_protocol::{Outcome, Reply};
+use loom_protocol::{CallError, Outcome, Reply};
 use loom_units::{Moment, ShardId};
 use slab::Slab;
 
@@ -244,6 +244,11 @@ impl OpenCall {
     pub(super) fn note_redirect(&mut self) {
         self.sent = None;
         self.hops = self.hops.saturating_add(1);
+    }
+
+    pub(super) fn note_denial(&mut self, denial: Box<CallError>) {
+        self.sent = None;
+        Rc::make_mut(&mut self.request).purpose = Purpose::Denied(denial);
     }
 
     pub(super) fn note_out_of_order(&mut self) {

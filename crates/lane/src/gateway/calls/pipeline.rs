@@ -170,7 +170,7 @@ impl ClientPipeline {
             }
             let home = call.request().home();
             // The router learns of the root shard only at the start of a turn.
-            let Some(shard) = uplink.owner(home) else { return };
+            let Some(shard) = uplink.shard_for(call.request()) else { return };
             let mut after = None;
             if self.has_refusal_before(call.seq()) {
                 if at > 0 || call.was_out_of_order() {
