@@ -22,6 +22,8 @@ never tell the decoder what they skip. The stored schema now has each member's d
 | is changed in any other way, taken or removed, or crosses shards in an event that may write | `handler_failed`, naming the member. Nothing is changed. |
 | is in a timer, a follow-up or a task | That is postponed until a node knows the member. |
 
+The last section narrows the first two rows.
+
 ## Attempts that were given up
 - **Always putting unknown members back.** After `weapon.set(other)` or a swap, the enchantment would be on the wrong sword. Bytes can't tell that from `set(changed)`.
 - **Answering `unavailable` in place of the rejection.** The client's whole session would wait for the rest of the rollout, and after a rollback until its call expires.
@@ -55,11 +57,11 @@ Each of these had a test that was expected to fail, and now passes.
 This costs about 10 bytes in each such message, which changes peer protocol 7 before its release. The first calls of a new build wait for its gossip. More events are rejected during a rollout: also those that read a value whose new member is in use
 and then make a fresh struct of its type.
 
-## What remains, and why
+## What then remained, and why
 An old build's `|purse| purse.coins = 0` and `|purse| *purse = Purse::default()` can compile to the same code, and the new build's differ. So nothing at run time can be right for both, short of refusing both, which would fail the commonest event
-of a rollout. Only the source tells, and a macro does not see that of other functions, such as `Purse::reset`. That case has a test that is expected to fail. A changed copy within one value can't be told from a new item in the same way.
+of a rollout. Only the source tells, and a macro does not see that of other functions, such as `Purse::reset`. That case had a test that was expected to fail. A changed copy within one value can't be told from a new item in the same way.
 
-That has such a test too, and so have the rejections that are left when no node of the new build is up.
+That had such a test too. The last section closes both.
 
 ## A second opinion on the copies
 **The rejections broke the promise of a rollout with no failed event,** and the checks for copies had made them more frequent. The second attempt above is now made, with an answer to each of its faults. The call gets `unavailable` only
@@ -79,3 +81,26 @@ A struct is recognised only in a place for which a later build has that member, 
 The script now ends by fetching the purse back, and finds all its gems.
 
 **A second opinion on that wait,** by reading only, found no fault. The refusal is sent only after a commit and leaves no record, and a timer, a task or a follow-up is postponed as before.
+
+## Only what the source shows to be safe is kept
+The macro looked for assignments, and took all else for a change in place. That is now the other way round (`macros/src/members.rs`). If a closure of `self.field.update` mentions its parameter only as `value.member`, and calls no method on it,
+it can neither replace nor copy the struct, nor see its other members. The macro passes on the names, and the write keeps all that is unknown outside of those members. Every other write over a value that is not whole waits for the new build.
+So does one that names a member without an entry of its own, such as a flattened one.
+
+That closes `update(Purse::reset)` and the changed copy within a value, whose tests were expected to fail. `whatever_the_old_build_confirms_is_what_the_new_one_would_have_done` runs 14 events on both builds from the same states, and found more.
+Each came from taking bytes that look unchanged for a value that is:
+
+- `set(Purse::default())` on a purse with gems and no coins left the gems, and so did an assignment to a part or to an item of a list. A swap of two purses with the same coins did not swap their gems.
+- A copy over a purse with the same coins lacked the gems. So did one that was read with `get` and stored in the same cell.
+- An assignment to a flattened member kept that member's gems.
+
+So nothing is compared to find an item again, or to tell a copy from what was there before, and that code is gone. An event that has read a member in use may store no struct of that sort, except by changing the members of one.
+
+**It costs availability,** and only for values whose new member is in use. `purse.add(1)`, an `update` outside the `#[loom::events]` block, a member that `#[serde(rename)]` gives quite another name, and a push onto a list that has such an item
+all used to run on an old node, and now wait. They are rejected if no node of the new build is up, which is the one test that is still expected to fail. An old build can't run those events rightly, so it can only refuse them, or let them wait for good.
+The answer to a call between shards no longer has hashes of cells, which changes the unreleased peer protocol 7.
+
+**One test was changed.** `it_keeps_those_of_the_parts_that_it_leaves_unchanged` had the old build reverse a list and add an item, which can't be told from adding a changed copy. It now expects that to be refused with no effect, and the new build to do it.
+The purses of these tests also have the same default in both builds now.
+
+The names are matched as text. An author who gives one member the name of another with `#[serde(rename)]`, or a flattened member the name of one of its own, can still have a replaced part keep its new members.

@@ -3,10 +3,10 @@
 //! They only write what follows from an author's types: tables of methods, structs of arguments and typed references.
 //! All behaviour lives in the library.
 
-mod assignments;
 mod context;
 mod data;
 mod events;
+mod members;
 mod method;
 mod round_trip;
 mod rule;

@@ -1,6 +1,5 @@
 //! The way out of an event that needs another build.
 
-use std::cell::Cell;
 use std::fmt::Display;
 
 use loom_engine::{Novelty, Scope};
@@ -36,22 +35,4 @@ pub fn check_arguments(scope: &Scope, method: &str, args: &Payload, knows: impl 
         }
         check_whole(scope, &novelty, &format!("the arguments of `{method}`"), &came, &knows());
     }
-}
-
-thread_local! {
-    static HAS_ASSIGNED: Cell<bool> = const { Cell::new(false) };
-}
-
-/// A closure that was given to `update` is about to assign to its whole value. `#[loom::events]` finds that in its source,
-/// since nothing at run time tells it from a change in place.
-#[inline]
-pub fn note_assignment() {
-    HAS_ASSIGNED.set(true);
-}
-
-/// Runs `change`, and says whether it has assigned to a whole value.
-pub(crate) fn watch_assignments<R>(change: impl FnOnce() -> R) -> (R, bool) {
-    let outer = HAS_ASSIGNED.replace(false);
-    let result = change();
-    (result, HAS_ASSIGNED.replace(outer))
 }

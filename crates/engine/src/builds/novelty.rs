@@ -4,7 +4,7 @@
 //! the build *knows* of it, which is that value decoded and encoded again. A member is lost if its name is more often in the first.
 //! One that is at its default is not, since the later build reads it as that again.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use loom_protocol::message_pack::{Token, Tokens};
@@ -64,80 +64,52 @@ impl Novelty {
         self.surplus(came, knows).into_keys()
     }
 
-    /// Whether `new` has a struct that `before` had not, and that a later build would give this `member`. It may be a copy of
-    /// one that was read without it. The outermost struct is none if it was changed `in_place`.
-    pub(crate) fn may_hold_copy(&self, member: &str, before: &[u8], new: &[u8], in_place: bool) -> bool {
-        !self.added_structs(member, before, new, in_place).is_empty()
-    }
-
-    /// Whether the values here are structs, and so can be changed in place.
-    pub(crate) fn holds_structs(&self) -> bool {
-        self.place == Place::Struct
-    }
-
-    /// The structs that a later build would give this `member`, and that are more often in `new` than in `before`.
-    fn added_structs<'a>(&self, member: &str, before: &[u8], new: &'a [u8], in_place: bool) -> Vec<&'a [u8]> {
-        let mut left: BTreeMap<&[u8], usize> = BTreeMap::new();
-        self.structs_for(member, before).into_iter().for_each(|it| *left.entry(it).or_default() += 1);
-        let mut added = self.structs_for(member, new);
-        added.retain(|it| match left.get_mut(it) {
-            _ if in_place && it.len() == new.len() => false,
-            Some(count @ 1..) => {
-                *count -= 1;
-                false
-            }
-            _ => true,
-        });
-        added
-    }
-
-    /// The structs in `value`, at any depth, that a later build would give this `member`.
-    fn structs_for<'a>(&self, member: &str, value: &'a [u8]) -> Vec<&'a [u8]> {
-        let Some(companions) = self.companions.get(member) else { return Vec::new() };
-        let (mut found, mut open) = (Vec::new(), vec![value]);
+    /// Whether `new` has a struct that a later build would give this `member`. It may be a copy of one that was read without it.
+    /// If only some members of `new` were `used`, only those count.
+    pub(crate) fn may_hold_copy(&self, member: &str, new: &[u8], used: Option<&[&str]>) -> bool {
+        let Some(companions) = self.companions.get(member) else { return false };
+        let mut open = self.used_entries(new, used).map_or_else(|| vec![new], |used| used.into_values().collect());
         while let Some(next) = open.pop() {
             match Parts::of(next) {
                 Parts::Map(entries) => {
                     let has = |name: &String| entries.iter().any(|(key, _)| text_of(key) == Some(name));
-                    found.extend(companions.iter().any(|names| names.iter().all(has)).then_some(next));
+                    if companions.iter().any(|names| names.iter().all(has)) {
+                        return true;
+                    }
                     open.extend(entries.into_iter().flat_map(|(key, value)| [key, value]));
                 }
                 Parts::Array(items) => open.extend(items),
-                Parts::F64(_) | Parts::Other => {}
+                Parts::Other => {}
             }
         }
-        found
+        false
     }
 
-    /// Whether `new` has a further copy of a struct that `came` with this `member`.
-    fn repeats(&self, member: &str, (came, knows): (&[u8], &[u8]), new: &[u8]) -> bool {
-        let originals = self.structs_for(member, came);
-        self.added_structs(member, knows, new, true).into_iter().any(|added| {
-            let is_its_original = |original: &&[u8]| {
-                covers(original, added, &|key| self.is_member(key)) && self.lost(original, added).is_some()
-            };
-            originals.iter().any(is_its_original)
-        })
+    /// The entries of a struct for the members that have these names in the source. None if one has no entry, since a flattened
+    /// or transparent member may stand for all of the struct.
+    fn used_entries<'a>(&self, value: &'a [u8], used: Option<&[&str]>) -> Option<BTreeMap<&'a [u8], &'a [u8]>> {
+        let (Place::Struct, Parts::Map(entries)) = (self.place, Parts::of(value)) else { return None };
+        // `rename_all` changes no more than this takes away.
+        let plain = |name: &str| name.replace(['_', '-'], "").to_lowercase();
+        let mut found = BTreeMap::new();
+        for name in used?.iter().map(|name| plain(name)) {
+            let mut named = entries.iter().filter(|(key, _)| text_of(key).is_some_and(|key| plain(key) == name));
+            found.extend(std::iter::once(named.next()?).chain(named).copied());
+        }
+        Some(found)
     }
 
     /// What to store when this build has made `new` of a value: `new` with all that the build does not know of the old one.
-    /// That can be done for the parts that are unchanged, and for the outermost struct if it was changed `in_place`. Any other part may
-    /// have been replaced, and what belonged to it may belong elsewhere now.
+    /// That can be done only for a struct of which the handler has `used` some members, none of which holds anything unknown.
+    /// Whatever else it could reach it may have replaced or copied, even if that looks unchanged.
     ///
     /// # Errors
     /// The name of something that would be lost.
-    pub fn keep(&self, came: &[u8], knows: &[u8], new: &[u8], in_place: bool) -> Result<Vec<u8>, &str> {
+    pub fn keep(&self, came: &[u8], knows: &[u8], new: &[u8], used: Option<&[&str]>) -> Result<Vec<u8>, &str> {
         let unknown = self.surplus(came, knows);
-        if unknown.is_empty() {
-            return Ok(new.to_vec());
-        }
-        if let Some(name) = unknown.keys().find(|name| self.repeats(name, (came, knows), new)) {
-            return Err(name);
-        }
-        let mut merged = Vec::new();
-        self.merge((came, knows), new, in_place && self.holds_structs(), &mut merged);
+        let Some(first) = unknown.keys().next() else { return Ok(new.to_vec()) };
+        let merged = self.merge((came, knows), new, used).ok_or(*first)?;
         let kept = self.surplus(&merged, new);
-        // More than that has been kept if an item of a set was taken for another, which has all its members and more.
         let wrong = unknown.keys().chain(kept.keys()).find(|name| kept.get(*name) != unknown.get(*name));
         wrong.map_or(Ok(merged), |name| Err(name))
     }
@@ -182,43 +154,27 @@ impl Novelty {
         Some(())
     }
 
-    /// Appends `new`, with the unknown members that can be kept. It recurses no deeper than `new` nests, which is bounded.
-    fn merge(&self, (came, knows): (&[u8], &[u8]), new: &[u8], in_place: bool, out: &mut Vec<u8>) {
-        match (Parts::of(came), Parts::of(knows), Parts::of(new)) {
-            (Parts::Map(old), Parts::Map(known), Parts::Map(entries)) => {
-                let known = BTreeMap::from_iter(known);
-                let may_keep = in_place || covers(knows, new, &|_| false);
-                let unknown = old.iter().filter(|(key, _)| may_keep && !known.contains_key(key) && self.is_member(key));
-                let present = BTreeSet::from_iter(entries.iter().map(|(key, _)| *key));
-                let unknown = Vec::from_iter(unknown.filter(|(key, _)| !present.contains(key)).copied());
-                let length = (entries.len() + unknown.len()) as u32;
-                rmp::encode::write_map_len(out, length).expect("a vector takes every write");
-                let old = BTreeMap::from_iter(old);
-                for (key, value) in entries {
-                    out.extend(key);
-                    match old.get(key).zip(known.get(key)) {
-                        Some((came, knows)) => self.merge((came, knows), value, false, out),
-                        None => out.extend(value),
-                    }
-                }
-                out.extend(unknown.into_iter().flat_map(|(key, value)| [key, value]).flatten());
+    /// The struct `new`, with the unknown members put back, and with those that were not `used` as they came.
+    fn merge(&self, (came, knows): (&[u8], &[u8]), new: &[u8], used: Option<&[&str]>) -> Option<Vec<u8>> {
+        let used = self.used_entries(new, used)?;
+        let (Parts::Map(old), Parts::Map(known), Parts::Map(mut entries)) =
+            (Parts::of(came), Parts::of(knows), Parts::of(new))
+        else {
+            return None;
+        };
+        let known = BTreeMap::from_iter(known);
+        for (key, came) in old.into_iter().filter(|(key, _)| !used.contains_key(key)) {
+            match (entries.iter_mut().find(|(other, _)| *other == key), known.get(key)) {
+                // A member that goes by another name in the source may have changed all the same.
+                (Some((_, value)), Some(knows)) if is_same(knows, value) => *value = came,
+                (None, None) if self.is_member(key) => entries.push((key, came)),
+                _ => {}
             }
-            (Parts::Array(old), Parts::Array(known), Parts::Array(items)) => {
-                // Items are found again by what is known of them. A set may have put them in another order.
-                let mut unchanged: BTreeMap<&[u8], VecDeque<&[u8]>> = BTreeMap::new();
-                for (came, knows) in old.into_iter().zip(known) {
-                    if came == knows || covers(came, knows, &|key| self.is_member(key)) {
-                        unchanged.entry(knows).or_default().push_back(came);
-                    }
-                }
-                rmp::encode::write_array_len(out, items.len() as u32).expect("a vector takes every write");
-                for item in items {
-                    out.extend(unchanged.get_mut(item).and_then(VecDeque::pop_front).unwrap_or(item));
-                }
-            }
-            (Parts::F64(wide), ..) if knows == new && new.ends_with(&(wide as f32).to_be_bytes()) => out.extend(came),
-            _ => out.extend(new),
         }
+        let mut merged = Vec::new();
+        rmp::encode::write_map_len(&mut merged, entries.len() as u32).expect("a vector takes every write");
+        merged.extend(entries.into_iter().flat_map(|(key, value)| [key, value]).flatten());
+        Some(merged)
     }
 
     fn is_member(&self, key: &[u8]) -> bool {
@@ -235,7 +191,6 @@ fn text_of(value: &[u8]) -> Option<&str> {
 enum Parts<'a> {
     Map(Vec<(&'a [u8], &'a [u8])>),
     Array(Vec<&'a [u8]>),
-    F64(f64),
     Other,
 }
 
@@ -247,7 +202,6 @@ impl<'a> Parts<'a> {
         let parts = match first {
             Some(Token::Map(length)) => (0..length).map(|_| next().zip(next())).collect::<Option<_>>().map(Self::Map),
             Some(Token::Array(length)) => (0..length).map(|_| next()).collect::<Option<_>>().map(Self::Array),
-            Some(Token::F64(number)) => Some(Self::F64(number)),
             _ => None,
         };
         parts.unwrap_or(Self::Other)
@@ -261,26 +215,23 @@ fn take<'a>(bytes: &'a [u8], tokens: &mut Tokens<'a>) -> Option<&'a [u8]> {
     Some(&bytes[start..bytes.len() - tokens.bytes_left()])
 }
 
-/// Whether `whole` is `part`, apart from the order of maps and from entries whose keys `may_add` allows.
-fn covers(whole: &[u8], part: &[u8], may_add: &dyn Fn(&[u8]) -> bool) -> bool {
-    let mut open = vec![(whole, part)];
-    while let Some((whole, part)) = open.pop() {
-        if whole == part {
+/// Whether two values are the same, apart from the order of maps.
+fn is_same(one: &[u8], other: &[u8]) -> bool {
+    let mut open = vec![(one, other)];
+    while let Some((one, other)) = open.pop() {
+        if one == other {
             continue;
         }
-        match (Parts::of(whole), Parts::of(part)) {
-            (Parts::Map(whole), Parts::Map(part)) => {
-                let mut whole = BTreeMap::from_iter(whole);
-                for (key, value) in part {
-                    let Some(same) = whole.remove(key) else { return false };
+        match (Parts::of(one), Parts::of(other)) {
+            (Parts::Map(one), Parts::Map(other)) if one.len() == other.len() => {
+                let mut one = BTreeMap::from_iter(one);
+                for (key, value) in other {
+                    let Some(same) = one.remove(key) else { return false };
                     open.push((same, value));
                 }
-                if !whole.into_keys().all(may_add) {
-                    return false;
-                }
             }
-            (Parts::Array(whole), Parts::Array(part)) if whole.len() == part.len() => {
-                open.extend(whole.into_iter().zip(part));
+            (Parts::Array(one), Parts::Array(other)) if one.len() == other.len() => {
+                open.extend(one.into_iter().zip(other));
             }
             _ => return false,
         }

@@ -19,10 +19,16 @@ macro_rules! build {
             use loom::prelude::*;
 
             #[loom::data]
-            #[derive(Default)]
             pub(super) struct Purse {
                 pub(super) coins: u32,
                 $($members)*
+            }
+
+            /// All builds make the same empty purse.
+            impl Default for Purse {
+                fn default() -> Self {
+                    serde_json::from_str(r#"{"coins":0}"#).unwrap()
+                }
             }
 
             impl Purse {
@@ -54,6 +60,15 @@ macro_rules! build {
                 counts: BTreeMap<String, u32>,
             }
 
+            #[loom::data]
+            #[derive(Default)]
+            #[serde(rename_all = "camelCase")]
+            struct Pouch {
+                times_opened: u32,
+                #[serde(flatten)]
+                purse: Purse,
+            }
+
             #[loom::task]
             pub(super) async fn charge(_task: &Task, _bill: Purse) -> Result<Purse, Retry> {
                 unreachable!("the test ends each try")
@@ -64,6 +79,7 @@ macro_rules! build {
                 purse: Value<Purse>,
                 #[visible]
                 chest: Value<Chest>,
+                pouch: Value<Pouch>,
                 purses: Map<Name, Purse>,
                 #[visible]
                 history: Recent<u64, $kept>,
@@ -130,6 +146,11 @@ macro_rules! build {
                 }
 
                 #[event]
+                fn stow(&self, purse: Purse) {
+                    self.pouch.set(Pouch { times_opened: 0, purse });
+                }
+
+                #[event]
                 fn change(&self, how: String) {
                     let (a, b) = (loom::name!("a"), loom::name!("b"));
                     match how.as_str() {
@@ -140,10 +161,17 @@ macro_rules! build {
                         "take_all" => drop(self.purses.take()),
                         "open" => self.chest.update(|chest| {
                             chest.opened += 1;
-                            chest.list.reverse();
-                            chest.list.insert(0, Purse::default());
                             chest.counts.remove("gems");
                         }),
+                        "sort" => self.chest.update(|chest| {
+                            chest.list.reverse();
+                            chest.list.insert(0, Purse::default());
+                        }),
+                        "method" => self.purse.update(|purse| purse.reset()),
+                        "part" => self.chest.update(|chest| chest.best = Purse::default()),
+                        "item" => self.chest.update(|chest| chest.list[0].reset()),
+                        "flattened" => self.pouch.update(|pouch| pouch.purse = Purse::default()),
+                        "renamed" => self.pouch.update(|pouch| pouch.times_opened += 1),
                         "swap" => self.chest.update(|chest| std::mem::swap(&mut chest.best, &mut chest.list[0])),
                         "assign" => self.purse.update(|purse| *purse = Purse::default()),
                         "replace" => _ = self.purse.update(|purse| std::mem::take(purse).coins),
@@ -185,6 +213,12 @@ macro_rules! build {
                             purse.coins = 9;
                             chest.list.push(purse);
                         }),
+                        "read within" => {
+                            let mut purse = self.chest.get().best;
+                            purse.coins = 9;
+                            self.chest.update(|chest| chest.list.push(purse));
+                        }
+                        "over" => self.chest.update(|chest| chest.best = self.purse.get()),
                         "call" => self.packets.get_or_create(&copy).wrap(self.purse.get()),
                         "send" => cx.send(&cx.address()).wrap(self.purse.get()),
                         "timer" => cx.timer("wrap").after(std::time::Duration::from_secs(1)).wrap(self.purse.get()),
@@ -357,8 +391,13 @@ fn it_keeps_those_of_the_parts_that_it_leaves_unchanged() {
     let packed = chest(0, &[first.clone(), second.clone()], &json!({"gems": 1, "keys": 2}));
     let inn = taken_over(&[("pack", json!({ "chest": packed }))]);
     change(&inn, "open").unwrap();
-    let expected = chest(1, &[purse(0, 0, 3), second, first], &json!({"keys": 2}));
-    assert_eq!(inn.upgrade::<new::Inn>().inspect("/")["chest"], expected);
+    // The list's new item might be a changed copy of another.
+    let declined = change(&inn, "sort").unwrap_err();
+    assert!(declined.message.contains("`gems`"), "{declined}");
+    let inn = inn.upgrade::<new::Inn>();
+    assert_eq!(inn.inspect("/")["chest"], chest(1, &[first.clone(), second.clone()], &json!({"keys": 2})));
+    inn.call("/", "change", json!({"how": "sort"})).unwrap();
+    assert_eq!(inn.inspect("/")["chest"], chest(1, &[purse(0, 0, 3), second, first], &json!({"keys": 2})));
 }
 
 #[test]
@@ -500,7 +539,6 @@ fn a_member_is_not_taken_to_have_the_default_of_its_namesake() {
 }
 
 #[test]
-#[should_panic(expected = "features-1")]
 fn a_value_that_a_function_assigns_within_an_update_does_not_get_the_new_members_of_the_old_one() {
     let inn = taken_over(&[("fill", json!({"purse": purse(1, 5, 3)}))]);
     let is_refused = change(&inn, "reset").is_err();
@@ -535,13 +573,37 @@ fn no_copy_lacks_the_new_members_of_its_original() {
 }
 
 #[test]
-#[should_panic(expected = "features-1")]
 fn nor_does_a_changed_copy_within_the_same_value() {
     let chest = json!({"opened": 0, "best": purse(2, 5, 3), "list": [], "named": {}, "weight": 0.5, "counts": {}});
     let inn = taken_over(&[("pack", json!({ "chest": chest }))]);
     let is_refused = inn.call("/", "copy", json!({"how": "changed within"})).is_err();
     let list = inn.upgrade::<new::Inn>().inspect("/")["chest"]["list"].clone();
     assert!(is_refused || list == json!([purse(9, 5, 3)]), "features-1: the copy is {list}");
+}
+
+/// With no coins, a purse that is emptied looks unchanged to the old build. With one, so does one that is copied over.
+#[test]
+fn whatever_the_old_build_confirms_is_what_the_new_one_would_have_done() {
+    let changes = ["set", "assign", "reset", "method", "part", "item", "flattened", "renamed", "swap", "sort", "open"];
+    let copies = ["changed within", "read within", "over"];
+    let mut wrong = Vec::new();
+    for (event, how) in changes.map(|how| ("change", how)).into_iter().chain(copies.map(|how| ("copy", how))) {
+        for (coins, gems_in_chest) in [(0, 0), (0, 7), (1, 0), (1, 7)] {
+            let (kept, held) = (json!({"purse": purse(coins, 5, 3)}), purse(coins, gems_in_chest, 3));
+            let list = [purse(coins, 2 * gems_in_chest, 3)];
+            let chest = json!({"opened": 0, "best": held, "list": list, "named": {}, "weight": 0.5, "counts": {}});
+            let events = [("fill", kept.clone()), ("stow", kept), ("pack", json!({ "chest": chest }))];
+            let (old, new) = (taken_over(&events), taken_over(&events).upgrade::<new::Inn>());
+            match old.call("/", event, json!({ "how": how })) {
+                Ok(_) => drop(new.call("/", event, json!({ "how": how })).unwrap()),
+                Err(declined) => assert!(!matches!(how, "renamed" | "open"), "{how}: {declined}"),
+            }
+            if old.upgrade::<new::Inn>().inspect("/") != new.inspect("/") {
+                wrong.push((how, coins, gems_in_chest));
+            }
+        }
+    }
+    assert_eq!(wrong, []);
 }
 
 /// No node of the later build is running here, so the call does not wait for one.
