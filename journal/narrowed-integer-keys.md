@@ -29,3 +29,13 @@ The complete value now has a real path for each kind of address, an example of e
 A value that only the application's own decoder can tell from others, such as a colour that must begin with `#`, can't be guessed. Serde hides why a variant failed, and `schemars` hides a key's type.
 To refuse every unknown range would refuse each deploy of such an application, changed or not. So the range is not compared, and a value that the new build can't read fails its events and is never overwritten.
 `nor_may_those_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form` shows that, and is expected to fail.
+
+## A third opinion
+Keep the change. The search is the same at every start, so an unchanged build is never refused. Two faults were found.
+
+A map that is an item of an array in an untagged variant was still missed, since the way to it had one item only. It now has as many as the array needs.
+`nor_may_those_in_an_array_within_an_untagged_variant` fails without that.
+
+A harmless build can now be refused. Serde does not say which untagged variant took a value. If an enum with a map from IP addresses to maps with `u64` keys gains a map from any text to maps with `u8` keys,
+the new variant answers for both, and the old one seems to narrow. To take the widest range under any text would hide a real narrowing of the other variant, so that was not tried. A refusal harms nothing,
+and a new `version` gets past it, so the old fault was worse. `an_untagged_enum_may_gain_a_variant_with_other_text_keys_and_narrower_integer_keys` shows it, and is expected to fail.

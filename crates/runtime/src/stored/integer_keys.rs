@@ -17,6 +17,8 @@ use crate::encoding::{Complain, encode};
 const NO_NUMBER: &str = "no number";
 /// Ends the search for a value of a recursive type.
 const EXAMPLE_DEPTH: u8 = 8;
+/// Serde has no longer arrays.
+const ARRAY_ITEMS: u64 = 32;
 
 /// A text of each form that `schemars` has a name for.
 const USUAL_TEXTS: [(&str, &str); 10] = [
@@ -113,7 +115,11 @@ impl Search<'_> {
                 self.types.insert(name.clone(), named);
             }
             Type::OneOf(parts) | Type::AllOf(parts) => parts.iter_mut().for_each(|part| self.visit(part, way)),
-            Type::List { item, .. } => self.visit(item, &way.through(array_header(1), &[], &[])),
+            Type::List { item, min, .. } => {
+                let items = if (1..=ARRAY_ITEMS).contains(min) { *min as usize } else { 1 };
+                let others = encode(&self.example(item, EXAMPLE_DEPTH)).repeat(items - 1);
+                self.visit(item, &way.through(array_header(items), &[], &others));
+            }
             Type::Tuple(parts) => {
                 let examples = Vec::from_iter(parts.iter().map(|part| encode(&self.example(part, EXAMPLE_DEPTH))));
                 for (at, part) in parts.iter_mut().enumerate() {
@@ -182,8 +188,9 @@ impl Search<'_> {
             Type::Float(_) => 0.into(),
             Type::Text { form, .. } => self.texts.of(form.as_deref().unwrap_or_default()).into(),
             Type::Constant(json) => serde_json::from_str(json).unwrap_or_default(),
-            // Serde has arrays of up to 32 items.
-            Type::List { item, min: min @ 1..=32, .. } => vec![self.example(item, depth); *min as usize].into(),
+            Type::List { item, min: min @ 1..=ARRAY_ITEMS, .. } => {
+                vec![self.example(item, depth); *min as usize].into()
+            }
             Type::List { .. } => Value::Array(Vec::new()),
             Type::Map { .. } => Value::Object(Default::default()),
             Type::Tuple(parts) => parts.iter().map(|part| self.example(part, depth)).collect(),

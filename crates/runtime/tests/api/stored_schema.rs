@@ -399,6 +399,43 @@ fn nor_may_those_beside_a_deep_address_or_beside_or_beneath_text_of_a_usual_form
 }
 
 #[test]
+fn nor_may_those_in_an_array_within_an_untagged_variant() {
+    #[loom::data]
+    #[serde(untagged)]
+    enum Slots<K: Ord> {
+        Some { hands: [BTreeMap<K, u8>; 2] },
+        None,
+    }
+
+    assert!(verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>).is_err(), "the build is let in");
+    assert_eq!(verdict!(Map<Name, Slots<u8>> => Map<Name, Slots<u64>>), Ok(()));
+}
+
+#[test]
+#[should_panic(expected = "narrowed-integer-keys")]
+fn an_untagged_enum_may_gain_a_variant_with_other_text_keys_and_narrower_integer_keys() {
+    use std::net::IpAddr;
+
+    #[loom::data]
+    #[serde(untagged)]
+    enum Before {
+        ByHost(BTreeMap<IpAddr, BTreeMap<u64, u8>>),
+        None,
+    }
+
+    #[loom::data]
+    #[serde(untagged)]
+    enum After {
+        ByHost(BTreeMap<IpAddr, BTreeMap<u64, u8>>),
+        None,
+        ByName(BTreeMap<String, BTreeMap<u8, u8>>),
+    }
+
+    let verdict = verdict!(Map<Name, Before> => Map<Name, After>);
+    assert!(verdict.is_ok(), "narrowed-integer-keys: a harmless build is refused");
+}
+
+#[test]
 #[should_panic(expected = "narrowed-integer-keys")]
 fn nor_may_those_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form() {
     #[loom::data]
