@@ -19,3 +19,8 @@ It fails in both languages without the fix.
 
 ## Cost
 Bindings must be generated again, and those for C# need this client. Such a member is no longer a field, so it can't be passed by `ref`. No protocol changes.
+
+## A second opinion
+Keep the fix. The test passes in Python, C# and TypeScript, and so do Emberfall's Python and C# bindings on real nodes. The changed round trip is stricter than the old one.
+By reading, TypeScript's `stringify` keeps a null, and Rust has no generated bindings. None are checked in, so none are stale.
+In C#, `null` for an optional argument of the type `Json` still leaves it out. The guide did not say so, and now does.

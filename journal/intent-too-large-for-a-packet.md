@@ -15,3 +15,8 @@ An intent holds its locks, its writes and the tasks that it parks. Each had a li
 
 ## Cost
 A new limit. An event that parks less than 7 MiB of tasks can't reach it. No format changes.
+
+## A second opinion
+Keep the fix. By reading, it rejects no event that f884216 committed. There, parked tasks counted as `EVENT_BYTES`, and that limit with all of `EVENT_STEPS` comes to 217 MiB.
+It only takes back part of the room that [tasks-1](tasks-1-deleting-a-context-full-of-tasks.md) added since. That includes events whose entry would have fitted, such as one that parks 127 MiB and reads one key
+3,200,000 times. To delete one full context stays far below it. A step's lock and framing take less than the 32 bytes that are counted.

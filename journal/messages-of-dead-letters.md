@@ -18,3 +18,7 @@ At a full address an operator sees only the start of a message. The node's log h
 
 ## What remains
 By reading only: a rejection that goes after a sender which has changed owner travels as a follow-up, with its whole message, and is not held to `PENDING_FOLLOW_UP_BYTES` until it arrives.
+
+## A second opinion
+Keep the fix. Both cuts fall between characters. The test had only ASCII and did not look at the cut at 128 bytes. It now has characters of three bytes, and checks both lengths.
+By reading, a retry uses only the follow-up, and `#[on_rejected]` runs before the cut, so no handler sees a shorter message. Once one caller has filled an address, the letters of others are cut to 128 bytes too.

@@ -10,3 +10,6 @@ Loom's own security does not rest on them: tokens and links use keys from the op
 
 ## What changed
 No code. The guide and `SECURITY.md` now say what only the method's own documentation said.
+
+## A second opinion
+By reading, this weakens no promise. At f884216 `Cx::random` already said "Not for secrets", and no document said otherwise.

@@ -106,7 +106,7 @@ impl House {
 
     #[internal]
     fn plead(&self) -> Result<(), Lecture> {
-        Err(Lecture::Given { text: "x".repeat(5000) })
+        Err(Lecture::Given { text: "€".repeat(1667) })
     }
 
     #[internal]
@@ -286,8 +286,10 @@ fn long_rejections_of_one_players_follow_ups_stop_nobody_elses() {
     assert_eq!(town.outputs(B), ["xx"]);
     let letters = town.dead_letters();
     assert_eq!(letters.len(), 70_000);
-    assert_eq!(letters[0]["message"], "x".repeat(4096));
-    assert!(letters.iter().all(|it| it["code"] == "given" && it["message"].as_str().unwrap().starts_with("xxx")));
+    // Both cuts would fall within a character.
+    assert_eq!(letters[0]["message"], "€".repeat(4096 / 3));
+    assert_eq!(letters[69_999]["message"], "€".repeat(128 / 3));
+    assert!(letters.iter().all(|it| it["code"] == "given" && it["message"].as_str().unwrap().starts_with("€€€")));
 }
 
 #[test]
