@@ -104,3 +104,13 @@ The answer to a call between shards no longer has hashes of cells, which changes
 The purses of these tests also have the same default in both builds now.
 
 The names are matched as text. An author who gives one member the name of another with `#[serde(rename)]`, or a flattened member the name of one of its own, can still have a replaced part keep its new members.
+
+## A second opinion on what is kept
+**The change is kept.** Reading found no further way to lose a member, short of a macro of the author's that turns `value.member` into something else. A field of which no remembered build stores more takes the same path as before.
+So does one whose member was removed with a new `version`. `docs/limits.md` still named the two closed cases, and no longer does.
+
+The cost outlasts a rollout that is turned back, or a member's removal by `--force-schema`: a value whose member is in use then rejects `purse.add(1)` as it already rejected `set`, until a build has the member or a new `version`.
+And an `update` that an author's own trait gives to another sort of field, such as a `Counter`, no longer compiles with a closure of this form. No application here has one.
+
+**The changed test is as strict as the old one.** It ends in the same state, after the same changes, and now also checks the state between them and that the refused event had no effect. The old one required the old build
+to confirm a write that it can't tell from `nor_does_a_changed_copy_within_the_same_value`, so both could not pass. That the old build no longer does it is the cost that is recorded above.

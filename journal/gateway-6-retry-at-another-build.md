@@ -61,3 +61,13 @@ The scripts are `nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_
 
 It costs a second round trip and commit for each such error, which now waits while the root shard is down. If no running build has an event that once had a home, a call in which that home can't be found gets `unavailable`
 until it expires, and its session's later calls wait behind it. Requests between nodes have one more purpose, in the unreleased peer protocol 7. A build that `--force-schema` lets in does not ask the root shard, which knows it only by gossip.
+
+## A second opinion on the root shard's word
+**The change is kept.** In a cluster that has only ever had one build, every node gives the same verdict, and the root shard repeats it. A denied call starts no job there and leaves no record. It can't let a later call pass it,
+since that needs its predecessor's record. A player can make the root shard decode his call and commit, as he could with a call to `/`.
+
+**One fault was mended.** Once a build with a `home` had been replaced or turned back, a call that lacked that argument, or had no address in it, got `unavailable` until it expired, though no build can have applied it. If the stored schema
+shows that the home is a required address, such a call is now denied again. `a_call_that_lacks_its_home_is_denied_though_a_former_build_had_its_event` fails without that.
+
+The wait remains for a home such as `bells[0]`, and for arguments that are not a map. A denial might be wrong there, and nothing records when a build last ran. A wait of one retry window is less harmful than the denial of an applied call.
+`so_is_one_whose_home_only_a_former_build_could_work_out` shows it, and is expected to fail.

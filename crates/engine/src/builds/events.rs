@@ -21,6 +21,17 @@ struct ForeignEvent {
     is_known: bool,
     /// The expression that names the home where its retry records are.
     home: Option<String>,
+    /// Whether that is the name of an address that each call must pass.
+    is_home_an_argument: bool,
+}
+
+impl ForeignEvent {
+    /// Whether another build may have applied the call at a home that this one can't work out.
+    fn hides_home(&self, call: &Call) -> bool {
+        let Some(expression) = &self.home else { return false };
+        let is_malformed = || self.is_home_an_argument && matches!(arguments_of(call), Some(Argument::Struct(_)));
+        address_in(call, expression).is_none() && !is_malformed()
+    }
 }
 
 impl Events {
@@ -33,7 +44,8 @@ impl Events {
                 let takes_more = kind.is_some_and(|kind| kind.unread_in_method(other, name).is_some());
                 if takes_more || event.is_none_or(|event| event.home != theirs.home) {
                     let home = theirs.home.clone().filter(|_| !other.runs_at_target(name, remembered));
-                    let foreign = ForeignEvent { is_known: event.is_some(), home };
+                    let is_home_an_argument = other.is_home_an_argument(name);
+                    let foreign = ForeignEvent { is_known: event.is_some(), home, is_home_an_argument };
                     let of_name = events.0.entry(name.clone()).or_default();
                     of_name.entry(other.name.clone()).or_insert(foreign);
                 }
@@ -80,8 +92,7 @@ impl Builds {
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Option<CallError> {
         let verdict = guarded(admit);
-        let expression = || self.foreign_event(call)?.home.as_ref();
-        let is_home_unknown = || expression().is_some_and(|expression| address_in(call, expression).is_none());
+        let is_home_unknown = || self.foreign_event(call).is_some_and(|event| event.hides_home(call));
         match self.admit(call, || verdict.clone()) {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
             Ok((_, wanted)) if wanted.as_ref() != home || is_home_unknown() => {
@@ -120,20 +131,21 @@ fn guarded(admit: impl FnOnce() -> Result<Option<Path>, CallError>) -> Result<Op
         .unwrap_or_else(|_| Err(CallError::new(ErrorCode::Forbidden, "the event's access rule panicked")))
 }
 
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Argument {
+    Address(Path),
+    Struct(BTreeMap<String, Argument>),
+    Other(IgnoredAny),
+}
+
+fn arguments_of(call: &Call) -> Option<Argument> {
+    if call.args.is_deeper_than(ARGUMENT_DEPTH) { None } else { call.args.to_value().ok() }
+}
+
 /// The address that `expression` names, if that is an argument or a member of one.
 fn address_in(call: &Call, expression: &str) -> Option<Path> {
-    #[derive(Deserialize)]
-    #[serde(untagged)]
-    enum Argument {
-        Address(Path),
-        Struct(BTreeMap<String, Argument>),
-        Other(IgnoredAny),
-    }
-
-    if call.args.is_deeper_than(ARGUMENT_DEPTH) {
-        return None;
-    }
-    let arguments: Argument = call.args.to_value().ok()?;
+    let arguments = arguments_of(call)?;
     let member = |name: &str| name.trim().trim_start_matches("r#").to_owned();
     let named = expression.split('.').try_fold(arguments, |outer, name| match outer {
         Argument::Struct(mut members) => members.remove(&member(name)),

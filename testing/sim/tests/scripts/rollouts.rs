@@ -657,3 +657,33 @@ fn nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewh
 fn nor_does_one_that_cannot_work_out_its_home() -> Verdict {
     is_not_denied_away_from_its_home(true, "peal", json!({ "bells": [BELL] })).map(drop)
 }
+
+/// What a call gets once a deploy has been turned back, so that only the cluster's memory has its event.
+fn after_turning_back(event: &str, all_args: &[Value]) -> Result<Vec<ErrorCode>, Violation> {
+    let mut stage = stage(1)?;
+    roll::<second::Town>(&mut stage, &[2])?;
+    roll::<first::Town>(&mut stage, &[2])?;
+    let mut codes = Vec::new();
+    for (client, args) in all_args.iter().enumerate() {
+        let call = call(&stage, &format!("c{client}"), (NORTH, event, args.clone()));
+        let Outcome::Error(error) = send(&mut stage, 1, &call)? else { panic!("no build has `{event}`") };
+        codes.push(error.code);
+    }
+    Ok(codes)
+}
+
+#[test]
+fn a_call_that_lacks_its_home_is_denied_though_a_former_build_had_its_event() -> Verdict {
+    let all_args = [json!({ "bell": BELL }), json!({}), json!({"bell": 5}), json!({"bell": "great"})];
+    assert_eq!(after_turning_back("ring", &all_args)?, [ErrorCode::UnknownEvent; 4]);
+    // A build may have read these as its arguments.
+    assert_eq!(after_turning_back("ring", &[json!([BELL])])?, [ErrorCode::Unavailable]);
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn so_is_one_whose_home_only_a_former_build_could_work_out() {
+    let codes = after_turning_back("peal", &[json!({ "bells": [BELL] })]).unwrap();
+    assert!(codes == [ErrorCode::UnknownEvent], "gateway-6: a call of an event that no node has got {codes:?}");
+}
