@@ -45,3 +45,29 @@ Raft-10's fix did not end outside-1. In `failures`, the hot room's leader was ki
 and events of second 60 took up to 803 ms. The failover at the kill itself took as long, 803 ms in second 12, although the election after a kill takes only milliseconds. The returns after a pause and after a cut,
 whose nodes had kept their memory, cost under 40 ms. So the time seems to go to a new leader that loads a room of 2,000 players under 20,000 events a second, and nothing has a preferred leader load pages before it is handed the lead.
 That is inferred from the timing, since the nodes' logs were not kept. `convoy` held, with a worst p99 of 10 ms.
+
+## The cause of outside-1
+
+**A new leader's lane replays the tail of the log, and the lead was handed back however long that tail was.** A transferee gets ready by sorting the tail by page, away from the lane. But a page is built only when an
+event first needs it, on the lane, by applying every write that the tail has of it. A hot room's events need nearly all of the shard's pages at once, so the lane replays nearly the whole tail before it catches up.
+
+The evidence comes from `failures`, cut short, at 82a6175 on quiet cores, with the nodes' files in memory and their logs kept.
+
+- The slow-call attribution gives 67% of the slowest events' time at a change of leader to `events` at the new leader. `election` and `replication` have 2 to 3% each over the run, and `blocked` and `flush` are not among the largest twelve.
+- A profile of the 600 ms after a new leader began to serve a tail of 39 MB shows its lane busy throughout. The largest items are `Cells::apply_by_key` with its sort, `Cells::find`, `Cells::apply_checked`, `series::join` for the
+  retry records, and copying. Reading and sorting the tail had taken 100 ms of a side job before that.
+- The stall begins when the new leader logs `serving`, and not while it catches up, when no event took over 25 ms. It grows with the `tail_bytes` of that line:
+
+| change of leader | tail | slowest event |
+| --- | --- | --- |
+| handed back after 8 s | 5 MB | 37 ms |
+| handed back after 8 s, two runs | 15 and 16 MB | 46 and 68 ms |
+| failover after a kill, six runs | 33 to 43 MB | 202 to 684 ms |
+| handed back after 2 s, three runs | 57, 59 and 57 MB | 671, 236 and 235 ms |
+
+The room writes about 4.5 MB a second, a checkpoint is due after up to 64 MB, and a new leader counts only half of the tail that it inherits. So the tail at a handover is a matter of chance, and can pass 70 MB.
+In the three shortened runs with the scenario's own 8 s, a checkpoint happened to come shortly before the handover. That the runs which broke P40 had a long tail is inferred, since their logs were not kept.
+
+The returns after the pause and the cut say nothing about warm memory. In the run that was logged, the paused node led a quiet shard, and the node that was cut was on probation, and did not get the lead back.
+
+Outside-2 had no change of leader, so this does not explain it.
