@@ -9,26 +9,14 @@
 
 use std::collections::BTreeMap;
 
-use loom_pages::Write;
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
-
-use crate::core::Core;
-use crate::state::layout::{ERAS, SHARD_PAGE, encode};
 
 const MAX_SUBTREES: usize = 256;
 
 /// By the prefixes of subtrees. It is empty in a cluster that was never salvaged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Eras(BTreeMap<Path, u64>);
-
-/// Raises the shard's eras to these, and logs that.
-pub(crate) fn take_in(core: &mut Core, eras: Eras) {
-    if core.state.eras.merge(eras, core.term.era()) {
-        let eras = encode(&core.state.eras);
-        core.state.log.write_table(SHARD_PAGE, Write::Put(ERAS, &eras));
-    }
-}
 
 impl Eras {
     pub(crate) fn everywhere(era: u64) -> Self {
@@ -47,7 +35,7 @@ impl Eras {
     }
 
     /// Returns whether any era has risen.
-    fn merge(&mut self, other: Self, own: u64) -> bool {
+    pub(crate) fn merge(&mut self, other: Self, own: u64) -> bool {
         let mut has_risen = false;
         for (prefix, era) in other.0 {
             if era > self.of(&prefix, own) {

@@ -18,7 +18,7 @@ use loom_units::{HashMap, Moment, ShardId, Term};
 use super::ERASE_BUDGET;
 use crate::background::Background;
 use crate::core::Core;
-use crate::eras::{self, Eras};
+use crate::eras::Eras;
 use crate::message::{AttemptId, BetweenShards, MapReport};
 use crate::routes::Route;
 use crate::state::layout::{
@@ -146,7 +146,7 @@ impl Survey {
                 // An owned page is loaded from the committed ones, which have the old copy until then.
                 None if core.state.log.committed < *erased_in => return SurveyProgress::Waiting,
                 None => {
-                    eras::take_in(core, Eras::everywhere(*era));
+                    core.take_in_eras(Eras::everywhere(*era));
                     finish(core, background, map, given_up);
                     return SurveyProgress::Done;
                 }

@@ -12,7 +12,6 @@ use loom_units::{HashMap, Moment};
 use super::ERASE_BUDGET;
 use crate::background::{Background, index_sender};
 use crate::core::{Core, Growth, LogLimits};
-use crate::eras;
 use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Seal};
 use crate::routes::Route;
 use crate::state::layout::{DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, page_key, parse_page_key};
@@ -134,7 +133,7 @@ impl IncomingMoves {
                 .outbox
                 .to_shard(offer.attempt.shard, BetweenShards::Accept(offer.attempt, Err(MoveError::Busy)));
         }
-        eras::take_in(core, offer.eras);
+        core.take_in_eras(offer.eras);
         let phase = Phase::Clearing(Scan::new(&core.state, page_key(&offer.prefix)));
         let subtree = Subtree { prefix: offer.prefix, holes: offer.holes };
         self.add(core, offer.attempt, subtree, phase, core.now.moment + QUERY_EVERY);
