@@ -193,7 +193,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [known-10: a declaration of `lost` could outlast the node's return](known-10-lost-outlasts-a-return.md)
 - [known-11: follow-ups kept a context's clients out](known-11-follow-ups-kept-clients-out.md)
 - [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)
-- [A hot room stalled for up to 0.75 s, twice, for reasons not established (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)
+- [A hot room stalled when its lead was handed back, and once without a fault (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)
 - [paths-1, paths-2, P114: paths of over 700 bytes got the wrong answers](paths-1-paths-2-long-paths.md)
 - [promises-5: a `move` that was asked for twice left its first caller without an answer](promises-5-the-same-move-twice.md)
 - [raft-1, cluster-3: a node that returns to its earlier machine voted with an old disk](raft-1-cluster-3-an-earlier-machine.md)

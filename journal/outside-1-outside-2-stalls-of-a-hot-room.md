@@ -1,6 +1,6 @@
-# A hot room stalled for up to 0.75 s, twice, for reasons not established (outside-1, outside-2)
+# A hot room stalled when its lead was handed back, and once without a fault (outside-1, outside-2)
 
-Both are open. Each was seen once, at f884216, with every node a process of its own under the black-box judge. No event was lost, doubled or misordered, and no node crashed.
+[Outside-1 is fixed](#the-cause-of-outside-1), and outside-2 is open. The sections before its cause were written while both were open. Each was first seen at f884216, with every node a process of its own under the black-box judge. No event was lost, doubled or misordered, and no node crashed.
 
 ## How it showed
 
@@ -71,3 +71,26 @@ In the three shortened runs with the scenario's own 8 s, a checkpoint happened t
 The returns after the pause and the cut say nothing about warm memory. In the run that was logged, the paused node led a quiet shard, and the node that was cut was on probation, and did not get the lead back.
 
 Outside-2 had no change of leader, so this does not explain it.
+
+## The fix of outside-1
+
+- A handover that the placer asks for is now *planned*. If more than a sixteenth of the longest period has been written since the last checkpoint began, which is 4 MB, the leader makes a checkpoint first.
+  It also lets a running one end. The transfer begins when the checkpoint is saved, or after 2 s.
+- A transferee does not read its tail while it has a manifest to save, since it would begin at the older one.
+- A node that is stopping does not wait, nor does a leader that hands over because of its disk. Either overtakes a planned transfer.
+
+| the hot room's leader is killed for 2 s, three runs each | tail at the handover | slowest event in the two seconds around it |
+| --- | --- | --- |
+| before | 57, 59 and 57 MB | 671, 236 and 235 ms |
+| after | 3, 3 and 2 MB | 33, 105 and 25 ms |
+
+The whole of `failures` was then run once, and held: the slowest bystander took 113 ms. The hot room went back with a tail of 2 MB. The judge had only two cores, and sent events 39 ms late at p99.
+In that run the wiped nodes were not the hot room's preferred leader, so its return after a wipe was not seen again.
+
+**Tests.** `a_lead_that_goes_back_comes_with_a_short_tail`, in the simulator's `handovers.rs`, finds 799 entries to replay without the first point. `a_transferee_that_saves_the_checkpoint_late_still_gets_a_short_tail`
+fails without the second. Two more tests beside it check the limit of 2 s, and that an urgent transfer does not wait.
+
+**Cost.** A busy shard makes one more checkpoint, and its lead goes back later: by up to 0.35 s in these runs, and by 2 s at most. The same holds for a drain. No format or message has changed.
+
+**What remains.** A leader that has failed or is stopping makes no checkpoint, so its successor still replays the tail. That took up to 716 ms here. Nor is the tail short if the checkpoint takes over 2 s.
+To end those stalls too, the side job that sorts the tail could also fold each page's runs, so that the lane reads pages and not their history.

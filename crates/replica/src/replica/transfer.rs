@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use loom_units::{GenerationId, Moment, NodeId};
+use loom_units::{GenerationId, LogIndex, Moment, NodeId};
 
 use super::Replica;
 use super::peer::Peer;
@@ -28,6 +28,16 @@ impl Transfer {
     pub(super) fn is_draining(&self) -> bool {
         self.is_draining
     }
+}
+
+/// A transfer that has yet to begin, because it waits for a checkpoint.
+#[derive(Clone, Copy)]
+pub(super) struct PlannedTransfer {
+    to: NodeId,
+    /// The entry that the checkpoint must cover.
+    pub(super) covers: LogIndex,
+    /// When it begins without one.
+    deadline: Moment,
 }
 
 /// A transferee's questions to the other voters. A node that returns from a cut gets its links back one by one, and with
@@ -54,6 +64,18 @@ impl Replica {
         self.begin_transfer(now, to)
     }
 
+    /// The same when there is no hurry. The next leader's lane will replay all that the tail has of each page that it needs,
+    /// while events wait. So a long tail is checkpointed first, for as long as a transferee may take to get ready.
+    pub fn plan_transfer(&mut self, now: Moment, to: NodeId) -> Result<(), CommandError> {
+        let Some(covers) = self.end_of_long_tail().filter(|_| !self.is_handing_over()) else {
+            return self.transfer_leadership(now, Some(to));
+        };
+        let deadline = now + self.host.settings.election_timeout * TIMEOUTS_TO_GET_READY;
+        let lead = self.lead.as_mut().expect("only a leader has a tail");
+        lead.planned_transfer.get_or_insert(PlannedTransfer { to, covers, deadline }).to = to;
+        Ok(())
+    }
+
     /// The same for any leader, since one whose disk is stuck may never come to serve.
     pub(super) fn begin_transfer(&mut self, now: Moment, to: Option<NodeId>) -> Result<(), CommandError> {
         let lead = self.lead.as_ref().expect("only a leader hands over");
@@ -72,6 +94,7 @@ impl Replica {
         let deadline = now + self.host.settings.election_timeout * TIMEOUTS_TO_GET_READY;
         let lead = self.lead.as_mut().expect("it was just found to lead");
         lead.transfer = Some(Transfer { to, is_draining: false, deadline });
+        lead.planned_transfer = None;
         let peer = lead.peer_mut(to).expect("it was just chosen");
         peer.is_ready_to_lead = false;
         peer.reached.clear();
@@ -109,6 +132,19 @@ impl Replica {
         self.is_transferring()
             && transferee.is_some_and(|peer| peer.matched == last_index)
             && self.applied() == last_index
+    }
+
+    pub(super) fn poll_planned_transfer(&mut self, now: Moment) -> Moment {
+        let Some(lead) = &mut self.lead else { return Moment::NEVER };
+        let Some(PlannedTransfer { to, covers, deadline }) = lead.planned_transfer else { return Moment::NEVER };
+        if self.store.saved().covers.index < covers && now < deadline {
+            return deadline;
+        }
+        lead.planned_transfer = None;
+        if let Err(error) = self.transfer_leadership(now, Some(to)) {
+            tracing::debug!(shard = ?self.shard, %error, "not handing the lead over after all");
+        }
+        Moment::NEVER
     }
 
     /// Runs before a poll applies anything, so the lane has seen the last entry applied while the term still served.

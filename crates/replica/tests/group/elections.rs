@@ -193,6 +193,57 @@ fn a_transferee_reads_a_long_tail_while_writes_go_on() {
     world.settle();
 }
 
+/// Five voters whose leader is near its next checkpoint, and plans to hand over to node 3.
+fn with_a_planned_transfer() -> World {
+    let checkpoint_age = Duration::from_secs(3600);
+    let mut world = World::five_with(Settings { checkpoint_log_bytes: 512 << 10, checkpoint_age, ..small_settings() });
+    world.write(400);
+    let now = world.now;
+    world.replica(0).plan_transfer(now, id(3)).unwrap();
+    assert!(!world.replica(0).is_handing_over());
+    world
+}
+
+#[test]
+fn a_transferee_that_saves_the_checkpoint_late_still_gets_a_short_tail() {
+    let mut world = with_a_planned_transfer();
+    world.nodes[3].side_jobs_wait_until = Moment::NEVER;
+    world.nodes[3].has_stuck_pages = true;
+    world.run_until("the transfer begins", |world| world.replica(0).is_handing_over());
+    world.run(50);
+    world.nodes[3].has_stuck_pages = false;
+    world.run(300);
+    world.nodes[3].side_jobs_wait_until = world.now;
+    world.run_until("it leads", |world| world.leader() == Some(3));
+    world.run(300);
+    let now = world.now;
+    world.replica(3).plan_transfer(now, id(0)).unwrap();
+    assert!(world.replica(3).is_handing_over(), "its tail is long");
+}
+
+#[test]
+fn a_planned_transfer_does_not_wait_long_for_its_checkpoint() {
+    let mut world = with_a_planned_transfer();
+    world.nodes[0].side_jobs_wait_until = Moment::NEVER;
+    let waited = world.run_until("the lead is handed over", |world| {
+        // Asking again does not put it off.
+        let now = world.now;
+        world.replica(0).plan_transfer(now, id(3)).ok();
+        world.leader() == Some(3)
+    });
+    assert!(waited < Duration::from_millis(2200), "{waited:?}");
+}
+
+#[test]
+fn a_planned_transfer_does_not_hold_up_an_urgent_one() {
+    let mut world = with_a_planned_transfer();
+    let now = world.now;
+    world.replica(0).transfer_leadership(now, Some(id(2))).unwrap();
+    assert!(time_to_next_leader(&mut world) < Duration::from_millis(50));
+    world.run(3000);
+    assert_eq!(world.leader(), Some(2));
+}
+
 #[test]
 fn the_successor_of_a_silent_leader_has_read_its_tail_before_it_is_elected() {
     let mut world = with_a_long_tail(Duration::from_millis(400));

@@ -56,6 +56,11 @@ impl Cluster {
         leader(self.groups().get(&shard)?).map(|(node, ..)| *node)
     }
 
+    /// How many entries the shard's leader has applied beyond its last checkpoint.
+    pub fn tail_entries(&self, shard: ShardId) -> Option<u64> {
+        leader(self.groups().get(&shard)?).map(|(.., view)| view.applied.entries_since(view.checkpointed))
+    }
+
     /// The nodes that hold the shard's votes, its leader first. None if it has no leader.
     pub fn voters(&self, shard: ShardId) -> Vec<usize> {
         let groups = self.groups();

@@ -1,6 +1,6 @@
 //! A handover to a node that is not as well as it seemed must not stop a healthy shard.
 
-use loom_sim::Violation;
+use loom_sim::{Shape, Violation};
 
 use crate::stage::*;
 
@@ -73,4 +73,31 @@ fn longest_wait_at_the_end_of_a_cut(lag_ms: u64) -> Result<u128, Violation> {
 fn the_end_of_a_cut_holds_up_no_event_though_its_links_return_one_by_one() {
     let waits = [0, 500, 1000, 3000].map(|lag_ms| (lag_ms, longest_wait_at_the_end_of_a_cut(lag_ms).unwrap()));
     assert!(waits.iter().all(|&(_, wait)| wait < 200), "(lag, wait) in ms: {waits:?}");
+}
+
+/// A new leader's lane replays the tail while events wait. The simulator charges nothing for that, so the tail is measured.
+#[test]
+fn a_lead_that_goes_back_comes_with_a_short_tail() -> Result<(), Violation> {
+    let mut shape = Shape::of(7);
+    shape.tuning.resident_bytes = 64 << 20;
+    shape.tuning.replicas.checkpoint_log_bytes = 512 << 10;
+    shape.tuning.replicas.retained_log_bytes = 1 << 20;
+    let mut stage = stage_in(&shape)?;
+    let (shard, client) = (stage.shard_of(walk(0, 0))?, stage.add_client(Some(GATEWAY)));
+    stage.cluster.kill(FIRST);
+    for _ in 0..600 {
+        let handle = stage.submit(client, walk(0, 0));
+        stage.reply(handle)?;
+    }
+    assert!(stage.cluster.tail_entries(shard) >= Some(600), "the tail is not long");
+    stage.cluster.start(FIRST);
+    let end = stage.cluster.time() + ms(3000);
+    while stage.cluster.leader(shard) != Some(FIRST) {
+        assert!(stage.cluster.time() < end, "the lead has not gone back");
+        let handle = stage.submit(client, walk(0, 0));
+        stage.reply(handle)?;
+    }
+    let tail = stage.cluster.tail_entries(shard);
+    assert!(tail < Some(100), "the new leader has {tail:?} entries to replay");
+    Ok(())
 }
