@@ -76,7 +76,7 @@ Outside-2 had no change of leader, so this does not explain it.
 
 - A handover that the placer asks for is now *planned*. If more than a sixteenth of the longest period has been written since the last checkpoint began, which is 4 MB, the leader makes a checkpoint first.
   It also lets a running one end. The transfer begins when the checkpoint is saved, or after 2 s.
-- A transferee does not read its tail while it has a manifest to save, since it would begin at the older one.
+- A transferee does not read its tail while it has a manifest to save, since it would begin at the older one. It waits at most 0.5 s for that, and not at all once it is ready.
 - A node that is stopping does not wait, nor does a leader that hands over because of its disk. Either overtakes a planned transfer.
 
 | the hot room's leader is killed for 2 s, three runs each | tail at the handover | slowest event in the two seconds around it |
@@ -90,7 +90,20 @@ In that run the wiped nodes were not the hot room's preferred leader, so its ret
 **Tests.** `a_lead_that_goes_back_comes_with_a_short_tail`, in the simulator's `handovers.rs`, finds 799 entries to replay without the first point. `a_transferee_that_saves_the_checkpoint_late_still_gets_a_short_tail`
 fails without the second. Two more tests beside it check the limit of 2 s, and that an urgent transfer does not wait.
 
-**Cost.** A busy shard makes one more checkpoint, and its lead goes back later: by up to 0.35 s in these runs, and by 2 s at most. The same holds for a drain. No format or message has changed.
+**Cost.** A busy shard makes one more checkpoint, and its lead goes back later: by up to 0.35 s in these runs, and by 2.5 s at most. The same holds for a drain. Of that time, 0.5 s are the transferee's, and a leader that is stopping may have to wait for those too. No format or message has changed.
 
-**What remains.** A leader that has failed or is stopping makes no checkpoint, so its successor still replays the tail. That took up to 716 ms here. Nor is the tail short if the checkpoint takes over 2 s.
+**What remains.** A leader that has failed or is stopping makes no checkpoint, so its successor still replays the tail. That took up to 716 ms here. Nor is the tail short if the checkpoint takes over 2 s, or the transferee over 0.5 s more to save it.
 To end those stalls too, the side job that sorts the tail could also fold each page's runs, so that the lane reads pages and not their history.
+
+## The review of the fix
+
+Someone who had not written it tried to break it. The fix is kept. Its second point had two flaws, which are mended, and each has a test in the replica's `elections.rs` that fails with the fix as it first was, and passes with the older promotion.
+
+- A transferee that was ready threw its tail away whenever it applied a manifest. If the lead came just then, the shard stood still while it read the same tail again, for 1 s in
+  `a_transferee_that_is_ready_stays_so_when_a_checkpoint_ends`.
+- A transferee whose page store is slower than the checkpoints always has a manifest to save, and so never got ready. The transfer took 2.2 s in
+  `a_transferee_that_always_has_a_manifest_to_save_gets_ready_all_the_same`, and a node that is stopping allows only 2 s.
+
+A plan whose target dies or is removed stops no write, which a third test checks. The rest was checked by reading. Asking again does not move a plan's deadline, and a plan ends with its term.
+The checkpoint is due at once only when it can begin, so no lane spins. No earlier test was changed.
+A plan outlives a change of the placer's mind by up to 2 s, as a transfer that has begun always did, and the cost is one needless handover. The runs on real processes were not repeated after the mending.

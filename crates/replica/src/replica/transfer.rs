@@ -44,6 +44,8 @@ pub(super) struct PlannedTransfer {
 /// only that to the leader it could not win.
 pub(super) struct Canvass {
     pub(super) reached: Vec<NodeId>,
+    /// When this replica learned that it is the transferee.
+    pub(super) began: Moment,
     ask_at: Moment,
 }
 
@@ -205,7 +207,7 @@ impl Replica {
             self.following.canvass = None;
             return;
         };
-        let canvass = self.following.canvass.get_or_insert(Canvass { reached: Vec::new(), ask_at: now });
+        let canvass = self.following.canvass.get_or_insert(Canvass { reached: Vec::new(), began: now, ask_at: now });
         if now >= canvass.ask_at {
             canvass.ask_at = now + self.host.settings.heartbeat / 2;
             let mut awaited = self.members.voters.clone();

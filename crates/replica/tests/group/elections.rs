@@ -222,6 +222,75 @@ fn a_transferee_that_saves_the_checkpoint_late_still_gets_a_short_tail() {
 }
 
 #[test]
+fn a_transferee_that_is_ready_stays_so_when_a_checkpoint_ends() {
+    // The images are few enough to be passed over without a side job, and the tail is not.
+    let (message_bytes, checkpoint_age) = (32_000, Duration::from_secs(3600));
+    let settings = Settings { checkpoint_log_bytes: 512 << 10, message_bytes, checkpoint_age, ..small_settings() };
+    let mut world = World::five_with(settings);
+    world.write(400);
+    let began = world.now;
+    world.replica(0).plan_transfer(began, id(3)).unwrap();
+    world.nodes[0].side_jobs_wait_until = began + Duration::from_millis(1800);
+    world.run(10);
+    // The missing link draws the transfer out to 2 s, so the checkpoint ends just before it.
+    world.loses = Box::new(|from, to, _| (from, to) == (3, 4));
+    let now = world.now;
+    world.replica(0).transfer_leadership(now, Some(id(3))).unwrap();
+    world.run(1700);
+    world.nodes[3].has_stuck_pages = true;
+    world.nodes[3].side_jobs_wait_until = began + Duration::from_secs(3);
+    world.run_until("the term ends", |world| world.leader() != Some(0));
+    let stood = world.run_until("it leads", |world| world.leader() == Some(3));
+    assert!(stood < Duration::from_millis(50), "{stood:?}");
+}
+
+#[test]
+fn a_transferee_that_always_has_a_manifest_to_save_gets_ready_all_the_same() {
+    let mut world = World::five();
+    let mut steps = 0;
+    // Each job of its page store takes 0.8 s, and checkpoints come faster than that.
+    let mut write = |world: &mut World| {
+        steps += 1;
+        world.nodes[3].has_stuck_pages = steps % 1600 != 0;
+        if steps % 20 == 0 {
+            world.propose(0);
+        }
+    };
+    let now = world.now + Duration::from_secs(1);
+    world.run_until("it is behind", |world| {
+        write(world);
+        world.now >= now
+    });
+    world.replica(0).transfer_leadership(now, Some(id(3))).unwrap();
+    let waited = world.run_until("the transfer ends", |world| {
+        write(world);
+        !world.replica(0).is_handing_over()
+    });
+    assert!(waited < Duration::from_secs(1), "{waited:?}");
+    world.run_until("it leads", |world| world.leader() == Some(3));
+}
+
+#[test]
+fn a_planned_transfer_to_a_replica_that_dies_or_is_removed_stops_no_write() {
+    for is_removed in [false, true] {
+        let mut world = with_a_planned_transfer();
+        if is_removed {
+            world.replica(0).remove_replica(id(3)).unwrap();
+        } else {
+            world.kill(3);
+        }
+        let end = world.now + Duration::from_secs(3);
+        while world.now < end {
+            let began = world.now;
+            world.write(1);
+            assert!(world.now - began < Duration::from_millis(200));
+        }
+        assert_eq!(world.leader(), Some(0));
+        assert!(!world.replica(0).is_handing_over());
+    }
+}
+
+#[test]
 fn a_planned_transfer_does_not_wait_long_for_its_checkpoint() {
     let mut world = with_a_planned_transfer();
     world.nodes[0].side_jobs_wait_until = Moment::NEVER;
