@@ -1,6 +1,6 @@
 # A hot room stalled when its lead was handed back, and once without a fault (outside-1, outside-2)
 
-[Outside-1 is fixed](#the-cause-of-outside-1), and outside-2 is open. The sections before its cause were written while both were open. Each was first seen at f884216, with every node a process of its own under the black-box judge. No event was lost, doubled or misordered, and no node crashed.
+[Outside-1 is fixed](#the-cause-of-outside-1) for planned handovers, though [a like stall has been seen since](#the-outside-check-of-52a101c), and outside-2 is open. The sections before its cause were written while both were open. Each was first seen at f884216, with every node a process of its own under the black-box judge. No event was lost, doubled or misordered, and no node crashed.
 
 ## How it showed
 
@@ -107,3 +107,18 @@ Someone who had not written it tried to break it. The fix is kept. Its second po
 A plan whose target dies or is removed stops no write, which a third test checks. The rest was checked by reading. Asking again does not move a plan's deadline, and a plan ends with its term.
 The checkpoint is due at once only when it can begin, so no lane spins. No earlier test was changed.
 A plan outlives a change of the placer's mind by up to 2 s, as a transfer that has begun always did, and the cost is one needless handover. The runs on real processes were not repeated after the mending.
+
+## The outside check of 52a101c
+
+Someone who had written none of the code then made [each run](../docs/promises.md#the-latest-run) once, with the mended fix.
+
+**`failures` held.** Of 4,564,638 events the slowest bystander took 108 ms, against 922 ms at 82a6175 and a limit of 500. After the hot room's wiped leader had come back, no event took over 60 ms, against 803 ms.
+The return after the kill still shows: events of seconds 21 and 22 took up to 348 and 254 ms. The judge did not count those as bystanders. The failover at the kill took 361 ms.
+
+**`festival-kill` broke P40,** though it had held at 82a6175. The region's leader was killed at 27.2 s and restarted at 30.2 s, at 115,000 events a second. From second 31 to second 35 the p99 of all events was 0.6 to 2.4 s,
+while their median stayed under 4 ms. The slowest bystander took 1,942 ms, and the slowest event 3,831 ms. No event was given up, and every answer was right. The stall ended when the festival's load began to fall, at 35 s,
+which is also when the balancer made its first moves since second 5.
+
+Its cause is not established, since the nodes' logs were not kept, and the run was not repeated. It began when the lead would go back, like the stall of 1,114 ms in the same run at c191fe7. So it may be a handover that this fix does not cover, or one that it makes worse.
+But it lasted much longer than any replay that was measured, as if one lane were full, which would be promises-8. The machine seems to have been slower than at 82a6175: the nodes took 21% more CPU for each event, and the unchanged judge 25% more.
+The next step is to repeat it with the logs kept, and to read the `tail_bytes` and the load of the returned leader.
