@@ -19,5 +19,12 @@ The same comparison was made again after the second batch of fixes, and found no
 | f884216 | 23.2, 23.2, 22.0 | 17.9, 19.2, 9.7 |
 | e3f24d4 | 23.6, 23.0, 22.8 | 14.1, 11.3, 12.5 |
 
+The last batch changes how a handler writes its state, and the outside check of it measured a lower capacity on a busy machine. So it was compared with the build before it, in the same way. That shows no cost either.
+
+| build | CPU for each event, µs | worst p99 of 10 s, ms |
+| --- | --- | --- |
+| 82a6175 | 23.8, 23.6, 22.8 | 21.0, 26.1, 19.2 |
+| 52a101c | 23.2, 23.5, 21.8 | 14.1, 16.1, 13.7 |
+
 The waits of `scenarios/failures.toml` have not been compared in this way: the runs of both builds were cut off at 200 s, before their reports.
 [The outside check](../docs/promises.md) has single runs of it.
