@@ -190,6 +190,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [known-3: many callers together had no bound](known-3-many-callers.md)
 - [known-7: during a rollout, mirrors showed what had been hidden, and left out what they could not read](known-7-mirrors-in-a-rollout.md)
 - [known-8: a follow-up lost its way behind 16 namesakes, or chased its receiver for ever](known-8-follow-ups-that-never-catch-up.md)
+- [known-9: a wrong page image would reach all five replicas](known-9-a-wrong-image-would-reach-every-replica.md)
 - [known-10: a declaration of `lost` could outlast the node's return](known-10-lost-outlasts-a-return.md)
 - [known-11: follow-ups kept a context's clients out](known-11-follow-ups-kept-clients-out.md)
 - [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)
@@ -255,4 +256,5 @@ These have no id:
 - [A segment was closed between its write and its flush](segment-closed-before-its-flush.md)
 - [What was set aside did not count against the budget](set-aside-and-the-budget.md)
 - [The script of ticks called in the very moment in which all clocks went back](ticks-script-calls-as-the-clocks-go-back.md)
+- [Are the tests as strict as at f884216?](are-the-tests-as-strict.md)
 - [What the fixes since f884216 cost together](what-the-fixes-cost.md)

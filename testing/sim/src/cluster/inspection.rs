@@ -95,8 +95,9 @@ impl Cluster {
             if leadership == *last || term < last.term {
                 continue;
             }
-            // A salvage is meant to give up commits. An era that no operator has asked for excuses nothing.
-            let is_salvaged = term.era() > last.term.era() && self.salvaged.contains(&shard);
+            // A salvage is meant to give up commits. Each that an operator has asked for excuses one new era.
+            let request = self.salvaged.iter().position(|&asked| asked == shard && term.era() > last.term.era());
+            let is_salvaged = request.map(|index| self.salvaged.swap_remove(index)).is_some();
             let is_successor = if term == last.term {
                 node == last.node
             } else {

@@ -53,7 +53,7 @@ pub struct Cluster {
     network: Network,
     /// Every shard that was ever served.
     leaderships: HashMap<ShardId, Leadership>,
-    /// The shards that an operator has asked to have salvaged.
+    /// The shards that an operator has asked to have salvaged, once for each request that no new era has yet followed.
     salvaged: Vec<ShardId>,
     audits: HashMap<ShardId, Audit>,
     connections: HashMap<ConnectionId, Connection>,
