@@ -84,6 +84,10 @@ The highest follows the clock, which covers forgotten shards, unless they are ab
 
 By reading, the cluster's number stays below 2^53, a shard that is founded later adds nothing, no shard's record is ever removed, and a directory of f884216 has no eras. The sum had changed no existing test.
 
-## What remains
-A shard's *second* salvage raises neither part, if another shard was salvaged in between, its node has not heard of that, and most clocks have gone back to before it. `it_ends_too_if_that_shard_had_been_salvaged_before` is expected to fail.
-The sum was the attempt at that. To count each shard's salvages would mend it unless those are forgotten too, but a term has no room for the count, and a record for it was not tried.
+## Every salvage is counted
+A shard's *second* salvage raised neither part, if another shard had been salvaged in between, its node had not heard of that, and most clocks had gone back to before it.
+The cluster's era is now the highest plus the number of *salvages*. The count needs no record of its own: a salvage begins its era at a term whose bits 20 to 27 hold the number of the shard's earlier ones,
+so every leader, every directory and every survey reads the same count from the term. Terms of earlier builds have zero there, which is right for a first salvage.
+`it_ends_too_if_that_shard_had_been_salvaged_before` was expected to fail, and passes.
+
+It costs a changed field in the answer to a survey (peer protocol 9). Nothing stored has changed. The count stops at 129, where an era still has room for 134 million terms.

@@ -60,21 +60,6 @@ generation now answers the mark with that record, one version higher, and *down*
 No format has changed. The cost is that `lost` must be said again if no running node knew the lost one's last version, and one that has it on its disk starts after the declaration, or just before it, by as much as gossip takes.
 `one_declaration_is_enough_if_those_who_knew_better_had_started_before_it` has the other side.
 
-## What remains
-In each case a holder of the declaration is cut off, and all who saw the return restart.
-
-- **Their disks have no trace of the return,** because they were rewound, or because the directory had yet to be saved. Every node then holds just what it would if the lost node had stayed away, and
-  there the declaration must count. So no rule on what they hold can mend it. `a_declaration_is_not_held_against_a_return_that_all_have_forgotten` is expected to fail.
-  What could is to keep a returned node from voting until a majority of the others have saved its return, and a declaration from counting until a majority have it. That changes replication, and was not tried.
-- **The declarer knew the node only from its own disk.** Its mark has version 0, and is not corrected. Take two runs in which the declarer starts alone and takes the command, and the others start 5 s later
-  with a newer record on their disks. In one that record is from before a blackout, and in the other from a return within those 5 s. Only wall clocks tell them apart.
-  In the first run one `lost` must be enough (P104), and the drill `lost_right_after_restarts` demands it. So this can be mended only by giving that up, or by trusting that no wall clock jumps across a restart. The runs are
-  `one_declaration_is_enough_at_the_first_node_to_start_after_a_blackout` and, expected to fail, `a_declaration_at_a_node_that_has_just_started_is_not_held_against_a_return_that_is_known_only_from_disks`.
-- **The node returned below its last version** (by reading). The disks then have a lower version of another generation, and so does that of any node which was down during the lost node's last restart. To doubt the mark for
-  that would let each such node undo a declaration by starting.
-
-To let saved records keep their rank was considered and not built: after a blackout they would outrank live ones, and bring back old addresses.
-
 ## A fourth opinion, on the dated corrections
 They held. By reading, a correction only turns *lost* into *down*, and its age can only be too young, so it makes no node count as lost. The one test that changed was expected to fail, and now demands more.
 `whatever_came_before_one_declaration_is_enough_once_all_others_run` looks for a `lost` that can't take effect, after 100 random histories of restarts, wipes, partitions and declarations. It found none.
@@ -83,3 +68,38 @@ There is one more cost. If a node returned below its last version, an old mark t
 `a_declaration_that_an_older_one_has_undone_can_be_made_again` shows to work.
 
 The drills `lost_right_after_restarts`, `an_old_declaration_is_not_held_against_a_node` and `all_reboot_and_one_stays_away` held on real processes, once each.
+
+## Returns that are known only from disks
+Three ways were left, in each of which a holder of the declaration is cut off and all who saw the return restart. Work on them showed a fourth.
+
+| way | fix | test |
+| --- | --- | --- |
+| The declarer knew the node only from its own disk, so its mark had version 0, and no date. | Such a mark has the date of the declaration. Each node saves, for every other, the last generation and when it last thought that to be running, by its own wall clock. A mark that is older is corrected. | `a_declaration_at_a_node_that_has_just_started_is_not_held_against_a_return_that_is_known_only_from_disks`, which was expected to fail |
+| The node returned below its last version, so the disks had a lower one. | The same date tells that from the record of a node which had merely missed a restart. | `nor_against_one_below_its_last_version_that_is_known_only_from_disks` |
+| The directory had yet to be saved, which took up to 16 s with 800 nodes. | It is saved at once when a node with which this one shares a shard has a new generation. | `nor_against_one_that_came_just_after_the_others_had_saved` |
+| A real node's monotonic clock starts at zero, so a record that passed through one that had just started became no older than that start. The tests' nodes had shared one clock. | A `Date` can be negative. | `an_old_declaration_does_not_grow_young_in_a_node_that_has_just_started` |
+
+Each test was seen to fail with its rule taken out. No two nodes' wall clocks are compared: a node only takes the difference of its own, from one start to the next. That is asked last, where versions tell nothing.
+A saved date is never later than the start, so a clock that has gone back can't keep a node from being declared lost (`a_wall_clock_that_has_gone_back_does_not_keep_a_node_from_being_declared_lost`).
+
+The first try saved when the record had been *published*. A mark gains the time that it spends on the wire, so it then seemed later than a return which had followed it within milliseconds. To allow a margin would have
+had the declarer give up in a blackout that followed a restart closely, so the date is now the end of the node's known life, and not its beginning.
+
+**Cost.** The saved directory has up to 26 more bytes for each node, after what earlier builds read, so its format keeps its number. A node saves it once more whenever one of its fellows restarts.
+`lost` must be said again if a node that starts after the command has a wall clock which has gone back since its last start.
+
+## What remains, and why it can't be mended
+In both cases a holder of the declaration is cut off, and all who saw the return restart. Two of their disks must also be lost, with the returned node away, before a write is.
+
+- **Their wall clocks have jumped ahead** by more than the time from the declaration to the return's end, and the declarer knew the node only from its disk, or that returned below its last version.
+  Every node then holds just what it would after a long blackout, in which one `lost` must be enough (P104). See `a_declaration_is_not_held_against_a_return_after_which_the_wall_clocks_have_jumped`, which is expected to fail.
+- **Their disks have no trace of the return,** because they were rewound. See `a_declaration_is_not_held_against_a_return_that_all_have_forgotten`, which is expected to fail.
+
+A change to replication was weighed for both: a returned node would not count until a majority of the others had saved its return. It can't work. Take five replicas A, B, C, D and N, and three runs.
+
+1. A and D are dead, and N is killed and started again. B, C and N must commit, since any two machines may be lost.
+2. A and D are cut off, N is gone for good, and the operator tells A so. B and C reboot, and the cut heals. The shard must serve, since `lost` is needed once, and is taken at any node.
+3. As the second, but N returns after the command, and goes again, and B and C are rewound to before that.
+
+Until they are rewound, B, C and N can't tell the third run from the first, so they commit. Afterwards nobody can tell it from the second, so the shard serves, without those commits.
+Any fix gives up one of those two promises. In the third run the declaration was false, since N came back with its disk.

@@ -15,8 +15,11 @@ pub struct Term(pub u64);
 impl Term {
     /// Comes before every term.
     pub const NONE: Self = Self(0);
-    /// An era has room for a term every second of eight years.
+    /// An era has room for a term every second of four years, at the least.
     const ERA_BITS: u32 = 28;
+    /// An era's first term has the number of the shard's earlier salvages above these bits.
+    const SALVAGE_BITS: u32 = 20;
+    const MAX_EARLIER_SALVAGES: u64 = 1 << (Self::ERA_BITS - Self::SALVAGE_BITS - 1);
 
     /// The term that follows.
     pub fn next(self) -> Self {
@@ -29,18 +32,28 @@ impl Term {
         self.0 >> Self::ERA_BITS
     }
 
-    /// The era of a cluster whose shards are in these: the highest, and one more for each shard that was ever salvaged.
-    ///
-    /// The highest follows the clock, so a salvage raises it even if earlier ones have been forgotten. The count rises even
-    /// if a shard's first salvage, by a node that is behind on both news and time, does not get the highest era.
-    pub fn cluster_era(eras: impl Iterator<Item = u64> + Clone) -> u64 {
-        let salvaged = eras.clone().filter(|&era| era > 0).count() as u64;
-        eras.max().unwrap_or(0).saturating_add(salvaged)
+    /// How often the shard has been salvaged. A million elections in one era count as one more, which does no harm.
+    pub fn salvages(self) -> u64 {
+        if self.era() == 0 { 0 } else { 1 + ((self.0 % (1 << Self::ERA_BITS)) >> Self::SALVAGE_BITS) }
     }
 
-    /// The term with which a salvage begins this era.
-    pub fn first_of_era(era: u64) -> Self {
-        Self(era.saturating_mul(1 << Self::ERA_BITS))
+    /// The first term of this one's era that has had as many salvages. Ordinary elections don't change it.
+    pub fn beginning(self) -> Self {
+        if self.era() == 0 { Self::NONE } else { Self(self.0 >> Self::SALVAGE_BITS << Self::SALVAGE_BITS) }
+    }
+
+    /// The era of a cluster whose shards are in these terms: the highest, and one more for each salvage.
+    ///
+    /// The highest follows the clock, so a salvage raises it even if earlier ones have been forgotten. The count rises even
+    /// if a salvage, by a node that is behind on both news and time, does not get the highest era.
+    pub fn cluster_era(terms: impl Iterator<Item = Self> + Clone) -> u64 {
+        terms.clone().map(Self::era).max().unwrap_or(0) + terms.map(Self::salvages).sum::<u64>()
+    }
+
+    /// The term with which a salvage goes on from this one. Its era is a later one, and at least `least_era`.
+    pub fn after_salvage(self, least_era: u64) -> Self {
+        let first = least_era.max(self.era() + 1).saturating_mul(1 << Self::ERA_BITS);
+        Self(first | self.salvages().min(Self::MAX_EARLIER_SALVAGES) << Self::SALVAGE_BITS)
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use loom_units::{GenerationId, Moment};
 
 use super::message::Delta;
-use crate::{Cursor, Directory, Record};
+use crate::{Cursor, Date, Directory, Record};
 
 /// News of nodes, leaders and replicas waits this long to share a message.
 const NEWS_INTERVAL: Duration = Duration::from_millis(15);
@@ -134,7 +134,7 @@ impl Link {
         self.news_interval =
             if is_burst { (self.news_interval * 2).min(longest) } else { Duration::ZERO }.max(NEWS_INTERVAL);
         let age_ms = |record: &Record| match record {
-            Record::Node(node) => Some(node.published.map(|at| (now - at).as_millis() as u64)),
+            Record::Node(node) => Some(node.published.map(|at| Date::of(now).ms_since(at).max(0) as u64)),
             _ => None,
         };
         let delta = Delta {

@@ -16,7 +16,7 @@ use loom_units::{LaneKey, Moment, NodeId};
 
 use super::message::{Body, Delta};
 use super::state::State;
-use crate::{Health, NodeRecord, Record};
+use crate::{Date, Health, NodeRecord, Record};
 
 const DECLARATION_LASTS: Duration = Duration::from_secs(30);
 const CHALLENGE_INTERVAL: Duration = Duration::from_millis(50);
@@ -47,7 +47,7 @@ impl Declarations {
             // Nothing can be declared of a node that was never heard of.
             let Some(record) = state.directory.node(node) else { return false };
             let has_answered = declaration.challenge.is_some_and(|challenge| record.version > challenge);
-            let has_returned = record.published > Some(declaration.made);
+            let has_returned = record.life().is_some_and(|(_, date)| date > Date::of(declaration.made));
             if has_answered || has_returned || now >= declaration.made + DECLARATION_LASTS {
                 return false;
             }

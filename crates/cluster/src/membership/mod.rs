@@ -25,7 +25,7 @@ pub use founding::InitError;
 pub use message::Message;
 
 use crate::record::LANES;
-use crate::{ClusterId, Directory, Health, Place, Record, RuleRecord, ShardRecord};
+use crate::{ClusterId, Date, Directory, Health, Place, Record, RuleRecord, ShardRecord};
 use founding::Founding;
 use link::Link;
 use lost::Declarations;
@@ -127,9 +127,9 @@ struct Speaker {
 
 impl Membership {
     /// Starts the membership of lane `lane`, from what it last asked to [`Action::Save`].
-    pub fn new(now: Moment, identity: &Identity, lane: usize, saved: Option<&[u8]>) -> Self {
+    pub fn new(started: Now, identity: &Identity, lane: usize, saved: Option<&[u8]>) -> Self {
         assert!(LANES.contains(&identity.lanes) && lane < identity.lanes, "lane {lane} of {}", identity.lanes);
-        let mut state = State::new(now, identity, LaneKey(lane as u8));
+        let (mut state, now) = (State::new(started, identity, LaneKey(lane as u8)), started.moment);
         let linked = if lane == 0 { 1..identity.lanes } else { 0..1 };
         let lanes = linked.map(|lane| (LaneKey(lane as u8), Link::default())).collect();
         let speaker = (lane == 0).then(|| {
@@ -359,7 +359,7 @@ fn merge(now: Moment, state: &mut State, delta: &mut Delta) -> (crate::Cursor, c
             if is_late && node.id() != state.id {
                 continue;
             }
-            node.published = age_ms.map(|ms| Moment(now.0.saturating_sub(ms.saturating_mul(1_000_000))));
+            node.published = age_ms.map(|ms| Date::of(now).plus_ms(-i64::try_from(ms).unwrap_or(i64::MAX)));
             if let Some(corrected) = state.correct_loss(node) {
                 (*node, is_corrected) = (corrected, true);
             }

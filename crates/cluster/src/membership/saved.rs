@@ -1,15 +1,15 @@
 //! Saves the directory as node metadata, so that a node finds every other, and every shard, after all were stopped.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_protocol::schema::SchemaId;
-use loom_units::{Moment, NodeId};
+use loom_units::{GenerationId, Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Action;
 use super::state::State;
-use crate::{Cursor, Health, Load, NodeRecord, Record, ShardRecord};
+use crate::{Cursor, Date, Health, Load, NodeRecord, Record, ShardRecord};
 
 const FORMAT: u8 = 2;
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
@@ -22,18 +22,28 @@ struct SavedDirectory {
     records: Vec<Record>,
 }
 
+/// Follows the directory, unless an earlier build saved that. It has each node's last known generation, and when that was
+/// last thought to be running, in Unix milliseconds.
+type SavedLives = Vec<(NodeId, GenerationId, i64)>;
+
 /// Reads what was saved into the directory. An error is advice for the operator.
 pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<(), String> {
     let saved = match bytes.split_first() {
-        Some((&FORMAT, rest)) => postcard::from_bytes::<SavedDirectory>(rest).ok(),
+        Some((&FORMAT, rest)) => postcard::take_from_bytes::<SavedDirectory>(rest).ok(),
         _ => None,
     };
-    let saved = saved.ok_or("this data directory was written by another version of Loom. Run that one, or empty it")?;
+    let (saved, rest) =
+        saved.ok_or("this data directory was written by another version of Loom. Run that one, or empty it")?;
     if saved.name != state.own.name {
         return Err(format!(
             "this data directory belongs to the node `{}`. Start it with that --name, or give `{}` another --data",
             saved.name, state.own.name
         ));
+    }
+    let started = Date::of(state.started);
+    for (node, generation, unix_ms) in postcard::from_bytes::<SavedLives>(rest).unwrap_or_default() {
+        let date = started.plus_ms(unix_ms.saturating_sub_unsigned(state.started_unix_ms));
+        state.saved_lives.insert(node, (generation, date.min(started)));
     }
     for record in saved.records {
         // Addresses and members are worth remembering. Who was well is not, so all of it ranks below any live record.
@@ -54,11 +64,20 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
     Ok(())
 }
 
+fn lives(now: Moment, state: &State) -> SavedLives {
+    let life = |(id, node): (NodeId, &NodeRecord)| {
+        let (generation, date) = node.life().or(state.saved_lives.get(&id).copied())?;
+        let date = state.directory.last_up(now, id).map_or(date, |up| date.max(Date::of(up)));
+        Some((id, generation, date.ms_since(Date::of(state.started)).saturating_add_unsigned(state.started_unix_ms)))
+    };
+    state.directory.nodes().filter_map(life).collect()
+}
+
 /// Saves the directory whenever the cluster has changed shape.
 #[derive(Debug, Default)]
 pub(super) struct Saver {
     saved_shape: u64,
-    saved_nodes: BTreeSet<NodeId>,
+    saved_nodes: BTreeMap<NodeId, GenerationId>,
     /// How many kinds were saved, and with which schema of this node's own.
     saved_schemas: (usize, Option<SchemaId>),
     saved_rule_changes: u64,
@@ -82,7 +101,7 @@ impl Saver {
             self.deferred_shape = directory.shape();
             return self.next_save;
         }
-        self.saved_nodes = directory.nodes().map(|(id, _)| id).collect();
+        self.saved_nodes = directory.nodes().map(|(id, node)| (id, node.generation)).collect();
         self.saved_shape = directory.shape();
         self.saved_schemas = schemas;
         self.saved_rule_changes = directory.rule_changes();
@@ -95,8 +114,8 @@ impl Saver {
         };
         let records = directory.changes_since(Cursor::default()).map(with_saved_version).collect();
         let saved = SavedDirectory { name: state.own.name.clone(), records };
-        let bytes =
-            postcard::to_extend(&saved, vec![FORMAT]).expect("a directory has nothing that postcard can't write");
+        let bytes = postcard::to_extend(&(saved, lives(now, state)), vec![FORMAT])
+            .expect("a directory has nothing that postcard can't write");
         state.actions.push_back(Action::Save(bytes));
         Moment::NEVER
     }
@@ -106,15 +125,16 @@ impl Saver {
         self.saved_rule_changes != state.directory.rule_changes()
     }
 
-    /// Whether this node shares a shard with one that it has not saved. That can't wait: after a blackout the shard
-    /// may await that node, and an operator can declare lost only a name that is known.
+    /// Whether this node shares a shard with one whose present generation it has not saved. That can't wait: after a blackout the
+    /// shard may await that node, and an operator can declare lost only a name that is known. Nor may a return be forgotten.
     fn has_unsaved_fellow(&self, state: &State) -> bool {
         let directory = &state.directory;
-        let is_unsaved = |node| !self.saved_nodes.contains(&node) && directory.node(node).is_some();
+        let is_unsaved =
+            |node| directory.node(node).is_some_and(|it| self.saved_nodes.get(&node) != Some(&it.generation));
         let is_shared = |shard: &ShardRecord| {
             let mut nodes = shard.members.iter().copied().chain(shard.learner);
             nodes.clone().any(|node| node == state.id) && nodes.any(is_unsaved)
         };
-        self.saved_nodes.len() < directory.nodes().len() && directory.shards().any(is_shared)
+        directory.nodes().any(|(node, _)| is_unsaved(node)) && directory.shards().any(is_shared)
     }
 }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use loom_protocol::schema::{Build, SchemaId};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, Random};
 
 use super::message::{Body, Message};
 use super::{Action, FormerCluster, Identity};
-use crate::{ClusterId, Directory, Health, NodeRecord, Record};
+use crate::{ClusterId, Date, Directory, Health, NodeRecord, Record};
 
 /// A dead process leaves a few records in flight. One that outbids us this often is alive.
 const OUTBIDS_OF_A_TWIN: u32 = 8;
@@ -20,11 +20,15 @@ pub(super) struct State {
     pub(super) id: NodeId,
     pub(super) lane: LaneKey,
     pub(super) started: Moment,
+    /// The wall clock at that time.
+    pub(super) started_unix_ms: u64,
     /// The first lane publishes this. On other lanes it has only what never changes.
     pub(super) own: NodeRecord,
     pub(super) directory: Directory,
     /// The version that each other node's record had in the saved directory.
     pub(super) saved_versions: BTreeMap<NodeId, u64>,
+    /// Its generation, and when that was last thought to be running. That date is right only if the wall clock has not jumped since the last start.
+    pub(super) saved_lives: BTreeMap<NodeId, (GenerationId, Date)>,
     /// What the disk said at the start, apart from the saved directory.
     pub(super) former: Option<FormerCluster>,
     /// Whether the directory has the cluster config, and all that the cluster knew when we joined.
@@ -40,7 +44,7 @@ pub(super) struct State {
 }
 
 impl State {
-    pub(super) fn new(now: Moment, identity: &Identity, lane: LaneKey) -> Self {
+    pub(super) fn new(now: Now, identity: &Identity, lane: LaneKey) -> Self {
         let own = NodeRecord {
             name: identity.name.clone(),
             generation: identity.generation,
@@ -54,11 +58,13 @@ impl State {
         Self {
             id: own.id(),
             lane,
-            started: now,
+            started: now.moment,
+            started_unix_ms: now.unix_ms,
             random: Random(identity.generation.0 ^ own.id().0),
             own,
             directory: Directory::default(),
             saved_versions: BTreeMap::new(),
+            saved_lives: BTreeMap::new(),
             former: None,
             settled: false,
             build: identity.build.clone(),
@@ -96,7 +102,7 @@ impl State {
     pub(super) fn publish_own(&mut self, now: Moment) {
         assert_eq!(self.lane, LaneKey::FIRST, "only the first lane speaks for the node");
         self.own.version = self.own.version.saturating_add(1);
-        self.own.published = Some(now);
+        self.own.published = Some(Date::of(now));
         self.directory.merge(now, Record::Node(self.own.clone()));
     }
 
@@ -104,7 +110,8 @@ impl State {
     pub(super) fn accuse(&mut self, now: Moment, node: NodeId, health: Health) {
         if let Some(record) = self.directory.node(node).filter(|record| record.health < health) {
             tracing::info!(node = record.name, ?health, "a node is missed");
-            self.learn(now, Record::Node(NodeRecord { health, ..record.clone() }));
+            let published = if record.version == 0 { Some(Date::of(now)) } else { record.published };
+            self.learn(now, Record::Node(NodeRecord { health, published, ..record.clone() }));
         }
     }
 
@@ -115,7 +122,7 @@ impl State {
     /// What to believe instead, if we would come to believe that a node is lost though we know of a later life of it. That
     /// says that it is down, and has an age by which a declarer can tell whether the life may have followed its declaration.
     ///
-    /// A record of version 0 was itself read from a disk, so it tells nothing of when the node was declared lost.
+    /// A record of version 0 was itself read from a disk, so only its date tells when the node was declared lost.
     pub(super) fn correct_loss(&self, heard: &NodeRecord) -> Option<NodeRecord> {
         if heard.health != Health::Lost || self.lane != LaneKey::FIRST {
             return None;
@@ -124,13 +131,19 @@ impl State {
         let known = self.directory.node(id).filter(|known| id != self.id && known.rank() < heard.rank())?;
         let saved = self.saved_version(id);
         // A node that returns without hearing of its last version goes on from a lower one.
-        let later = if known.generation != heard.generation && known.published > heard.published {
-            NodeRecord { version: saved.max(heard.version.saturating_add(1)), ..known.clone() }
+        let if_later = |(generation, date): (GenerationId, Date)| {
+            let is_later = (heard.version == 0 || generation != heard.generation) && Some(date) > heard.published;
+            let version = saved.max(heard.version.saturating_add(1));
+            is_later.then(|| NodeRecord { version, generation, published: Some(date), ..known.clone() })
+        };
+        let later = if let Some(later) = known.life().and_then(if_later) {
+            later
         } else if (1..saved).contains(&heard.version) {
-            // All that is known of a saved record's age is that it was published before this node started.
-            NodeRecord { version: saved, published: heard.published.max(Some(self.started)), ..heard.clone() }
+            // All that is certain of a saved record's age is that it was published before this node started.
+            NodeRecord { version: saved, published: heard.published.max(Some(Date::of(self.started))), ..heard.clone() }
         } else {
-            return None;
+            // Where versions tell nothing, the wall clock may.
+            if_later(*self.saved_lives.get(&id)?)?
         };
         Some(NodeRecord { health: Health::Down, ..later })
     }

@@ -1,7 +1,7 @@
 //! Gossip that is late, repeated, misdirected or malformed breaks no invariant.
 
 use loom_cluster::{Membership, Message, Overview, ShardRecord};
-use loom_units::{Moment, Random, Term};
+use loom_units::{Moment, Now, Random, Term};
 
 use crate::network::{Network, id};
 
@@ -64,7 +64,7 @@ fn no_number_in_a_directory_breaks_an_invariant() {
     let identity = &network.nodes[newcomer].identity;
     for start in 0..whole_directory.len() {
         for message in EXTREMES.iter().filter_map(|number| garble(&whole_directory, start, number)) {
-            let mut membership = Membership::new(Moment(1), identity, 0, None);
+            let mut membership = Membership::new(Now { moment: Moment(1), unix_ms: 0 }, identity, 0, None);
             membership.handle_message(Moment(1), id(0), message);
             membership.turn(Moment(1));
             Overview::of(membership.directory());

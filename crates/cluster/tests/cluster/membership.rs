@@ -423,22 +423,129 @@ fn whatever_came_before_one_declaration_is_enough_once_all_others_run() {
     }
 }
 
-/// It is still open: every node ends up knowing just what it does in the test above, which demands the opposite.
-#[test]
-#[should_panic(expected = "known-10")]
-fn a_declaration_at_a_node_that_has_just_started_is_not_held_against_a_return_that_is_known_only_from_disks() {
+/// Node 0 starts alone and declares node 4 lost, which then returns among the others, and goes again.
+fn with_a_return_behind_a_new_declarers_back(come_back: impl FnOnce(&mut Network)) -> Network {
     let mut network = Network::founded(5, 1);
     network.nodes[4].lanes.clear();
     network.run(5.0);
     network.parted = [0].into();
     network.restart(0);
     network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    come_back(&mut network);
+    assert!(network.directory(1).is_up(id(4)));
+    network.nodes[4].lanes.clear();
+    network
+}
+
+fn restart_and_stay(network: &mut Network) {
     network.restart(4);
+    network.run(5.0);
+}
+
+/// Starts a node as a real one starts, with a monotonic clock that reads zero.
+fn reboot(network: &mut Network, node: usize) {
+    network.nodes[node].origin = network.now;
+    network.restart(node);
+}
+
+fn assert_that_none_holds_it_lost(mut network: Network) {
+    network.parted.clear();
+    for _ in 0..400 {
+        network.run(0.1);
+        let is_lost = |node| network.directory(node).node(id(4)).unwrap().health == Health::Lost;
+        assert!(!(1..4).any(is_lost), "known-10: nobody has declared it lost since");
+    }
+    assert_eq!(network.directory(0).node(id(4)).unwrap().health, Health::Down);
+}
+
+#[test]
+fn a_declaration_at_a_node_that_has_just_started_is_not_held_against_a_return_that_is_known_only_from_disks() {
+    for seconds_apart in [0.0, 60.0] {
+        let mut network = with_a_return_behind_a_new_declarers_back(restart_and_stay);
+        for _ in 0..2 {
+            (1..4).for_each(|node| reboot(&mut network, node));
+            network.run(seconds_apart);
+        }
+        assert_that_none_holds_it_lost(network);
+    }
+}
+
+#[test]
+fn nor_against_one_that_came_just_after_the_others_had_saved() {
+    let mut network = with_a_return_behind_a_new_declarers_back(|network| {
+        (1..4).for_each(|node| network.restart(node));
+        network.run(0.05);
+        network.restart(4);
+        network.run(0.15);
+    });
+    (1..4).for_each(|node| reboot(&mut network, node));
+    assert_that_none_holds_it_lost(network);
+}
+
+/// Node 0 is cut off, and declares node 4 lost. That returns below its last version, and goes again. The `absent` have missed it.
+fn with_a_return_below_the_last_version(absent: &[usize]) -> Network {
+    let mut network = Network::founded(5, 1);
+    for _ in 0..5 {
+        network.restart(4);
+        network.run(2.0);
+    }
+    network.nodes[4].lanes.clear();
+    network.run(5.0);
+    network.parted = [0].into();
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    (1..4).for_each(|node| network.restart(node));
+    absent.iter().for_each(|&node| network.nodes[node].lanes.clear());
+    network.wipe(4);
     network.run(5.0);
     assert!(network.directory(1).is_up(id(4)));
     network.nodes[4].lanes.clear();
-    (1..4).for_each(|node| network.restart(node));
-    assert!(!is_lost_in_the_end(network), "known-10: nobody has declared it lost since");
+    network.run(40.0);
+    network
+}
+
+#[test]
+fn nor_against_one_below_its_last_version_that_is_known_only_from_disks() {
+    let mut network = with_a_return_below_the_last_version(&[]);
+    (1..4).for_each(|node| reboot(&mut network, node));
+    assert_that_none_holds_it_lost(network);
+}
+
+#[test]
+fn an_old_declaration_does_not_grow_young_in_a_node_that_has_just_started() {
+    let mut network = with_a_return_below_the_last_version(&[3]);
+    network.parted = [0, 3].into();
+    reboot(&mut network, 3);
+    network.run(5.0);
+    assert_eq!(network.directory(3).node(id(4)).unwrap().health, Health::Lost);
+    network.nodes[0].lanes.clear();
+    network.parted.clear();
+    network.run(10.0);
+    assert!((1..4).all(|node| network.directory(node).node(id(4)).unwrap().health == Health::Down));
+}
+
+#[test]
+fn a_wall_clock_that_has_gone_back_does_not_keep_a_node_from_being_declared_lost() {
+    let mut network = with_a_restart_known_only_from_disks();
+    for node in 1..4 {
+        network.nodes[node].skew_ms = -86_400_000;
+        reboot(&mut network, node);
+    }
+    network.run(0.5);
+    network.restart(0);
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    assert!(is_lost_in_the_end(network));
+}
+
+/// It is still open: every node ends up knowing just what it would after a blackout, in which one declaration must be enough.
+#[test]
+#[should_panic(expected = "known-10")]
+fn a_declaration_is_not_held_against_a_return_after_which_the_wall_clocks_have_jumped() {
+    let mut network = with_a_return_behind_a_new_declarers_back(restart_and_stay);
+    for node in 1..4 {
+        network.nodes[node].skew_ms = 3_600_000;
+        reboot(&mut network, node);
+    }
+    assert_that_none_holds_it_lost(network);
 }
 
 /// It is still open: no node has any trace of the return.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Action, Directory, Identity, InitError, Membership, Message};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, Random};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, Random};
 
 const STEP: Duration = Duration::from_millis(10);
 
@@ -18,6 +18,10 @@ pub(crate) struct Node {
     pub(crate) halted: Option<String>,
     pub(crate) peers: BTreeSet<NodeId>,
     pub(crate) sent: usize,
+    /// How far its wall clock is ahead.
+    pub(crate) skew_ms: i64,
+    /// When its monotonic clock read zero. Unless this is set, all nodes share one.
+    pub(crate) origin: Moment,
 }
 
 pub(crate) struct Network {
@@ -86,9 +90,15 @@ impl Network {
     }
 
     pub(crate) fn restart(&mut self, node: usize) {
+        let unix_ms = (1_800_000_000_000 + self.now.0 / 1_000_000).saturating_add_signed(self.nodes[node].skew_ms);
+        let now = Now { moment: self.moment_at(node), unix_ms };
         let Node { identity, lanes, saved, .. } = &mut self.nodes[node];
         identity.generation = GenerationId(self.random.next_u64());
-        *lanes = (0..identity.lanes).map(|lane| Membership::new(self.now, identity, lane, saved.as_deref())).collect();
+        *lanes = (0..identity.lanes).map(|lane| Membership::new(now, identity, lane, saved.as_deref())).collect();
+    }
+
+    fn moment_at(&self, node: usize) -> Moment {
+        Moment(self.now.0 - self.nodes[node].origin.0)
     }
 
     pub(crate) fn wipe(&mut self, node: usize) {
@@ -138,7 +148,7 @@ impl Network {
                     self.in_flight.push((from, to, lane, message));
                 }
             } else if self.reaches(from, target) && !self.wrong_addresses.contains(&(from, target)) {
-                let now = self.now;
+                let now = self.moment_at(target);
                 let lanes = &mut self.nodes[target].lanes;
                 let lane = lane.index(lanes.len());
                 lanes[lane].handle_message(now, id(from), message);
@@ -147,7 +157,7 @@ impl Network {
     }
 
     fn turn(&mut self, node: usize) {
-        let now = self.now;
+        let now = self.moment_at(node);
         let mut actions = Vec::new();
         for lane in &mut self.nodes[node].lanes {
             lane.turn(now);
@@ -164,7 +174,7 @@ impl Network {
                     let seed = address.parse().unwrap();
                     if self.reaches(node, seed) && self.nodes[node].halted.is_none() {
                         self.wrong_addresses.retain(|&pair| pair != (node, seed) && pair != (seed, node));
-                        self.nodes[node].lanes[0].handle_greeted(self.now, &address, id(seed));
+                        self.nodes[node].lanes[0].handle_greeted(now, &address, id(seed));
                     }
                 }
                 Action::LearnAddress(other, address) => {

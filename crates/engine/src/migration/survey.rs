@@ -126,7 +126,7 @@ impl Survey {
             Phase::Asking { round, reports, .. } => {
                 // That number is above every clock of the round before, and every shard's clock has since passed it.
                 let map = true_map(&core.state.map, core.shard, reports, round.number);
-                let era = Term::cluster_era(reports.values().map(|report| report.era).chain([core.term.era()]));
+                let era = Term::cluster_era(reports.values().map(|report| report.since).chain([core.term]));
                 let changed = changed_subtrees(&core.state.map, &map);
                 let scans = changed.iter().map(|prefix| Scan::new(&core.state, page_key(prefix))).collect();
                 self.phase = Phase::Adjusting { map, era, scans, given_up: GivenUp::default(), erased_in: 0 };
@@ -328,7 +328,7 @@ mod tests {
                 while let Some(me) = salvaged.pop_first() {
                     let report = |shard| MapReport {
                         is_salvaged: salvaged.contains(&shard),
-                        era: 0,
+                        since: Term::NONE,
                         map: routes_of(&maps[shard]),
                     };
                     let others = (0..maps.len()).filter(|&shard| shard != me);

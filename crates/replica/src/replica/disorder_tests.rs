@@ -254,7 +254,7 @@ impl Disorder {
             43 => _ = self.replica.remove_replica(node),
             44 => _ = self.replica.transfer_leadership(self.now, None),
             45 => self.replica.declare_lost(&[node]),
-            46 => self.replica.salvage(self.now, &VOTERS, 0),
+            46 => self.replica.salvage(self.now, &VOTERS, Term::NONE),
             47 => self.replica.handle_refused(self.now, node),
             _ => _ = self.replica.poll(self.now, &mut Vec::new()),
         }

@@ -33,7 +33,7 @@ impl RecoveryElection {
 pub(super) struct Salvage {
     /// The shard's voters, by the directory. A survivor may know only earlier ones, and an empty replica knows none.
     voters: Vec<NodeId>,
-    least_era: u64,
+    least_term: Term,
 }
 
 /// What a replica has been told of its shard's founding. Its log can't tell: the first commit may have come without its
@@ -77,10 +77,10 @@ impl Replica {
     /// Tell each of the shard's *current* `voters`. Replicas don't pass this on: to one that was replaced long ago, its
     /// erased fellows look just the same, and it would revive its old state.
     ///
-    /// The shard goes on in a new [era](Term::era), so that it uses no term again that the lost disks have used. That is
-    /// `least_era` or a later one, which should be beyond any that those disks may know and the others don't.
-    pub fn salvage(&mut self, now: Moment, voters: &[NodeId], least_era: u64) {
-        let salvage = Salvage { voters: voters.to_vec(), least_era };
+    /// The shard goes on in a new [era](Term::era), so that it uses no term again that the lost disks have used. It begins with
+    /// `least_term` or a later one, whose era should be beyond any that those disks may know and the others don't.
+    pub fn salvage(&mut self, now: Moment, voters: &[NodeId], least_term: Term) {
+        let salvage = Salvage { voters: voters.to_vec(), least_term };
         if self.members.version == LogIndex::NONE {
             if voters.first() == Some(&self.host.node) && self.leader().is_none() {
                 (self.campaign.salvage, self.heard) = (Some(salvage), now);
@@ -320,10 +320,10 @@ impl Replica {
     pub(super) fn try_recovery_election(&mut self, now: Moment) -> bool {
         let Some(recovery_election) = self.plan_recovery_election(now) else { return false };
         // Statuses have already raised this replica's term to the highest of theirs.
-        if let Some(&Salvage { least_era, .. }) =
+        if let Some(&Salvage { least_term, .. }) =
             self.campaign.salvage.as_ref().filter(|_| recovery_election.accepts_loss)
         {
-            self.become_follower(now, Term::first_of_era(least_era.max(self.term().era() + 1)));
+            self.become_follower(now, least_term.max(self.term().after_salvage(least_term.era())));
             tracing::warn!(shard = ?self.shard, era = self.term().era(), "salvaging, which may give up confirmed writes");
         }
         self.hold_recovery_election(now, recovery_election);

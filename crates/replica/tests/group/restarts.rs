@@ -346,7 +346,7 @@ fn three_lost_disks_wait_for_an_operator() {
     assert_stuck(&mut world);
     assert!(world.view(4).recovery_election.unwrap().needs_salvage);
     let now = world.now;
-    ALL.into_iter().for_each(|node| world.replica(node).salvage(now, &ALL.map(id), 0));
+    ALL.into_iter().for_each(|node| world.replica(node).salvage(now, &ALL.map(id), loom_units::Term::NONE));
     heal(&mut world);
 }
 

@@ -279,7 +279,7 @@ impl World {
                 self.replica(node).handle_founding(true);
             }
             if self.nodes[node].replica.is_some() {
-                self.replica(node).salvage(now, &voters, 0);
+                self.replica(node).salvage(now, &voters, loom_units::Term::NONE);
             }
         }
     }

@@ -112,11 +112,9 @@ fn a_subscription_ends_though_its_shard_is_salvaged_by_a_node_that_is_behind_on_
     salvage_behind_on_news_and_time(false)
 }
 
-/// It is still open: that salvage raises neither the highest era nor the count of salvaged shards.
 #[test]
-#[should_panic(expected = "outputs are skipped")]
-fn it_ends_too_if_that_shard_had_been_salvaged_before() {
-    salvage_behind_on_news_and_time(true).unwrap();
+fn it_ends_too_if_that_shard_had_been_salvaged_before() -> Verdict {
+    salvage_behind_on_news_and_time(true)
 }
 
 fn salvage_behind_on_news_and_time(was_salvaged_before: bool) -> Verdict {
