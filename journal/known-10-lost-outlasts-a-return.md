@@ -103,3 +103,18 @@ A change to replication was weighed for both: a returned node would not count un
 
 Until they are rewound, B, C and N can't tell the third run from the first, so they commit. Afterwards nobody can tell it from the second, so the shard serves, without those commits.
 Any fix gives up one of those two promises. In the third run the declaration was false, since N came back with its disk.
+
+## A fifth opinion, on the saved lives
+They had caused one new bug, and left two more ways than the section above names. Each test failed before its fix.
+
+| fault | fix | test |
+| --- | --- | --- |
+| **New: `lost` was needed twice, with every clock right.** A node that hears nobody accuses nobody. Asked to stop while it was cut off, it saved that the lost one was running just then, and at its next start it undid the declaration. | A life is dated no later than the last gossip from any other node. | `one_declaration_is_enough_though_a_node_that_was_cut_off_is_restarted_after_it` |
+| The node returned below its last version. A third node then brought the earlier life's record, which said only *down*. That displaced the return, in memory and on disk, and the old mark was believed. It took no rewound disk and no wrong clock. | A life that an earlier one displaces is remembered, and the later of the two is saved. | `a_return_is_not_forgotten_when_the_record_of_an_earlier_life_displaces_it` |
+| A node that had only been paused or cut off returns in the same generation, so its return still waited for the next save. | The directory is saved at once when a fellow has come up. | `nor_is_one_from_a_pause_that_ended_just_after_the_others_had_saved` |
+
+**Cost.** One more save whenever a node with which this one shares a shard refutes a report that it is down. Such a report takes 2 s of silence or a refused connection, and other nodes' troubles still wait for the interval.
+Nothing that is stored or sent has changed its form. `lost` can still be needed twice if the node that was cut off had company, and stopped before it had missed the lost one.
+
+The argument above holds for rewound disks. Its three runs say nothing of clocks. For those it is enough that B and C, whose clocks have jumped, hold just what they would if N had returned and gone *before* the command.
+`one_declaration_is_enough_at_the_first_node_to_start_after_a_blackout` demands that the mark stand then. So neither can be mended. The test that was expected to fail demands more than it did, and no other became looser.

@@ -291,6 +291,7 @@ impl Membership {
                 state.send(from, lane, Body::Foreign { in_company: speaker.seeds.in_company(), uptime_ms });
             }
             Body::Gossip(mut delta) => {
+                state.last_heard = now;
                 let merged = merge(now, state, &mut delta);
                 let is_current = speaker.neighbours.receive(now, from, generation, &delta, merged);
                 state.settled |= is_current && delta.complete;

@@ -64,10 +64,9 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
     Ok(())
 }
 
-fn lives(now: Moment, state: &State) -> SavedLives {
-    let life = |(id, node): (NodeId, &NodeRecord)| {
-        let (generation, date) = node.life().or(state.saved_lives.get(&id).copied())?;
-        let date = state.directory.last_up(now, id).map_or(date, |up| date.max(Date::of(up)));
+fn lives(state: &State) -> SavedLives {
+    let life = |(id, _)| {
+        let (generation, date) = state.latest_life(id)?;
         Some((id, generation, date.ms_since(Date::of(state.started)).saturating_add_unsigned(state.started_unix_ms)))
     };
     state.directory.nodes().filter_map(life).collect()
@@ -77,7 +76,8 @@ fn lives(now: Moment, state: &State) -> SavedLives {
 #[derive(Debug, Default)]
 pub(super) struct Saver {
     saved_shape: u64,
-    saved_nodes: BTreeMap<NodeId, GenerationId>,
+    /// Each with its generation, and when it had last been seen to go down or come up.
+    saved_nodes: BTreeMap<NodeId, (GenerationId, Option<Moment>)>,
     /// How many kinds were saved, and with which schema of this node's own.
     saved_schemas: (usize, Option<SchemaId>),
     saved_rule_changes: u64,
@@ -101,7 +101,8 @@ impl Saver {
             self.deferred_shape = directory.shape();
             return self.next_save;
         }
-        self.saved_nodes = directory.nodes().map(|(id, node)| (id, node.generation)).collect();
+        self.saved_nodes =
+            directory.nodes().map(|(id, node)| (id, (node.generation, directory.steady_since(id)))).collect();
         self.saved_shape = directory.shape();
         self.saved_schemas = schemas;
         self.saved_rule_changes = directory.rule_changes();
@@ -114,7 +115,7 @@ impl Saver {
         };
         let records = directory.changes_since(Cursor::default()).map(with_saved_version).collect();
         let saved = SavedDirectory { name: state.own.name.clone(), records };
-        let bytes = postcard::to_extend(&(saved, lives(now, state)), vec![FORMAT])
+        let bytes = postcard::to_extend(&(saved, lives(state)), vec![FORMAT])
             .expect("a directory has nothing that postcard can't write");
         state.actions.push_back(Action::Save(bytes));
         Moment::NEVER
@@ -125,12 +126,16 @@ impl Saver {
         self.saved_rule_changes != state.directory.rule_changes()
     }
 
-    /// Whether this node shares a shard with one whose present generation it has not saved. That can't wait: after a blackout the
-    /// shard may await that node, and an operator can declare lost only a name that is known. Nor may a return be forgotten.
+    /// Whether this node shares a shard with one that has appeared, restarted or come up since the last save. That can't wait: after a
+    /// blackout the shard may await that node, and an operator can declare lost only a name that is known. Nor may a return be forgotten.
     fn has_unsaved_fellow(&self, state: &State) -> bool {
         let directory = &state.directory;
-        let is_unsaved =
-            |node| directory.node(node).is_some_and(|it| self.saved_nodes.get(&node) != Some(&it.generation));
+        let is_unsaved = |id| {
+            let Some(node) = directory.node(id) else { return false };
+            self.saved_nodes.get(&id).is_none_or(|&(generation, since)| {
+                generation != node.generation || node.is_up() && since != directory.steady_since(id)
+            })
+        };
         let is_shared = |shard: &ShardRecord| {
             let mut nodes = shard.members.iter().copied().chain(shard.learner);
             nodes.clone().any(|node| node == state.id) && nodes.any(is_unsaved)

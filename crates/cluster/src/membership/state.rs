@@ -27,8 +27,11 @@ pub(super) struct State {
     pub(super) directory: Directory,
     /// The version that each other node's record had in the saved directory.
     pub(super) saved_versions: BTreeMap<NodeId, u64>,
-    /// Its generation, and when that was last thought to be running. That date is right only if the wall clock has not jumped since the last start.
+    /// For other nodes, a generation of which the directory may tell no more, and when that was last thought to be running. A date from
+    /// the disk is right only if the wall clock has not jumped since the last start.
     pub(super) saved_lives: BTreeMap<NodeId, (GenerationId, Date)>,
+    /// When gossip last came from another node. One that hears nobody accuses nobody, so that it thinks a node is up shows nothing.
+    pub(super) last_heard: Moment,
     /// What the disk said at the start, apart from the saved directory.
     pub(super) former: Option<FormerCluster>,
     /// Whether the directory has the cluster config, and all that the cluster knew when we joined.
@@ -65,6 +68,7 @@ impl State {
             directory: Directory::default(),
             saved_versions: BTreeMap::new(),
             saved_lives: BTreeMap::new(),
+            last_heard: now.moment,
             former: None,
             settled: false,
             build: identity.build.clone(),
@@ -119,6 +123,14 @@ impl State {
         self.saved_versions.get(&node).copied().unwrap_or(0)
     }
 
+    /// The node's latest known generation, and when that was last thought to be running.
+    pub(super) fn latest_life(&self, node: NodeId) -> Option<(GenerationId, Date)> {
+        let last_up = self.directory.last_up(self.last_heard, node).map(Date::of);
+        let life = self.directory.node(node).and_then(NodeRecord::life);
+        let life = life.map(|(generation, date)| (generation, last_up.map_or(date, |up| date.max(up))));
+        self.saved_lives.get(&node).copied().into_iter().chain(life).max_by_key(|&(_, date)| date)
+    }
+
     /// What to believe instead, if we would come to believe that a node is lost though we know of a later life of it. That
     /// says that it is down, and has an age by which a declarer can tell whether the life may have followed its declaration.
     ///
@@ -163,6 +175,13 @@ impl State {
             let known = self.directory.node(id);
             if known.is_none_or(|known| known.rank() < node.rank() && known.peer_address != node.peer_address) {
                 self.actions.push_back(Action::LearnAddress(id, node.peer_address.clone()));
+            }
+            // A node that returns below its last version is outranked by the record of its earlier life.
+            let is_displaced = |known: &NodeRecord| {
+                known.rank() < node.rank() && known.generation != node.generation && known.published > node.published
+            };
+            if known.is_some_and(is_displaced) {
+                self.saved_lives.extend(self.latest_life(id).map(|life| (id, life)));
             }
         }
         self.directory.merge(now, record);

@@ -523,6 +523,73 @@ fn an_old_declaration_does_not_grow_young_in_a_node_that_has_just_started() {
     assert!((1..4).all(|node| network.directory(node).node(id(4)).unwrap().health == Health::Down));
 }
 
+/// Node 3 was cut off too, and still has the record that the return was below.
+#[test]
+fn a_return_is_not_forgotten_when_the_record_of_an_earlier_life_displaces_it() {
+    for (reboots_before, reboots_after) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+        let mut network = Network::founded(5, 1);
+        for _ in 0..5 {
+            network.restart(4);
+            network.run(2.0);
+        }
+        network.nodes[4].lanes.clear();
+        network.run(5.0);
+        (network.parted, network.broken_link) = ([0, 3].into(), Some([0, 3]));
+        network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+        (1..3).for_each(|node| network.restart(node));
+        network.wipe(4);
+        network.run(5.0);
+        assert!(network.directory(1).is_up(id(4)));
+        network.nodes[4].lanes.clear();
+        network.run(5.0);
+        (1..3).filter(|_| reboots_before > 0).for_each(|node| reboot(&mut network, node));
+        (network.parted, network.broken_link) = ([0].into(), None);
+        network.run(5.0);
+        (1..4).filter(|_| reboots_after > 0).for_each(|node| reboot(&mut network, node));
+        assert_that_none_holds_it_lost(network);
+    }
+}
+
+#[test]
+fn nor_is_one_from_a_pause_that_ended_just_after_the_others_had_saved() {
+    let mut network = Network::founded(5, 1);
+    let paused = std::mem::take(&mut network.nodes[4].lanes);
+    network.run(5.0);
+    network.parted = [0].into();
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    network.run(40.0);
+    // A rule is saved at once.
+    let now = Now { moment: network.now, unix_ms: 0 };
+    (1..4).for_each(|node| _ = network.nodes[node].lanes[0].set_rule(now, "room".into(), None));
+    network.nodes[4].lanes = paused;
+    network.run(0.2);
+    assert!((1..4).all(|node| network.directory(node).is_up(id(4))));
+    network.nodes[4].lanes.clear();
+    (1..4).for_each(|node| reboot(&mut network, node));
+    assert_that_none_holds_it_lost(network);
+}
+
+/// A node that hears nobody goes on thinking that all are up, and saves its directory when it is asked to stop.
+#[test]
+fn one_declaration_is_enough_though_a_node_that_was_cut_off_is_restarted_after_it() {
+    for is_blackout in [false, true] {
+        let mut network = Network::founded(5, 1);
+        network.parted = [3].into();
+        network.run(5.0);
+        network.restart(4);
+        network.run(5.0);
+        network.nodes[4].lanes.clear();
+        (0..3).filter(|_| is_blackout).for_each(|node| network.restart(node));
+        network.run(5.0);
+        network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+        network.run(5.0);
+        network.nodes[3].lanes[0].start_draining(network.now);
+        network.run(1.0);
+        reboot(&mut network, 3);
+        assert!(is_lost_in_the_end(network), "blackout: {is_blackout}");
+    }
+}
+
 #[test]
 fn a_wall_clock_that_has_gone_back_does_not_keep_a_node_from_being_declared_lost() {
     let mut network = with_a_restart_known_only_from_disks();
