@@ -33,3 +33,15 @@ A handover takes two more round trips, during which events go on. An `ack` lists
 `a_transfer_confirms_what_was_proposed_first` is as strict as before: its 20 ms now cover more steps, and it checks that proposals are open when the drain begins. So is the finer sampling of raft-11's test.
 Reading found no transfer that can never end: the leader counts itself among those reached, every wait ends or falls back to a majority, and the time to drain grows to the 500 ms that it had before.
 The reproduction `promises_handover` passes, with waits of 20 ms.
+
+## A bystander of 553 ms in the outside check of a5562a9
+The run `mirrors` broke P40 once, in the second after n4 was paused at 22.049 s. This was looked into by reading alone. **The record points to a mistake of the judge's, but does not prove one, so the verdict stands.**
+
+- The move of `/region:0/room:13` from n6 to n4 began at 22.002 s, succeeded, and claimed a pause of 2.7 ms. The room then committed nothing for 538 ms, as befits a context on the paused node. Others there waited for up to 1015 ms.
+- The judge lets a fault begin as soon as a move of the same second has *begun*. It then asks once where every context is, and never corrects that by the moves that it has made. So that question raced with this move.
+  If the answer was n6, the room's events count as bystanders. So do those that wait behind a `travel` to or from the room, since only an event that is known to need the failed node excuses another.
+- The figures fit that. About 19 of that second's 1840 bystanders took over 320 ms, and their median was 1.7 ms. The slowest `trade` took 541 ms by a histogram whose steps are 4 ms, and the room's slowest event 538 ms.
+  No healthy node's commits had a gap of over 124 ms. Away from the run's blackout, no other 10 s had a bystander of over 36 ms.
+- The slowest, a `walk` of 553 ms, was *not* in that room, since it took longer than any event there. A `travel` took 549 ms, and the walk may have waited behind it, which P40 allows if the travel needed that room.
+
+The report has neither the answer to that question nor single events, so the last step can't be checked. Nothing in it points to a fault of Loom's, or to a handover: n4 stayed paused until 27 s.
