@@ -91,3 +91,17 @@ so every leader, every directory and every survey reads the same count from the 
 `it_ends_too_if_that_shard_had_been_salvaged_before` was expected to fail, and passes.
 
 It costs a changed field in the answer to a survey (peer protocol 9). Nothing stored has changed. The count stops at 129, where an era still has room for 134 million terms.
+
+## A second opinion on the count, and what remains
+The count holds wherever the salvaging node or one of the shard's replicas knows of the shard's last salvage. By reading, the terms of a5562a9 give the same cluster's era as they did, so no subscription ends at an upgrade.
+The test that changed was expected to fail, and has the same steps.
+
+**It is still open where none of them knows,** because their disks are from before that salvage and no gossip of it has reached them. The second salvage is then counted as a first, and only the clock is left.
+
+- If the clocks are behind another shard's later salvage, of which the node has not heard either, neither part of the cluster's era rises. A subscriber resumes at number 4 and skips three outputs.
+  See `it_ends_too_if_that_node_has_forgotten_the_earlier_salvage`.
+- If they are behind the shard's own earlier salvage, it goes on in a lower term than the others know, and a new subscriber gets no answer.
+  See `such_a_shard_serves_though_the_clocks_have_gone_back_to_before_its_earlier_salvage`.
+
+Both are expected to fail. By reading, the count caused neither. No fix has been tried. A leader must not simply go past a later era that it finds in the directory, since a majority of old disks would then outbid the salvage that replaced them.
+One that is left to try is to put a salvage off until its node has had a whole directory from another node since its start, if there is one. The survey waits for all other shards anyway.

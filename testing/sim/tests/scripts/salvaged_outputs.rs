@@ -160,6 +160,52 @@ fn salvage_behind_on_news_and_time(was_salvaged_before: bool) -> Verdict {
     Ok(())
 }
 
+/// It is still open: the second salvage is counted as a first, and does not get the highest era.
+#[test]
+#[should_panic(expected = "outputs are skipped")]
+fn it_ends_too_if_that_node_has_forgotten_the_earlier_salvage() {
+    salvage_again_in_ignorance(3_600_000, 0).unwrap();
+}
+
+/// It is still open: the shard goes on in an era before the one that all others know.
+#[test]
+#[should_panic(expected = "still waiting for an answer")]
+fn such_a_shard_serves_though_the_clocks_have_gone_back_to_before_its_earlier_salvage() {
+    salvage_again_in_ignorance(0, -3_600_000).unwrap();
+}
+
+/// Salvages the first shard, another, and the first again. The clocks are so far ahead at the last two.
+fn salvage_again_in_ignorance(other_skew_ms: i64, last_skew_ms: i64) -> Verdict {
+    let mut shape = Shape { tolerate: 0, ..Shape::of(7) };
+    shape.tuning.is_balancing_off = true;
+    shape.tuning.replicas = Default::default();
+    shape.tuning.resident_bytes = 1 << 30;
+    let mut stage = stage_in(&shape)?;
+    stage.run_for(ms(500))?;
+    stage.cluster.back_up(FIRST);
+    emit(&mut stage, 1)?;
+    salvage_alone(&mut stage, FIRST, Harm::Rewind)?;
+    (0..7).for_each(|node| stage.cluster.skew_clock(node, other_skew_ms));
+    salvage_alone(&mut stage, SPARE, Harm::Wipe)?;
+    emit(&mut stage, 3)?;
+    let before = place_now(&mut stage, GATEWAY)?;
+    let is_salvaged = |record: &Record| matches!(record, Record::Shard(shard) if shard.term.era() > 0);
+    stage.cluster.hold(move |packet| {
+        packet.to == FIRST && packet.messages().any(|it| it.gossip().is_some_and(|all| all.iter().any(is_salvaged)))
+    });
+    (0..7).for_each(|node| stage.cluster.skew_clock(node, last_skew_ms));
+    salvage_alone(&mut stage, FIRST, Harm::Rewind)?;
+    stage.cluster.stop_holding();
+    (0..7).for_each(|node| stage.cluster.skew_clock(node, 0));
+    stage.run_for(ms(3000))?;
+    let after = place_now(&mut stage, GATEWAY)?;
+    assert!(after.from < before.from, "no output was given up");
+    emit(&mut stage, 5)?;
+    let heard = subscribe(&mut stage, GATEWAY, before)?;
+    assert!(has_ended(&heard), "outputs are skipped: {heard:?}");
+    Ok(())
+}
+
 /// Every clock is right, and no packet is lost. A node joins and is salvaged. While it is down, all others get disks from before it joined.
 #[test]
 fn a_subscription_ends_though_the_cluster_has_forgotten_shards_that_were_salvaged_before() -> Verdict {
