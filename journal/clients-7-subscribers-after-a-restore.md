@@ -92,16 +92,27 @@ so every leader, every directory and every survey reads the same count from the 
 
 It costs a changed field in the answer to a survey (peer protocol 9). Nothing stored has changed. The count stops at 129, where an era still has room for 134 million terms.
 
-## A second opinion on the count, and what remains
+## A second opinion on the count
 The count holds wherever the salvaging node or one of the shard's replicas knows of the shard's last salvage. By reading, the terms of a5562a9 give the same cluster's era as they did, so no subscription ends at an upgrade.
 The test that changed was expected to fail, and has the same steps.
 
-**It is still open where none of them knows,** because their disks are from before that salvage and no gossip of it has reached them. The second salvage is then counted as a first, and only the clock is left.
+**It was still open where none of them knows,** because their disks are from before that salvage and no gossip of it has reached them. The second salvage is then counted as a first, and only the clock is left.
 
 - If the clocks are behind another shard's later salvage, of which the node has not heard either, neither part of the cluster's era rises. A subscriber resumes at number 4 and skips three outputs.
   See `it_ends_too_if_that_node_has_forgotten_the_earlier_salvage`.
 - If they are behind the shard's own earlier salvage, it goes on in a lower term than the others know, and a new subscriber gets no answer.
   See `such_a_shard_serves_though_the_clocks_have_gone_back_to_before_its_earlier_salvage`.
 
-Both are expected to fail. By reading, the count caused neither. No fix has been tried. A leader must not simply go past a later era that it finds in the directory, since a majority of old disks would then outbid the salvage that replaced them.
-One that is left to try is to put a salvage off until its node has had a whole directory from another node since its start, if there is one. The survey waits for all other shards anyway.
+By reading, the count caused neither. A leader must not simply go past a later era that it finds in the directory, since a majority of old disks would then outbid the salvage that replaced them.
+
+## The cluster is asked first
+The era came from what one node happened to know. The node that takes the command now asks all others for the highest term that they know, of that shard and of any, and sends the salvage's least term along with the leave
+(`operator/salvage.rs`). It waits up to half a second for those that are up, and needs an answer from some node of every shard.
+A whole second failed two scripts, in which the asked node has one dead link and must answer within that time. To wait for one whole directory was considered, but that may come from a node that is as ignorant.
+
+The two tests above were expected to fail, and pass with the same steps. `a_salvage_is_refused_while_no_node_of_some_other_shard_answers` has the refusal. The scripts that withhold gossip now pass without the count as well,
+so that has a test of its own in `loom-units`. It still covers a salvage of another shard that those who answer have forgotten.
+
+It costs two messages and a field (peer protocol 9). `salvage` gets `unavailable` while all nodes of some other shard are away. The salvaged shard could not have served until their return anyway.
+
+**What remains** is a cluster in which no node that answers has any trace of the earlier salvage, and whose clocks have gone back to before it. That is just what a first salvage looks like, so it must get the same era, and no rule can mend it.

@@ -20,7 +20,8 @@ pub(crate) enum Message {
     /// A lane's answer to that.
     Rows { task_id: TaskId, rows: Vec<Row> },
     /// An operator's leave for this shard to go on without what it has lost, and the voters that are given that leave.
-    Salvage { shard: ShardId, voters: Vec<NodeId> },
+    /// It goes on in `least_term` or a later one.
+    Salvage { shard: ShardId, voters: Vec<NodeId>, least_term: Term },
     /// An operator waits for this shard's preferred leader to lead it again.
     EndProbation(ShardId),
     /// Asks a node, on behalf of another's drain, to answer if it is not draining itself.
@@ -33,6 +34,17 @@ pub(crate) enum Message {
     SavedRule { task_id: TaskId, rule: Option<RuleRecord> },
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
+    /// Asks a node, before a salvage of this shard, which terms it knows of.
+    AskTerms { task_id: TaskId, shard: ShardId },
+    /// That answer.
+    Terms { task_id: TaskId, known: KnownTerms },
+}
+
+/// The highest term that is known of one shard, and of any.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct KnownTerms {
+    pub(crate) shard: Term,
+    pub(crate) any: Term,
 }
 
 impl Message {

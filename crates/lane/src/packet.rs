@@ -242,8 +242,9 @@ mod tests {
                 Envelope::Control(Box::new(crate::control_message::Message::Salvage {
                     shard,
                     voters: vec![NodeId(6)],
+                    least_term: loom_units::Term(7),
                 })),
-                &[6, 4, 5, 1, 6],
+                &[6, 4, 5, 1, 6, 7],
             ),
             (Envelope::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
             (Envelope::Flushed { shard, index: LogIndex(6), stages }, &[8, 5, 6, 1, 9, 22, 7, 8, 0]),

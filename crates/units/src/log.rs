@@ -118,3 +118,14 @@ impl fmt::Debug for LogIndex {
         fmt::Display::fmt(self, f)
     }
 }
+
+#[test]
+fn every_salvage_raises_the_clusters_era_though_another_shard_has_the_highest() {
+    let (other, mut own) = (Term(5).after_salvage(1_800_000_000), Term(7));
+    for _ in 0..100 {
+        let before = Term::cluster_era([other, own].into_iter());
+        own = own.after_salvage(0).next();
+        assert!(Term::cluster_era([other, own].into_iter()) > before);
+        assert_eq!(own.beginning().salvages(), own.salvages());
+    }
+}

@@ -160,18 +160,24 @@ fn salvage_behind_on_news_and_time(was_salvaged_before: bool) -> Verdict {
     Ok(())
 }
 
-/// It is still open: the second salvage is counted as a first, and does not get the highest era.
 #[test]
-#[should_panic(expected = "outputs are skipped")]
-fn it_ends_too_if_that_node_has_forgotten_the_earlier_salvage() {
-    salvage_again_in_ignorance(3_600_000, 0).unwrap();
+fn it_ends_too_if_that_node_has_forgotten_the_earlier_salvage() -> Verdict {
+    salvage_again_in_ignorance(3_600_000, 0)
 }
 
-/// It is still open: the shard goes on in an era before the one that all others know.
 #[test]
-#[should_panic(expected = "still waiting for an answer")]
-fn such_a_shard_serves_though_the_clocks_have_gone_back_to_before_its_earlier_salvage() {
-    salvage_again_in_ignorance(0, -3_600_000).unwrap();
+fn such_a_shard_serves_though_the_clocks_have_gone_back_to_before_its_earlier_salvage() -> Verdict {
+    salvage_again_in_ignorance(0, -3_600_000)
+}
+
+#[test]
+fn a_salvage_is_refused_while_no_node_of_some_other_shard_answers() -> Verdict {
+    let mut stage = stage_in(&Shape { tolerate: 0, ..Shape::of(7) })?;
+    let shard = json!({"shard": format!("{:016x}", stage.shard_of(look(0))?.0)});
+    stage.cluster.kill(SPARE);
+    stage.insist("salvage", shard.clone(), |answer| answer.status == 503)?;
+    stage.cluster.start(SPARE);
+    stage.insist("salvage", shard, |answer| answer.status == 200).map(drop)
 }
 
 /// Salvages the first shard, another, and the first again. The clocks are so far ahead at the last two.

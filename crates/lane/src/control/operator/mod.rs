@@ -5,6 +5,7 @@ mod drain;
 mod error;
 mod request;
 mod rule;
+mod salvage;
 mod status;
 
 use std::collections::BTreeMap;
@@ -18,18 +19,20 @@ use serde_json::{Value, json};
 
 use super::query::ClusterQuery;
 use super::{Effect, name_of};
-use crate::control_message::{Message, Row, TaskId};
+use crate::control_message::{KnownTerms, Message, Row, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use drain::Drain;
 use error::ApiError;
 use request::Request;
 use rule::RuleChange;
+use salvage::Salvage;
 
 /// More open requests than this are answered `overloaded`.
 const MAX_TASKS: usize = 256;
 /// Rules are gossiped to every node and never forgotten, so there can't be one for each context.
 const MAX_RULES: usize = 4096;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
+const SALVAGE_LIMIT: Duration = Duration::from_millis(500);
 const QUERY_LIMIT: Duration = Duration::from_secs(1);
 const LOOKUP_LIMIT: Duration = Duration::from_secs(4);
 const INIT_LIMIT: Duration = Duration::from_secs(25);
@@ -67,6 +70,7 @@ enum Work {
     Remedy(Path, AdminOp, OpState),
     Drain(Drain),
     Rule(RuleChange),
+    Salvage(Salvage),
     Query(ClusterQuery),
 }
 
@@ -141,6 +145,12 @@ impl OperatorApi {
         }
     }
 
+    pub(super) fn handle_terms(&mut self, task_id: TaskId, node: NodeId, known: KnownTerms) {
+        if let Some(Task { work: Work::Salvage(salvage), .. }) = self.tasks.get_mut(&task_id) {
+            salvage.handle_known(node, known);
+        }
+    }
+
     pub(super) fn turn(&mut self, time: Now, membership: &mut Membership, effects: &mut Vec<Effect>) -> Moment {
         let now = time.moment;
         if now >= self.next_review && !self.tasks.is_empty() {
@@ -209,7 +219,7 @@ impl OperatorApi {
             }
             Request::SetRule { target, place } => (Work::Rule(rule_change(target, place, directory)?), LOOKUP_LIMIT),
             Request::Lost(name) => return declare_lost(now, &name, membership),
-            Request::Salvage(shard) => return salvage(directory, &shard, effects),
+            Request::Salvage(shard) => (Work::Salvage(Salvage::new(directory, &shard)?), SALVAGE_LIMIT),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
             Request::Inspect { context, as_stored } => {
                 let op = if as_stored { AdminOp::InspectStored } else { AdminOp::Inspect };
@@ -297,6 +307,7 @@ impl Task {
             },
             Work::Move(context, _, state) => state.result(context)?.map(|(_, body)| body),
             Work::Remedy(sender, op, state) => send_once(state, sender, op.clone())?.map(|(_, body)| body),
+            Work::Salvage(salvage) => salvage.advance(time, is_late, task_id, directory, effects)?,
             Work::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 drain.advance(now, task_id, node, directory, effects)?
@@ -376,15 +387,4 @@ fn declare_lost(now: Moment, name: &str, membership: &mut Membership) -> Progres
     }
     membership.declare_lost(now, NodeId::of(name));
     Ok(Some(json!({ "node": name })))
-}
-
-fn salvage(directory: &Directory, name: &str, effects: &mut Vec<Effect>) -> Progress {
-    let unknown = || ApiError::new(404, "no_such_shard", format!("no shard is called `{name}`. See `loom status`"));
-    let shard = u64::from_str_radix(name, 16).ok().and_then(|id| directory.shard(ShardId(id))).ok_or_else(unknown)?;
-    for &member in &shard.members {
-        running_node(directory, &name_of(directory, member))?;
-    }
-    let leave = || Message::Salvage { shard: shard.id, voters: shard.members.clone() };
-    effects.extend(shard.members.iter().map(|&node| Effect::Send(node, shard.id.lane(), leave())));
-    Ok(Some(json!({ "shard": name })))
 }
