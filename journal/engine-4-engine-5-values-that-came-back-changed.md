@@ -47,9 +47,36 @@ A variant that is written just like an earlier one still came back as that one, 
 of an untagged enum it has. So `#[loom::data]` now gives such an enum a `Serialize` that notes its variant and then runs serde's code (`runtime/src/encoding/variants.rs`), and values that are judged by their encodings are judged by those
 notes too. The three tests that were expected to fail pass. It costs a look at a thread-local variable for each such enum that is written, and no format changed.
 
-**Still wrong:** the same for an untagged enum whose `Serialize` is not Loom's, because it is derived by hand, or has `into`, `cfg_attr` or a generic `bound`. If no `==` can be reached either, nothing that Loom can call behaves differently
-for the two variants, so it could only refuse every type without `==`, `BinaryHeap` among them. `so_it_is_in_an_enum_that_is_derived_by_hand` is expected to fail.
+**Still wrong then:** the same for an untagged enum whose `Serialize` is not Loom's, because it is derived by hand, or has `into`, `cfg_attr` or a generic `bound`. If no `==` can be reached either, nothing that Loom can call behaves differently
+for the two variants, so it could only refuse every type without `==`, `BinaryHeap` among them. The last sections mend most of that.
 
 An unreadable entry can be removed by naming its field as one of JSON values. The guide now says so, and `an_entry_that_can_not_be_read_can_be_removed_as_json` tests it with an entry of another type.
 
 The notes of variants were read by someone else, who found no fault. Nothing more was run.
+
+## Enums that are derived by hand
+
+Such an enum does say something: every stored type has a `JsonSchema`, which lists the variants. A variant can only be mistaken for another that writes the same bytes.
+So where no comparison can tell, the encoded value is matched against the schema of what the type writes (`runtime/src/likeness/overlap.rs`). If only one variant fits at each place, the
+encodings settle it, as before. If several do, `Debug` is asked (`likeness/doubt.rs`): it must name one of them, and have the same capitalised words before and after. Otherwise the event is rejected, and told to give
+the enum a tag or `#[loom::data]`. A type without a schema is judged by its `Debug` alone. `#[loom::data]` marks its own enums in the schema, for Loom's eyes only (`runtime/src/marks.rs`), so those are never doubted.
+
+| also weighed | why not |
+| --- | --- |
+| `mem::discriminant` | It needs a sized type, and serde hands a serializer every part of a value as `?Sized`. It would see only an enum that is the whole value. |
+| A serializer that records more | For a newtype variant, serde's code calls nothing but the `Serialize` of its contents. |
+| `Debug` alone | `cx.former` can't ask for it, a type may lack it, and it would refuse every value with a skipped field. |
+| To refuse each type whose variants overlap | Most values of such a type are sound: a number over 255 can only be the `u64`. |
+
+**Tests.** `api/foreign_enums.rs` tries eleven ways to lose a variant, and sound values of twelve shapes, one of them a hundred levels deep. `so_it_is_in_an_enum_that_is_derived_by_hand` was expected to fail, and passes.
+
+**Cost.** A sound value is now refused if another variant could have written it and no `Debug` says which: `Gold(1)` as well as `Gems(1)`. That includes each such write through `cx.former`, and an update of such a value that is stored already.
+The form of a text is not looked at, so two variants that both hold text overlap. An argument or a result that has `Debug`, but no schema and no `==`, is refused if a skipped field shows a change.
+Values that are compared by their encodings pay one look-up, and those with such an enum one more encoding and a walk. This was not measured. No format changed.
+
+## Why the rest can't be mended
+
+What passes between an owner and its child needs only `Serialize` and `Deserialize`. If it has nothing else, `vec![Gold(1)]` and `vec![Gems(1)]` make the same calls of any serializer, and no
+other function can be called on them. So Loom takes both or refuses both, and it can't tell their type from a plain `Vec<u8>` with a wrapper, which is sound. Only to demand more of every such type would end it, and
+that would stop sound applications from compiling. A schema that is written by hand and hides the variants leaves as little to go by.
+`it_is_refused_in_a_call_though_its_type_has_nothing_but_serde` is expected to fail.

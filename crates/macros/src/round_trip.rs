@@ -122,7 +122,7 @@ pub(crate) fn compare(mut item: DeriveInput) -> TokenStream {
 }
 
 /// An expression for the best function that there is to compare two values of `ty`.
-pub(crate) fn comparison(ty: &impl ToTokens) -> TokenStream {
+fn comparison(ty: &impl ToTokens) -> TokenStream {
     quote!(({
         #[allow(unused_imports)]
         use ::loom::generated::{ByCompare as _, ByEquality as _, ByNothing as _};
@@ -130,9 +130,20 @@ pub(crate) fn comparison(ty: &impl ToTokens) -> TokenStream {
     }))
 }
 
+/// The same for a whole value and what was read back of it. Where the comparison can't tell, it asks what else `ty` has.
+pub(crate) fn judgement(ty: &impl ToTokens) -> TokenStream {
+    let (comparison, witness) = (comparison(ty), quote!(::loom::generated::Witness::<#ty>));
+    quote!(|__written, __back| {
+        #[allow(unused_imports)]
+        use ::loom::generated::NoWitness as _;
+        let __likeness = #comparison(__written, __back);
+        ::loom::generated::doubt::<#ty>(__likeness, [__written, __back], #witness::overlaps, #witness::show)
+    })
+}
+
 /// An expression that says how a value of `ty` is checked before it is stored or handed on.
 pub(crate) fn round_trip(ty: &impl ToTokens) -> TokenStream {
-    let (is_exact, comparison) = (is_exact(ty), comparison(ty));
+    let (is_exact, comparison) = (is_exact(ty), judgement(ty));
     quote!({
         #[allow(unused_imports)]
         use ::loom::generated::Inexact as _;

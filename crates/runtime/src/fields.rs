@@ -48,7 +48,7 @@ pub trait Field<C> {
 
     /// What it stores of the author's.
     #[doc(hidden)]
-    type Stored;
+    type Stored: serde::Serialize + schemars::JsonSchema;
 
     #[doc(hidden)]
     fn bind(scope: &Scope, id: FieldId, round_trip: RoundTrip<Self::Stored>) -> Self;

@@ -2,7 +2,11 @@
 //!
 //! Their encodings can't tell, since two variants of an untagged enum may be written alike. Nor can `==`, to which a value
 //! that holds a NaN differs from itself. So `#[loom::data]` writes a comparison of its own, which takes any NaN for any
-//! other. For other types there is `==`, and where that is missing or no help, the encodings are compared after all.
+//! other. For other types there is `==`, and where that is missing or no help, the encodings are compared after all,
+//! unless the type's schema gives cause for [`doubt()`].
+
+mod doubt;
+mod overlap;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, Hash};
@@ -11,7 +15,10 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use loom_protocol::Path;
+use schemars::JsonSchema;
+use serde::Serialize;
 
+pub use self::doubt::{NoWitness, Witness, doubt};
 use crate::{Bounded, Name, Text};
 
 /// How two values compare. Two that have parts are as alike as their least alike parts.
@@ -19,6 +26,8 @@ use crate::{Bounded, Name, Text};
 pub enum Likeness {
     /// They differ.
     Different,
+    /// They may be different variants that are written alike, and nothing can tell.
+    Doubtful,
     /// Their type can't tell.
     Unknown,
     /// They are the same.
@@ -101,11 +110,14 @@ pub enum RoundTrip<T> {
     Checked(Comparison<T>),
 }
 
-impl<T> RoundTrip<T> {
-    /// For a type of which nothing is known.
-    pub const UNKNOWN: Self = Self::Checked(|_, _| Likeness::Unknown);
+impl<T: Serialize + JsonSchema> RoundTrip<T> {
+    /// For a type of which only the schema is known.
+    pub const UNKNOWN: Self =
+        Self::Checked(|written, read| doubt(Likeness::Unknown, [written, read], Witness::<T>::overlaps, |_| None));
+}
 
-    /// For a type of which this much is.
+impl<T> RoundTrip<T> {
+    /// For a type of which this much is known.
     #[inline]
     pub fn new(is_exact: bool, comparison: Comparison<T>) -> Self {
         if is_exact { Self::Exact } else { Self::Checked(comparison) }

@@ -12,7 +12,7 @@ use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 
 use crate::Context;
-use crate::encoding::read_back_arguments;
+use crate::encoding::{Unchanged, read_back_arguments};
 
 /// Takes a call, and delivers it.
 pub trait Post {
@@ -24,7 +24,7 @@ pub trait Post {
         self,
         method: &'static str,
         args: Vec<u8>,
-        are_unchanged: impl FnOnce(&A) -> bool,
+        are_unchanged: impl FnOnce(&A) -> Unchanged,
     ) -> Self::Answer<R>;
 }
 
@@ -92,7 +92,7 @@ impl Post for FollowUp<'_> {
         self,
         method: &'static str,
         args: Vec<u8>,
-        are_unchanged: impl FnOnce(&A) -> bool,
+        are_unchanged: impl FnOnce(&A) -> Unchanged,
     ) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         read_back_arguments(self.scope, method, &args, are_unchanged);
@@ -215,7 +215,7 @@ impl Post for Alarm<'_> {
         self,
         method: &'static str,
         args: Vec<u8>,
-        are_unchanged: impl FnOnce(&A) -> bool,
+        are_unchanged: impl FnOnce(&A) -> Unchanged,
     ) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
         read_back_arguments(self.scope, method, &args, are_unchanged);

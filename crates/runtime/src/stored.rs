@@ -130,7 +130,7 @@ fn reduce(schema: &Value) -> Type {
 }
 
 /// A reference is a JSON pointer within a URI's fragment, and each of those escapes some characters.
-fn definition_name(reference: &str) -> String {
+pub(crate) fn definition_name(reference: &str) -> String {
     let escaped = reference.rsplit('/').next().unwrap_or_default();
     percent_encoding::percent_decode_str(escaped).decode_utf8_lossy().replace("~1", "/").replace("~0", "~")
 }
@@ -176,7 +176,7 @@ fn reduce_as(name: &str, schema: &Value) -> Type {
     }
 }
 
-fn reduce_integer(format: &str, schema: &Value) -> Type {
+pub(crate) fn reduce_integer(format: &str, schema: &Value) -> Type {
     let is_unsigned = format.starts_with('u');
     let bits: u32 = format.trim_start_matches(char::is_alphabetic).parse().unwrap_or(64);
     if !(1..=64).contains(&bits) {

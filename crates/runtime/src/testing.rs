@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 pub use serde_json::{Value, json};
 
 pub use self::tasks::OpenTask;
+use crate::encoding::Unchanged;
 use crate::encoding::decode;
 use crate::invocation::Mode;
 use crate::post::Post;
@@ -148,7 +149,7 @@ impl<R: Root> Sandbox<R> {
     #[track_caller]
     fn inspect_by(&self, method: &'static str, context: &str) -> Value {
         let direct = Direct { engine: &self.engine, to: parse(context) };
-        serde_json::from_str(&direct.post::<(), String>(method, Vec::new(), |()| true))
+        serde_json::from_str(&direct.post::<(), String>(method, Vec::new(), |()| Ok(())))
             .expect("an application inspects in JSON")
     }
 
@@ -279,7 +280,7 @@ impl Post for Checked<'_> {
         self,
         method: &'static str,
         args: Vec<u8>,
-        _: impl FnOnce(&A) -> bool,
+        _: impl FnOnce(&A) -> Unchanged,
     ) -> Self::Answer<T> {
         self.direct.run(&self.caller, method, args)
     }
@@ -317,7 +318,7 @@ impl Post for Direct<'_> {
         self,
         method: &'static str,
         args: Vec<u8>,
-        _: impl FnOnce(&A) -> bool,
+        _: impl FnOnce(&A) -> Unchanged,
     ) -> T {
         self.run(&tester(), method, args).unwrap_or_else(|declined| panic!("`{method}` at {}: {declined}", self.to))
     }

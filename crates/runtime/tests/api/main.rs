@@ -4,6 +4,7 @@ mod destructors;
 mod determinism;
 mod evolution;
 mod fields;
+mod foreign_enums;
 mod forwarding;
 mod handlers;
 mod identity;

@@ -313,7 +313,6 @@ fn so_it_is_in_a_former_field() {
 }
 
 #[test]
-#[should_panic(expected = "engine-5")]
 fn so_it_is_in_an_enum_that_is_derived_by_hand() {
-    assert!(!succeeds("set one by hand", "plain"), "engine-5: gems were stored, and come back as gold");
+    assert!(!succeeds("set one by hand", "plain"), "gems were stored, and come back as gold");
 }

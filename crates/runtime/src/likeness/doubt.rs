@@ -1,0 +1,87 @@
+//! Looks for a changed variant in a value that can't be compared, where an untagged enum does not note which one it writes.
+//!
+//! The type's schema shows whether several variants could have written the value. If so, only `Debug` can still say which did.
+
+use std::fmt::Debug;
+use std::marker::PhantomData;
+
+use schemars::JsonSchema;
+use serde::Serialize;
+
+use super::Likeness;
+use super::overlap::{Overlaps, overlaps};
+
+/// Asks any type for what it has: an inherent function wins over [`NoWitness`]'s where there is one.
+pub struct Witness<T: ?Sized>(PhantomData<T>);
+
+impl<T: Serialize + JsonSchema + ?Sized> Witness<T> {
+    /// Where several variants could have written `value`.
+    pub fn overlaps(value: &T) -> Option<Overlaps> {
+        Some(overlaps(value))
+    }
+}
+
+impl<T: Debug + ?Sized> Witness<T> {
+    /// What `Debug` says.
+    pub fn show(value: &T) -> Option<String> {
+        Some(format!("{value:?}"))
+    }
+}
+
+/// The functions of [`Witness`], for a type that has no schema or no `Debug`.
+pub trait NoWitness<T: ?Sized> {
+    /// None.
+    fn overlaps(_: &T) -> Option<Overlaps> {
+        None
+    }
+
+    /// None.
+    fn show(_: &T) -> Option<String> {
+        None
+    }
+}
+
+impl<T: ?Sized> NoWitness<T> for Witness<T> {}
+
+/// Judges further, if the best comparison has found an unknown `likeness`. What is still unknown then is left to the encodings.
+#[inline]
+pub fn doubt<T: ?Sized>(
+    likeness: Likeness,
+    [written, read]: [&T; 2],
+    overlaps: fn(&T) -> Option<Overlaps>,
+    show: fn(&T) -> Option<String>,
+) -> Likeness {
+    if likeness != Likeness::Unknown {
+        return likeness;
+    }
+    let overlaps = overlaps(written);
+    if overlaps.as_ref().is_some_and(Overlaps::is_empty) {
+        return Likeness::Unknown;
+    }
+    judge(&overlaps.unwrap_or_default(), &show(written).unwrap_or_default(), &show(read).unwrap_or_default())
+}
+
+fn judge(overlaps: &Overlaps, written: &str, read: &str) -> Likeness {
+    let (written, read) = (names(written), names(read));
+    // A `Debug` that is written by hand may hide the variant. The schema has the name that `rename_all` makes.
+    let letters = |name: &str| name.to_lowercase().replace(['_', '-'], "");
+    let is_shown = |variant: &Option<String>| match variant.as_deref().map(letters) {
+        Some(variant) => written.iter().any(|name| letters(name) == variant),
+        None => !written.is_empty(),
+    };
+    if written != read {
+        Likeness::Different
+    } else if overlaps.iter().all(|variants| variants.iter().any(is_shown)) {
+        Likeness::Unknown
+    } else {
+        Likeness::Doubtful
+    }
+}
+
+/// The words that may be names of variants. They are sorted, since a hash table is shown in another order each time.
+fn names(shown: &str) -> Vec<&str> {
+    let words = shown.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    let mut names = Vec::from_iter(words.filter(|word| word.starts_with(char::is_uppercase)));
+    names.sort_unstable();
+    names
+}
