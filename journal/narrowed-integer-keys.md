@@ -25,10 +25,10 @@ That failed if the variant also needed an address, other text of some form, or a
 The complete value now has a real path for each kind of address, an example of each form that `schemars` names, and enough items. Each such text is tried as a key.
 `nor_may_those_in_an_untagged_variant_that_also_needs_an_address` and `nor_may_those_beside_a_deep_address_or_beside_or_beneath_text_of_a_usual_form` fail without that.
 
-## What remains
+## What remained then
 A value that only the application's own decoder can tell from others, such as a colour that must begin with `#`, can't be guessed. Serde hides why a variant failed, and `schemars` hides a key's type.
 To refuse every unknown range would refuse each deploy of such an application, changed or not. So the range is not compared, and a value that the new build can't read fails its events and is never overwritten.
-`nor_may_those_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form` shows that, and is expected to fail.
+`nor_may_those_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form` showed that, until keys were read by name.
 
 ## A third opinion
 Keep the change. The search is the same at every start, so an unchanged build is never refused. Two faults were found.
@@ -38,4 +38,17 @@ A map that is an item of an array in an untagged variant was still missed, since
 
 A harmless build can now be refused. Serde does not say which untagged variant took a value. If an enum with a map from IP addresses to maps with `u64` keys gains a map from any text to maps with `u8` keys,
 the new variant answers for both, and the old one seems to narrow. To take the widest range under any text would hide a real narrowing of the other variant, so that was not tried. A refusal harms nothing,
-and a new `version` gets past it, so the old fault was worse. `an_untagged_enum_may_gain_a_variant_with_other_text_keys_and_narrower_integer_keys` shows it, and is expected to fail.
+and a new `version` gets past it, so the old fault was worse. `an_untagged_enum_may_gain_a_variant_with_other_text_keys_and_narrower_integer_keys` showed it, until keys were read by name.
+
+## Keys by name
+The name of a Rust type has what its schema lacks: `BTreeMap<Colour, BTreeMap<u64, u8>>`. `#[loom::data]` now marks each field's schema with the key types in its name, for Loom's eyes only (`runtime/src/marks.rs`),
+and so are a context's fields and a method's arguments marked. The maps in the name are paired with those in the schema by their order, if there are as many (`runtime/src/stored/key_names.rs`). No value has to be guessed, so neither
+a text's form nor another variant can mislead. The decoder is asked only about the keys that are left.
+
+The two tests that were expected to fail pass, and so does `nor_may_those_beneath_a_key_of_such_a_form`.
+
+**Cost.** What is stored keeps its format, but a build's schema may now have a range that it lacked, and so another id. If an earlier checkout recorded too wide a range, because a wider variant had answered for a narrower one,
+an unchanged application can be refused once, as if it had narrowed. A new `version` gets past that, or `retired` for an argument. This was found by reading.
+
+**What remains.** A name does not show the integer inside a key such as `Slot(u64)`, and no macro of Loom's sees the fields of a type that is derived by hand. A transparent type, a flattened field and one with `with` can't be marked without
+changing their schema, or not at all. Those keys are still found by trying, with the gaps above. `nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there` is expected to fail.

@@ -4,11 +4,16 @@
 
 use std::cell::Cell;
 
-use schemars::Schema;
+use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::Value;
+
+use crate::stored::key_names;
 
 /// The keyword of a variant that is [noted](crate::encoding::note_variant) when it is written.
 pub(crate) const NOTED: &str = "x-loom-noted";
+
+/// The keyword of the [types of the keys](key_names) of a value's maps.
+pub(crate) const KEYS: &str = "x-loom-keys";
 
 thread_local! {
     static IS_MARKING: Cell<bool> = const { Cell::new(false) };
@@ -34,4 +39,19 @@ pub fn mark_noted(schema: &mut Schema) {
     for variant in variants.into_iter().flatten().filter_map(Value::as_object_mut) {
         variant.insert(NOTED.to_owned(), true.into());
     }
+}
+
+/// Marks the schema of a `T` with the types of its maps' integer keys, if it has any.
+pub fn mark_keys<T: ?Sized>(schema: &mut Schema) {
+    let keys = key_names(std::any::type_name::<T>());
+    if IS_MARKING.get() && keys.iter().any(Option::is_some) {
+        schema.insert(KEYS.to_owned(), keys.into());
+    }
+}
+
+/// The schema of a `T` with that mark.
+pub(crate) fn schema_with_keys<T: JsonSchema>(generator: &mut SchemaGenerator) -> Schema {
+    let mut schema = generator.subschema_for::<T>();
+    mark_keys::<T>(&mut schema);
+    schema
 }

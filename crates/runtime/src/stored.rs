@@ -4,6 +4,7 @@
 //! read, so that neither a doc comment nor another release of `schemars` makes a new schema.
 
 mod integer_keys;
+mod key_names;
 
 use std::collections::BTreeMap;
 
@@ -14,15 +15,18 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use self::integer_keys::{Texts, note_integer_keys};
+pub(crate) use self::key_names::key_names;
+use self::key_names::name_keys;
 use crate::context::{FieldVisitor, MethodSchemas};
 use crate::encoding::{Complain, complaint};
+use crate::marks::{KEYS, schema_with_keys, with_marks};
 use crate::view::ViewBuilder;
 use crate::{Context, Root};
 
 /// The stored schema of the application whose root is an `R`.
 pub(crate) fn describe<R: Root>() -> Build {
     let mut kinds = BTreeMap::new();
-    describe_kind::<R>(ROOT, &mut kinds);
+    with_marks(|| describe_kind::<R>(ROOT, &mut kinds));
     let texts = Texts::new(kinds.values().map(|(kind, _)| kind));
     Build { kinds: kinds.into_values().map(|(kind, decoders)| with_integer_keys(kind, decoders, &texts)).collect() }
 }
@@ -87,7 +91,7 @@ impl<C> FieldVisitor<C> for Fields<'_> {
         _: fn(&Scope, FieldId) -> Value,
     ) {
         let key = Some(reduce(self.generator.subschema_for::<K>().as_value())).filter(|key| *key != Type::Null);
-        let value = reduce(self.generator.subschema_for::<V>().as_value());
+        let value = reduce(schema_with_keys::<V>(&mut self.generator).as_value());
         self.kind.fields.insert(name.to_owned(), Field { shape: shape.to_owned(), key, value, kept: None });
         self.decoders.fields.push((name, complaint::<V>));
         self.kind.audiences.insert(name.to_owned(), Audience::Nobody);
@@ -122,11 +126,15 @@ fn reduce(schema: &Value) -> Type {
     } else if schema["type"].is_array() {
         parts.push(one_of(list("type").filter_map(Value::as_str).map(|name| reduce_as(name, schema))));
     }
-    match parts.len() {
+    let mut reduced = match parts.len() {
         0 if *schema == false => Type::OneOf(Vec::new()),
         0 | 1 => parts.pop().unwrap_or(Type::Any),
         _ => Type::AllOf(parts),
+    };
+    if let Some(keys) = schema[KEYS].as_array() {
+        name_keys(&mut reduced, keys);
     }
+    reduced
 }
 
 /// A reference is a JSON pointer within a URI's fragment, and each of those escapes some characters.

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::encoding::{Complain, complaint, decode, encode};
+use crate::marks::schema_with_keys;
 
 /// Collects the methods of one type of context.
 pub struct MethodSchemas<'a> {
@@ -109,7 +110,7 @@ pub struct Described<T>(PhantomData<T>);
 impl<T: JsonSchema> Described<T> {
     /// The type's schema.
     pub fn describe_type(generator: &mut SchemaGenerator) -> Schema {
-        generator.subschema_for::<T>()
+        schema_with_keys::<T>(generator)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Finds out the types of the integer keys of maps within a value, of which JSON Schema says only whether they have a sign.
 //!
-//! For each such map, the field's type is given a value that leads there and has a key that is no number. Serde then complains that it
+//! Most are known [by name](super::key_names). For each other such map, the field's type is given a value that leads there and has a key that is no number. Serde then complains that it
 //! "expected u16". Where it says anything else, as within an untagged enum, it is given ever smaller keys until it takes one.
 //! If it takes none, the range stays unknown and is not compared.
 
@@ -12,6 +12,7 @@ use rmp::Marker;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::key_names::is_integer;
 use crate::encoding::{Complain, encode};
 
 const NO_NUMBER: &str = "no number";
@@ -207,6 +208,5 @@ impl Search<'_> {
 
 fn expected_integer(complaint: &str) -> Option<Type> {
     let (_, name) = complaint.rsplit_once(' ').filter(|(start, _)| start.contains(NO_NUMBER))?;
-    let is_integer = name.strip_prefix(['u', 'i']).is_some_and(|bits| bits == "size" || bits.parse::<u8>().is_ok());
-    is_integer.then(|| super::reduce_integer(name, &Value::Null))
+    is_integer(name).then(|| super::reduce_integer(name, &Value::Null))
 }

@@ -2,7 +2,7 @@
 
 #![expect(dead_code, reason = "these types are only compared")]
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use loom::prelude::*;
 use loom::testing::Sandbox;
@@ -412,7 +412,6 @@ fn nor_may_those_in_an_array_within_an_untagged_variant() {
 }
 
 #[test]
-#[should_panic(expected = "narrowed-integer-keys")]
 fn an_untagged_enum_may_gain_a_variant_with_other_text_keys_and_narrower_integer_keys() {
     use std::net::IpAddr;
 
@@ -432,24 +431,25 @@ fn an_untagged_enum_may_gain_a_variant_with_other_text_keys_and_narrower_integer
     }
 
     let verdict = verdict!(Map<Name, Before> => Map<Name, After>);
-    assert!(verdict.is_ok(), "narrowed-integer-keys: a harmless build is refused");
+    assert!(verdict.is_ok(), "a harmless build is refused");
+}
+
+/// Text of a form that no schema names.
+#[loom::data]
+#[derive(Eq, PartialOrd, Ord)]
+#[serde(try_from = "String")]
+struct Colour(String);
+
+impl TryFrom<String> for Colour {
+    type Error = &'static str;
+
+    fn try_from(text: String) -> Result<Self, Self::Error> {
+        if text.starts_with('#') { Ok(Self(text)) } else { Err("that is no colour") }
+    }
 }
 
 #[test]
-#[should_panic(expected = "narrowed-integer-keys")]
 fn nor_may_those_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form() {
-    #[loom::data]
-    #[serde(try_from = "String")]
-    struct Colour(String);
-
-    impl TryFrom<String> for Colour {
-        type Error = &'static str;
-
-        fn try_from(text: String) -> Result<Self, Self::Error> {
-            if text.starts_with('#') { Ok(Self(text)) } else { Err("that is no colour") }
-        }
-    }
-
     #[loom::data]
     #[serde(untagged)]
     enum Slots<K: Ord> {
@@ -458,7 +458,41 @@ fn nor_may_those_in_an_untagged_variant_that_also_needs_text_of_the_applications
     }
 
     let verdict = verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>);
-    assert!(verdict.is_err(), "narrowed-integer-keys: the build is let in");
+    assert!(verdict.is_err(), "the build is let in");
+}
+
+#[test]
+#[expect(unused_variables, reason = "these methods are only compared")]
+fn nor_may_those_beneath_a_key_of_such_a_form() {
+    type Dyed<K> = BTreeMap<Colour, (Item<BTreeMap<i8, u8>>, Option<Vec<HashMap<K, u8>>>, BTreeMap<u16, u8>)>;
+
+    #[loom::data]
+    struct Wardrobe<K: Eq + std::hash::Hash> {
+        dyed: Dyed<K>,
+    }
+
+    assert_refused(verdict!(Value<Dyed<u64>> => Value<Dyed<u32>>), "`f[].1[]` was a map from u64");
+    assert_refused(
+        verdict!(Map<Name, Wardrobe<u64>> => Map<Name, Wardrobe<u32>>),
+        "`f[].dyed[].1[]` was a map from u64",
+    );
+    assert_eq!(verdict!(Map<Name, Wardrobe<u32>> => Map<Name, Wardrobe<u64>>), Ok(()));
+    let verdict = methods!({ #[internal] fn dye(&self, all: Dyed<u64>) {} }
+        => () { #[internal] fn dye(&self, all: Dyed<u32>) {} });
+    assert_refused(verdict, "was a map from u64");
+    assert!(!schemars::schema_for!(Wardrobe<u8>).as_value().to_string().contains("loom"), "others see the marks");
+}
+
+#[test]
+#[should_panic(expected = "narrowed-integer-keys")]
+fn nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there() {
+    #[loom::data]
+    #[derive(Eq, PartialOrd, Ord)]
+    struct Slot<K>(K);
+
+    type Dyed<K> = BTreeMap<Colour, BTreeMap<Slot<K>, u8>>;
+
+    assert!(verdict!(Value<Dyed<u64>> => Value<Dyed<u8>>).is_err(), "narrowed-integer-keys: the build is let in");
 }
 
 #[test]
