@@ -40,8 +40,58 @@ struct Labels {
     all: HashMap<String, u32>,
 }
 
+#[loom::data]
+#[serde(tag = "is")]
+enum Tagged {
+    Table(HashMap<String, u32>),
+}
+
+/// A map that keeps its order, and is written just as a flattened hash table is.
+#[derive(schemars::JsonSchema)]
+struct Queue(#[schemars(with = "HashMap<String, u32>")] Vec<(String, u32)>);
+
+impl serde::Serialize for Queue {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_map(self.0.iter().cloned())
+    }
+}
+
+impl<'de> serde::Deserialize<'de> for Queue {
+    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        struct Entries;
+
+        impl<'de> serde::de::Visitor<'de> for Entries {
+            type Value = Queue;
+
+            fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+                f.write_str("a map")
+            }
+
+            fn visit_map<A: serde::de::MapAccess<'de>>(self, mut entries: A) -> Result<Queue, A::Error> {
+                std::iter::from_fn(|| entries.next_entry().transpose()).collect::<Result<_, _>>().map(Queue)
+            }
+        }
+
+        from.deserialize_map(Entries)
+    }
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Berths {
+    #[serde(flatten)]
+    queue: Queue,
+}
+
 #[loom::events]
 impl Port {
+    #[event]
+    fn moor(&self, entries: u32) -> (Vec<u32>, u32) {
+        let table = || (0..entries).map(|entry| (format!("e{entry}"), 1)).collect();
+        let queue = Queue([3, 1, 2].map(|berth| (format!("b{berth}"), berth)).into());
+        let tables = Vec::from_iter((0..100).map(|_| Tagged::Table(table())));
+        self.ships.get_or_create(&crate::name("a")).moor(Berths { queue }, &tables)
+    }
+
     #[event]
     fn stack(&self, layers: Box<[HashSet<u32>]>, crates: Box<[(u32, HashMap<String, u32>)]>) -> Vec<u32> {
         self.ships.get_or_create(&crate::name("a")).stack(layers, crates)
@@ -84,6 +134,12 @@ impl Port {
 
 #[loom::events]
 impl Ship {
+    #[internal]
+    fn moor(&self, berths: Berths, tables: &[Tagged]) -> (Vec<u32>, u32) {
+        let sum = tables.iter().flat_map(|Tagged::Table(table)| table.values()).sum();
+        (berths.queue.0.into_iter().map(|(_, berth)| berth).collect(), sum)
+    }
+
     #[internal]
     fn stack(&self, layers: Box<[HashSet<u32>]>, crates: Box<[(u32, HashMap<String, u32>)]>) -> Vec<u32> {
         layers.into_iter().flatten().chain(crates.into_iter().map(|(number, _)| number)).collect()
@@ -159,9 +215,15 @@ fn check_in_every_placement(event: &str, name: &str) {
 }
 
 #[test]
-#[should_panic(expected = "engine-8")]
 fn a_flattened_hash_table_can_be_passed_to_another_shard() {
     check_in_every_placement("label", "labels");
+}
+
+#[test]
+fn so_can_many_in_tagged_variants_and_a_flattened_map_beside_them_keeps_its_order() {
+    for (entries, port) in [(2, Sandbox::<Port>::together()), (2, Sandbox::new()), (20, Sandbox::new())] {
+        assert_eq!(port.call("/", "moor", json!({"entries": entries})).unwrap(), json!([[3, 1, 2], 100 * entries]));
+    }
 }
 
 #[test]
