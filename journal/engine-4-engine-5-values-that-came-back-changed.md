@@ -57,8 +57,8 @@ The notes of variants were read by someone else, who found no fault. Nothing mor
 ## Enums that are derived by hand
 
 Such an enum does say something: every stored type has a `JsonSchema`, which lists the variants. A variant can only be mistaken for another that writes the same bytes.
-So where no comparison can tell, the encoded value is matched against the schema of what the type writes (`runtime/src/likeness/overlap.rs`). If only one variant fits at each place, the
-encodings settle it, as before. If several do, `Debug` is asked (`likeness/doubt.rs`): it must name one of them, and have the same capitalised words before and after. Otherwise the event is rejected, and told to give
+So where no comparison can tell, the encoded value is matched against the schema of what the type writes (`runtime/src/doubt/overlap.rs`). If only one variant fits at each place, the
+encodings settle it, as before. If several do, `Debug` is asked (`runtime/src/doubt.rs`): it must name one of them, and have the same capitalised words before and after. Otherwise the event is rejected, and told to give
 the enum a tag or `#[loom::data]`. A type without a schema is judged by its `Debug` alone. `#[loom::data]` marks its own enums in the schema, for Loom's eyes only (`runtime/src/marks.rs`), so those are never doubted.
 
 | also weighed | why not |

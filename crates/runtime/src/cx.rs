@@ -164,7 +164,7 @@ impl<C> Cx<C> {
     where
         C: Declared,
     {
-        F::bind(&self.scope, FieldId::of(name), crate::likeness::RoundTrip::UNKNOWN)
+        F::bind(&self.scope, FieldId::of(name), crate::doubt::by_schema())
     }
 }
 

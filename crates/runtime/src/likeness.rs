@@ -3,10 +3,7 @@
 //! Their encodings can't tell, since two variants of an untagged enum may be written alike. Nor can `==`, to which a value
 //! that holds a NaN differs from itself. So `#[loom::data]` writes a comparison of its own, which takes any NaN for any
 //! other. For other types there is `==`, and where that is missing or no help, the encodings are compared after all,
-//! unless the type's schema gives cause for [`doubt()`].
-
-mod doubt;
-mod overlap;
+//! unless the type's schema gives cause for [doubt](mod@crate::doubt).
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::hash::{BuildHasher, Hash};
@@ -15,10 +12,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use loom_protocol::Path;
-use schemars::JsonSchema;
-use serde::Serialize;
 
-pub use self::doubt::{NoWitness, Witness, doubt};
 use crate::{Bounded, Name, Text};
 
 /// How two values compare. Two that have parts are as alike as their least alike parts.
@@ -108,12 +102,6 @@ pub enum RoundTrip<T> {
     Exact,
     /// It is read back, and compared.
     Checked(Comparison<T>),
-}
-
-impl<T: Serialize + JsonSchema> RoundTrip<T> {
-    /// For a type of which only the schema is known.
-    pub const UNKNOWN: Self =
-        Self::Checked(|written, read| doubt(Likeness::Unknown, [written, read], Witness::<T>::overlaps, |_| None));
 }
 
 impl<T> RoundTrip<T> {

@@ -7,12 +7,10 @@ use std::cell::Cell;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::Value;
 
-use crate::stored::key_names;
-
 /// The keyword of a variant that is [noted](crate::encoding::note_variant) when it is written.
 pub(crate) const NOTED: &str = "x-loom-noted";
 
-/// The keyword of the [types of the keys](key_names) of a value's maps.
+/// The keyword of the types of the keys of a value's maps.
 pub(crate) const KEYS: &str = "x-loom-keys";
 
 thread_local! {
@@ -54,4 +52,27 @@ pub(crate) fn schema_with_keys<T: JsonSchema>(generator: &mut SchemaGenerator) -
     let mut schema = generator.subschema_for::<T>();
     mark_keys::<T>(&mut schema);
     schema
+}
+
+/// For each map in a type's `name`, the type of its keys if that is a plain integer. Only standard types are looked into.
+fn key_names(name: &str) -> Vec<Option<&str>> {
+    let is_in_path = |letter: char| letter.is_alphanumeric() || matches!(letter, '_' | ':');
+    // For each `<` that is open, whether it is that of a standard type.
+    let (mut keys, mut open) = (Vec::new(), Vec::new());
+    for (at, bracket) in name.match_indices(['<', '>']) {
+        if bracket == ">" {
+            open.pop();
+            continue;
+        }
+        let path = name[..at].rsplit(|letter| !is_in_path(letter)).next().unwrap_or_default();
+        open.push(["std::", "alloc::", "core::"].iter().any(|library| path.starts_with(library)));
+        if !open.contains(&false) && (path.ends_with("::BTreeMap") || path.ends_with("::HashMap")) {
+            keys.push(name[at + 1..].split(',').next().filter(|key| is_integer(key)));
+        }
+    }
+    keys
+}
+
+pub(crate) fn is_integer(name: &str) -> bool {
+    name.strip_prefix(['u', 'i']).is_some_and(|bits| bits == "size" || bits.parse::<u8>().is_ok())
 }

@@ -15,10 +15,10 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use self::integer_keys::{Texts, note_integer_keys};
-pub(crate) use self::key_names::key_names;
 use self::key_names::name_keys;
 use crate::context::{FieldVisitor, MethodSchemas};
 use crate::encoding::{Complain, complaint};
+use crate::keywords::{definition_name, reduce_integer};
 use crate::marks::{KEYS, schema_with_keys, with_marks};
 use crate::view::ViewBuilder;
 use crate::{Context, Root};
@@ -137,12 +137,6 @@ fn reduce(schema: &Value) -> Type {
     reduced
 }
 
-/// A reference is a JSON pointer within a URI's fragment, and each of those escapes some characters.
-pub(crate) fn definition_name(reference: &str) -> String {
-    let escaped = reference.rsplit('/').next().unwrap_or_default();
-    percent_encoding::percent_decode_str(escaped).decode_utf8_lossy().replace("~1", "/").replace("~0", "~")
-}
-
 fn one_of(options: impl Iterator<Item = Type>) -> Type {
     let mut flat = Vec::new();
     for option in options {
@@ -182,18 +176,6 @@ fn reduce_as(name: &str, schema: &Value) -> Type {
         "object" => reduce_object(schema),
         other => Type::Other(other.to_owned()),
     }
-}
-
-pub(crate) fn reduce_integer(format: &str, schema: &Value) -> Type {
-    let is_unsigned = format.starts_with('u');
-    let bits: u32 = format.trim_start_matches(char::is_alphabetic).parse().unwrap_or(64);
-    if !(1..=64).contains(&bits) {
-        // Integers of 128 bits are stored as their bytes.
-        return Type::Other(format!("{}{bits}", if is_unsigned { 'u' } else { 'i' }));
-    }
-    let (min, max) = if is_unsigned { (0, (1 << bits) - 1) } else { (-1 << (bits - 1), (1 << (bits - 1)) - 1) };
-    let bound = |keyword: &str| schema[keyword].as_number().and_then(serde_json::Number::as_i128);
-    Type::Integer { min: bound("minimum").unwrap_or(min), max: bound("maximum").unwrap_or(max) }
 }
 
 fn reduce_object(schema: &Value) -> Type {

@@ -46,7 +46,7 @@ pub trait TaskKind: 'static {
 
     #[doc(hidden)]
     fn round_trips() -> (RoundTrip<Self::Input>, RoundTrip<Self::Output>) {
-        (RoundTrip::UNKNOWN, RoundTrip::UNKNOWN)
+        (crate::doubt::by_schema(), crate::doubt::by_schema())
     }
 
     /// Makes one try.

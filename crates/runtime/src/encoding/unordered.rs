@@ -40,7 +40,9 @@ fn sort(sent: &[u8], [one, other]: [&[u8]; 2], sorted: &mut Vec<u8>) -> Option<(
 }
 
 /// A value's first token, the bytes of that, and those of each of its items.
-fn split(value: &[u8]) -> Option<(Token<'_>, &[u8], Vec<&[u8]>)> {
+type Parts<'a> = (Token<'a>, &'a [u8], Vec<&'a [u8]>);
+
+fn split(value: &[u8]) -> Option<Parts<'_>> {
     let mut tokens = Tokens::new(value);
     let token = tokens.read()?;
     let header = &value[..value.len() - tokens.bytes_left()];

@@ -12,8 +12,9 @@ use rmp::Marker;
 use serde::Serialize;
 use serde_json::Value;
 
-use super::key_names::is_integer;
 use crate::encoding::{Complain, encode};
+use crate::keywords::reduce_integer;
+use crate::marks::is_integer;
 
 const NO_NUMBER: &str = "no number";
 /// Ends the search for a value of a recursive type.
@@ -176,7 +177,7 @@ impl Search<'_> {
             let greatest = |bits: u32| u64::MAX >> (64 - bits + u32::from(is_signed));
             let is_taken = |bits: &u32| (self.complain)(&way.through_entry(&greatest(*bits)).filled(&value)).is_none();
             let bits = [64, 32, 16, 8].into_iter().find(is_taken)?;
-            Some(super::reduce_integer(&format!("{}{bits}", if is_signed { 'i' } else { 'u' }), &Value::Null))
+            Some(reduce_integer(&format!("{}{bits}", if is_signed { 'i' } else { 'u' }), &Value::Null))
         })
     }
 
@@ -208,5 +209,5 @@ impl Search<'_> {
 
 fn expected_integer(complaint: &str) -> Option<Type> {
     let (_, name) = complaint.rsplit_once(' ').filter(|(start, _)| start.contains(NO_NUMBER))?;
-    is_integer(name).then(|| super::reduce_integer(name, &Value::Null))
+    is_integer(name).then(|| reduce_integer(name, &Value::Null))
 }

@@ -16,8 +16,8 @@ use serde::Serialize;
 use serde_json::{Map, Value};
 
 use crate::encoding::encode;
+use crate::keywords::{definition_name, reduce_integer};
 use crate::marks::{NOTED, with_marks};
-use crate::stored::{definition_name, reduce_integer};
 
 /// For each such place, the names of those variants. One that has a tag has no name in the schema.
 pub(super) type Overlaps = BTreeSet<Vec<Option<String>>>;

@@ -2,14 +2,16 @@
 //!
 //! The type's schema shows whether several variants could have written the value. If so, only `Debug` can still say which did.
 
+mod overlap;
+
 use std::fmt::Debug;
 use std::marker::PhantomData;
 
 use schemars::JsonSchema;
 use serde::Serialize;
 
-use super::Likeness;
-use super::overlap::{Overlaps, overlaps};
+use self::overlap::{Overlaps, overlaps};
+use crate::likeness::{Likeness, RoundTrip};
 
 /// Asks any type for what it has: an inherent function wins over [`NoWitness`]'s where there is one.
 pub struct Witness<T: ?Sized>(PhantomData<T>);
@@ -59,6 +61,11 @@ pub fn doubt<T: ?Sized>(
         return Likeness::Unknown;
     }
     judge(&overlaps.unwrap_or_default(), &show(written).unwrap_or_default(), &show(read).unwrap_or_default())
+}
+
+/// How to check a type of which only the schema is known.
+pub(crate) fn by_schema<T: Serialize + JsonSchema>() -> RoundTrip<T> {
+    RoundTrip::Checked(|written, read| doubt(Likeness::Unknown, [written, read], Witness::<T>::overlaps, |_| None))
 }
 
 fn judge(overlaps: &Overlaps, written: &str, read: &str) -> Likeness {
