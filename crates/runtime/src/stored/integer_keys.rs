@@ -1,6 +1,6 @@
 //! Finds out the types of the integer keys of maps within a value, of which JSON Schema says only whether they have a sign.
 //!
-//! For each such map, the field's type is given a value that leads there and has a key that is no number. Serde then complains that it
+//! Most are known [by name](super::key_names). For each other such map, the field's type is given a value that leads there and has a key that is no number. Serde then complains that it
 //! "expected u16". Where it says anything else, as within an untagged enum, it is given ever smaller keys until it takes one.
 //! If it takes none, the range stays unknown and is not compared.
 
@@ -13,6 +13,8 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::encoding::{Complain, encode};
+use crate::keywords::reduce_integer;
+use crate::marks::is_integer;
 
 const NO_NUMBER: &str = "no number";
 /// Ends the search for a value of a recursive type.
@@ -175,7 +177,7 @@ impl Search<'_> {
             let greatest = |bits: u32| u64::MAX >> (64 - bits + u32::from(is_signed));
             let is_taken = |bits: &u32| (self.complain)(&way.through_entry(&greatest(*bits)).filled(&value)).is_none();
             let bits = [64, 32, 16, 8].into_iter().find(is_taken)?;
-            Some(super::reduce_integer(&format!("{}{bits}", if is_signed { 'i' } else { 'u' }), &Value::Null))
+            Some(reduce_integer(&format!("{}{bits}", if is_signed { 'i' } else { 'u' }), &Value::Null))
         })
     }
 
@@ -207,6 +209,5 @@ impl Search<'_> {
 
 fn expected_integer(complaint: &str) -> Option<Type> {
     let (_, name) = complaint.rsplit_once(' ').filter(|(start, _)| start.contains(NO_NUMBER))?;
-    let is_integer = name.strip_prefix(['u', 'i']).is_some_and(|bits| bits == "size" || bits.parse::<u8>().is_ok());
-    is_integer.then(|| super::reduce_integer(name, &Value::Null))
+    is_integer(name).then(|| reduce_integer(name, &Value::Null))
 }
