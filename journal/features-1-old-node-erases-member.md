@@ -103,7 +103,7 @@ The answer to a call between shards no longer has hashes of cells, which changes
 **One test was changed.** `it_keeps_those_of_the_parts_that_it_leaves_unchanged` had the old build reverse a list and add an item, which can't be told from adding a changed copy. It now expects that to be refused with no effect, and the new build to do it.
 The purses of these tests also have the same default in both builds now.
 
-The names are matched as text. An author who gives one member the name of another with `#[serde(rename)]`, or a flattened member the name of one of its own, can still have a replaced part keep its new members.
+The names were still matched as text, which [lost data](#renamed-members).
 
 ## A second opinion on what is kept
 **The change is kept.** Reading found no further way to lose a member, short of a macro of the author's that turns `value.member` into something else. A field of which no remembered build stores more takes the same path as before.
@@ -114,3 +114,20 @@ And an `update` that an author's own trait gives to another sort of field, such 
 
 **The changed test is as strict as the old one.** It ends in the same state, after the same changes, and now also checks the state between them and that the refused event had no effect. The old one required the old build
 to confirm a write that it can't tell from `nor_does_a_changed_copy_within_the_same_value`, so both could not pass. That the old build no longer does it is the cost that is recorded above.
+
+## Renamed members
+Names misled the check in three ways, and each lost a confirmed member. `runtime/tests/api/renamed_members.rs` has the tests, which failed before.
+
+- **A member's name in the source was taken for the key of its entry.** With two names swapped by `rename`, or a flattened or transparent member that is named like one of its own, an old node stored a copy without its gems.
+  `#[loom::data]` now lists the key of each member that has an entry of its own (`macros/src/members.rs`), and keys are compared exactly.
+- **Only names in the schema were counted,** and that has the name by which a member is read. One with `rename(serialize = "jewels"), alias = "jewels"` was erased by any write. In stored values and arguments a key that no
+  schema has now counts too. One that an earlier build had does not, so that a former name or a removed member holds nothing up. `#[loom::data]` also refuses that pair of options, since it misleads the check of a deploy as well.
+- **Namesakes cancelled each other.** If the old build wrote a pet's `lives`, which the new one leaves out, it missed the loss of the hero's `lives`. Entries are now counted by the keys that lead to them.
+
+**It costs availability for a struct that is not `#[loom::data]`,** since nothing tells its keys. If its new member is in use, an old node's `update` now waits for the new build, as a `set` does. A `#[loom::data]` member with quite another name
+no longer waits. An old node's scan of an affected value now keeps an entry for each key. An application with the refused options must swap the two names and raise its `version`. No format has changed.
+
+**What remains** was found by reading. A schema has no aliases, so an old node can't tell a client's alias for a new member from a name of no build, which it must ignore. And in a type that is not `#[loom::data]`, a member that is written under
+its alias alone is still missed by the check of a deploy, in what a child returns, and when a copy is recognised by its required members. Both need a stored schema with more names.
+
+The refusal when no new node is up was looked at again, and stays. The old build can't know what the new one would have done, so any outcome but a refusal may be wrong.

@@ -112,6 +112,13 @@ pub fn exact(item: TokenStream) -> TokenStream {
     expand(item, |item| Ok(round_trip::exact(item)))
 }
 
+/// Says under which names a `#[loom::data]` struct stores its members.
+#[doc(hidden)]
+#[proc_macro_derive(StoredNames, attributes(serde))]
+pub fn stored_names(item: TokenStream) -> TokenStream {
+    expand(item, |item| Ok(members::stored_names(&item)))
+}
+
 /// Compares two values of a `#[loom::data]` type field by field.
 #[doc(hidden)]
 #[proc_macro_derive(Compare)]

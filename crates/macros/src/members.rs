@@ -2,15 +2,17 @@
 //!
 //! An old build keeps a later one's members with a struct that is changed in place, and must not give them to another value.
 //! `|purse| purse.coins = 0` and `Purse::reset` may be the same program, so only the source can tell. Whatever is not seen here
-//! counts as replacing the value.
+//! counts as replacing the value. Nor do the bytes tell which entry is which member, so `#[loom::data]` says that.
 
 use std::collections::BTreeSet;
 
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
-use quote::ToTokens;
+use quote::{ToTokens, quote};
 use syn::ext::IdentExt;
 use syn::visit_mut::{self, VisitMut};
-use syn::{Expr, ExprMethodCall, Ident, Item, ItemImpl, Pat, parse_quote};
+use syn::{Data, DeriveInput, Expr, ExprMethodCall, Ident, Item, ItemImpl, Pat, parse_quote};
+
+use crate::round_trip::Options;
 
 /// Has each `update` of a context's field that is given such a closure name the members that it uses.
 pub(crate) fn mark(block: &mut ItemImpl) {
@@ -32,8 +34,13 @@ impl VisitMut for Updates {
             && let Some(value) = change.inputs.first().and_then(name_in)
             && let Some(members) = members_used(&value, change.body.to_token_stream())
         {
+            let members = parse_quote!({
+                #[allow(unused_imports)]
+                use ::loom::generated::NoStoredNames as _;
+                ::loom::generated::Used { members: &[#(#members),*], stored_names: #field.stored_names() }
+            });
             call.method = Ident::new("update_members", call.method.span());
-            call.args.insert(0, parse_quote!(&[#(#members),*]));
+            call.args.insert(0, members);
         }
     }
 }
@@ -68,4 +75,43 @@ fn members_used(value: &Ident, code: TokenStream) -> Option<BTreeSet<String>> {
         }
     }
     Some(members)
+}
+
+/// The impl that names the entries of a struct's members. A flattened one has none, nor has any of a struct that is stored as
+/// something else.
+pub(crate) fn stored_names(item: &DeriveInput) -> TokenStream {
+    let options = Options::of(&item.attrs);
+    let Data::Struct(data) = &item.data else { return TokenStream::new() };
+    if ["transparent", "into", "remote"].iter().any(|option| options.has(option)) {
+        return TokenStream::new();
+    }
+    let rule = options.written("rename_all").unwrap_or_default();
+    let pairs = data.fields.iter().filter_map(|field| {
+        let (name, options) = (field.ident.as_ref()?.unraw().to_string(), Options::of(&field.attrs));
+        let stored = if options.has("rename") { options.written("rename")? } else { renamed(&name, &rule) };
+        (!options.has("flatten")).then(|| quote!((#name, #stored)))
+    });
+    let (name, (parameters, arguments, bounds)) = (&item.ident, item.generics.split_for_impl());
+    quote! {
+        #[automatically_derived]
+        impl #parameters ::loom::generated::StoredNames for #name #arguments #bounds {
+            const NAMES: ::loom::generated::Names = &[#(#pairs),*];
+        }
+    }
+}
+
+/// What serde makes of a member's name under this `rename_all`.
+fn renamed(name: &str, rule: &str) -> String {
+    let with_first = |word: &str, change: fn(&char) -> char| -> String {
+        word.chars().take(1).map(|first| change(&first)).chain(word.chars().skip(1)).collect()
+    };
+    let pascal = || String::from_iter(name.split('_').map(|word| with_first(word, char::to_ascii_uppercase)));
+    match rule {
+        "UPPERCASE" | "SCREAMING_SNAKE_CASE" => name.to_ascii_uppercase(),
+        "PascalCase" => pascal(),
+        "camelCase" => with_first(&pascal(), char::to_ascii_lowercase),
+        "kebab-case" => name.replace('_', "-"),
+        "SCREAMING-KEBAB-CASE" => name.to_ascii_uppercase().replace('_', "-"),
+        _ => name.to_owned(),
+    }
 }

@@ -27,6 +27,18 @@ impl Options {
         self.get(name).is_some()
     }
 
+    /// The text that a renaming gives for writing.
+    pub(crate) fn written(&self, renaming: &str) -> Option<String> {
+        let text = match self.get(renaming)? {
+            Meta::List(list) => {
+                let ways = list.parse_args_with(Punctuated::<MetaNameValue, Token![,]>::parse_terminated).ok()?;
+                ways.into_iter().find(|way| way.path.is_ident("serialize"))?.value
+            }
+            other => other.require_name_value().ok()?.value.clone(),
+        };
+        syn::parse2::<syn::LitStr>(text.into_token_stream()).ok().map(|text| text.value())
+    }
+
     /// Whether none of them has a say in how a value is written, or in how it is then read.
     fn are_harmless(&self) -> bool {
         let harmless = ["crate", "bound", "default", "deny_unknown_fields"];
@@ -205,9 +217,15 @@ impl Mistakes {
                 continue;
             };
             let names: Vec<String> = ways.iter().map(|way| way.value.to_token_stream().to_string()).collect();
-            if !matches!(&names[..], [written, read] if written == read) && !options.has("alias") {
-                self.add(list, "what is written under one name can't be read back under another");
+            if matches!(&names[..], [written, read] if written == read) {
+                continue;
             }
+            let message = if options.has("alias") {
+                "the stored schema would lack the name that is written: `rename` it to that, and make the other an `alias`"
+            } else {
+                "what is written under one name can't be read back under another"
+            };
+            self.add(list, message);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Keeps an older build from dropping the members that a later one has added to a value.
 //!
 //! Serde passes over what a type does not know, and in several ways. So this compares encodings: the value as it *came*, and what
-//! the build *knows* of it, which is that value decoded and encoded again. A member is lost if its name is more often in the first.
-//! One that is at its default is not, since the later build reads it as that again.
+//! the build *knows* of it, which is that value decoded and encoded again. A member is lost if it is more often in the first, under
+//! the same outer members. One that is at its default is not, since the later build reads it as that again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -14,6 +14,8 @@ use serde_json::Value;
 
 /// Counts as the name of a number that needs 64 bits. An `f32` reads such a number without complaint.
 const WIDE_FLOAT: &str = "an f64";
+/// Counts as the name of a member that is written under a name which no schema has.
+const UNDESCRIBED: &str = "a renamed member";
 
 /// What other builds may have put in one place, of which this build does not know all.
 pub struct Novelty {
@@ -21,6 +23,8 @@ pub struct Novelty {
     members: BTreeMap<String, Option<Value>>,
     /// For each of those names, the required members of each struct that has it. They tell that struct from others.
     companions: BTreeMap<String, BTreeSet<Vec<String>>>,
+    /// The names that any other build has had here. One that is not among the `members` has been given up.
+    described: BTreeSet<String>,
     place: Place,
 }
 
@@ -31,16 +35,53 @@ pub(super) enum Place {
     Struct,
     /// A client's arguments. JSON does not say how wide a number is.
     ClientsCall,
+    /// What an owner gets from another shard. No schema describes that, so only what may have been stored counts.
+    Answer,
     Other,
+}
+
+/// The entries of two values, by the keys that lead to them. Each comes after the one that it is within.
+#[derive(Default)]
+struct Entries<'a> {
+    positions: BTreeMap<(Option<usize>, &'a str), usize>,
+    all: Vec<Entry<'a>>,
+}
+
+struct Entry<'a> {
+    within: Option<usize>,
+    key: &'a str,
+    surplus: i64,
+}
+
+/// What this build makes of an entry, or of one that it is within.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Fate {
+    Kept,
+    Lost,
+    /// It has a name that only earlier builds wrote, and is meant to be dropped or renamed.
+    GivenUp,
+}
+
+impl<'a> Entries<'a> {
+    fn add(&mut self, within: Option<usize>, key: &'a str, step: i64) -> usize {
+        let position = *self.positions.entry((within, key)).or_insert(self.all.len());
+        if position == self.all.len() {
+            self.all.push(Entry { within, key, surplus: 0 });
+        }
+        self.all[position].surplus += step;
+        position
+    }
 }
 
 type Counts<'a> = BTreeMap<&'a str, i64>;
 
 impl Novelty {
-    /// From the members of each build of which this one does not read all. None if there is no such build.
-    pub(super) fn of(builds: &[Vec<MemberOf<'_>>], place: Place) -> Option<Rc<Self>> {
+    /// From the members of each build of which this one does not read all, and from those that `any` other has had here.
+    /// None if there is no such build.
+    pub(super) fn of(builds: &[Vec<MemberOf<'_>>], any: &[MemberOf<'_>], place: Place) -> Option<Rc<Self>> {
         let mut defaults: BTreeMap<&str, BTreeSet<Option<&String>>> = BTreeMap::new();
-        let mut companions: BTreeMap<String, BTreeSet<Vec<String>>> = BTreeMap::new();
+        // Any struct may be the one that has an undescribed member.
+        let mut companions = BTreeMap::from([(UNDESCRIBED.to_owned(), BTreeSet::from([Vec::new()]))]);
         for &(name, all) in builds.iter().flatten() {
             let required = all.iter().filter(|(other, it)| it.required && *other != name);
             companions.entry(name.to_owned()).or_default().insert(required.map(|(name, _)| name.clone()).collect());
@@ -51,7 +92,8 @@ impl Novelty {
         let agreed =
             |all: BTreeSet<Option<&String>>| serde_json::from_str((*all.first().filter(|_| all.len() == 1)?)?).ok();
         let members = defaults.into_iter().map(|(name, all)| (name.to_owned(), agreed(all))).collect();
-        (!builds.is_empty()).then(|| Rc::new(Self { members, companions, place }))
+        let described = any.iter().map(|&(name, _)| name.to_owned()).collect();
+        (!builds.is_empty()).then(|| Rc::new(Self { members, companions, described, place }))
     }
 
     /// The name of something that the value which `came` has, and that is missing from what this build `knows` of it.
@@ -85,22 +127,14 @@ impl Novelty {
         false
     }
 
-    /// The entries of a struct for the members that have these names in the source. None if one has no entry, since a flattened
-    /// or transparent member may stand for all of the struct.
+    /// The entries of a struct that have these keys. None if one is left out, since its member may be hiding anything.
     fn used_entries<'a>(&self, value: &'a [u8], used: Option<&[&str]>) -> Option<BTreeMap<&'a [u8], &'a [u8]>> {
         let (Place::Struct, Parts::Map(entries)) = (self.place, Parts::of(value)) else { return None };
-        // `rename_all` changes no more than this takes away.
-        let plain = |name: &str| name.replace(['_', '-'], "").to_lowercase();
-        let mut found = BTreeMap::new();
-        for name in used?.iter().map(|name| plain(name)) {
-            let mut named = entries.iter().filter(|(key, _)| text_of(key).is_some_and(|key| plain(key) == name));
-            found.extend(std::iter::once(named.next()?).chain(named).copied());
-        }
-        Some(found)
+        used?.iter().map(|name| entries.iter().find(|(key, _)| text_of(key) == Some(name)).copied()).collect()
     }
 
     /// What to store when this build has made `new` of a value: `new` with all that the build does not know of the old one.
-    /// That can be done only for a struct of which the handler has `used` some members, none of which holds anything unknown.
+    /// That can be done only for a struct of which the handler has `used` some entries, none of which holds anything unknown.
     /// Whatever else it could reach it may have replaced or copied, even if that looks unchanged.
     ///
     /// # Errors
@@ -114,41 +148,61 @@ impl Novelty {
         wrong.map_or(Ok(merged), |name| Err(name))
     }
 
-    /// The names that are more often in `whole` than in `part`, each with how much more.
+    /// The names that are more often in some place of `whole` than there in `part`, each with how much more.
     fn surplus(&self, whole: &[u8], part: &[u8]) -> Counts<'_> {
-        let mut counts = Counts::new();
+        let (mut entries, mut counts) = (Entries::default(), Counts::new());
         if whole != part {
-            self.count(whole, 1, &mut counts);
-            self.count(part, -1, &mut counts);
-            counts.retain(|_, count| *count > 0);
+            self.count(whole, 1, &mut entries);
+            self.count(part, -1, &mut entries);
+        }
+        let mut fates: Vec<Fate> = Vec::with_capacity(entries.all.len());
+        for Entry { within, key, surplus } in entries.all {
+            let outer = within.map_or(Fate::Kept, |outer| fates[outer]);
+            let (fate, name) = match self.members.get_key_value(key) {
+                _ if surplus <= 0 || outer == Fate::GivenUp => (outer, None),
+                Some((name, _)) => (Fate::Lost, Some(name.as_str())),
+                None if key == WIDE_FLOAT => (Fate::Lost, Some(WIDE_FLOAT)),
+                // It may be the key of a map.
+                None if outer == Fate::Lost => (outer, None),
+                None if self.described.contains(key) => (Fate::GivenUp, None),
+                None => (Fate::Lost, Some(UNDESCRIBED)),
+            };
+            if let Some(name) = name {
+                *counts.entry(name).or_default() += surplus;
+            }
+            fates.push(fate);
         }
         counts
     }
 
-    /// Adds `step` for each member in `value` that is not at its default.
-    fn count<'a>(&'a self, value: &[u8], step: i64, counts: &mut Counts<'a>) -> Option<()> {
-        // For each collection that is open: whether it is a map, and how many values it has left.
-        let (mut tokens, mut open) = (Tokens::new(value), vec![(false, 1)]);
-        while let Some((is_map, left)) = open.last_mut() {
+    /// Adds `step` for each entry in `value` that is not a member at its default.
+    fn count<'a>(&self, value: &'a [u8], step: i64, entries: &mut Entries<'a>) -> Option<()> {
+        let may_be_undescribed = matches!(self.place, Place::Struct | Place::Other);
+        // For each collection that is open: whether it is a map, how many values it has left, and the entry that it is within.
+        let (mut tokens, mut open) = (Tokens::new(value), vec![(false, 1, None)]);
+        // The entry whose key has just been read.
+        let mut begun = None;
+        while let Some((is_map, left, outer)) = open.last_mut() {
             let Some(after) = u64::checked_sub(*left, 1) else {
                 open.pop();
                 continue;
             };
             *left = after;
-            let token = tokens.read()?;
+            let (token, within) = (tokens.read()?, begun.take().or(*outer));
             if let (true, Token::Text(key)) = (*is_map && after % 2 == 1, token)
-                && let Some((name, default)) = str::from_utf8(key).ok().and_then(|key| self.members.get_key_value(key))
+                && let Ok(key) = str::from_utf8(key)
+                && (may_be_undescribed || self.members.contains_key(key) || self.described.contains(key))
             {
-                let mut rest = tokens;
-                if default.as_ref().is_some_and(|default| take(value, &mut rest).is_some_and(|it| is(it, default))) {
+                let (mut rest, default) = (tokens, self.members.get(key).and_then(Option::as_ref));
+                if default.is_some_and(|default| take(value, &mut rest).is_some_and(|it| is(it, default))) {
                     (tokens, *left) = (rest, after - 1);
                 } else {
-                    *counts.entry(name).or_default() += step;
+                    begun = Some(entries.add(within, key, step));
                 }
             } else if matches!(token, Token::F64(number) if f64::from(number as f32) != number && !number.is_nan()) {
-                *counts.entry(WIDE_FLOAT).or_default() += if self.place == Place::ClientsCall { 0 } else { step };
+                entries.add(within, WIDE_FLOAT, if self.place == Place::ClientsCall { 0 } else { step });
             } else if token.items() > 0 {
-                open.push((matches!(token, Token::Map(_)), token.items()));
+                open.push((matches!(token, Token::Map(_)), token.items(), within));
             }
         }
         Some(())
@@ -165,7 +219,7 @@ impl Novelty {
         let known = BTreeMap::from_iter(known);
         for (key, came) in old.into_iter().filter(|(key, _)| !used.contains_key(key)) {
             match (entries.iter_mut().find(|(other, _)| *other == key), known.get(key)) {
-                // A member that goes by another name in the source may have changed all the same.
+                // One that a function of the author's writes may have changed all the same.
                 (Some((_, value)), Some(knows)) if is_same(knows, value) => *value = came,
                 (None, None) if self.is_member(key) => entries.push((key, came)),
                 _ => {}

@@ -232,6 +232,11 @@ impl Kind {
         (self.version == other.version && !is_read()).then(|| members_within(&theirs.value, &other.types))
     }
 
+    /// The members of all the structs that `field` may hold.
+    pub fn read_in_field(&self, field: &str) -> Vec<MemberOf<'_>> {
+        self.fields.get(field).map_or_else(Vec::new, |field| members_within(&field.value, &self.types))
+    }
+
     /// Whether the values of `field` are structs, and not enums, options or collections.
     pub fn holds_structs(&self, field: &str) -> bool {
         self.fields.get(field).is_some_and(|field| field.value.is_struct(&self.types))

@@ -14,6 +14,7 @@ mod lossy;
 mod nesting;
 mod old_gateways;
 mod placement;
+mod renamed_members;
 mod restores;
 mod rollouts;
 mod round_trips;

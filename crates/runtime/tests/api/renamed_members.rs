@@ -1,0 +1,239 @@
+//! What an old build makes of a later one's members does not depend on what any member is called.
+
+use loom::Root;
+use loom::testing::{Sandbox, Value, json};
+
+/// Two builds whose root keeps a `Hero`, and changes it in these ways. The second has the further members in its `Purse`.
+macro_rules! builds {
+    ($members:tt $items:tt $changes:tt) => {
+        builds!(@ old {} $items $changes);
+        builds!(@ new $members $items $changes);
+    };
+    (@ $name:ident { $($members:tt)* } { $($item:item)* } { $this:ident: $($how:literal => $change:expr,)* }) => {
+        mod $name {
+            use loom::prelude::*;
+
+            #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+            struct Purse {
+                coins: u32,
+                $($members)*
+            }
+
+            $($item)*
+
+            #[loom::context]
+            pub(super) struct Camp {
+                hero: Value<Hero>,
+                spare: Value<Purse>,
+            }
+
+            #[loom::events]
+            impl Camp {
+                #[event]
+                fn fill(&self, hero: Hero, spare: Purse) {
+                    self.hero.set(hero);
+                    self.spare.set(spare);
+                }
+
+                #[event]
+                fn change(&$this, how: String) {
+                    match how.as_str() {
+                        $($how => $change,)*
+                        _ => unreachable!(),
+                    }
+                }
+            }
+        }
+    };
+}
+
+/// Whether the old build confirms a change. If so it must leave what the new one would have, and otherwise what there was.
+#[track_caller]
+fn is_confirmed<Old: Root, New: Root>(hero: &Value, spare: &Value, how: &str) -> bool {
+    let [taken_over, new] = [(); 2].map(|()| {
+        let camp = Sandbox::<New>::new();
+        camp.call("/", "fill", json!({"hero": hero, "spare": spare})).unwrap();
+        camp
+    });
+    let old = taken_over.force_upgrade::<Old>();
+    let is_confirmed = old.call("/", "change", json!({ "how": how })).is_ok();
+    if is_confirmed {
+        new.call("/", "change", json!({ "how": how })).unwrap();
+    }
+    assert_eq!(old.force_upgrade::<New>().inspect("/"), new.inspect("/"), "{how}");
+    is_confirmed
+}
+
+fn purse(gems: u32) -> Value {
+    json!({"coins": 0, "gems": gems})
+}
+
+macro_rules! with_swapped_names {
+    ($test:ident, earns: $earns:literal, $($attribute:tt)*) => {
+        #[test]
+        fn $test() {
+            builds!({ #[serde(default)] gems: u32 } {
+                $($attribute)*
+                struct Hero {
+                    #[serde(rename = "level")]
+                    purse: Purse,
+                    #[serde(rename = "purse")]
+                    level: u32,
+                }
+            } { self:
+                "empty" => self.hero.update(|hero| hero.purse = Purse::default()),
+                "copy" => self.hero.update(|hero| hero.purse = self.spare.get()),
+                "earn" => self.hero.update(|hero| hero.level += 1),
+            });
+            let run = |gems, how| {
+                is_confirmed::<old::Camp, new::Camp>(&json!({"level": purse(gems), "purse": 1}), &purse(7), how)
+            };
+            assert_eq!([run(0, "copy"), run(5, "empty"), run(5, "earn")], [false, false, $earns]);
+        }
+    };
+}
+
+with_swapped_names!(a_member_is_not_taken_for_the_one_whose_name_it_is_stored_under, earns: true,
+    #[loom::data] #[derive(Default)]);
+
+with_swapped_names!(nor_is_it_in_a_struct_whose_attributes_are_not_known, earns: false,
+    #[derive(Default, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]);
+
+#[test]
+fn a_flattened_or_transparent_member_is_not_taken_for_one_of_its_own() {
+    macro_rules! check {
+        ($($hero:item)*) => {{
+            builds!({ #[serde(default)] gems: u32 } { $($hero)* } { self:
+                "empty" => self.hero.update(|hero| hero.coins = Purse::default()),
+                "copy" => self.hero.update(|hero| hero.coins = self.spare.get()),
+            });
+            is_confirmed::<old::Camp, new::Camp>(&purse(5), &purse(0), "empty");
+            is_confirmed::<old::Camp, new::Camp>(&purse(0), &purse(7), "copy");
+        }};
+    }
+    check!(
+        #[loom::data]
+        #[derive(Default)]
+        struct Hero {
+            #[serde(flatten)]
+            coins: Purse,
+        }
+    );
+    check!(
+        #[loom::data]
+        #[derive(Default)]
+        #[serde(transparent)]
+        struct Hero {
+            coins: Purse,
+        }
+    );
+}
+
+#[test]
+fn a_member_is_found_under_each_rule_of_renaming() {
+    macro_rules! check {
+        ($($rule:literal => $name:literal),*) => {$({
+            builds!({ #[serde(default)] gems: u32 } {
+                #[loom::data]
+                #[derive(Default)]
+                #[serde(rename_all = $rule)]
+                struct Hero {
+                    times_paid: u32,
+                    #[serde(rename = "timespaid")]
+                    purse: Purse,
+                }
+            } { self:
+                "earn" => self.hero.update(|hero| hero.times_paid += 1),
+            });
+            let hero = json!({$name: 1, "timespaid": purse(5)});
+            assert!(is_confirmed::<old::Camp, new::Camp>(&hero, &purse(0), "earn"), $rule);
+        })*};
+    }
+    check!("camelCase" => "timesPaid", "PascalCase" => "TimesPaid", "kebab-case" => "times-paid",
+        "UPPERCASE" => "TIMES_PAID", "SCREAMING-KEBAB-CASE" => "TIMES-PAID");
+}
+
+/// The schema has the name by which it is read.
+#[test]
+fn a_new_member_that_is_written_under_its_alias_is_not_erased() {
+    builds!({ #[serde(default, rename(serialize = "jewels"), alias = "jewels")] gems: u32 } {
+        type Hero = Purse;
+    } { self:
+        "earn" => self.hero.update(|hero| hero.coins += 1),
+        "copy" => self.hero.set(self.spare.get()),
+    });
+    for how in ["earn", "copy"] {
+        is_confirmed::<old::Camp, new::Camp>(&purse(5), &purse(7), how);
+    }
+}
+
+/// A build with these options for its root, these attributes on a pet's lives, and these further members of its hero.
+macro_rules! with_pet {
+    ($name:ident, ($($options:tt)*), [$($lives:tt)*], { $($hero:tt)* }, $($upgrade:tt)*) => {
+        mod $name {
+            use loom::prelude::*;
+
+            #[loom::data]
+            #[derive(Default)]
+            struct Pet {
+                #[serde(default, $($lives)*)]
+                lives: Vec<u8>,
+            }
+
+            #[loom::data]
+            #[derive(Default)]
+            struct Hero {
+                coins: u32,
+                $($hero)*
+            }
+
+            #[loom::context($($options)*)]
+            pub(super) struct Camp {
+                hero: Value<Hero>,
+            }
+
+            #[loom::events]
+            impl Camp {
+                #[event]
+                fn fill(&self, hero: Hero) {
+                    self.hero.set(hero);
+                }
+
+                #[event]
+                fn earn(&self) {
+                    self.hero.update(|hero| hero.coins += 1);
+                }
+
+                $($upgrade)*
+            }
+        }
+    };
+}
+
+/// The old build writes the name once, and so does the new one.
+#[test]
+fn a_new_member_is_not_hidden_by_a_namesake_that_the_new_build_leaves_out() {
+    with_pet!(old, (version = 1), [], { pet: Pet },);
+    with_pet!(new, (version = 1), [skip_serializing_if = "Vec::is_empty"], { pet: Pet, #[serde(default)] lives: u8 },);
+
+    let (camp, hero) = (Sandbox::<new::Camp>::new(), |coins| json!({"coins": coins, "pet": {}, "lives": 5}));
+    camp.call("/", "fill", json!({"hero": hero(0)})).unwrap();
+    let camp = camp.force_upgrade::<old::Camp>();
+    camp.call("/", "earn", json!({})).unwrap();
+    camp.call("/", "fill", json!({"hero": hero(9)})).unwrap_err();
+    assert_eq!(camp.upgrade::<new::Camp>().inspect("/")["hero"], hero(1));
+}
+
+#[test]
+fn a_name_that_only_an_earlier_version_wrote_holds_nothing_up() {
+    with_pet!(first, (version = 1), [], { dog: Pet, hat: u8 },);
+    with_pet!(old, (version = 2, retired = ["fill.hero"]), [], { #[serde(alias = "dog")] pet: Pet },
+        #[upgrade] fn upgrade(&self, _from: u32) {});
+    with_pet!(new, (version = 2, retired = ["fill.hero"]), [], { #[serde(alias = "dog")] pet: Pet, #[serde(default)] gems: u8 },
+        #[upgrade] fn upgrade(&self, _from: u32) {});
+
+    let camp = Sandbox::<first::Camp>::new();
+    camp.call("/", "fill", json!({"hero": {"coins": 1, "dog": {"lives": [9]}, "hat": 1}})).unwrap();
+    let camp = camp.upgrade::<old::Camp>().upgrade::<new::Camp>().force_upgrade::<old::Camp>();
+    camp.call("/", "fill", json!({"hero": {"coins": 2, "pet": {}}})).unwrap();
+}
