@@ -71,3 +71,22 @@ shows that the home is a required address, such a call is now denied again. `a_c
 
 The wait remains for a home such as `bells[0]`, and for arguments that are not a map. A denial might be wrong there, and nothing records when a build last ran. A wait of one retry window is less harmful than the denial of an applied call.
 `so_is_one_whose_home_only_a_former_build_could_work_out` shows it, and is expected to fail.
+
+## Homes that are parts of arguments
+That test now passes. Such a retry also never got its first result, and the same held for every member of an `#[args]` parameter, whose own name is in no call.
+
+A build now follows another's expression through the call, guided by that build's types (`engine/src/builds/homes.rs`): through members, also under `rename_all`, items of lists, and parts of tuples. It looks for the record there.
+It denies a call without a home only if the schema of each build that had the event shows that it would have refused that call. Wherever there is a doubt, the answer is still `unavailable`. A denial applies nothing, and no event
+runs anywhere else than before, so no call can be applied twice.
+
+No build can follow a call of a function, so `#[loom::events]` now refuses such a `home`. The documents only ever showed arguments. That is the cost: an event that had one needs a new name. No format has changed.
+
+The scripts are `so_is_one_whose_home_only_a_former_build_could_work_out` and `the_retry_of_such_a_call_gets_its_first_result`.
+
+Three other ways were thought through, and not built.
+- **Running such an event at its target** would apply a retry twice if an earlier checkout has its record at the home.
+- **Denying calls that are later than the build's last run** rests on gossip and clocks, and gives no retry its result.
+- **Looking at every address in the call** would let one call of a player's take a commit on many shards.
+
+The wait remains where the schema does not show the way, as the README lists. `a_call_whose_home_is_a_renamed_member_is_denied_once_no_node_has_its_event` is expected to fail. A schema has only stored names, so if two members have swapped
+theirs, a build without the event looks at the wrong address, as it did before.

@@ -4,10 +4,9 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use loom_protocol::schema::{Build, Kind};
-use loom_protocol::{ARGUMENT_DEPTH, Call, CallError, ErrorCode, Path};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
+use loom_protocol::{Call, CallError, ErrorCode, Path};
 
+use super::homes::{Home, Way};
 use super::{Builds, kind_of};
 use crate::limits::PATH_BYTES;
 use crate::message::Purpose;
@@ -19,18 +18,22 @@ pub(super) struct Events(BTreeMap<String, BTreeMap<String, ForeignEvent>>);
 struct ForeignEvent {
     /// Whether this build has it at all.
     is_known: bool,
-    /// The expression that names the home where its retry records are.
-    home: Option<String>,
-    /// Whether that is the name of an address that each call must pass.
-    is_home_an_argument: bool,
+    /// How each of those builds finds the home where its retry records are, if that can be told. Empty if they are at its target.
+    ways: Vec<Option<Way>>,
 }
 
 impl ForeignEvent {
-    /// Whether another build may have applied the call at a home that this one can't work out.
-    fn hides_home(&self, call: &Call) -> bool {
-        let Some(expression) = &self.home else { return false };
-        let is_malformed = || self.is_home_an_argument && matches!(arguments_of(call), Some(Argument::Struct(_)));
-        address_in(call, expression).is_none() && !is_malformed()
+    /// Where the call's record is, if any of those builds has applied it. [`Home::Absent`] leaves only its target.
+    fn home(&self, call: &Call) -> Home {
+        let mut found = Home::Absent;
+        for way in &self.ways {
+            match way.as_ref().map_or(Home::Hidden, |way| way.follow(call)) {
+                Home::Absent => {}
+                Home::Hidden => found = Home::Hidden,
+                home @ Home::At(_) => return home,
+            }
+        }
+        found
     }
 }
 
@@ -43,11 +46,11 @@ impl Events {
                 let event = kind.and_then(|kind| kind.event(name));
                 let takes_more = kind.is_some_and(|kind| kind.unread_in_method(other, name).is_some());
                 if takes_more || event.is_none_or(|event| event.home != theirs.home) {
-                    let home = theirs.home.clone().filter(|_| !other.runs_at_target(name, remembered));
-                    let is_home_an_argument = other.is_home_an_argument(name);
-                    let foreign = ForeignEvent { is_known: event.is_some(), home, is_home_an_argument };
+                    let home = theirs.home.as_ref().filter(|_| !other.runs_at_target(name, remembered));
+                    let foreign = ForeignEvent { is_known: event.is_some(), ways: Vec::new() };
                     let of_name = events.0.entry(name.clone()).or_default();
-                    of_name.entry(other.name.clone()).or_insert(foreign);
+                    let ways = &mut of_name.entry(other.name.clone()).or_insert(foreign).ways;
+                    ways.extend(home.map(|home| Way::of(other, theirs, home)));
                 }
             }
         }
@@ -71,12 +74,12 @@ impl Builds {
         let event = self.foreign_event(call);
         let is_known = event.is_none_or(|event| event.is_known);
         match verdict {
-            Ok(home) if is_known => Ok((Purpose::Event, home.filter(|_| event.is_none_or(|it| it.home.is_some())))),
+            Ok(home) if is_known => Ok((Purpose::Event, home.filter(|_| event.is_none_or(|it| !it.ways.is_empty())))),
             Err(error) if is_known && !is_denial(&error) => Err(error),
             // No shard can look there, and no build can have applied anything there.
             _ if call.to.as_str().len() > PATH_BYTES => verdict.map(|_| (Purpose::Event, None)),
             _ => {
-                let named = event.and_then(|event| address_in(call, event.home.as_ref()?));
+                let named = if let Some(Home::At(home)) = event.map(|it| it.home(call)) { Some(home) } else { None };
                 let is_home =
                     |home: &Path| home.as_str().len() <= PATH_BYTES && *home != call.to && call.to.contains(home);
                 Ok((Purpose::Unadmitted, named.filter(is_home)))
@@ -92,7 +95,7 @@ impl Builds {
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Option<CallError> {
         let verdict = guarded(admit);
-        let is_home_unknown = || self.foreign_event(call).is_some_and(|event| event.hides_home(call));
+        let is_home_unknown = || self.foreign_event(call).is_some_and(|event| event.home(call) == Home::Hidden);
         match self.admit(call, || verdict.clone()) {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
             Ok((_, wanted)) if wanted.as_ref() != home || is_home_unknown() => {
@@ -129,30 +132,4 @@ pub fn is_denial(error: &CallError) -> bool {
 fn guarded(admit: impl FnOnce() -> Result<Option<Path>, CallError>) -> Result<Option<Path>, CallError> {
     catch_unwind(AssertUnwindSafe(admit))
         .unwrap_or_else(|_| Err(CallError::new(ErrorCode::Forbidden, "the event's access rule panicked")))
-}
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Argument {
-    Address(Path),
-    Struct(BTreeMap<String, Argument>),
-    Other(IgnoredAny),
-}
-
-fn arguments_of(call: &Call) -> Option<Argument> {
-    if call.args.is_deeper_than(ARGUMENT_DEPTH) { None } else { call.args.to_value().ok() }
-}
-
-/// The address that `expression` names, if that is an argument or a member of one.
-fn address_in(call: &Call, expression: &str) -> Option<Path> {
-    let arguments = arguments_of(call)?;
-    let member = |name: &str| name.trim().trim_start_matches("r#").to_owned();
-    let named = expression.split('.').try_fold(arguments, |outer, name| match outer {
-        Argument::Struct(mut members) => members.remove(&member(name)),
-        _ => None,
-    });
-    match named? {
-        Argument::Address(address) => Some(address),
-        _ => None,
-    }
 }

@@ -42,13 +42,6 @@ impl Kind {
         kinds.into_iter().any(|kind| kind.name == self.name && kind.event(event).is_some_and(|it| it.home.is_none()))
     }
 
-    /// Whether the event's home is simply an address that each call must pass.
-    pub fn is_home_an_argument(&self, event: &str) -> bool {
-        let argument = || self.arguments(event)?.get(self.event(event)?.home.as_ref()?).filter(|it| it.required);
-        let value = argument().map(|it| resolve(&it.value, &self.types));
-        matches!(value, Some(Type::Text { form: Some(form), .. }) if form.ends_with("-address"))
-    }
-
     /// If a build with `other` may pass something to `method` that a build with this kind does not read whole, all the arguments
     /// and members of structs that it may pass. Those that it has given up do not count.
     pub fn unread_in_method<'a>(&self, other: &'a Self, method: &str) -> Option<Vec<MemberOf<'a>>> {

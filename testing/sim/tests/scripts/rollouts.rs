@@ -11,7 +11,8 @@ use serde_json::{Value, json};
 use crate::belfry::{BELL, Belfry, NORTH};
 use crate::stage::{Verdict, committed, ms, path, stamp};
 
-/// Declares what all builds have: a town of towers, whose root is the `Town` in scope. Given a description, it adds `ring` and `peal`.
+/// Declares what all builds have: a town of towers, whose root is the `Town` in scope. Given a description, it adds the events that
+/// have a bell for their home.
 macro_rules! towers {
     ($($ring:literal)?) => {
         #[loom::context(owner = Tower)]
@@ -56,8 +57,34 @@ macro_rules! towers {
                 fn peal(cx: &Cx<Self>, bells: Vec<Address<Bell>>) -> bool {
                     cx.owned(&bells[0]).is_some()
                 }
+
+                #[event(home = tune.all_bells[1].0)]
+                fn chime(cx: &Cx<Self>, #[args] tune: Tune) -> bool {
+                    cx.owned(&tune.all_bells[1].0).is_some()
+                }
+
+                #[event(home = toll.bell)]
+                fn toll(cx: &Cx<Self>, toll: Toll) -> bool {
+                    cx.owned(&toll.bell).is_some()
+                }
             )?
         }
+
+        $(
+            #[doc = $ring]
+            #[loom::data]
+            #[serde(rename_all = "camelCase")]
+            struct Tune {
+                #[serde(alias = "bells")]
+                all_bells: Vec<(Address<Bell>, u8)>,
+            }
+
+            #[loom::data]
+            struct Toll {
+                #[serde(rename = "of")]
+                bell: Address<Bell>,
+            }
+        )?
     };
 }
 
@@ -682,8 +709,47 @@ fn a_call_that_lacks_its_home_is_denied_though_a_former_build_had_its_event() ->
 }
 
 #[test]
+fn so_is_one_whose_home_only_a_former_build_could_work_out() -> Verdict {
+    let all_args = [json!({ "bells": [BELL] }), json!({"bells": []}), json!({"bells": 5}), json!({}), Value::Null];
+    assert_eq!(after_turning_back("peal", &all_args)?, [ErrorCode::UnknownEvent; 5]);
+    let all_args = [json!({"allBells": [[BELL, 1], [BELL, 2]]}), json!({"allBells": [[BELL, 1]]}), json!({})];
+    assert_eq!(after_turning_back("chime", &all_args)?, [ErrorCode::UnknownEvent; 3]);
+    Ok(())
+}
+
+/// The first outcome of a call whose home is on a shard of its own, and that of its retry once the deploy has been turned back.
+fn retried_after_turning_back(event: &str, args: Value) -> Result<[Outcome; 2], Violation> {
+    let mut stage = stage(1)?;
+    roll::<second::Town>(&mut stage, &[0, 1, 2])?;
+    let hang = call(&stage, "hang", (NORTH, "hang", json!({"bell": "great"})));
+    assert!(committed(&send(&mut stage, 1, &hang)?));
+    stage.place(&path(BELL), 0)?;
+    let call = call(&stage, "a", (NORTH, event, args));
+    let first = send(&mut stage, 0, &call)?;
+    assert!(committed(&first), "{first:?}");
+    roll::<first::Town>(&mut stage, &[0, 1, 2])?;
+    Ok([first, send(&mut stage, 1, &call)?])
+}
+
+#[test]
+fn the_retry_of_such_a_call_gets_its_first_result() -> Verdict {
+    let other = format!("{NORTH}/bell:small");
+    let tune = json!([[other, 1], [BELL, 2]]);
+    for (event, args) in [("peal", json!({ "bells": [BELL, other] })), ("chime", json!({ "allBells": tune }))] {
+        let [first, retry] = retried_after_turning_back(event, args)?;
+        assert_eq!(retry, first);
+    }
+    // No schema shows where these have their homes.
+    for (event, args) in [("chime", json!({ "bells": tune })), ("toll", json!({"toll": {"of": BELL}}))] {
+        let [first, retry] = retried_after_turning_back(event, args)?;
+        assert!(retry == first || matches!(&retry, Outcome::Error(error) if error.code.is_retryable()), "{retry:?}");
+    }
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "gateway-6")]
-fn so_is_one_whose_home_only_a_former_build_could_work_out() {
-    let codes = after_turning_back("peal", &[json!({ "bells": [BELL] })]).unwrap();
+fn a_call_whose_home_is_a_renamed_member_is_denied_once_no_node_has_its_event() {
+    let codes = after_turning_back("toll", &[json!({"toll": {"of": BELL}})]).unwrap();
     assert!(codes == [ErrorCode::UnknownEvent], "gateway-6: a call of an event that no node has got {codes:?}");
 }

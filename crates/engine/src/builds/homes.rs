@@ -1,0 +1,147 @@
+//! Works out a call's home for another build, from the expression and the arguments' types in its stored schema.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use loom_protocol::schema::{Kind, Method, Type};
+use loom_protocol::{ARGUMENT_DEPTH, Call, Path};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+
+/// Where one build's event has its home among a call's arguments.
+pub(super) struct Way {
+    steps: Vec<Step>,
+    /// Whether the schema shows an address there, so that the build reads nothing else.
+    ends_at_address: bool,
+}
+
+enum Step {
+    Member { key: String, required: Required },
+    Item(usize),
+}
+
+/// Whether the build refuses a call that lacks a member.
+enum Required {
+    Always,
+    /// Unless it has a key besides these, which may be an alias.
+    Among(BTreeSet<String>),
+    Perhaps,
+}
+
+/// What another build makes of a call.
+#[derive(PartialEq, Eq)]
+pub(super) enum Home {
+    At(Path),
+    /// It finds no home, and so can't have applied it.
+    Absent,
+    /// There is no telling.
+    Hidden,
+}
+
+impl Way {
+    /// None if the schema does not show where `expression` leads, as when an earlier release has let it call a function.
+    pub(super) fn of(kind: &Kind, method: &Method, expression: &str) -> Option<Self> {
+        // The expression then starts with the name of the `#[args]` parameter, which no call has.
+        let is_whole = matches!(method.arguments, Type::Named(_));
+        let (mut steps, mut value) = (Vec::new(), &method.arguments);
+        for part in expression.split(['.', '[']).skip(is_whole.into()) {
+            let (part, is_index) = part.strip_suffix(']').map_or((part, false), |index| (index, true));
+            let step;
+            (step, value) = match (part.parse(), value) {
+                // A type that has a name may have an order of its own.
+                (Ok(index), Type::List { item, is_set: false, .. }) if is_index => (Step::Item(index), &**item),
+                (Ok(index), Type::Tuple(parts)) if !is_index => (Step::Item(index), parts.get(index)?),
+                (Ok(_), _) => return None,
+                (Err(_), _) => {
+                    let name = part.trim_start_matches("r#");
+                    if is_index || !name.chars().all(|it| it.is_alphanumeric() || it == '_') {
+                        return None;
+                    }
+                    Step::to_member(name, resolve(value, kind), !is_whole && steps.is_empty())
+                }
+            };
+            steps.push(step);
+        }
+        let form = if let Type::Text { form, .. } = resolve(value, kind) { form.as_deref() } else { None };
+        Some(Self { steps, ends_at_address: form.is_some_and(|form| form.ends_with("-address")) })
+    }
+
+    pub(super) fn follow(&self, call: &Call) -> Home {
+        let Some(mut value) = arguments_of(call) else { return Home::Hidden };
+        let absent_if = |is_sure| if is_sure && self.ends_at_address { Home::Absent } else { Home::Hidden };
+        for step in &self.steps {
+            value = match (step, value) {
+                (Step::Member { key, required }, Argument::Struct(mut members)) => match members.remove(key) {
+                    Some(member) => member,
+                    None => return absent_if(required.is_missed_in(&members)),
+                },
+                (Step::Member { required, .. }, Argument::Address(_) | Argument::Scalar(_)) => {
+                    return absent_if(required.is_missed_in(&BTreeMap::new()));
+                }
+                // A struct's members can be given by their positions, which the schema does not have.
+                (Step::Member { .. }, _) => return Home::Hidden,
+                (&Step::Item(index), Argument::List(mut items)) if index < items.len() => items.swap_remove(index),
+                (Step::Item(_), _) => return absent_if(true),
+            };
+        }
+        if let Argument::Address(address) = value { Home::At(address) } else { absent_if(true) }
+    }
+}
+
+impl Step {
+    /// The step to the member of `outer` that has this name in the source, and that member's type.
+    fn to_member<'a>(name: &str, outer: &'a Type, is_argument: bool) -> (Self, &'a Type) {
+        let undescribed = || (Self::Member { key: name.to_owned(), required: Required::Perhaps }, &Type::Any);
+        let Type::Struct(members) = outer else { return undescribed() };
+        // `rename_all` changes no more than this takes away.
+        let plain = |name: &str| name.replace(['_', '-'], "").to_lowercase();
+        let mut alike = members.iter().filter(|(key, _)| plain(key) == plain(name));
+        let only = alike.next().filter(|_| alike.next().is_none());
+        let Some((key, member)) = members.get_key_value(name).or(only) else { return undescribed() };
+        let required = match member.required {
+            true if is_argument => Required::Always,
+            true => Required::Among(members.keys().cloned().collect()),
+            false => Required::Perhaps,
+        };
+        (Self::Member { key: key.clone(), required }, &member.value)
+    }
+}
+
+impl Required {
+    fn is_missed_in(&self, others: &BTreeMap<String, Argument>) -> bool {
+        match self {
+            Self::Always => true,
+            Self::Among(keys) => others.keys().all(|key| keys.contains(key)),
+            Self::Perhaps => false,
+        }
+    }
+}
+
+fn resolve<'a>(named: &'a Type, kind: &'a Kind) -> &'a Type {
+    if let Type::Named(name) = named { kind.types.get(name).unwrap_or(&Type::Any) } else { named }
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Argument {
+    Address(Path),
+    Struct(BTreeMap<String, Argument>),
+    List(Vec<Argument>),
+    Scalar(#[expect(dead_code, reason = "only its form counts")] Option<Scalar>),
+    Other(IgnoredAny),
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+#[expect(dead_code, reason = "only its form counts")]
+enum Scalar {
+    Bool(bool),
+    Number(f64),
+    Text(String),
+}
+
+fn arguments_of(call: &Call) -> Option<Argument> {
+    if call.args.bytes.is_empty() {
+        return Some(Argument::Struct(BTreeMap::new()));
+    }
+    if call.args.is_deeper_than(ARGUMENT_DEPTH) { None } else { call.args.to_value().ok() }
+}
