@@ -21,7 +21,7 @@ The tests of restore-2 and restore-3 now pass. The first marks its parts as the 
 Five more events for a subtree's restore, and one more look for a cell in each call. A client that calls into an unfinished restore waits until an operator resumes it. There is one more cell of an address, which no backup has.
 
 ## What remains
-An owner's event is still not held back. A garbled record that is split between parts, so of over 64 KiB, is still found only by the import, as `so_is_one_that_is_split_between_parts` shows.
+An owner's event is still not held back.
 
 ## A second opinion
 - **`--resume` beside a first command that was only paused destroyed data.** That one's later parts overwrote what events had confirmed since, and left the tail of a long value in place of the whole. Each run now has a number.
@@ -76,3 +76,11 @@ This costs one more note for each restore, a read for each name and owner, and a
 The pause at the import did not fail when the first command's parts were let in, since they were the same as the later restore's. `one_that_was_paused_at_its_parts_loads_none_after_a_later_restore_was_resumed` does.
 The only older test that changed, `nor_does_one_of_the_root`, lost its mark as expected to fail and kept its assertion. A player who calls `loom.restore.supersede` is `forbidden`, which `testing/system/tests/client.rs` now checks.
 By reading, f884216 left neither notes nor runs, and the events still take the arguments of its command.
+
+## Records that are split between parts
+A garbled record of over 64 KiB was still found only by the import (restore-3), since the vetting stores nothing and so never had it whole. But only a record's key, its first bytes and its length decide whether it can be read.
+The vetting now hands the command the first 128 bytes and the length of a value that a part leaves unfinished, gets them back with the next part, and at the last reads them as the import will. It refuses split floors, which no backup has.
+
+`so_is_one_that_is_split_between_parts` was expected to fail, and passes. `so_is_a_long_one_that_lacks_a_stretch_though_it_is_sound_with_all` is new.
+
+It changes `unfinished` and `continued` of `loom.restore.vet`, so a backup with a long value needs a command and nodes that both have this change. Backups are as they were.

@@ -301,8 +301,25 @@ pub struct Vetted {
     pub elsewhere: Vec<usize>,
     /// The paths that have forwarding addresses. They should sleep and be woken last, since those age only from then on.
     pub forwarding: Vec<Path>,
-    /// The paths whose parts end within a long value. See [`Vet::continued`].
-    pub unfinished: Vec<Path>,
+    /// The long values within which parts end. See [`Vet::continued`].
+    pub unfinished: Vec<Unfinished>,
+}
+
+/// What [`VET`] needs to know of a long value's earlier stretches when it meets the last.
+///
+/// ```
+/// # fn example(value: loom_protocol::backup::Unfinished) {
+/// println!("{} bytes of a value of {} have been vetted.", value.length, value.context);
+/// # }
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Unfinished {
+    /// Whose value it is.
+    pub context: Path,
+    /// Its first bytes.
+    pub start: ByteBuf,
+    /// How many bytes it has had so far.
+    pub length: usize,
 }
 
 /// Asks whether parts can be stored.
@@ -323,9 +340,9 @@ pub struct Vet {
     /// The same for all parts of a restore.
     #[serde(default)]
     pub restore: Restore,
-    /// The paths whose previous parts were [`Vetted::unfinished`].
+    /// The values that previous parts have left [`Vetted::unfinished`].
     #[serde(default)]
-    pub continued: Vec<Path>,
+    pub continued: Vec<Unfinished>,
     /// An interrupted run of this restore may have stored some of them. What it has left of a long value is dropped.
     #[serde(default)]
     pub resumes: bool,

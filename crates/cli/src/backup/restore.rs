@@ -12,7 +12,7 @@ use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Encoding, Error, Path, Session};
 use loom_protocol::backup::{
-    self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Stage, Step, Vet, Vetted,
+    self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Stage, Step, Unfinished, Vet, Vetted,
 };
 use loom_protocol::schema::{Build, Kind, Remembered, explain};
 use serde::de::IgnoredAny;
@@ -209,7 +209,7 @@ impl Loader<'_> {
             !extent.is_whole() && path.last().and_then(|(kind, _)| build.kind(kind)).is_some_and(|kind| kind.unique)
         };
         let (mut reader, mut findings) = (self.read_again(&bar)?, Findings::default());
-        let mut continued = Vec::new();
+        let mut continued: Vec<Unfinished> = Vec::new();
         while let Some(parts) = reader.chunk()? {
             let contexts = parts.iter().filter(|part| part.exists).map(|part| part.context.clone());
             findings.unique.extend(contexts.filter(needs_name));
@@ -221,7 +221,7 @@ impl Loader<'_> {
                 let ask = async || call::<Vetted>(session, &vet.parts[0].context, backup::VET, &vet).await;
                 let Vetted { elsewhere, forwarding, unfinished } = once_settled(ask).await?;
                 for (_, part) in vet.parts.iter().enumerate().filter(|(position, _)| !elsewhere.contains(position)) {
-                    continued.retain(|path| *path != part.context);
+                    continued.retain(|value| value.context != part.context);
                 }
                 continued.extend(unfinished);
                 findings.forwarding.extend(forwarding);

@@ -643,7 +643,6 @@ fn a_garbled_retry_record_is_found_before_anything_is_written() {
 }
 
 #[test]
-#[should_panic(expected = "restore-3")]
 fn so_is_one_that_is_split_between_parts() {
     let mut world = World::new("restorer");
     let stretch = |is_last: bool| [sized(b"\x10garbled"), sized(&[0xff]), vec![is_last.into()]].concat();
@@ -660,6 +659,29 @@ fn so_is_one_that_is_split_between_parts() {
     world.import("/", &parts[..1]);
     assert!(world.call::<IgnoredAny>("/", backup::IMPORT, import_of("/", &parts[1..])).is_err());
     assert!(vetted.is_err(), "restore-3: only the import finds it");
+}
+
+#[test]
+fn so_is_a_long_one_that_lacks_a_stretch_though_it_is_sound_with_all() {
+    // A record in a cell of its own, whose header says that 400 bytes follow.
+    let key = [&b"\x10..s\xfbc\xff"[..], &1_u64.to_be_bytes()].concat();
+    let record = [&[1, 1, 1, 3, 1][..], &(400_u16 << 2 | 2).to_le_bytes(), &[0; 400]].concat();
+    let stretch = |bytes: &[u8], is_last: bool| {
+        let cells = [sized(&key), sized(bytes), vec![is_last.into()]].concat();
+        Part { exists: false, cells: cells.into(), ..part("/town:a", &[]) }
+    };
+    let (start, end) = (stretch(&record[..6], false), stretch(&record[200..], true));
+    for (middle, is_sound) in [(&record[6..200], true), (&record[6..199], false)] {
+        let parts = [start.clone(), stretch(middle, false), end.clone()];
+        let mut world = World::new("restorer");
+        let vetted = parts.iter().try_fold(Vec::new(), |continued, part| {
+            let (stamp, restore) = Default::default();
+            let vet = Vet { stamp, parts: vec![part.clone()], restore, continued, resumes: false };
+            world.call::<Vetted>("/", backup::VET, vet).map(|vetted| vetted.unfinished)
+        });
+        let imported = world.call::<IgnoredAny>("/", backup::IMPORT, import_of("/", &parts));
+        assert_eq!([vetted.is_ok(), imported.is_ok()], [is_sound; 2]);
+    }
 }
 
 /// Ada changes town between the two backups.
