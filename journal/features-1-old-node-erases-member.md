@@ -127,7 +127,7 @@ Names misled the check in three ways, and each lost a confirmed member. `runtime
 **It costs availability for a struct that is not `#[loom::data]`,** since nothing tells its keys. If its new member is in use, an old node's `update` now waits for the new build, as a `set` does. A `#[loom::data]` member with quite another name
 no longer waits. An old node's scan of an affected value now keeps an entry for each key. An application with the refused options must swap the two names and raise its `version`. No format has changed.
 
-**What remains** was found by reading. A schema has no aliases, so an old node can't tell a client's alias for a new member from a name of no build, which it must ignore. And in a type that is not `#[loom::data]`, a member that is written under
+**What remains.** A schema has no aliases, so an old node can't tell a client's alias for a new member from a name of no build, which it must ignore. That has a test that is expected to fail. And in a type that is not `#[loom::data]`, a member that is written under
 its alias alone is still missed by the check of a deploy, in what a child returns, and when a copy is recognised by its required members. Both need a stored schema with more names.
 
 The refusal when no new node is up was looked at again, and stays. The old build can't know what the new one would have done, so any outcome but a refusal may be wrong.

@@ -89,4 +89,4 @@ Three other ways were thought through, and not built.
 - **Looking at every address in the call** would let one call of a player's take a commit on many shards.
 
 The wait remains where the schema does not show the way, as the README lists. `a_call_whose_home_is_a_renamed_member_is_denied_once_no_node_has_its_event` is expected to fail. A schema has only stored names, so if two members have swapped
-theirs, a build without the event looks at the wrong address, as it did before.
+theirs, a build without the event looks at the wrong address, as it did before. `a_retry_is_not_denied_though_another_member_is_stored_under_the_name_of_its_home` shows that, and is expected to fail too.

@@ -237,3 +237,14 @@ fn a_name_that_only_an_earlier_version_wrote_holds_nothing_up() {
     let camp = camp.upgrade::<old::Camp>().upgrade::<new::Camp>().force_upgrade::<old::Camp>();
     camp.call("/", "fill", json!({"hero": {"coins": 2, "pet": {}}})).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "features-1")]
+fn a_call_is_not_confirmed_without_a_new_member_that_its_client_spells_by_an_alias() {
+    with_pet!(old, (version = 1), [], { pet: Pet },);
+    with_pet!(new, (version = 1), [], { pet: Pet, #[serde(default, alias = "jewels")] gems: u8 },);
+
+    let camp = Sandbox::<new::Camp>::new().force_upgrade::<old::Camp>();
+    let outcome = camp.call("/", "fill", json!({"hero": {"coins": 1, "pet": {}, "jewels": 5}}));
+    assert!(outcome.is_err(), "features-1: a build that knows of no gems has confirmed the call");
+}

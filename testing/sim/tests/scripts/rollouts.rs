@@ -63,6 +63,11 @@ macro_rules! towers {
                     cx.owned(&tune.all_bells[1].0).is_some()
                 }
 
+                #[event(home = echo.from)]
+                fn echo(cx: &Cx<Self>, echo: Echo) -> bool {
+                    cx.owned(&echo.from).is_some()
+                }
+
                 #[event(home = toll.bell)]
                 fn toll(cx: &Cx<Self>, toll: Toll) -> bool {
                     cx.owned(&toll.bell).is_some()
@@ -83,6 +88,14 @@ macro_rules! towers {
             struct Toll {
                 #[serde(rename = "of")]
                 bell: Address<Bell>,
+            }
+
+            #[loom::data]
+            struct Echo {
+                #[serde(rename = "to")]
+                from: Address<Bell>,
+                #[serde(rename = "from")]
+                to: Address<Bell>,
             }
         )?
     };
@@ -720,14 +733,14 @@ fn so_is_one_whose_home_only_a_former_build_could_work_out() -> Verdict {
 /// The first outcome of a call whose home is on a shard of its own, and that of its retry once the deploy has been turned back.
 fn retried_after_turning_back(event: &str, args: Value) -> Result<[Outcome; 2], Violation> {
     let mut stage = stage(1)?;
-    roll::<second::Town>(&mut stage, &[0, 1, 2])?;
+    roll::<second::Town>(&mut stage, &[2])?;
     let hang = call(&stage, "hang", (NORTH, "hang", json!({"bell": "great"})));
     assert!(committed(&send(&mut stage, 1, &hang)?));
-    stage.place(&path(BELL), 0)?;
+    stage.place(&path(BELL), 2)?;
     let call = call(&stage, "a", (NORTH, event, args));
-    let first = send(&mut stage, 0, &call)?;
+    let first = send(&mut stage, 2, &call)?;
     assert!(committed(&first), "{first:?}");
-    roll::<first::Town>(&mut stage, &[0, 1, 2])?;
+    roll::<first::Town>(&mut stage, &[2])?;
     Ok([first, send(&mut stage, 1, &call)?])
 }
 
@@ -752,4 +765,13 @@ fn the_retry_of_such_a_call_gets_its_first_result() -> Verdict {
 fn a_call_whose_home_is_a_renamed_member_is_denied_once_no_node_has_its_event() {
     let codes = after_turning_back("toll", &[json!({"toll": {"of": BELL}})]).unwrap();
     assert!(codes == [ErrorCode::UnknownEvent], "gateway-6: a call of an event that no node has got {codes:?}");
+}
+
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn a_retry_is_not_denied_though_another_member_is_stored_under_the_name_of_its_home() {
+    let args = json!({"echo": {"to": BELL, "from": format!("{NORTH}/bell:small")}});
+    let [first, retry] = retried_after_turning_back("echo", args).unwrap();
+    let is_retryable = matches!(&retry, Outcome::Error(error) if error.code.is_retryable());
+    assert!(retry == first || is_retryable, "gateway-6: the retry of an applied call got {retry:?}");
 }
