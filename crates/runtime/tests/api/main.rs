@@ -15,6 +15,7 @@ mod lossy;
 mod nesting;
 mod old_gateways;
 mod placement;
+mod renamed_members;
 mod restores;
 mod rollouts;
 mod round_trips;
