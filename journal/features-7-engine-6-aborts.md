@@ -37,10 +37,10 @@ and `engine_destructor` its result.
 - **Availability.** If memory is short and allocations fail, the call that is running is blamed, though it may have asked for little. It is rejected, and changes nothing.
 
 ## What remains
-- An allocation that succeeds, and fills the machine within the handler limit, gets the process killed. That can't be told from any other kill. A watchdog that looked at the process's size
-  would have to guess which lane grew, and would lose the race on a small machine.
-- Access rules, and threads and Tokio tasks that the application spawns, are not watched.
-- A quarantine is for one call and one retry window. To quarantine a method for all its contexts would let one player's input stop everybody's ticks.
+- A kill that comes before the watchdog has seen the memory run low can't be told from any other kill. `a_handler_that_gets_its_node_killed_at_once_does_so_only_once` is expected to fail.
+- Threads and Tokio tasks that the application spawns are not watched. Access rules and a view's code are watched only for aborts.
+- A quarantine is for one call. To quarantine a method for all its contexts would let one player's input stop everybody's ticks.
+- A node that joins or is started anew knows of no ban, and stops once if it gets to run the culprit.
 - A destructor still aborts if it panics on a made-up value, if its result's type refuses one, or if it fails in a way that is not a total, as with too long a key. That stops one node, by the first fix.
 
 ## A second opinion
@@ -59,7 +59,22 @@ The cost is one more idle thread or a few, and a line in the log that can be los
 By reading, no call that has committed is rejected, since its record is looked up before its quarantine. A SIGABRT from another process blames nobody. The signal's handler takes no lock. An overflow within
 an allocator that takes locks can still hold up the watchdog, and the process then ends after 10 s with no call blamed. The tests that count stops need the watchdog to be quicker than an election, as the older test of a hang does.
 
-Three of the remainders are now expected failures in `handlers.rs`: a handler that gets its node killed, an access rule that overflows, and a timer that stops its node again. To watch access rules would take a copy of every call
-at its gateway, and a quarantine there. That was not tried.
-
 Those five changes were read once more, and not run. No fault was found: a destructor's refusal never replaces the interrupt that is under way, and the quarantine is saved before any wait for the log.
+
+## Access rules, views, timers that come again, and memory
+An overflow in an access rule or in a view's code blamed nothing, so each node that a client tried ended. A timer's quarantine lapsed, so it stopped a node after each retry window. A handler that filled the memory was killed with its node.
+
+- **Rules and views are watched** (`node/src/guarded.rs`). Nothing is copied. The thread leaves a pointer to the input, and the signal's handler hashes that. A poisoned rule forbids, like one that panics.
+  A poisoned value counts as unreadable and not as hidden, since a failed allocation may blame a good value, and a mirror must be exact.
+- **Bans** (`node/src/quarantines.rs`). What has no client, and so stays, is banned at its first abort. After a hang or a shortage of memory it gets one more try, since it may only have been slow. A ban lasts until the node is started
+  from outside, so both a deploy and a restart lift it. It names its program by length and checksum, or in a rollout an old node would ban a timer on the nodes that have the fix.
+- **Memory.** A handler is poisoned if under a quarter of the memory is left, and less than the process has taken since the watchdog first saw that run. Of several, it is the one whose thread has had most page faults.
+
+To use such a timer up, as after a panic, would be simpler, but would lose a good one for a wrong blame.
+
+**Tests,** all in `handlers.rs` and on real processes: `an_access_rule_that_overflows_its_stack_ends_its_node_only_once`, `a_view_whose_code_overflows_its_stack_…`, the three named `a_timer_that_…`, and
+`a_handler_that_is_using_up_the_memory_…`. The first no longer waits for the process to end, since it now restarts itself. It counts the overflows, and also demands the refusal at every node.
+The last sets its limit with `ulimit -m`, and no test has the kernel do the killing.
+
+**Cost.** The peer protocol is version 8, for one new greeting, which version 7 hangs up on. Nothing new is stored. While anything is poisoned, each call is hashed at its gateway, and while anything is banned, so is each timer,
+follow-up and rendered value. That was not measured. A timer that was blamed wrongly waits for an operator, whom `LoomWorkPostponed` tells. A good handler that takes over half of the memory that is left on a full node is rejected.

@@ -140,9 +140,23 @@ impl CallIdentity<'_> {
     }
 }
 
+/// The fingerprint of other code of the application's than a handler, from all that it is given. No call has the same.
+pub fn fingerprint_of<'a>(parts: impl Iterator<Item = &'a [u8]>) -> u64 {
+    // No method's name begins so.
+    let mut hash = Sha256::new_with_prefix([0xff]);
+    for part in parts {
+        hash.update((part.len() as u64).to_le_bytes());
+        hash.update(part);
+    }
+    shorten(hash)
+}
+
 fn shorten(hash: Sha256) -> u64 {
     u64::from_le_bytes(*hash.finalize().first_chunk().expect("a digest is longer than that"))
 }
+
+/// How many [bans](crate::Engine::handle_bans) are kept. The oldest are forgotten first.
+pub const MAX_BANS: usize = 1024;
 
 /// What a watchdog concluded about a call's fingerprint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! Keeps the application's code from aborting the process before the watchdog has named it.
 //!
 //! A stack overflow, a failed allocation and a panic that can't unwind all end in `abort`, which raises SIGABRT on the
-//! thread that is at fault. If that thread is in a handler or in a try of a task, the signal's handler notes this and
+//! thread that is at fault. If that thread is in a handler, a try of a task or other [`Code`], the signal's handler notes this and
 //! sleeps. The watchdog then poisons the culprit and restarts the node. Nothing is inferred from the end of a process, so
 //! a kill or a loss of power blames no call. Nor does a SIGABRT from outside.
 
@@ -11,8 +11,8 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::num::NonZeroU64;
 use std::ptr::null_mut;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use loom_engine::HandlerProbe;
@@ -28,12 +28,49 @@ const LONGEST_HOLD: Duration = Duration::from_secs(10);
 /// The fingerprint of a task whose try has aborted, or zero.
 static ABORTED_TASK: AtomicU64 = AtomicU64::new(0);
 
+static ABORTED_CODE: OnceLock<AbortedCode> = OnceLock::new();
+
+/// A run of an access rule, or of a view's code for one cell.
+pub(crate) struct Code<'a> {
+    pub(crate) is_view: bool,
+    /// What the rule is for, or the cell's field.
+    pub(crate) name: &'a str,
+    pub(crate) input: [&'a [u8]; 4],
+}
+
+impl Code<'_> {
+    pub(crate) fn fingerprint(&self) -> u64 {
+        loom_engine::fingerprint_of([&[self.is_view.into()], self.name.as_bytes()].into_iter().chain(self.input))
+    }
+}
+
+/// What the signal's handler has noted of a [`Code`].
+pub(crate) struct AbortedCode {
+    pub(crate) fingerprint: u64,
+    pub(crate) is_view: bool,
+    /// Cut off, or filled up with spaces.
+    name: [u8; 64],
+}
+
+impl AbortedCode {
+    fn of(code: &Code<'_>) -> Self {
+        let name = std::array::from_fn(|at| code.name.as_bytes().get(at).copied().unwrap_or(b' '));
+        Self { fingerprint: code.fingerprint(), is_view: code.is_view, name }
+    }
+
+    pub(crate) fn name(&self) -> String {
+        String::from_utf8_lossy(self.name.trim_ascii_end()).into()
+    }
+}
+
 /// What a thread runs of the application's code.
 #[derive(Clone, Copy)]
 enum Work {
     Nothing,
     Handlers(&'static HandlerProbe),
     Task(u64),
+    /// It is not copied, since hardly any is ever asked for.
+    Code(*const Code<'static>),
 }
 
 thread_local! {
@@ -62,6 +99,18 @@ pub(crate) fn watch_handlers(probe: Arc<HandlerProbe>) {
 
 /// Runs a part of a try of the task with this fingerprint.
 pub(crate) fn watch_task<R>(fingerprint: u64, part: impl FnOnce() -> R) -> R {
+    SIGNAL_STACK.with(|_| ());
+    watch(Work::Task(fingerprint), part)
+}
+
+/// Runs `code` on a thread that [runs handlers](watch_handlers).
+#[inline]
+pub(crate) fn watch_code<R>(code: &Code<'_>, run: impl FnOnce() -> R) -> R {
+    watch(Work::Code(std::ptr::from_ref(code).cast()), run)
+}
+
+#[inline]
+fn watch<R>(work: Work, part: impl FnOnce() -> R) -> R {
     struct Restore(Work);
 
     impl Drop for Restore {
@@ -70,9 +119,12 @@ pub(crate) fn watch_task<R>(fingerprint: u64, part: impl FnOnce() -> R) -> R {
         }
     }
 
-    SIGNAL_STACK.with(|_| ());
-    let _earlier = Restore(WORK.replace(Work::Task(fingerprint)));
+    let _earlier = Restore(WORK.replace(work));
     part()
+}
+
+pub(crate) fn aborted_code() -> Option<&'static AbortedCode> {
+    ABORTED_CODE.get()
 }
 
 /// The fingerprint of a task whose try has aborted, if any has.
@@ -80,7 +132,7 @@ pub(crate) fn aborted_task() -> Option<u64> {
     NonZeroU64::new(ABORTED_TASK.load(Relaxed)).map(NonZeroU64::get)
 }
 
-/// It takes no lock and allocates nothing.
+/// It allocates nothing, and waits for no thread but one that is in this handler too.
 extern "C" fn hold(_signal: c_int, info: *mut libc::siginfo_t, _context: *mut c_void) {
     // SAFETY: the kernel passes a valid `siginfo_t`, and that of a signal which a process has sent names that process.
     let is_own = unsafe { (*info).si_pid() == libc::getpid() };
@@ -88,6 +140,11 @@ extern "C" fn hold(_signal: c_int, info: *mut libc::siginfo_t, _context: *mut c_
         Work::Handlers(probe) if is_own => probe.note_abort(),
         Work::Task(fingerprint) if is_own => {
             ABORTED_TASK.store(fingerprint, Relaxed);
+            true
+        }
+        Work::Code(code) if is_own => {
+            // SAFETY: `watch_code` borrows it for as long as the pointer is there, further down this thread's stack.
+            ABORTED_CODE.get_or_init(|| AbortedCode::of(unsafe { &*code }));
             true
         }
         _ => false,

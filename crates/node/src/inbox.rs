@@ -35,6 +35,7 @@ pub(crate) enum Input {
     HttpCall(Box<(Caller, Call)>, oneshot::Sender<Reply>),
     Operator(Box<OperatorRequest>, oneshot::Sender<ResponseWriter>),
     Quarantine(u64, Quarantine),
+    Ban(u64),
     TryEnded(ShardId, Box<(TryId, TryEnding)>),
     Shutdown,
 }

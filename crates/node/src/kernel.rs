@@ -17,6 +17,8 @@ pub(crate) struct ThreadState {
     /// It waits for something of its own choosing, such as a lock: not for a core, for its memory or to be continued.
     pub(crate) is_asleep: bool,
     pub(crate) cpu_ticks: u64,
+    /// How often it has touched memory that the process did not have yet.
+    pub(crate) page_faults: u64,
 }
 
 impl ThreadProbe {
@@ -27,13 +29,14 @@ impl ThreadProbe {
     pub(crate) fn read(&self) -> Option<ThreadState> {
         let mut text = [0; 1024];
         let length = self.0.read_at(&mut text, 0).ok()?;
-        // The thread's name comes in brackets. After it, the state is first, and user and system time 12th and 13th.
+        // The thread's name comes in brackets. After it, the state is first, minor faults 8th, and user and system time 12th and 13th.
         let (_, fields) = str::from_utf8(&text[..length]).ok()?.rsplit_once(") ")?;
         let mut fields = fields.split(' ');
         let is_asleep = fields.next()? == "S";
-        let user: u64 = fields.nth(10)?.parse().ok()?;
+        let page_faults = fields.nth(6)?.parse().ok()?;
+        let user: u64 = fields.nth(3)?.parse().ok()?;
         let system: u64 = fields.next()?.parse().ok()?;
-        Some(ThreadState { is_asleep, cpu_ticks: user + system })
+        Some(ThreadState { is_asleep, cpu_ticks: user + system, page_faults })
     }
 }
 

@@ -20,6 +20,7 @@ mod drain;
 mod faults;
 #[doc(hidden)]
 pub mod fuzzing;
+mod guarded;
 mod http;
 mod inbox;
 mod kernel;
@@ -31,6 +32,7 @@ mod node;
 mod peers;
 mod poisoned;
 mod process;
+mod quarantines;
 mod socket;
 mod stream;
 mod tasks;

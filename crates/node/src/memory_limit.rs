@@ -3,15 +3,38 @@
 use std::fs;
 use std::path::Path;
 
+use rustix::process::{Resource, getrlimit};
+
 /// The least of the machine's memory and the limits of the process's control groups, in bytes.
 pub(crate) fn find() -> Option<u64> {
     find_in(Path::new("/"))
 }
 
+/// The memory that the process has in use, without the files that it maps.
+pub(crate) fn in_use() -> Option<u64> {
+    let text = fs::read_to_string("/proc/self/statm").ok()?;
+    let mut pages = text.split(' ').skip(1).map_while(|count| count.parse::<u64>().ok());
+    Some(pages.next()?.saturating_sub(pages.next()?) * rustix::param::page_size() as u64)
+}
+
+/// Whether the process, which had `before` in use, has since taken more than it now has left, and is past its usual budget.
+pub(crate) fn is_running_out(before: u64) -> Option<bool> {
+    let used = in_use().filter(|&used| used > before)?;
+    // Linux does not enforce this one, so it is a way to tell of a limit that can't be found otherwise.
+    let limit = find()?.min(getrlimit(Resource::Rss).current.unwrap_or(u64::MAX));
+    let available = bytes_of(&fs::read_to_string("/proc/meminfo").ok()?, "MemAvailable:").unwrap_or(u64::MAX);
+    let left = limit.saturating_sub(used).min(available);
+    Some(left < limit / 4 && left < used - before)
+}
+
+fn bytes_of(meminfo: &str, name: &str) -> Option<u64> {
+    let amount = meminfo.lines().find_map(|line| line.strip_prefix(name))?;
+    Some(amount.trim().strip_suffix(" kB")?.parse::<u64>().ok()?.saturating_mul(1024))
+}
+
 fn find_in(root: &Path) -> Option<u64> {
     let meminfo = fs::read_to_string(root.join("proc/meminfo")).ok()?;
-    let total = meminfo.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
-    let mut least = total.trim().strip_suffix(" kB")?.parse::<u64>().ok()?.saturating_mul(1024);
+    let mut least = bytes_of(&meminfo, "MemTotal:")?;
     for line in fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default().lines() {
         let Some((controllers, group)) = line.split_once(':').and_then(|(_, rest)| rest.split_once(':')) else {
             continue;

@@ -8,7 +8,8 @@
 //! A handler that never returns stops its lane, so another replica takes over the shard, the client retries there, and without help
 //! one node after another would stop. So the watchdog names the call to the other nodes before they can elect a
 //! leader: first as suspected, which they put off, and then as poisoned, which they reject. A thread can't be killed,
-//! so the process then starts itself again. A handler or a task that [aborts](crate::aborts) is poisoned at once.
+//! so the process then starts itself again. A handler or a task that [aborts](crate::aborts) is poisoned at once, and so is
+//! a handler that is about to use up the memory, since the kill that would follow can't be told from any other.
 //!
 //! Only the time that a handler spends computing or asleep counts against it. Time in which it waits for a page, or in
 //! which its thread is paused, swapped out or kept from its core, does not.
@@ -23,7 +24,7 @@ use loom_units::Moment;
 
 use crate::kernel::{MachineSample, ThreadProbe, ThreadState};
 use crate::node::{LaneHandle, Node, Notice};
-use crate::{aborts, clock, peers, poisoned};
+use crate::{aborts, clock, memory_limit, peers, poisoned, quarantines};
 
 /// How often the lanes are looked at: usually, and while one is in a handler or a long turn.
 const IDLE_POLL: Duration = Duration::from_millis(125);
@@ -86,11 +87,20 @@ struct WatchedRun {
     charged: Duration,
     /// The polls and the time charged, when it was last reported as suspected.
     reported: Option<(u32, Duration)>,
+    /// The process's memory and the thread's page faults, when it was first seen.
+    memory: Option<(u64, u64)>,
 }
 
 impl WatchedRun {
     fn new(run: u64, thread: Option<ThreadState>) -> Self {
-        Self { run, thread, polls: 0, charged: Duration::ZERO, reported: None }
+        Self { run, thread, polls: 0, charged: Duration::ZERO, reported: None, memory: None }
+    }
+
+    /// How many page faults its thread has had, if the memory has been running out since it was first seen.
+    fn share_in_shortage(&self) -> Option<u64> {
+        let (in_use, page_faults) = self.memory?;
+        let share = self.thread?.page_faults.checked_sub(page_faults).filter(|&share| share > 0)?;
+        memory_limit::is_running_out(in_use)?.then_some(share)
     }
 
     /// Takes in one more poll. It is charged at most its nominal length, so a pause of the whole process costs
@@ -148,6 +158,7 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
         for (lane, watched) in node.lanes.iter().zip(&mut runs) {
             *watched = watch(node, lane, watched.take());
         }
+        look_for_shortage(node, &runs);
     }
 }
 
@@ -159,7 +170,7 @@ fn keep_a_spare_thread(node: &Node) {
 
 fn look_for_aborts(node: &Arc<Node>) {
     if let Some(Culprit { event, label, .. }) = node.lanes.iter().find_map(|lane| lane.probe.aborted_call()) {
-        poison(node, event, move || {
+        poison(node, event, true, move || {
             tracing::error!(
                 handler = label,
                 "a handler aborted, as at a stack overflow or a failed allocation, and the node restarts itself: a \
@@ -169,13 +180,42 @@ fn look_for_aborts(node: &Arc<Node>) {
         restart_or_halt(node, "a handler aborted");
     }
     if let Some(task) = aborts::aborted_task() {
-        poison(node, task, || {
+        poison(node, task, false, || {
             tracing::error!(
                 "a try of a task aborted, and the node restarts itself: `loom tasks` will list it as parked"
             );
         });
         restart_or_halt(node, "a task aborted");
     }
+    if let Some(code) = aborts::aborted_code() {
+        let (why, effect) = if code.is_view {
+            ("a view's code aborted", "views that have that value will be unavailable")
+        } else {
+            ("an access rule aborted", "it will forbid what was asked")
+        };
+        poison(node, code.fingerprint, code.is_view, move || {
+            tracing::error!(of = code.name(), "{why}, and the node restarts itself: {effect}. Fix the code");
+        });
+        restart_or_halt(node, why);
+    }
+}
+
+/// Of the handlers under which the memory has run low, blames the one that has taken most.
+fn look_for_shortage(node: &Arc<Node>, runs: &[Option<WatchedRun>]) {
+    let suspects = node.lanes.iter().zip(runs).filter_map(|(lane, watched)| {
+        let watched = watched.as_ref()?;
+        Some((watched.share_in_shortage()?, lane, watched.run))
+    });
+    let culprit = suspects.max_by_key(|&(share, ..)| share).and_then(|(_, lane, run)| lane.probe.culprit(run));
+    let Some(Culprit { event, label, .. }) = culprit else { return };
+    poison(node, event, node.quarantines.has_lapsed(event), move || {
+        tracing::error!(
+            handler = label,
+            "a handler was using up the memory, and the node restarts itself: a client's call will be rejected with \
+             handler_failed, and a timer or follow-up postponed. Fix the handler, or give the node more memory"
+        );
+    });
+    restart_or_halt(node, "a handler was using up the memory");
 }
 
 /// Looks at a lane, and returns what has been seen of the long turn that it is in.
@@ -197,7 +237,8 @@ fn watch(node: &Arc<Node>, lane: &LaneHandle, watched: Option<WatchedRun>) -> Op
     let sample = lane.probe.look()?;
     let thread = lane.thread.get().and_then(ThreadProbe::read);
     let Some(mut watched) = watched.filter(|watched| watched.run == sample.run) else {
-        return Some(WatchedRun::new(sample.run, thread));
+        let memory = memory_limit::in_use().zip(thread.map(|thread| thread.page_faults));
+        return Some(WatchedRun { memory, ..WatchedRun::new(sample.run, thread) });
     };
     match watched.observe(sample.is_loading, thread, node.config.handler_limit) {
         Some(Quarantine::Suspected) => suspect(node, &lane.probe.culprit(watched.run)?, watched.polls),
@@ -222,7 +263,8 @@ fn suspect(node: &Arc<Node>, culprit: &Culprit, polls: u32) {
 
 fn quarantine_and_restart(node: &Arc<Node>, culprit: &Culprit) {
     let handler = culprit.label.clone();
-    poison(node, culprit.event, move || {
+    // The first time, it may only have been slow.
+    poison(node, culprit.event, node.quarantines.has_lapsed(culprit.event), move || {
         tracing::error!(
             handler,
             "a handler never returned, and the node restarts itself: a client's call will be rejected with \
@@ -233,19 +275,20 @@ fn quarantine_and_restart(node: &Arc<Node>, culprit: &Culprit) {
     restart_or_halt(node, "a handler never returned");
 }
 
-/// Tells the other nodes of a quarantine, saves it, and has `log` say why.
+/// Tells the other nodes of a quarantine, saves it, and has `log` say why. If it `bans`, they are told of that too.
 ///
 /// The culprit may hold the lock of standard error for good, and other threads may be waiting for that. So the watchdog
 /// writes no line itself, and waits only so long for any other thread.
-fn poison(node: &Arc<Node>, fingerprint: u64, log: impl FnOnce() + Send + 'static) {
-    let ((told, is_told), (logged, is_logged)) = (mpsc::channel(), mpsc::channel());
-    let telling = peers::spread_quarantine(node.clone(), fingerprint, Quarantine::Poisoned);
-    node.acceptor.spawn(async move {
-        telling.await;
-        told.send(())
-    });
+fn poison(node: &Arc<Node>, fingerprint: u64, bans: bool, log: impl FnOnce() + Send + 'static) {
+    let (logged, is_logged) = mpsc::channel();
+    let is_told = start_telling(node, peers::spread_quarantine(node.clone(), fingerprint, Quarantine::Poisoned));
     let saved = poisoned::add(&node.config, fingerprint);
     let _some_were_slow = is_told.recv_timeout(TELLING_LIMIT);
+    if let Some(program) = bans.then(quarantines::program).flatten() {
+        node.quarantines.ban(fingerprint);
+        let _some_were_slow =
+            start_telling(node, peers::spread_ban(node.clone(), fingerprint, program)).recv_timeout(TELLING_LIMIT);
+    }
     node.acceptor.spawn(async move {
         log();
         if let Err(error) = saved {
@@ -256,21 +299,30 @@ fn poison(node: &Arc<Node>, fingerprint: u64, log: impl FnOnce() + Send + 'stati
     let _is_locked = is_logged.recv_timeout(LOGGING_LIMIT);
 }
 
+fn start_telling(node: &Node, telling: impl Future<Output = ()> + Send + 'static) -> mpsc::Receiver<()> {
+    let (told, is_told) = mpsc::channel();
+    node.acceptor.spawn(async move {
+        telling.await;
+        told.send(())
+    });
+    is_told
+}
+
 fn restart_or_halt(node: &Node, why: &str) {
     if node.is_stopping() {
         return node.notify(Notice::Halt(why.into()));
     }
-    let error = restart();
+    let error = restart(node);
     node.notify(Notice::Halt(format!("{why}, and the node can't restart itself: {error}")));
 }
 
 /// Replaces the process with a new run of the same command. Every file and socket closes, as in a crash.
-fn restart() -> std::io::Error {
+fn restart(node: &Node) -> std::io::Error {
     let mut arguments = std::env::args_os();
     let name = arguments.next().unwrap_or_default();
     // During an upgrade the running file may have been replaced, and then only its name leads to a program.
     let program = std::env::current_exe().ok().filter(|path| path.exists()).map_or(name.clone(), Into::into);
-    Command::new(program).arg0(name).args(arguments).exec()
+    Command::new(program).arg0(name).args(arguments).env(quarantines::BANS_VARIABLE, node.quarantines.bequest()).exec()
 }
 
 #[cfg(test)]
@@ -279,7 +331,7 @@ mod tests {
 
     /// The quarantines of a minute in which the thread is always found the same, and gains so many ticks with each poll.
     fn quarantines(is_loading: bool, is_asleep: bool, ticks: u64) -> Vec<Quarantine> {
-        let thread = |poll| Some(ThreadState { is_asleep, cpu_ticks: poll * ticks });
+        let thread = |poll| Some(ThreadState { is_asleep, cpu_ticks: poll * ticks, page_faults: 0 });
         let mut watched = WatchedRun::new(1, thread(0));
         (1..=1200).filter_map(|poll| watched.observe(is_loading, thread(poll), Duration::from_secs(2))).collect()
     }
@@ -304,7 +356,7 @@ mod tests {
 
     /// The ages at which a turn of a minute is vouched for, if its thread is always found the same.
     fn vouchings(run: Option<ProbeSample>, is_asleep: bool, ticks: u64) -> Vec<Duration> {
-        let thread = |poll: u32| Some(ThreadState { is_asleep, cpu_ticks: u64::from(poll) * ticks });
+        let thread = |poll: u32| Some(ThreadState { is_asleep, cpu_ticks: u64::from(poll) * ticks, page_faults: 0 });
         let (mut watched, limit) = (WatchedTurn::new(Moment(0), thread(0)), Duration::from_secs(2));
         let vouched =
             (1..=1200).filter(|&poll| watched.observe(Moment(0) + BUSY_POLL * poll, run, thread(poll), limit));

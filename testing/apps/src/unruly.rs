@@ -15,6 +15,8 @@ pub struct Yard {
     noise: Outputs<String>,
     vaults: Children<Vault>,
     visits: Counter,
+    #[visible(to = |levels: &u64| [loom::Group::of(recurse(*levels))])]
+    signs: Map<u32, u64>,
 }
 
 fn recurse(levels: u64) -> u64 {
@@ -201,6 +203,29 @@ impl Yard {
     #[event]
     fn descend_later(&self, cx: &Cx<Self>, levels: u64) {
         cx.timer("descent").after(std::time::Duration::from_secs(1)).descend(levels);
+    }
+
+    /// Sets a timer that never returns.
+    #[event]
+    fn hang_later(&self, cx: &Cx<Self>) {
+        cx.timer("hang").after(std::time::Duration::from_secs(1)).hang();
+    }
+
+    /// Puts up a sign whose view recurses so deep.
+    #[event]
+    fn put_up_sign(&self, levels: u64) {
+        self.signs.insert(&1, levels);
+    }
+
+    /// Takes 100 MiB of memory a second, and has its process killed when it has so many.
+    #[event]
+    fn gorge(&self, mib: u32) {
+        let take_one = |_| {
+            std::thread::sleep(std::time::Duration::from_millis(10));
+            vec![1_u8; 1 << 20]
+        };
+        let _taken = std::hint::black_box(Vec::from_iter((0..mib).map(take_one)));
+        self.perish();
     }
 
     /// Has its process killed, as the kernel does when a handler fills the machine's memory.

@@ -285,7 +285,7 @@ impl<'a> Renderer<'a> {
             keys.push(field.name.into());
             if let ViewShape::Map(_) | ViewShape::Recent(..) = field.shape {
                 for (key, old, new) in changes.clone() {
-                    for member in dropped(field, key, old, new) {
+                    for member in self.dropped(field, key, old, new) {
                         self.remove_member(member, keys);
                     }
                 }
@@ -297,6 +297,22 @@ impl<'a> Renderer<'a> {
                 self.render_field(path, field, cells, &context, keys);
             }
             keys.pop();
+        }
+    }
+
+    /// The members of a collection that may have gone when this cell of it changed.
+    fn dropped(&self, field: &ViewField, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) -> Vec<CompactString> {
+        match field.shape {
+            ViewShape::Recent(kept, _) if key.is_empty() => {
+                let (old, new) = (count_of(old), count_of(new));
+                (old.saturating_sub(kept) + 1..=new.saturating_sub(kept).min(old))
+                    .map(|n| n.to_compact_string())
+                    .collect()
+            }
+            _ => {
+                let shown = code_for(field, key, old).and_then(|show| self.read(|| show(key, old)));
+                Vec::from_iter(shown.map(|shown| shown.member))
+            }
         }
     }
 
@@ -339,20 +355,5 @@ fn code_for<'a>(field: &'a ViewField, key: &[u8], value: Option<&[u8]>) -> Optio
         ViewShape::Recent(..) if key.is_empty() => None,
         ViewShape::Map(show) | ViewShape::Recent(_, show) => value.map(|_| show),
         ViewShape::Children(_) => None,
-    }
-}
-
-/// The members of a collection that may have gone when this cell of it changed.
-fn dropped(field: &ViewField, key: &[u8], old: Option<&[u8]>, new: Option<&[u8]>) -> Vec<CompactString> {
-    match field.shape {
-        ViewShape::Recent(kept, _) if key.is_empty() => {
-            let (old, new) = (count_of(old), count_of(new));
-            (old.saturating_sub(kept) + 1..=new.saturating_sub(kept).min(old)).map(|n| n.to_compact_string()).collect()
-        }
-        _ => {
-            let shown =
-                code_for(field, key, old).and_then(|show| catch_unwind(AssertUnwindSafe(|| show(key, old))).ok()?);
-            Vec::from_iter(shown.map(|shown| shown.member))
-        }
     }
 }

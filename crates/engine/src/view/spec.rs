@@ -140,6 +140,11 @@ impl Views {
         }
     }
 
+    /// Each kind with its view.
+    pub fn kinds_mut(&mut self) -> impl Iterator<Item = (&'static str, &mut KindView)> {
+        self.kinds.iter_mut().map(|(kind, view)| (*kind, view))
+    }
+
     /// These views without what other builds hide. Nothing tells which of two builds is the later, so while both are running, a
     /// field that has lost its mark is hidden at once, and one that has got a mark is not shown yet.
     pub fn narrowed(&self, running: &[Kind]) -> Self {

@@ -18,7 +18,7 @@ const MAGIC: [u8; 4] = *b"LOOM";
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
 ///
 /// There were no versions 2, 4 and 6. Skipping one keeps out the version before it, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 7;
+pub(crate) const VERSION: u16 = 8;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub(crate) enum Purpose {
     LaneLink(NodeId, u8),
     /// Only to say that this lane of the dialler's is in a long turn, and working.
     Busy { lane: usize },
+    /// Only to pass on a [ban](crate::quarantines). Version 7 lacks it, and hangs up.
+    Ban { fingerprint: u64, program: u64 },
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -107,7 +109,7 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let header = [10, 0, 0, 0, 178, 224, 155, 193, 0, 0];
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x07\0"[..], &header, b"\x02n1\x09\x03a:1\x01\x01"].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x08\0"[..], &header, b"\x02n1\x09\x03a:1\x01\x01"].concat());
     }
 
     #[tokio::test]

@@ -12,5 +12,5 @@ mod links;
 mod places;
 mod retransmission;
 
-pub(crate) use dialling::{greet, serve, spread_quarantine, vouch};
+pub(crate) use dialling::{greet, serve, spread_ban, spread_quarantine, vouch};
 pub(crate) use links::Links;

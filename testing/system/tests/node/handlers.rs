@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant};
 
+use loom_protocol::Role;
 use serde_json::{Value, json};
 
 use crate::support::{Fixture, PATIENCE, Socket, code, eventually};
@@ -183,31 +184,112 @@ fn ends_its_node_twice(mut fixture: Fixture, connect: impl Fn(&Fixture) -> Socke
 
 #[test]
 #[should_panic(expected = "features-7")]
-fn a_handler_that_gets_its_node_killed_does_so_only_once() {
+fn a_handler_that_gets_its_node_killed_at_once_does_so_only_once() {
     let connect = |fixture: &Fixture| fixture.socket(0, "c");
     assert!(!ends_its_node_twice(Fixture::insecure(1), connect, "perish", json!({})), "features-7: it was run again");
 }
 
+#[cfg(target_os = "linux")]
 #[test]
-#[should_panic(expected = "features-7")]
-fn an_access_rule_that_overflows_its_stack_ends_its_node_only_once() {
-    let (fixture, connect) = (Fixture::secure(1, &[]), |fixture: &Fixture| fixture.player("mallory"));
-    assert!(!ends_its_node_twice(fixture, connect, "petition", json!({"levels": ENDLESS})), "features-7: twice");
+fn a_handler_that_is_using_up_the_memory_is_named_and_stops_only_one_node() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let fixture = Fixture::secure(3, &["--handler-limit-ms", "600000"]);
+    for node in fixture.cluster.all() {
+        let pid = Pid::from_raw(fixture.cluster.pid(node).unwrap() as i32);
+        prlimit(pid, Resource::Rss, Rlimit { current: Some(400 << 20), maximum: None }).unwrap();
+    }
+    check_one_stop(fixture, "gorge", json!({"mib": 1000}));
+}
+
+fn lines_with(fixture: &Fixture, text: &str) -> usize {
+    fixture.cluster.all().map(|node| fixture.log(node).matches(text).count()).sum()
+}
+
+const OVERFLOW: &str = "overflowed its stack";
+
+/// What a node answers to a message on a new connection, if it is up and stays so.
+fn answer_of(fixture: &Fixture, node: usize, token: &str, message: &Value) -> Option<Value> {
+    let ask = || {
+        let mut socket = fixture.try_socket(node, Some(token)).ok()?;
+        socket.send(message);
+        socket.next()
+    };
+    // A node that is restarting refuses connections, at which those panic.
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(ask)).ok()?
 }
 
 #[test]
-#[should_panic(expected = "features-7")]
-fn a_timer_that_overflows_its_stack_stops_its_node_only_once() {
-    let fixture = Fixture::secure(1, &["--retry-window", "10"]);
-    let mut socket = fixture.socket(0, "c");
-    let call = socket.prepare("/", "descend_later", json!({"levels": ENDLESS}));
-    // The timer may stop the node before the answer has left.
-    socket.settle(&call);
-    let began = Instant::now();
-    while began.elapsed() < 2 * PATIENCE {
-        assert!(fixture.log(0).matches("overflowed its stack").count() < 2, "features-7: again after the retry window");
-        std::thread::sleep(Duration::from_millis(100));
+fn an_access_rule_that_overflows_its_stack_ends_its_node_only_once() {
+    for nodes in [1, 3] {
+        let fixture = Fixture::secure(nodes, &[]);
+        let token = fixture.keys().token("mallory", Role::Player);
+        let call = fixture.player("mallory").prepare("/", "petition", json!({"levels": ENDLESS}));
+        for node in fixture.cluster.all() {
+            eventually("a refusal", || {
+                answer_of(&fixture, node, &token, &call).is_some_and(|it| code(&it) == "forbidden")
+            });
+        }
+        assert_eq!(lines_with(&fixture, OVERFLOW), 1);
+        assert_eq!(fixture.player("mallory").call("petition", json!({"levels": 0}))["ok"], 0);
     }
+}
+
+const WINDOW: Duration = Duration::from_secs(10);
+
+/// Starts a cluster with that retry window, and has it apply an event.
+fn after_event(nodes: usize, event: &str, args: Value) -> Fixture {
+    let fixture = Fixture::secure(nodes, &["--retry-window", &WINDOW.as_secs().to_string()]);
+    let call = fixture.socket(0, "c").prepare("/", event, args);
+    assert_eq!(retry_everywhere(&fixture, &call)["ok"], json!({}));
+    fixture
+}
+
+/// Waits for so many stops, and sees that none follows for so long.
+fn check_stops(fixture: &Fixture, sign: &str, stops: usize, time: Duration, mut meanwhile: impl FnMut()) {
+    for stop in 1..=stops {
+        eventually("a stop", || lines_with(fixture, sign) >= stop);
+    }
+    let began = Instant::now();
+    while began.elapsed() < time {
+        meanwhile();
+        assert_eq!(lines_with(fixture, sign), stops);
+        std::thread::sleep(Duration::from_millis(500));
+    }
+}
+
+#[test]
+fn a_timer_that_overflows_its_stack_stops_its_node_only_once() {
+    let mut fixture = after_event(1, "descend_later", json!({"levels": ENDLESS}));
+    check_stops(&fixture, OVERFLOW, 1, 2 * PATIENCE, || ());
+    // The timer is not lost, and a start from outside gives it another try.
+    fixture.cluster.kill(0);
+    let _may_have_stopped_again = fixture.cluster.restart(0);
+    eventually("another try", || lines_with(&fixture, OVERFLOW) == 2);
+}
+
+#[test]
+fn a_timer_that_overflows_its_stack_stops_no_other_node() {
+    check_stops(&after_event(3, "descend_later", json!({"levels": ENDLESS})), OVERFLOW, 1, 3 * WINDOW, || ());
+}
+
+#[test]
+fn a_timer_that_never_returns_gets_only_one_more_try() {
+    check_stops(&after_event(1, "hang_later", json!({})), "a handler never returned", 2, 3 * WINDOW, || ());
+}
+
+#[test]
+fn a_view_whose_code_overflows_its_stack_stops_only_one_node_and_is_shown_once_the_value_is_gone() {
+    let fixture = after_event(3, "put_up_sign", json!({"levels": ENDLESS}));
+    let token = fixture.keys().token("watcher", Role::Server);
+    let mirror = |node| answer_of(&fixture, node, &token, &json!({"op": "mirror", "id": 1, "context": "/"}));
+    assert_eq!(mirror(0), None);
+    let check_all = || fixture.cluster.all().filter_map(mirror).for_each(|it| assert_eq!(code(&it), "unavailable"));
+    check_stops(&fixture, OVERFLOW, 1, 3 * WINDOW, check_all);
+
+    let call = fixture.socket(0, "d").prepare("/", "put_up_sign", json!({"levels": 0}));
+    assert_eq!(retry_everywhere(&fixture, &call)["ok"], json!({}));
+    eventually("the view", || mirror(0).is_some_and(|answer| answer["stamp"].is_string()));
 }
 
 fn parked_tasks(fixture: &Fixture) -> Vec<Value> {
