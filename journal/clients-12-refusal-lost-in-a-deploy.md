@@ -22,8 +22,8 @@ The simulator's `rollouts::a_call_does_not_overtake_one_whose_refusal_is_lost_in
 the same demands of calls of different clients in one frame, and names every reply that a single client gets.
 
 ## Cost
-One retry for the calls that a client has in flight behind such a refusal, and for its next call if it sends no `ack`. Arguments are mostly decoded only as the event runs, so
-calls with bad ones that are in flight together are refused one in each round. A refusal takes as much memory as a gap until the client's next call, and counts towards the
+One retry for the calls that a client has in flight behind such a refusal, and for its next call if it sends no `ack`.
+A refusal takes as much memory as a gap until the client's next call, and counts towards the
 same bound for its connection. No format changes.
 
 | considered | why not |
@@ -41,4 +41,24 @@ was applied. The protocol allows a retryable error for any call, and says what t
 - **Without one it is open, as ack-2,** and `a_refused_call_may_be_sent_again_with_each_retry_and_no_ack` is expected to fail. Such a client sends just what one sends that has read no reply and takes its calls for lost, so the gateway can't let either pass.
   It would take a record of the refusal, which was turned down above. Loom's clients send only unanswered calls again. The fix stays, since a wrong order is worse than an error.
 
-By reading, no call hangs, and a client that sends only unanswered calls again gets at least one outcome in every two rounds. A round takes Loom's clients 10 ms and a commit or more, so a good call behind a thousand with bad arguments waits for over 10 s.
+By reading, no call hangs, and a client that sends only unanswered calls again gets at least one outcome in every two rounds.
+
+## A good call behind a thousand with bad arguments
+Arguments were decoded only as the event ran, and a call behind a refusal does not run. So such calls were refused one in each round, of 10 ms and a commit or more.
+
+Now a shard decodes the arguments of a call that it would turn back as out of order, and refuses bad ones at once, after a commit as usual. And the gateway fails a call behind a refusal only when the later ones are back from the shard,
+so that their refusals are not thrown away. Nothing runs sooner than before. The cost is one more decoding for each call that is turned back. No format changes.
+
+`rollouts::good_calls_behind_a_thousand_with_bad_arguments_need_only_a_few_retries` fails without the fix. It first demanded a single retry of mixed calls too, but those beyond the client's window are not sent in that round.
+`bad_calls_are_answered_by_their_ids_and_spoil_no_neighbour` now demands its second `bad_request` in the first round.
+
+## Why ack-2 stays open
+To apply the good call, the gateway must know that the client has the refusal, or that the refused call can never be applied. These ways were thought through, and none was built.
+
+| way | why not |
+| --- | --- |
+| Believe the client after some rounds, or some time. | One whose replies are lost, and that repeats its overdue calls, sends the same. |
+| Send a WebSocket ping behind the refusal, and take the pong as an `ack`. | A browser or a library answers it before the client has read what came earlier, and drops that if the client then leaves the connection. |
+| Give the good call an `ack` of the gateway's own. | A floor is kept at one home, and a build that has the refused event may give it another. It would also give up earlier results that the client may lack. |
+
+The first two would trade an error, which a client avoids with `ack`, for a rare wrong order.

@@ -70,6 +70,10 @@ impl Application for Guarded {
         })
     }
 
+    fn check_arguments(&self, to: &Path, event: &str, args: &Payload) -> Result<(), CallError> {
+        self.inner.check_arguments(to, event, args)
+    }
+
     fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
         self.ask("a subscription", caller, context, &[], || self.inner.may_subscribe(caller, context)) == Some(true)
     }

@@ -19,6 +19,8 @@ pub(super) enum Stop {
     Wait(Blocker),
     /// It has been answered, or nobody needs it any more.
     Over,
+    /// Its client's previous call has not taken effect, and is not here.
+    OutOfOrder,
     /// Its attempt can't go on.
     Lost,
 }
@@ -199,8 +201,7 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
             }
         }
     }
-    job.respond_now(core, &Response::OutOfOrder);
-    Err(Stop::Over)
+    Err(Stop::OutOfOrder)
 }
 
 #[inline]

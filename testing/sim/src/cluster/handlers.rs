@@ -107,6 +107,10 @@ impl Application for Governed {
         self.application.admit(caller, to, event, args)
     }
 
+    fn check_arguments(&self, to: &Path, event: &str, args: &Payload) -> Result<(), CallError> {
+        self.application.check_arguments(to, event, args)
+    }
+
     fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
         self.application.may_subscribe(caller, context)
     }

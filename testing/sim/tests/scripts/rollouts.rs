@@ -456,6 +456,44 @@ fn a_call_does_not_overtake_one_whose_refusal_is_lost_in_a_deploy() -> Verdict {
     Ok(())
 }
 
+/// The client sends all its unanswered calls again, with no `ack`, after a second. Where good and bad ones are mixed, a round deals
+/// with a window of them.
+#[test]
+fn good_calls_behind_a_thousand_with_bad_arguments_need_only_a_few_retries() -> Verdict {
+    for (node, good_one_in, seconds) in [(0, 1001, 2), (1, 1001, 2), (0, 7, 10), (1, 7, 10)] {
+        let mut stage = stage(1)?;
+        let build = |seq: u64| {
+            let tower = if seq.is_multiple_of(good_one_in) { json!(format!("t{seq}")) } else { json!([]) };
+            Call { seq, ..call(&stage, "a", ("/", "build", json!({"tower": tower}))) }
+        };
+        let mut open = Vec::from_iter((1..=1001).map(build));
+        let (connection, mut stamps) = (stage.send_once(node, ClientMessage::Unsubscribe(path("/"))), Vec::new());
+        let replies = |stage: &Stage| {
+            Vec::from_iter(stage.received(connection).iter().filter_map(|message| match message {
+                NodeMessage::Reply(reply) => Some((reply.seq, reply.outcome.clone())),
+                _ => None,
+            }))
+        };
+        for _ in 0..seconds {
+            let earlier = replies(&stage).len();
+            open.iter().for_each(|call| stage.cluster.send(connection, ClientMessage::Call(call.clone())));
+            stage.run_for(ms(1000))?;
+            for (seq, outcome) in replies(&stage).split_off(earlier) {
+                match outcome {
+                    Outcome::Error(error) if error.code.is_retryable() => continue,
+                    Outcome::Error(error) => assert_eq!(error.code, ErrorCode::BadRequest),
+                    outcome => stamps.push((seq, stamp(&outcome))),
+                }
+                open.retain(|call| call.seq != seq);
+            }
+        }
+        assert_eq!((open.len(), stamps.len() as u64), (0, 1001 / good_one_in), "at n{node}, one in {good_one_in}");
+        stamps.sort();
+        assert!(stamps.is_sorted_by_key(|(_, stamp)| stamp));
+    }
+    Ok(())
+}
+
 #[test]
 fn an_old_node_stops_showing_a_field_that_has_lost_its_mark() -> Verdict {
     let mirror = |stage: &mut Stage| {

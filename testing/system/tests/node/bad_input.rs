@@ -29,8 +29,7 @@ fn bad_calls_are_answered_by_their_ids_and_spoil_no_neighbour() {
     let (mut calls, expected): (Vec<_>, Vec<_>) = calls.into_iter().unzip();
 
     // One client's call that would run behind a refusal is sent again first, since that refusal might have been lost.
-    assert_eq!(send_together(calls.clone()), [expected[0], expected[1], "unavailable", expected[3], "unavailable"]);
-    assert_eq!(send_together(vec![calls[2].clone(), calls[4].clone()]), [expected[2], "unavailable"]);
+    assert_eq!(send_together(calls.clone()), [&expected[..4], &["unavailable"]].concat());
     assert_eq!(send_together(vec![calls[4].clone()]), [expected[4]]);
 
     for (number, call) in calls.iter_mut().enumerate() {

@@ -117,12 +117,13 @@ impl ClientPipeline {
         self.refused.is_some_and(|(lowest, _)| lowest < seq)
     }
 
-    /// The slot of the first call, if sending it again could let it overtake a refused one.
+    /// The slot of the first call, if sending it again could let it overtake a refused one. The later calls fail with it, so it
+    /// waits until they are back from the shard, which may be refusing them too.
     #[inline]
     pub(super) fn overtaking_call(&self, open: &OpenCalls) -> Option<usize> {
         let &(seq, slot) = self.calls.first()?;
-        (self.has_refusal_before(seq) && open[slot].sent_to().is_none() && open[slot].was_out_of_order())
-            .then_some(slot)
+        let are_all_back = || self.calls.iter().rev().all(|&(_, slot)| open[slot].sent_to().is_none());
+        (self.has_refusal_before(seq) && open[slot].was_out_of_order() && are_all_back()).then_some(slot)
     }
 
     /// Where the call `seq` is, or would be.
