@@ -44,9 +44,11 @@ impl Replica {
         self.log().last().max(self.least_candidate)
     }
 
-    /// Whether a salvage lies between this replica's log and that term.
+    /// Whether a salvage lies between this replica's log and that term. A pledge says nothing of the entries that it holds.
     pub(super) fn has_missed_salvage(&self, term: Term) -> bool {
-        self.reach().term.era() < term.era()
+        let last = self.log().last();
+        let reach = if last == Position::default() { self.least_candidate } else { last };
+        reach.term.era() < term.era()
     }
 
     /// No log of an earlier era may win an ordinary election in a later one. A salvage's own voters need not be
@@ -60,7 +62,7 @@ impl Replica {
     /// Looks for proof, in another replica's status, that this disk is old.
     pub(super) fn review_status(&mut self, now: Moment, status: &Status) {
         if self.has_missed_salvage(status.committed.term) {
-            // Nothing is committed after a salvage until every voter holds its first entry.
+            // Nothing is committed after a salvage until every voter holds its first entry, or has pledged it.
             self.distrust(now, RecoveryStatus::Stale, "the shard was salvaged without this disk");
         } else if let Some(rejoined) = status.receiver.filter(|rejoined| rejoined.at > self.reach()) {
             self.review_lineage(now, rejoined, status.committed.index);

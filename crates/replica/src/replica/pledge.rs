@@ -32,12 +32,9 @@ impl Replica {
         }
     }
 
-    /// A log from before a salvage must not pass for a later one, since it has yet to be compared with the leader's. An empty
-    /// one has nothing to compare, unless a snapshot from before the salvage is about to fill it.
+    /// A log from before a salvage [stays in doubt](Self::has_missed_salvage), whatever its replica has pledged.
     pub(super) fn give_pledge(&mut self, leader: NodeId, first_entry: Position) {
-        let has_old_snapshot = self.incoming.as_ref().is_some_and(|it| it.term().era() < first_entry.term.era());
-        let is_empty = self.log().last() == Position::default() && !has_old_snapshot;
-        if self.may_acknowledge() && (is_empty || !self.has_missed_salvage(first_entry.term)) {
+        if self.may_acknowledge() {
             self.least_candidate = self.least_candidate.max(first_entry);
             self.outbox.send_after_flush(leader, first_entry.term, Body::Pledge);
         }

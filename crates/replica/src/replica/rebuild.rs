@@ -49,11 +49,6 @@ pub(super) struct Incoming {
 }
 
 impl Incoming {
-    /// That of the leader which sends it.
-    pub(super) fn term(&self) -> Term {
-        self.id.0
-    }
-
     fn new(id: (Term, u64), base: Manifest) -> Self {
         Self {
             id,

@@ -128,7 +128,6 @@ fn an_empty_follower_pledges_in_a_shard_that_was_once_salvaged() {
 }
 
 #[test]
-#[should_panic(expected = "raft-5")]
 fn a_full_disk_from_before_a_salvage_holds_up_no_recovery_election() {
     // A leader that had to send a snapshot would have it give that log up.
     let mut world = World::five_with(Settings::default());
@@ -140,6 +139,22 @@ fn a_full_disk_from_before_a_salvage_holds_up_no_recovery_election() {
     world.use_up_disk(4, true);
     world.restart_with(4, before);
     assert!(writes_after_a_reboot(world), "raft-5: four sound replicas confirm nothing");
+}
+
+#[test]
+fn a_log_with_writes_that_a_salvage_gave_up_is_rebuilt_though_its_replica_has_pledged() {
+    for writes_after in [2, 30, 300] {
+        let (mut world, mut machines) = salvaged(writes_after);
+        world.use_up_disk(0, true);
+        world.change_machine(0, machines.swap_remove(0));
+        reboot(&mut world, &ALL);
+        world.write(5);
+        assert!(world.sent.contains_key("pledge"));
+        reboot(&mut world, &[0]);
+        world.use_up_disk(0, false);
+        world.settle();
+        assert_eq!(world.nodes[0].disk.preserved.borrow().len(), 1);
+    }
 }
 
 #[test]
