@@ -158,11 +158,73 @@ fn a_log_with_writes_that_a_salvage_gave_up_is_rebuilt_though_its_replica_has_pl
 }
 
 #[test]
-#[should_panic(expected = "raft-5")]
 fn a_disk_that_fails_every_write_holds_up_no_recovery_election() {
     let mut world = World::five();
     world.nodes[4].is_full = true;
     assert!(writes_after_a_reboot(world), "raft-5: four sound replicas confirm nothing");
+}
+
+#[test]
+fn disks_that_fail_every_write_hold_up_no_later_election_and_catch_up_once_they_work() {
+    for failing in [&[4][..], &[0], &[3, 4]] {
+        let mut world = World::five();
+        failing.iter().for_each(|&node| world.nodes[node].is_full = true);
+        world.write(100);
+        for rebooted in [&ALL[..], &[1, 2], &ALL] {
+            reboot(&mut world, rebooted);
+            world.write(5);
+        }
+        failing.iter().for_each(|&node| world.nodes[node].is_full = false);
+        world.settle();
+    }
+}
+
+#[test]
+fn nothing_is_committed_until_a_disk_that_fails_every_write_has_answered_the_winner() {
+    let mut world = World::five();
+    world.nodes[4].is_full = true;
+    world.loses = Box::new(|_, _, name| name == "unflushed-pledge");
+    reboot(&mut world, &ALL);
+    assert_stuck(&mut world);
+}
+
+#[test]
+fn no_term_is_won_by_votes_that_too_few_disks_have() {
+    let mut world = World::five();
+    [2, 3, 4].into_iter().for_each(|node| world.nodes[node].is_full = true);
+    reboot(&mut world, &ALL);
+    assert_stuck(&mut world);
+    assert_eq!(ALL.map(|node| world.view(node).counters.elections), [0; 5]);
+    world.nodes[2].is_full = false;
+    world.write(1);
+}
+
+#[test]
+fn writes_that_only_a_failing_disk_still_holds_are_not_given_up() {
+    let mut world = World::five();
+    let before = ALL.map(|node| world.directory(node));
+    world.cut(&[3, 4]);
+    world.write(5);
+    ALL.into_iter().for_each(|node| world.power_off(node));
+    world.nodes[2].is_full = true;
+    [0, 1].into_iter().for_each(|node| world.restart_with(node, before[node].clone()));
+    ALL.into_iter().for_each(|node| world.start(node));
+    world.cut(&[]);
+    assert_stuck(&mut world);
+    world.nodes[2].is_full = false;
+    world.write(1);
+    world.settle();
+}
+
+/// After a kill it would be trusted again, and know nothing of its vote.
+#[test]
+#[should_panic(expected = "raft-5")]
+fn a_failing_disk_whose_machine_has_not_rebooted_holds_up_no_recovery_election() {
+    let mut world = World::five();
+    world.nodes[4].is_full = true;
+    world.write(5);
+    reboot(&mut world, &[0, 1, 2, 3]);
+    assert!(writes_soon(world), "raft-5: four sound replicas confirm nothing");
 }
 
 #[test]

@@ -51,6 +51,14 @@ fn no_confirmed_write_is_lost_when_power_fails_while_disks_are_used_up() {
     });
 }
 
+#[test]
+fn no_confirmed_write_is_lost_when_power_fails_while_disks_fail_every_write() {
+    for_each_seed(|seed| {
+        let rarer = [15, 18, CHANGE_OF_MACHINE, SALVAGE][seed as usize / 8 % 4];
+        play_among_others(seed, &[7, 7, 0, 2, 3, 3, 3, 9, 10, 10, 19, rarer])
+    });
+}
+
 /// These faults, a few others, cuts and healing.
 fn play_among_others(seed: u64, faults: &[u64]) -> World {
     let mut random = Random(!seed);
