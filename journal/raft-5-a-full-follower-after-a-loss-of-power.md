@@ -14,18 +14,13 @@ So such a replica now *pledges* the entry (`replica/pledge.rs`). It flushes its 
 The winner still waits for every voter, in the generation that voted. A pledge never counts towards a commit, and does not improve a recovery status.
 
 - It is asked for only once a quorum holds the entry. Otherwise the entry could be lost, and the pledge would refuse every candidate that is left.
-- A log from before a salvage gives none, since it would then pass for one of the new era. An empty one does. Nor is one asked for at a founding.
+- None is asked for at a founding.
 
 The other way was to leave the replica out if the tolerance allows. That does without an operator what only `lost` may do, and drops the proof above, so it was not taken.
 
 ## Test
 `a_shard_serves_after_a_power_loss_of_all_though_one_follower_is_full` was the bug's expected failure. `pledges.rs` in the replica's group tests has the rest, and some of it fails if pledges are
 not asked for, are asked for too early, or don't bind.
-
-## What remains
-A disk that fails even the write of a vote, because something else has filled it, still holds up a recovery election. So does a full follower whose log is from before a salvage, during that or later.
-`status` then says to check the disks for room before a salvage, but does not name the node. Give it room, or stop it and call `loom lost`.
-`a_disk_that_fails_every_write_holds_up_no_recovery_election` and `a_full_disk_from_before_a_salvage_holds_up_no_recovery_election` are expected to fail.
 
 ## Cost
 An `append` has one more byte, and there is one more message, under peer protocol 7. Nothing changes on disk.
@@ -35,6 +30,44 @@ The random group tests had no disks without credit. `no_confirmed_write_is_lost_
 of machines, and demands a write whenever all nodes are up. In 6,000 seeds no confirmed write was lost, and reading found no way either: a pledge counts only in the generation and the term that voted, as holding the entry does.
 
 But shards stopped in three ways. An *empty* full follower gave no pledge in a shard that had ever been salvaged. It now does (`an_empty_follower_pledges_in_a_shard_that_was_once_salvaged`). The second is
-[raft-13](raft-13-a-full-follower-blocks-rejoins.md), which is fixed. The third is the log from before a salvage that is named above, which seed 3611 met.
+[raft-13](raft-13-a-full-follower-blocks-rejoins.md), which is fixed. The third was a log from before a salvage, which seed 3611 met. That is next.
 
 If all the disks that hold a pledged entry are replaced by old copies, which is beyond the tolerance, the pledge refuses every candidate and no salvage is offered. Wiping the disk that pledged should end that, but this was not run.
+
+## A full disk from before a salvage
+Such a replica gave no pledge, because `has_missed_salvage` went by the later of its log and its pledge. A pledge would have made the old log pass for one of the new era, without its being compared.
+That question is now put to the log alone, unless that is empty, and any replica may pledge.
+
+No confirmed write can be lost by this. The pledge only makes the replica refuse more candidates. Its log stays in doubt, so it acknowledges only what it has compared, and keeps a copy of what differs.
+The answer has changed only from "no" to "yes", which makes a replica trust itself less.
+
+`a_full_disk_from_before_a_salvage_holds_up_no_recovery_election` was the expected failure. `a_log_with_writes_that_a_salvage_gave_up_is_rebuilt_though_its_replica_has_pledged` is for the doubt.
+The cost is that a replica which only pledged in a salvage counts as stale until it has caught up. Nothing new is stored, but a build from before this would misread such a pledge.
+
+## A disk that fails every write
+Its replica kept quiet, so it was awaited like a dead one, while `lost` was refused because its node was up. It can't be left out: two other disks may have been rewound, and it may hold the last copy of a write.
+But all that the election needs of it can be read. So it now answers a replica whose log is at least as good as its own, with a `status` and an `unflushed-vote`, and answers the winner with an `unflushed-pledge`
+(`replica/unwritable.rs`). After the first commit it is quiet again.
+
+No confirmed write can be lost by this, for these reasons:
+- The winner still has a log as good as every replica's, and still hears from each after the win, in the generation that voted.
+- All that a restart can take from this replica is a term and a vote. It acknowledges no entry.
+- It answers only if every restart is sure to find it recovering: it has not been trusted since its start, and the guard vouches for no other disk of its node. A recovering replica is assumed to have forgotten anything.
+  It has no part in an ordinary election, and rejoins only by a commit that is made without it.
+- An unflushed vote counts only while a quorum of the votes is flushed, and a commit still needs a quorum of disks. So whichever disks are lost within the tolerance, one is left that knows the term and
+  holds the first entry, and every later recovery election needs its vote.
+
+A lane whose disk fails also tells every node so about once a second. `status` then names the node, and does not advise a salvage for its shards.
+
+`a_disk_that_fails_every_write_holds_up_no_recovery_election` was the expected failure. The tests after it in `pledges.rs` are for the rules above, and
+`no_confirmed_write_is_lost_when_power_fails_while_disks_fail_every_write` mixes such disks with other faults. The simulator's `budgets` scripts have
+`a_shard_serves_after_a_power_loss_of_all_though_one_disk_fails_every_write` and `every_node_names_a_disk_that_fails_every_write_and_advises_no_salvage`.
+
+The cost is three more messages, under peer protocol 8. No other message has changed, and a node of protocol 7 drops a packet that has one of them.
+
+## What remains
+A disk that fails every write still holds up a recovery election in these cases. `status` names it. Give it room, or stop its node and call `loom lost`.
+- Its replica has been trusted since it started, as when only other machines have rebooted. After a kill the guard would vouch for it, though it had forgotten its vote, and with two disks from earlier machines it could elect
+  an old log. A fix must first clear the guard, and keep a write that succeeds late from setting it again. `a_failing_disk_whose_machine_has_not_rebooted_holds_up_no_recovery_election` is expected to fail.
+  The same goes for an empty disk, and for one that falls short of the guard's mark, since the node's right disk may yet be put back.
+- Its log is better than all the others. That looks just like two rewound disks, so the shard must wait (`writes_that_only_a_failing_disk_still_holds_are_not_given_up`). To go on, it would have to lead without writing.

@@ -33,6 +33,8 @@ pub(crate) enum Message {
     SavedRule { task_id: TaskId, rule: Option<RuleRecord> },
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
+    /// A replica of the sender's waits for its disk to take writes again. This is repeated for as long as that lasts.
+    DiskFails,
 }
 
 impl Message {

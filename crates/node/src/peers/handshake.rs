@@ -107,7 +107,7 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let header = [10, 0, 0, 0, 178, 224, 155, 193, 0, 0];
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x07\0"[..], &header, b"\x02n1\x09\x03a:1\x01\x01"].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x08\0"[..], &header, b"\x02n1\x09\x03a:1\x01\x01"].concat());
     }
 
     #[tokio::test]

@@ -406,7 +406,7 @@ impl Replica {
             self.following.recovery_vote_for = candidate;
             self.postpone_election(now);
         }
-        if self.writer.trouble().is_some() {
+        if self.is_unwritable() {
             self.send(from, Body::UnflushedVote);
         } else {
             self.outbox.send_after_flush(from, term, Body::RecoveryVote);

@@ -14,6 +14,11 @@ use crate::log::FOUNDING;
 use crate::message::{Body, Message};
 
 impl Replica {
+    /// Whether it waits for its disk to take a write that has failed.
+    pub fn is_unwritable(&self) -> bool {
+        self.writer.trouble().is_some()
+    }
+
     /// Whether a replica that can't write takes this message. To all else it is like a dead one. So it is too to a replica
     /// with a worse log, which would otherwise wait for it to stand.
     pub(super) fn answers_while_unwritable(&self, from: NodeId, message: &Message) -> bool {

@@ -16,6 +16,7 @@ use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
 use serde_json::{Value, json};
 
+use super::failing_disks::FailingDisks;
 use super::query::ClusterQuery;
 use super::{Effect, name_of};
 use crate::control_message::{Message, Row, TaskId};
@@ -46,6 +47,7 @@ pub(super) struct OperatorApi {
     /// Starts from the node's generation id, so that an answer meant for an earlier generation finds no task.
     next_task_id: TaskId,
     next_review: Moment,
+    pub(super) failing_disks: FailingDisks,
 }
 
 #[derive(Debug)]
@@ -80,7 +82,8 @@ enum OpState {
 
 impl OperatorApi {
     pub(super) fn new(me: NodeId, generation: GenerationId) -> Self {
-        Self { me, tasks: BTreeMap::new(), next_task_id: TaskId(generation.0), next_review: Moment::default() }
+        let (tasks, next_review, failing_disks) = Default::default();
+        Self { me, tasks, next_task_id: TaskId(generation.0), next_review, failing_disks }
     }
 
     pub(super) fn handle_request(
@@ -173,7 +176,8 @@ impl OperatorApi {
             Request::Status => {
                 let (directory, me, isolated) = (directory.clone(), self.me, membership.is_isolated(now));
                 let has_lost_log = membership.has_lost_log();
-                let report = move || status::status(&directory, me, isolated, has_lost_log);
+                let failing = self.failing_disks.nodes(now, &directory);
+                let report = move || status::status(&directory, me, isolated, has_lost_log, &failing);
                 effects.push(Effect::Report(id, Box::new(report)));
                 return Ok(None);
             }

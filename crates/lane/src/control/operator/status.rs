@@ -9,7 +9,13 @@ use serde_json::{Value, json};
 use crate::control::{name_of, rounded};
 
 /// A node that is `isolated` hears no other, so it vouches for nothing.
-pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost_log: bool) -> Value {
+pub(super) fn status(
+    directory: &Directory,
+    me: NodeId,
+    isolated: bool,
+    has_lost_log: bool,
+    failing_disks: &[NodeId],
+) -> Value {
     let overview = Overview::of(directory);
     let config = directory.config();
     let mut nodes: Vec<_> = directory.nodes().collect();
@@ -46,7 +52,7 @@ pub(super) fn status(directory: &Directory, me: NodeId, isolated: bool, has_lost
     let advice = if has_lost_log {
         vec![InitError::LogLost.to_string()]
     } else {
-        advice(directory, &overview, &awaited, isolated)
+        advice(directory, &overview, &awaited, failing_disks, isolated)
     };
     json!({
         "ready": overview.ready && !isolated,
@@ -107,7 +113,13 @@ fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
     })
 }
 
-fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], isolated: bool) -> Vec<String> {
+fn advice(
+    directory: &Directory,
+    overview: &Overview,
+    awaited: &[&NodeRecord],
+    failing_disks: &[NodeId],
+    isolated: bool,
+) -> Vec<String> {
     if isolated {
         return vec!["This node hears no other, so what it says may be old. Ask another node.".into()];
     } else if directory.config().is_none() {
@@ -131,6 +143,12 @@ fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], i
         )];
     }
     let mut advice: Vec<_> = awaited.iter().map(for_node).collect();
+    advice.extend(names(directory, failing_disks).iter().map(|name| {
+        format!(
+            "The disk of {name} takes no writes. Give it room, or repair it. If some contexts have no leader and it can't be \
+             repaired, stop that node and run: loom lost {name}"
+        )
+    }));
     let is_lost = |&node: &NodeId| directory.node(node).is_some_and(|node| node.health == Health::Lost);
     for shard in overview.shards.iter().filter(|shard| shard.state == ShardState::Unavailable) {
         let absent = absent(shard);
@@ -145,8 +163,9 @@ fn advice(directory: &Directory, overview: &Overview, awaited: &[&NodeRecord], i
             break;
         }
     }
+    let is_working = |node: &NodeId| is_up(node) && !failing_disks.contains(node);
     let stuck =
-        |shard: &&ShardSummary| shard.state == ShardState::Unavailable && shard.record.members.iter().all(is_up);
+        |shard: &&ShardSummary| shard.state == ShardState::Unavailable && shard.record.members.iter().all(is_working);
     if let Some(shard) = overview.shards.iter().find(stuck) {
         advice.push(format!(
             "Some contexts have no leader, though all their nodes are up. If that lasts, and their disks have room and \
@@ -244,7 +263,7 @@ mod tests {
             let record = NodeRecord { machine: name.clone(), name, health, lanes: 1, ..NodeRecord::default() };
             directory.merge(Moment(0), Record::Node(record));
         }
-        status(&directory, leader, false, false)["advice"].to_string()
+        status(&directory, leader, false, false, &[])["advice"].to_string()
     }
 
     #[test]
