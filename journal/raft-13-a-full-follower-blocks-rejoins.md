@@ -35,4 +35,19 @@ Only timers have changed, so no vote or commit can differ, and the next heartbea
 around the election. In all 210 runs a write was confirmed within 7 s of its return, and every replica ended with the right pages. `a_leaders_recovery_election_on_slow_disks_outlives_a_fault_of_any_voter` keeps some of those.
 
 The remainder is real, though not new. With one follower's flushes at 2 s, one election was enough. At 2.9 s two of three followers tried, and at 3.2 s all three, kept the shard from confirming anything for a minute, through 23 to 82 terms.
-Without a full disk the same runs confirmed in about 7 s at most. `replicas_rejoin_past_a_full_follower_though_one_voter_takes_seconds_to_flush` is expected to fail. A fix needs a back-off that outlives the ordinary election between two tries.
+Without a full disk the same runs confirmed in about 7 s at most.
+
+## The fix of that remainder
+There were two causes. Each try got the same 3 s. And the ordinary election after it needed the slow vote too, but only its candidate backed off: the other quick voter stood after 0.6 s, and so each ended the other's candidacy.
+
+- Each replica counts the leaders in a row that were blocked without a further commit (`Blockage`), and doubles the 3 s for each, up to 24 s.
+- A voter in an ordinary election backs off as one in a recovery election does, once it has stood three times itself.
+- After a leader's recovery election has failed, that back-off begins at its longest step, 4 s. Without this the expected failure took 33 s, and it allows 30.
+
+Only timers have changed. No vote, commit or answer rests on one, so no confirmed write can be lost by this.
+
+`replicas_rejoin_past_a_full_follower_though_one_voter_takes_seconds_to_flush` was the expected failure, and failed with the first change alone. In `replicas_rejoin_past_a_full_follower_whichever_voters_take_seconds_to_flush`,
+flushes take 3.5 s. The replicas have rejoined after 14 to 25 s with one such disk, and after 46 s with five.
+
+The cost is that a shard which is blocked in this way may wait up to 24 s for a leader that has fallen silent, and that an election which has failed three times is tried again later. An ordinary election still waits
+at most 6 s for a vote, so a voter that it needs must flush within that.

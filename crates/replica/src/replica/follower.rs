@@ -65,6 +65,9 @@ impl Replica {
 
     pub(super) fn handle_append(&mut self, now: Moment, from: NodeId, term: Term, append: Append) {
         self.follow(now, from, term);
+        if append.succession == Succession::Recovery {
+            self.blockage.note(term, append.committed);
+        }
         self.note_succession(now, append.succession);
         if append.may_give_up {
             self.give_up_on_bad_sector();

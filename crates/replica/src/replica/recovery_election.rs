@@ -356,6 +356,7 @@ impl Replica {
         if self.is_ready_to_campaign() {
             let named: Vec<_> = self.members.voters.iter().copied().filter(|&node| node != self.host.node).collect();
             self.become_follower(now, self.term());
+            self.blockage.note(self.term(), self.committed());
             self.campaign.succession = Succession::Recovery;
             let election = RecoveryElection { awaited: named.clone(), named, unflushed: 0, accepts_loss: false };
             self.hold_recovery_election(now, election);

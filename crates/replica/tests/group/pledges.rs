@@ -256,7 +256,6 @@ fn followers_that_wait_for_their_leaders_recovery_election_go_on_without_it() {
 }
 
 #[test]
-#[should_panic(expected = "raft-13")]
 fn replicas_rejoin_past_a_full_follower_though_one_voter_takes_seconds_to_flush() {
     let mut world = World::five();
     world.use_up_disk(4, true);
@@ -265,6 +264,18 @@ fn replicas_rejoin_past_a_full_follower_though_one_voter_takes_seconds_to_flush(
     // That is 3.5 s.
     world.nodes[4].flush_delay = 7000;
     assert!(writes_soon(world), "raft-13: four sound replicas confirm nothing");
+}
+
+#[test]
+fn replicas_rejoin_past_a_full_follower_whichever_voters_take_seconds_to_flush() {
+    for slow in [&[0][..], &[1], &[2], &[4], &ALL] {
+        let mut world = World::five();
+        world.use_up_disk(4, true);
+        world.write(100);
+        reboot(&mut world, &[2, 3]);
+        slow.iter().for_each(|&node| world.nodes[node].flush_delay = 7000);
+        world.write(1);
+    }
 }
 
 #[test]
