@@ -30,13 +30,12 @@ In the simulator's scripts, under `room`: `disks_that_are_full_of_pages_refuse_g
 
 ## Cost
 
-On a small disk, an event that writes more than about a tenth of the budget is refused, retryably, even if it would compress well. No subtree moves to a node with less than twice
+On a small disk, a large event is refused, retryably, even if it would compress well. No subtree moves to a node with less than twice
 the reserve free. `ack` and the gossiped record of a shard have changed.
 
 ## What is left
 
-Each leader admits one large event by the room of its whole lane. So several shards that each get such an event at the same moment can still use up the credit
-of a small disk, which then needs a larger `--disk-mib`. So can another program that takes the whole reserve.
+Another program that takes the whole reserve can use up the credit of a disk, until it gives that room back.
 
 ## A second opinion
 
@@ -47,5 +46,15 @@ Timers, follow-ups, a task's result and a call from another shard now have scrip
 - **A timer or task that was too large was woken only when the limit passed a power of two,** so it could wait for good with room enough. It is now woken as soon as it fits
   (`a_timer_that_is_too_large_for_the_disks_fires_as_soon_as_it_fits`; found by reading).
 
-Large events at several shards at once do stop them all: `large_events_that_come_to_several_shards_at_once_leave_room_for_deletions` is expected to fail.
-The largest event follows a *lane's* budget. It is at most a sixth of that, so by arithmetic one of 64 MiB needs about 400 MiB free for each lane.
+## Large events at several shards at once
+
+Each leader admitted one large event by the room of its whole lane, and so did the others at the same moment. Five events of 280 KiB took more than half of each disk of 2 MiB, which then gave no credit for the
+checkpoints that would have trimmed them.
+
+An event may now take half of its *replica's share* of the room, less what that owes. The shares of a lane's replicas add up to its room, so all may do so at once, and no leader has to ask another.
+This only refuses more events, before they are logged, so no confirmed write can be lost by it.
+
+`large_events_that_come_to_several_shards_at_once_leave_room_for_deletions` was the expected failure, and the test after it has smaller events.
+
+The cost is a smaller largest event on a small disk: a sixth of what a lane has free, divided by the number of its replicas. With five of those, an event of 64 MiB needs about 2 GiB free for each lane, where 400 MiB
+were enough. A larger event gets `unavailable`, so on a full disk a very large deletion may have to be made in parts. To lend one shard the others' shares, their leaders would have to agree first.

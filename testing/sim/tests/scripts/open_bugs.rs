@@ -13,42 +13,6 @@ use serde_json::json;
 use crate::belfry::Belfry;
 use crate::stage::*;
 
-/// Whether small disks take a deletion after five shards have each been sent a large event, one in each `interval_ms`.
-fn deletes_after_large_events(interval_ms: u64) -> Result<bool, Violation> {
-    let mut shape = Shape::of(5);
-    shape.tuning.replicas.checkpoint_log_bytes = 256 << 10;
-    shape.tuning.replicas.message_bytes = 4 << 10;
-    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
-    let branches =
-        ["/branch:b", "/branch:a/branch:c", "/branch:a/branch:d", "/branch:b/branch:c", "/branch:b/branch:d"];
-    for (node, branch) in branches.into_iter().enumerate() {
-        grove.place(&path(branch), node)?;
-        grove.cluster.limit_disk(node, Some(2 << 20));
-    }
-    grove.run_for(ms(500))?;
-    for (node, branch) in branches.into_iter().enumerate() {
-        let client = grove.add_client(Some(node));
-        grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Noise((280 << 10) + node)]));
-        grove.run_for(ms(interval_ms))?;
-    }
-    grove.run_for(ms(2000))?;
-    let client = grove.add_client(Some(FIRST));
-    let deletion = grove.submit(client, GroveEvent::Run(path(branches[1]), vec![Step::Delete("a".into())]));
-    grove.run_for(ms(10_000))?;
-    Ok(grove.outcome(deletion).is_some())
-}
-
-#[test]
-fn large_events_that_come_one_after_another_leave_room_for_deletions() {
-    assert!(deletes_after_large_events(1000).unwrap());
-}
-
-#[test]
-#[should_panic(expected = "disk-9")]
-fn large_events_that_come_to_several_shards_at_once_leave_room_for_deletions() {
-    assert!(deletes_after_large_events(0).unwrap(), "disk-9: the disks are used up, and nothing is served");
-}
-
 /// The longest time in ms without a reply from a room that is called every 10 ms, while every flush takes 80 ms.
 fn longest_pause_on_slow_disks(is_moved: bool) -> Result<u128, Violation> {
     let mut stage = stage()?;

@@ -363,3 +363,46 @@ fn a_follower_with_a_slow_disk_keeps_to_its_budget_when_its_snapshot_starts_over
     }
     Ok(())
 }
+
+/// Whether small disks take a deletion after five shards have each been sent an event of `kib`, one in each `interval_ms`.
+fn deletes_after_large_events(kib: usize, interval_ms: u64) -> Result<bool, Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.replicas.checkpoint_log_bytes = 256 << 10;
+    shape.tuning.replicas.message_bytes = 4 << 10;
+    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    let branches =
+        ["/branch:b", "/branch:a/branch:c", "/branch:a/branch:d", "/branch:b/branch:c", "/branch:b/branch:d"];
+    for (node, branch) in branches.into_iter().enumerate() {
+        grove.place(&path(branch), node)?;
+        grove.cluster.limit_disk(node, Some(2 << 20));
+    }
+    grove.run_for(ms(500))?;
+    for (node, branch) in branches.into_iter().enumerate() {
+        let client = grove.add_client(Some(node));
+        grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Noise((kib << 10) + node)]));
+        grove.run_for(ms(interval_ms))?;
+    }
+    grove.run_for(ms(2000))?;
+    let client = grove.add_client(Some(FIRST));
+    let deletion = grove.submit(client, GroveEvent::Run(path(branches[1]), vec![Step::Delete("a".into())]));
+    grove.run_for(ms(10_000))?;
+    Ok(grove.outcome(deletion).is_some())
+}
+
+#[test]
+fn large_events_that_come_one_after_another_leave_room_for_deletions() {
+    assert!(deletes_after_large_events(280, 1000).unwrap());
+}
+
+#[test]
+fn large_events_that_come_to_several_shards_at_once_leave_room_for_deletions() {
+    assert!(deletes_after_large_events(280, 0).unwrap(), "disk-9: the disks are used up, and nothing is served");
+}
+
+/// The smaller of these are admitted.
+#[test]
+fn events_of_any_size_that_come_to_several_shards_at_once_leave_room_for_deletions() {
+    for kib in [25, 50, 100, 200] {
+        assert!(deletes_after_large_events(kib, 0).unwrap(), "nothing is served after events of {kib} KiB");
+    }
+}
