@@ -37,9 +37,9 @@ Holding entries back at followers changed none of the five seeds, since the node
 
 `ack` has two more numbers. Nothing that is stored has changed. On a very small disk, retry records have more pages. While a follower holds back the last chunk of a snapshot, its leader sends that again every election timeout.
 
-## What is left
+## What was left
 
-Three of those twelve seeds still fail, by up to 2,627 bytes on a disk of 204,800: 145, 221 and 275. They were not traced. So about one change of timing in a hundred may still fail either script.
+Three of those twelve seeds still failed, by up to 2,627 bytes on a disk of 204,800: 145, 221 and 275. [The last section](#the-three-seeds) is about them.
 
 ## A second opinion
 
@@ -51,3 +51,12 @@ measured. If it was still being written then, its room was promised again. Each 
 
 It held in 20 runs with flushes of 30 and 150 ms at the follower, and its leader restarted at ten moments: `a_follower_with_a_slow_disk_keeps_to_its_budget_when_its_snapshot_starts_over`.
 By reading, two kinds of write in progress still count only until the next measure: the chunks of a snapshot that has been given up, and a checkpoint's images. Neither was seen to overrun a disk.
+
+## The three seeds
+
+The fix of the second opinion has ended these overruns too, so no code has changed. The script's seeds 1 to 320 all pass, and in none did the disk come within 5,000 bytes of its budget after any write.
+
+With only that fix taken out, about one seed in nine fails, by up to 3,478 bytes. In the one that was traced, the disk was measured while 10,265 bytes of chunks were being written. Their room was promised again, which
+is more than the 6,400 that are kept back. The timing has changed since the three seeds failed, so they no longer fail even then, and that they had this cause is inferred.
+
+`budgets::chunks_that_are_being_written_do_not_overrun_a_small_disk` has three seeds that fail without that fix, and the test after it has 145, 221 and 275.
