@@ -44,6 +44,8 @@ pub(crate) enum Purpose {
     LaneLink(NodeId, u8),
     /// Only to say that this lane of the dialler's is in a long turn, and working.
     Busy { lane: usize },
+    /// Only to pass on a [ban](crate::quarantines).
+    Ban { fingerprint: u64, program: u64 },
 }
 
 #[derive(Debug, thiserror::Error)]
