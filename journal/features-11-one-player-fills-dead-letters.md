@@ -31,3 +31,15 @@ A player who can have a shared context's *timer* send the letters uses up the sh
 ## A second opinion
 `restores::a_callers_share_of_dead_letters_is_restored_with_them` passed, as did the new test of the full batch. A move was only read: it copies the shares with the page. Nothing broke.
 `tasks::a_player_whose_tasks_are_parked_at_a_shared_context_stops_only_his_own` is an expected failure for what remains. A fix would store a caller with each task, and move the shares with their context.
+
+## Tasks
+**How it showed.** One player had 100,000 tasks parked at a shared context, and another's one task was rejected with `TASKS`. With little memory he needed fewer, since the context then met its share of the shard's room.
+
+**Fix.** A task stores the digest of its event's caller, and the context counts each caller's tasks in a cell of its state. So the counts move, change owner and are backed up with the tasks.
+From half of `TASKS` on, a player or another context has a share that shrinks as the rest fills, by the rule of [known-3](known-3-many-callers.md). The shard's room now also goes by a caller's tasks at a context, and not by all of the context's.
+
+**Tests.** `a_player_whose_tasks_are_parked_at_a_shared_context_stops_only_his_own` is an ordinary test now. Beside it is `a_players_share_of_tasks_goes_with_their_context_and_comes_back_as_they_end`.
+The engine has `a_player_who_fills_a_shards_room_for_tasks_at_a_shared_context_keeps_no_other_out`.
+
+**Cost.** A task takes about 10 bytes more, and its start and its end one more write each. There is a new kind of cell, within format 5 and layout 4. Older tasks are read, and count to no caller.
+One player's events can have only 50,000 tasks at a context. Beyond that number, players' starts there wait for open events across shards that start tasks, as does the end of a caller's last task for his own. Speed was not measured.

@@ -1,9 +1,10 @@
 //! What runs do to the cells of tasks. The [part that schedules them](crate::background::Tasks) only reads those.
 
-use loom_protocol::{CallError, ErrorCode};
+use loom_protocol::{CallError, Caller, ErrorCode, Role};
 
 use super::{Interrupt, Run, Scope};
-use crate::background::{StoredTask, TaskStep};
+use crate::background::{StoredTask, TaskStep, caller_digest};
+use crate::fair_share::fair_share;
 use crate::limits;
 use crate::message::Failure;
 use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, read_counter};
@@ -22,9 +23,11 @@ impl Scope {
         run.check_limit(input.len() <= limits::TASK_BYTES, "TASK_BYTES");
         let orphaned = read_counter(run.state.pages[slot].cells.get(ORPHANED_TASK_BYTES)).unwrap_or(0);
         run.check_total(orphaned < limits::ORPHANED_TASK_BYTES, "ORPHANED_TASK_BYTES");
-        run.count_one_more(slot, TASK_COUNT, limits::TASKS, "TASKS");
-        run.check_share_of_tasks(slot);
-        let task = StoredTask::new(kind, input, run.job.facts.time_ms);
+        let task =
+            StoredTask::new(kind, input, run.job.facts.time_ms).started_for(caller_digest(&run.job.facts.caller));
+        let of_caller = run.count_task(slot, &task);
+        run.check_share_of_context(slot, of_caller);
+        run.check_share_of_shard(of_caller);
         run.write(slot, Kind::Put, &key.cell(), &task.encode());
         key
     }
@@ -38,7 +41,7 @@ impl Scope {
             TaskStep::Record(result) => run.write(slot, Kind::Put, &cell, &task.with_result(result).encode()),
             #[cfg(feature = "planted")]
             TaskStep::Finish if crate::planted::is_planted(crate::planted::Bug::TaskOutlivesResult) => {}
-            TaskStep::Finish => run.remove_task(slot, key),
+            TaskStep::Finish => run.remove_task(slot, key, &task),
             TaskStep::Park(why) => {
                 // This must not fail, so it may take the context past its limit, by the length of one reason.
                 run.access(slot, &cell, Usage::Write);
@@ -60,12 +63,37 @@ impl Scope {
 }
 
 impl Run {
-    /// Has a call try again later, if its new task is beyond the context's share. That is no rejection, since it depends on
+    fn peek_counter(&self, slot: Slot, cell: &[u8]) -> i128 {
+        read_counter(self.state.pages[slot].cells.get(cell)).unwrap_or(0)
+    }
+
+    /// Counts one more task of the context. Returns how many its caller now has there.
+    fn count_task(&mut self, slot: Slot, task: &StoredTask<'_>) -> i128 {
+        self.count_one_more(slot, TASK_COUNT, limits::TASKS, "TASKS");
+        let Some(share) = task.share_cell() else { return 0 };
+        self.write(slot, Kind::Add, &share, &1_i64.to_le_bytes());
+        self.peek_counter(slot, &share)
+    }
+
+    /// Keeps the second half of a context's [`limits::TASKS`] from the players and the other contexts that have most.
+    fn check_share_of_context(&mut self, slot: Slot, of_caller: i128) {
+        let (page, Caller { subject, role }) = (&self.state.pages[slot], &self.job.facts.caller);
+        let is_limited = *role == Role::Player || (subject.starts_with('/') && subject != page.path.as_str());
+        let earlier = self.peek_counter(slot, TASK_COUNT) - 1;
+        if is_limited && earlier + page.locks.pending().additions as i128 > limits::TASKS / 2 {
+            // The verdict rests on open intents too. No share changes without this count.
+            self.access_contended(slot, TASK_COUNT, Usage::Read);
+            let room = limits::TASKS as u64;
+            let share = fair_share(room, limits::LEAST_TASKS, earlier.max(0) as u64, room);
+            self.check_total(of_caller <= i128::from(share), "TASKS");
+        }
+    }
+
+    /// Has a call try again later, if its caller has more than its share here. That is no rejection, since it depends on
     /// what else the shard has. The events that contexts cause themselves, whose subjects are paths, are never held back:
     /// they are accepted work, and the results of tasks are what makes room.
-    fn check_share_of_tasks(&mut self, slot: Slot) {
-        let count = read_counter(self.state.pages[slot].cells.get(TASK_COUNT)).unwrap_or(0);
-        if count > i128::from(self.conditions.task_share) && !self.job.facts.caller.subject.starts_with('/') {
+    fn check_share_of_shard(&mut self, of_caller: i128) {
+        if of_caller > i128::from(self.conditions.task_share) && !self.job.facts.caller.subject.starts_with('/') {
             let error =
                 CallError::new(ErrorCode::Overloaded, "a shard has too many tasks for this call to start another");
             self.interrupt_unless_unwinding(Interrupt::Failed(Failure::Refused(CallError {
@@ -79,9 +107,15 @@ impl Run {
         self.read(slot, cell, Usage::Read).get(cell).map(<[u8]>::to_vec)
     }
 
-    fn remove_task(&mut self, slot: Slot, key: TaskKey) {
+    fn remove_task(&mut self, slot: Slot, key: TaskKey, task: &StoredTask<'_>) {
         self.write(slot, Kind::Remove, &key.cell(), &[]);
         self.write(slot, Kind::Add, TASK_COUNT, &(-1_i64).to_le_bytes());
+        // No intent ends a task, so open ones can only add. Removing the cell waits for those.
+        match task.share_cell() {
+            Some(share) if self.peek_counter(slot, &share) <= 1 => self.write(slot, Kind::Remove, &share, &[]),
+            Some(share) => self.write(slot, Kind::Add, &share, &(-1_i64).to_le_bytes()),
+            None => {}
+        }
     }
 
     /// False if there is no such parked task, or no context to retry it for.
@@ -92,7 +126,7 @@ impl Run {
             match remedy {
                 _ if !task.is_parked() => return false,
                 TaskRemedy::Retry => self.write(slot, Kind::Put, &key.cell(), &task.unpark(now_ms).encode()),
-                TaskRemedy::Discard => self.remove_task(slot, key),
+                TaskRemedy::Discard => self.remove_task(slot, key, &task),
             }
             return true;
         }
@@ -101,8 +135,9 @@ impl Run {
             if self.copy_of(slot, EXISTS).is_none() {
                 return false;
             }
-            self.count_one_more(slot, TASK_COUNT, limits::TASKS, "TASKS");
-            self.write(slot, Kind::Put, &key.cell(), &StoredTask::decode(&orphan).unpark(now_ms).encode());
+            let task = StoredTask::decode(&orphan).unpark(now_ms);
+            self.count_task(slot, &task);
+            self.write(slot, Kind::Put, &key.cell(), &task.encode());
         }
         self.write_orphan(slot, key, None);
         true

@@ -284,7 +284,6 @@ fn a_result_is_never_given_to_a_namesake_and_its_own_context_gets_one() {
 }
 
 #[test]
-#[should_panic(expected = "features-11")]
 fn a_player_whose_tasks_are_parked_at_a_shared_context_stops_only_his_own() {
     let [_, world] = worlds();
     let haggle = |player, count: usize| world.call_as(player, ADA, "haggle", json!({ "count": count }));
@@ -293,7 +292,24 @@ fn a_player_whose_tasks_are_parked_at_a_shared_context_stops_only_his_own() {
     }
     world.jump(3600 * SECOND);
     let outcome = haggle("bob", 1);
-    assert!(outcome.is_ok(), "features-11: {outcome:?}");
+    assert!(outcome.is_ok(), "{outcome:?}");
+}
+
+#[test]
+fn a_players_share_of_tasks_goes_with_their_context_and_comes_back_as_they_end() {
+    let [_, world] = worlds();
+    let haggle = |player, at: &str, count: usize| world.call_as(player, at, "haggle", json!({ "count": count }));
+    haggle("mallory", ADA, 10).unwrap();
+    world.tasks::<charge>()[..5].iter().for_each(|task| task.finish(0));
+    haggle("mallory", ADA, 6244).unwrap();
+    haggle("bob", ADA, 43_000).unwrap();
+    haggle("carol", ADA, 5000).unwrap();
+    world.root().travel();
+    // Over 54,166 tasks leave each player 6,250.
+    let at = "/town:b/player:ada";
+    haggle("mallory", at, 1).unwrap();
+    assert!(haggle("mallory", at, 1).unwrap_err().message.ends_with(" TASKS"));
+    haggle("dave", at, 1).unwrap();
 }
 
 #[test]

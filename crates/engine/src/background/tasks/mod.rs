@@ -43,8 +43,6 @@ const MAX_DOUBLINGS: u32 = 6;
 const FAILURE_BYTES: usize = 512;
 /// About the memory that a task takes here: its entry, its place in a queue, and the reason for its last failure.
 const BYTES_PER_TASK: usize = 512;
-/// A context may have so many for as long as the shard has any room for tasks.
-const LEAST_SHARE: u64 = 4;
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A change to a task's cell.
@@ -160,11 +158,11 @@ impl Tasks {
         self.parked.len() as u64
     }
 
-    /// How many tasks a context may have now, if all together may take so much memory.
+    /// How many tasks one caller may have at one context now, if all together may take so much memory.
     #[inline]
-    pub(crate) fn share_of_a_context(&self, room_bytes: usize) -> u64 {
+    pub(crate) fn share_of_a_caller(&self, room_bytes: usize) -> u64 {
         let (all, room) = (self.open_count() + self.parked_count(), (room_bytes / BYTES_PER_TASK) as u64);
-        fair_share(u64::MAX, LEAST_SHARE, all, room)
+        fair_share(u64::MAX, limits::LEAST_TASKS, all, room)
     }
 
     pub(crate) fn awaits_move(&self) -> bool {

@@ -3,7 +3,7 @@
 use loom_pages::Cells;
 use serde::{Deserialize, Serialize};
 
-use crate::state::layout::{Key, ORPHANED_TASK, TASK, encode, join};
+use crate::state::layout::{Key, ORPHANED_TASK, TASK, TASK_SHARE, decode, encode, join};
 use crate::task::{TASK_FINISHED, TaskKey};
 
 /// Longer reasons for parking are cut.
@@ -21,6 +21,9 @@ pub(crate) struct StoredTask<'a> {
     pub(super) result: Option<&'a [u8]>,
     /// Why it is parked, if it is.
     pub(super) parked: Option<&'a str>,
+    /// The digest of the caller whose event started it. It comes after the rest, but not in an older cell.
+    #[serde(skip)]
+    caller: Option<u64>,
 }
 
 /// What a task needs next.
@@ -33,12 +36,24 @@ pub(super) enum Need {
 
 impl<'a> StoredTask<'a> {
     pub(crate) fn new(kind: &'a str, input: &'a [u8], now_ms: u64) -> Self {
-        Self { kind, input, since_ms: now_ms, result: None, parked: None }
+        Self { kind, input, since_ms: now_ms, result: None, parked: None, caller: None }
+    }
+
+    pub(crate) fn started_for(self, caller: u64) -> Self {
+        Self { caller: Some(caller), ..self }
+    }
+
+    /// The cell that counts it among its caller's tasks.
+    pub(crate) fn share_cell(&self) -> Option<Key> {
+        self.caller.map(|caller| join(&[TASK_SHARE, &caller.to_be_bytes()]))
     }
 
     /// A cell that can't be decoded, which only a forged backup or parcel can bring, counts as a parked task.
     pub(crate) fn decode(cell: &'a [u8]) -> Self {
-        postcard::from_bytes(cell).unwrap_or_else(|_| Self::new("", &[], 0).park("it can't be decoded", 0))
+        match postcard::take_from_bytes(cell) {
+            Ok((task, rest)) => Self { caller: decode(rest).ok(), ..task },
+            Err(_) => Self::new("", &[], 0).park("it can't be decoded", 0),
+        }
     }
 
     /// The context's task with this key, or else the one that a deleted context has left at the address.
@@ -53,7 +68,7 @@ impl<'a> StoredTask<'a> {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        encode(self).into_vec()
+        self.caller.map_or_else(|| encode(self), |caller| encode(&(self, caller))).into_vec()
     }
 
     pub(crate) fn is_parked(&self) -> bool {
@@ -118,5 +133,9 @@ fn the_format_is_pinned() {
     let bytes = [1, b'k', 1, 2, 4, 1, 1, 3, 1, 1, b'w'];
     assert_eq!(StoredTask::new("k", &[2], 0).with_result(&[3]).park("w", 4).encode(), bytes);
     assert_eq!(StoredTask::decode(&bytes).arguments(), [0x92, 2, 3]);
+    assert_eq!(StoredTask::decode(&bytes).share_cell(), None);
+    let with_caller = StoredTask::decode(&bytes).started_for(5).encode();
+    assert_eq!(with_caller, [&bytes[..], &[5]].concat());
+    assert_eq!(StoredTask::decode(&with_caller).share_cell().unwrap()[..], [0, 0x32, 0, 0, 0, 0, 0, 0, 0, 5]);
     assert!(StoredTask::decode(&[9]).is_parked());
 }

@@ -134,6 +134,18 @@ fn give_room_for_tasks(world: &mut Standalone, tasks: usize) {
 }
 
 #[test]
+fn a_player_who_fills_a_shards_room_for_tasks_at_a_shared_context_keeps_no_other_out() {
+    let mut world = world_of(|scope, _, _| _ = scope.start_task("task", &[]));
+    give_room_for_tasks(&mut world, 100);
+    let mut is_served = |subject: &str| {
+        let caller = loom_protocol::Caller { subject: subject.into(), ..player() };
+        matches!(world.call(&caller, &Path::root(), "order", args(&0)), Outcome::Ok(..))
+    };
+    assert!((0..100).filter(|_| is_served("mallory")).count() < 100);
+    assert!(is_served("bob"));
+}
+
+#[test]
 fn a_call_that_one_shard_refuses_for_its_tasks_leaves_nothing_on_a_third() {
     let mut world = world_in(Layout::Apart, |scope, method, number| {
         let field = FieldId::of("orders");
