@@ -27,4 +27,11 @@ None in format. A large first update puts its player in debt at once, for 5 s at
 ## A second opinion
 
 The reproduction passes. A player can get uncharged snapshots by calling contexts of another lane until his connection is handed over: three handovers in 25 s brought 32.
-That was left, since charging them would stall honest players. `SECURITY.md` says so.
+That was left at first, since charging them would stall honest players.
+
+## Snapshots after a handover
+
+Those are charged now: a mirror's first update *at each lane* counts. So that this stalls no honest player, his connection is handed over only if he can pay for the memory that his mirrors' views take,
+and keep half of his burst. That memory is usually several times the snapshots. Otherwise the connection stays, and its calls go on taking a hop between lanes, which is the cost. Servers have no rate, and are always handed over.
+
+The tests are `the_snapshot_after_a_handover_is_charged` in the lane, and `mirrors::a_connection_is_handed_over_only_if_its_rate_can_spare_the_snapshots` in the `node` system tests, with a control beside it.

@@ -120,6 +120,10 @@ impl Arena {
         self.chat.push(Whisper { to, secret });
     }
 
+    /// Does nothing, for any player.
+    #[event(allow = true)]
+    pub fn knock(&self) {}
+
     /// Adds to the score.
     #[event]
     pub fn cheer(&self, points: i64) {

@@ -3,6 +3,8 @@
 //! The connection is left unread until its open calls have their replies, which takes about one commit. Then all of it goes
 //! to the other lane: the socket with its TLS session, what is buffered in both directions, the token and the limits, and
 //! what the gateway keeps. If a call is slow, the connection is read again where it is.
+//!
+//! Its mirrors get snapshots at the other lane, which count against its caller's rate. So it stays if that can't spare them.
 
 use std::any::Any;
 
@@ -47,7 +49,9 @@ impl Clients {
         for mut leaving in std::mem::take(&mut self.leaving) {
             let (id, slot) = (leaving.id, leaving.id.0 as usize & OVER_HTTP);
             let Some(connection) = self.connections.get_mut(slot).filter(|it| it.session.id == id) else { continue };
-            if !self.is_draining
+            let is_affordable = connection.session.permit.account().can_spare(now, lane.mirrored_bytes(id) as u64);
+            if is_affordable
+                && !self.is_draining
                 && let Some(state) = lane.release_connection(id)
             {
                 let mut connection = self.connections.remove(slot);
@@ -58,7 +62,7 @@ impl Clients {
                 continue;
             }
             let deadline = *leaving.deadline.get_or_insert_with(|| lane.handover_deadline(now, id));
-            if now < deadline {
+            if is_affordable && now < deadline {
                 next_deadline = next_deadline.min(deadline);
                 self.leaving.push(leaving);
             } else {

@@ -97,6 +97,12 @@ impl Account {
         Moment(self.paid_at.load(Relaxed)) - (now + BURST)
     }
 
+    /// Whether it can pay this, if it is anything, and keep half of its burst.
+    pub(crate) fn can_spare(&self, now: Moment, cost: u64) -> bool {
+        let used = Moment(self.paid_at.load(Relaxed)) - now;
+        cost == 0 || self.time_to_pay(cost).is_none_or(|time| used + time <= BURST / 2)
+    }
+
     /// Whether it is as good as a new account, and so can be forgotten.
     pub(super) fn is_settled(&self, now: Moment) -> bool {
         self.connections() == 0 && Moment(self.paid_at.load(Relaxed)) <= now

@@ -307,6 +307,51 @@ fn first_updates_count_against_the_rate_and_live_ones_do_not_however_long() {
     assert_eq!(status(), 429);
 }
 
+/// Calls the arena, and returns whether the reply names another lane.
+fn is_on_another_lane(player: &mut Socket) -> bool {
+    let call = player.prepare(ARENA, "knock", json!({}));
+    loop {
+        player.send(&call);
+        let reply = std::iter::repeat_with(|| player.next().unwrap()).find(|it| it["op"] != "update").unwrap();
+        if reply["error"]["retry"] != true {
+            return reply["lane"].is_number();
+        }
+    }
+}
+
+/// Eve has so many mirrors of the arena, with 400 KB each, at the lane that does not lead it.
+fn mirrors_on_another_lane(fixture: &Fixture, mirrors: u64) -> Socket {
+    let mut server = open_arena(fixture);
+    let units = (0..10).map(|unit| json!({"unit": unit, "square": 0, "secret": "x".repeat(40_000)}));
+    units.for_each(|unit| send(&mut server, ARENA, "place", unit));
+    // Connections are dealt out in turn.
+    let mut sockets = (0..10).map(|n| fixture.player("eve").of(&format!("c{n}")));
+    let mut player = sockets.find_map(|mut it| is_on_another_lane(&mut it).then_some(it)).unwrap();
+    for id in 1..=mirrors {
+        player.send(&json!({"op": "mirror", "id": id, "context": ARENA}));
+        read_update(&mut player);
+    }
+    player
+}
+
+#[test]
+fn a_connection_is_handed_over_only_if_its_rate_can_spare_the_snapshots() {
+    // Five seconds of that are 2 MB.
+    let fixture = skirmish_with_flags(1, "skirmish", &["--player-rate=100", "--no-balancing"]);
+    let mut player = mirrors_on_another_lane(&fixture, 8);
+    for _ in 0..20 {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        assert!(is_on_another_lane(&mut player), "it was handed over");
+    }
+}
+
+#[test]
+fn a_connection_with_a_mirror_that_its_rate_can_spare_is_handed_over() {
+    let fixture = skirmish_with_flags(1, "skirmish", &["--no-balancing"]);
+    let mut player = mirrors_on_another_lane(&fixture, 1);
+    eventually("the handover", || !is_on_another_lane(&mut player));
+}
+
 #[test]
 fn a_connection_has_one_long_update_under_way_at_a_time_and_short_ones_pass_it() {
     const LONG: u64 = 8;
