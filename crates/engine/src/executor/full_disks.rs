@@ -9,7 +9,7 @@ use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{Failure, Mode, Response};
 use crate::parts::Parts;
-use crate::state::Blocker;
+use crate::state::{Blocker, Slot, layout};
 
 type RunResult = Result<Vec<u8>, Failure>;
 
@@ -22,7 +22,30 @@ fn recorded_bytes(job: &Job, result: &RunResult) -> usize {
     }
 }
 
+/// Whether the room that the caller's role has for retry records takes that of a run which has finished.
+#[inline]
+pub(super) fn has_room_for_record(parts: &mut Parts, job: &Job, home: Slot, result: &RunResult) -> bool {
+    let Origin::Call(call) = &job.origin else { return true };
+    let bytes = match result {
+        Ok(result) => result.len(),
+        Err(Failure::Rejected(rejection)) => layout::encode(rejection).len(),
+        Err(Failure::Unable(reason)) => reason.len(),
+        Err(Failure::Refused(_) | Failure::Outdated) => return true,
+    };
+    parts.background.reclaimer.has_room_for_outcome(&mut parts.core, home, &call.id, bytes)
+}
+
 impl Executor {
+    /// Undoes a call's run, since its retry record has no room. Its client is told to try again.
+    #[cold]
+    pub(super) fn refuse_record(&mut self, parts: &mut Parts, job: Lent<Job>, home: Slot) {
+        let Origin::Call(call) = &job.origin else { unreachable!("only calls have retry records") };
+        parts.core.state.roll_back(0);
+        let error = parts.background.reclaimer.refuse_outcome(&mut parts.core, home, &call.id);
+        job.respond_after_commit(&mut parts.core, error.into());
+        self.retire(parts, job);
+    }
+
     /// Whether the disks have space for a run that has finished, whose own effects are those of the write set from `mark` on.
     #[inline]
     pub(super) fn fits_on_disks(&self, core: &Core, job: &Job, mark: usize, result: &RunResult) -> bool {

@@ -794,7 +794,6 @@ fn an_ack_frees_other_homes_when_other_players_have_lowered_the_bound() {
 }
 
 #[test]
-#[should_panic(expected = "known-3")]
 fn many_servers_together_are_bounded() {
     let mut shard = Shard::new(RecordLimits { server_bytes: 100 << 10, ..RecordLimits::default() }, WINDOW);
     // That is a quarter of the shard's part of the disk.
@@ -802,11 +801,12 @@ fn many_servers_together_are_bounded() {
     for server in 0..30 {
         fill(&mut shard, |seq| call("c", seq, 0, 4000).by(&format!("server{server}"), Role::Server));
     }
-    assert!(shard.stored_bytes() < 2 << 20, "known-3: servers' records take {} bytes", shard.stored_bytes());
+    assert!(shard.stored_bytes() < 2 << 20, "servers' records take {} bytes", shard.stored_bytes());
+    assert!(is_ok(&shard.call(call("c", 1, 0, 4000).by("admin", Role::Operator))));
+    assert!(is_ok(&shard.call(call("c", 1, 0, 4000).by("ada", Role::Player))));
 }
 
 #[test]
-#[should_panic(expected = "known-3")]
 fn very_many_players_who_never_acknowledge_keep_no_other_out() {
     let mut shard = with_room_for_players(256 << 10);
     assert!(is_ok(&shard.call(call("c", 1, 0, 1).by("honest", Role::Player))));
@@ -814,7 +814,45 @@ fn very_many_players_who_never_acknowledge_keep_no_other_out() {
         shard.call(call("c", 1, 0, 2000).by(&format!("greedy{player}"), Role::Player));
     }
     let outcome = shard.call(call("c", 2, 1, 1).by("honest", Role::Player));
-    assert!(is_ok(&outcome), "known-3: a player who acknowledges gets {outcome:?}");
+    assert!(is_ok(&outcome), "a player who acknowledges gets {outcome:?}");
+}
+
+/// Players with ever smaller results take all that they can get.
+fn use_up_the_players_room(shard: &mut Shard) {
+    for (player, bytes) in [20_000, 2000, 200, 1].into_iter().flat_map(|bytes| [bytes; 100]).enumerate() {
+        shard.call(call("c", 1, 0, bytes).by(&format!("greedy{player}"), Role::Player));
+    }
+}
+
+#[test]
+fn a_player_who_acknowledges_keeps_his_place_in_a_room_that_is_used_up() {
+    let mut shard = with_room_for_players(256 << 10);
+    let honest = |seq: u64, bytes| call("c", seq, seq - 1, bytes).by("honest", Role::Player);
+    assert!(is_ok(&shard.call(honest(1, 1000))));
+    use_up_the_players_room(&mut shard);
+    assert!((2..50).all(|seq| is_ok(&shard.call(honest(seq, 1000)))));
+    assert!(has_code(&shard.call(honest(50, 100_000)), ErrorCode::Overloaded));
+    assert_eq!(find_wrong_account(SHARD, &shard.store), Ok(None));
+}
+
+#[test]
+#[should_panic(expected = "known-3")]
+fn a_newcomer_is_served_in_a_room_that_is_used_up() {
+    let mut shard = with_room_for_players(256 << 10);
+    use_up_the_players_room(&mut shard);
+    let outcome = shard.call(call("c", 1, 0, 1).by("newcomer", Role::Player));
+    assert!(is_ok(&outcome), "known-3: {outcome:?}");
+}
+
+#[test]
+fn results_as_large_as_the_room_keep_no_other_out() {
+    let mut shard = with_room_for_players(256 << 10);
+    let large = |player: &str| call("c", 1, 0, 300_000).by(player, Role::Player);
+    assert!(is_ok(&shard.call(large("first"))));
+    assert!(has_code(&shard.call(large("second")), ErrorCode::Overloaded));
+    assert!(is_ok(&shard.call(call("c", 1, 0, 1000).by("newcomer", Role::Player))));
+    assert!(is_ok(&shard.call(call("c", 2, 1, 1).by("first", Role::Player))));
+    assert!(is_ok(&shard.call(large("second"))));
 }
 
 /// How many of 200 calls with results of a kilobyte are served.

@@ -14,7 +14,13 @@ const CHARGE_UNIT: usize = 256;
 /// What a record counts for. It includes the path, since a record may be the only reason that its address has a page.
 #[inline]
 pub(crate) fn charge(home: &Path, key: &[u8], value: &[u8]) -> u64 {
-    (home.as_str().len() + key.len() + value.len()).next_multiple_of(CHARGE_UNIT) as u64
+    charge_by_length(home, key, value.len())
+}
+
+/// The same for a value of so many bytes.
+#[inline]
+pub(crate) fn charge_by_length(home: &Path, key: &[u8], value_bytes: usize) -> u64 {
+    (home.as_str().len() + key.len() + value_bytes).next_multiple_of(CHARGE_UNIT) as u64
 }
 
 /// What the records of a departing subtree count for, as far as its pages have been copied or written to.
