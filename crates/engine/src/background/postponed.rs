@@ -1,4 +1,5 @@
-//! Timers, follow-ups and tasks that this build can't run, and that wait for one that can.
+//! Timers, follow-ups and tasks that this build can't run, and that wait for one that can. Timers and follow-ups also wait
+//! here while their shard has no room for a task that they start.
 //!
 //! No client is there to send them again, so a failure that is the build's or the node's must not use them up. The run
 //! is undone, and the timer or follow-up stays in its cell. Nothing here is stored: a new leader simply tries them all.
@@ -23,6 +24,13 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const TRY_LASTS: Duration = Duration::from_secs(3);
 const RESUMED_PER_TURN: usize = 512;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
+
+/// The one reason that is not the build's.
+pub(crate) const NO_ROOM_FOR_TASKS: &str = "a shard has too many tasks for this call to start another";
+
+fn awaited(reason: &str) -> &'static str {
+    if reason == NO_ROOM_FOR_TASKS { "room for a task" } else { "a build that can run it" }
+}
 
 /// Something that can be postponed.
 pub(super) trait Work: Clone + Ord {
@@ -75,7 +83,7 @@ impl<T: Work> Postponed<T> {
             context: entry.context.clone(),
             event: entry.method.clone(),
             waited: now - entry.since,
-            behind: format!("a build that can run it ({})", entry.reason),
+            behind: format!("{} ({})", awaited(&entry.reason), entry.reason),
             shard: None,
         };
         entries.into_iter().take(limit).map(describe).collect()
@@ -85,7 +93,7 @@ impl<T: Work> Postponed<T> {
     pub(super) fn add(&mut self, now: Moment, work: T, context: Path, method: String, reason: String) {
         if now >= self.next_warning {
             self.next_warning = now + WARNING_INTERVAL;
-            tracing::warn!(%context, method, reason, "a timer, follow-up or task waits for a build that can run it");
+            tracing::warn!(%context, method, reason, "a timer, follow-up or task waits for {}", awaited(&reason));
         }
         let mut since = now;
         if let Some(earlier) = self.entries.get(&work) {

@@ -175,7 +175,6 @@ fn a_call_that_one_shard_refuses_for_its_tasks_leaves_nothing_on_a_third() {
 }
 
 #[test]
-#[should_panic(expected = "known-3")]
 fn the_tasks_that_timers_start_are_bounded_too() {
     let mut world = world_of(|scope, method, number| match method {
         "order" => {
@@ -191,6 +190,51 @@ fn the_tasks_that_timers_start_are_bounded_too() {
         world.advance(Duration::from_millis(200));
     }
     let tasks = world.shards[0].engine.open_tasks();
+    assert!(tasks <= 20, "{tasks} tasks in a room for 20");
+    give_room_for_tasks(&mut world, 1000);
+    (0..60).for_each(|_| world.advance(Duration::from_secs(1)));
+    assert_eq!(world.shards[0].engine.open_tasks(), 60, "no timer is lost, and none fires twice");
+}
+
+/// Sets 60 timers or sends 60 follow-ups that each start a task at a child, which has room for 20.
+fn world_with_tasks_ordered_by(method: &str, layout: Layout) -> Standalone {
+    let mut world = world_in(layout, |scope, method, number| match method {
+        "create" => assert!(scope.create_child("kind", "0")),
+        "set" => {
+            let (method, args) = ("pass".into(), args(&0));
+            let timer = Timer { due: 0, every: None, method, args, by_later_clock: None, never_skips: false };
+            scope.set_timer_after(&number.to_string(), 100, timer);
+        }
+        "send" => scope.send(&Path::root().child("kind", "0").unwrap(), "start", args(&0).bytes, false),
+        "pass" => _ = scope.call(&Path::root().child("kind", "0").unwrap(), "start", args(&0).bytes),
+        _ => _ = scope.start_task("task", &[]),
+    });
+    commit(&mut world, "create", 0);
+    give_room_for_tasks(&mut world, 20);
+    for number in 0..60 {
+        commit(&mut world, method, number);
+        world.advance(Duration::from_millis(200));
+    }
+    world
+}
+
+fn open_tasks(world: &Standalone) -> u64 {
+    world.shards.iter().map(|shard| shard.engine.open_tasks()).sum()
+}
+
+#[test]
+fn follow_ups_wait_for_room_for_their_tasks() {
+    let mut world = world_with_tasks_ordered_by("send", Layout::Apart);
+    assert!((10..=20).contains(&open_tasks(&world)), "{} tasks in a room for 20", open_tasks(&world));
+    give_room_for_tasks(&mut world, 1000);
+    (0..60).for_each(|_| world.advance(Duration::from_secs(1)));
+    assert_eq!(open_tasks(&world), 60);
+}
+
+#[test]
+#[should_panic(expected = "known-3")]
+fn the_tasks_that_timers_start_on_another_shard_are_bounded_too() {
+    let tasks = open_tasks(&world_with_tasks_ordered_by("set", Layout::Apart));
     assert!(tasks <= 20, "known-3: {tasks} tasks in a room for 20");
 }
 
