@@ -66,7 +66,8 @@ pub struct NodeArgs {
     /// The `aud` that tokens signed by the keys in `jwks.json` must claim.
     #[arg(long, env = "LOOM_TOKEN_AUDIENCE", value_name = "AUD")]
     pub token_audience: Option<String>,
-    /// How many HTTP connections, and WebSockets still without a token, one address may have [default: 1024]
+    /// How many HTTP connections, and WebSockets still without a token, one address may have [default: 1024, or a
+    /// quarter of all connections if that is less]
     #[arg(long, env = "LOOM_ADDRESS_CONNECTIONS", value_name = "N")]
     pub address_connections: Option<usize>,
     /// How many messages a second one address may send without a token, or 0 for any number [default: 2000]

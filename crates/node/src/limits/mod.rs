@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use self::account::{Account, BURST};
 pub(crate) use self::account::{Quota, cost};
 pub(crate) use self::meter::Meter;
+pub(crate) use self::strangers::STRANGER_BYTES;
 use self::strangers::Strangers;
 use crate::clock;
 

@@ -1,4 +1,4 @@
-//! Bounds the memory of all HTTP connections that have never shown a token, whatever their addresses.
+//! Bounds the memory, and so the number, of all HTTP connections that have never shown a token, whatever their addresses.
 //!
 //! The oldest make way. If the newest were refused, strangers could keep everybody else out.
 
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 /// About what a connection takes for TLS and HTTP before it has sent much.
-const CONNECTION_BYTES: usize = 32 << 10;
+pub(crate) const STRANGER_BYTES: usize = 32 << 10;
 
 pub(super) struct Strangers {
     limit_bytes: usize,
@@ -38,7 +38,7 @@ impl Strangers {
             list.by_serial.insert(serial, (0, eviction));
             serial
         };
-        self.grow(serial, CONNECTION_BYTES);
+        self.grow(serial, STRANGER_BYTES);
         serial
     }
 

@@ -5,10 +5,11 @@ use std::net::SocketAddr;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use loom_local::Options;
 use loom_protocol::Role;
 use serde_json::{Value, json};
 
-use crate::support::{Fixture, Socket, Stream, code, connect, eventually, exchange};
+use crate::support::{Fixture, PATIENCE, PROGRAM, Socket, Stream, code, connect, eventually, exchange, wrap};
 
 const PLAYER_RATE: f64 = 50.0;
 const ADDRESS_RATE: f64 = 100.0;
@@ -348,6 +349,57 @@ fn the_oldest_connections_without_a_token_make_way_whatever_their_addresses_may_
     assert_eq!(fixture.player("bystander").count(), 1);
     assert!(exchange(strangers.remove(0), b"\r\n\r\n").is_empty(), "the oldest is closed");
     assert!(!exchange(strangers.pop().unwrap(), b"\r\n\r\n").is_empty(), "the newest is served");
+}
+
+/// A node that has room for 256 connections.
+fn with_few_files() -> Fixture {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/node/few-files.sh");
+    let environment = vec![("LOOM_TEST_PROGRAM".into(), PROGRAM.into())];
+    Fixture::secure_with(Options { nodes: 1, cores: 1, environment, ..Options::new(script) }, &[])
+}
+
+fn connect_from(fixture: &Fixture, host: u8) -> Box<dyn Stream> {
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.bind(&SocketAddr::from(([127, 0, 0, host], 0)).into()).unwrap();
+    socket.connect(&fixture.cluster.address(0).parse::<SocketAddr>().unwrap().into()).unwrap();
+    wrap(socket.into(), Some(&fixture.keys().client))
+}
+
+/// A connection from this host that has sent `request` and had the start of an answer, unless it was refused.
+fn answered_from(fixture: &Fixture, host: u8, request: &str) -> Option<Box<dyn Stream>> {
+    let mut stream = connect_from(fixture, host);
+    stream.write_all(request.as_bytes()).and_then(|()| stream.read_exact(&mut [0])).ok().map(|()| stream)
+}
+
+const PROBE: &str = "GET /livez HTTP/1.1\r\nHost: node\r\n\r\n";
+const UPGRADE: &str = "GET /v1/ws HTTP/1.1\r\nHost: node\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\
+                       Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\r\n";
+
+#[test]
+fn one_address_does_not_take_all_connections_of_a_node_with_few_files() {
+    let fixture = with_few_files();
+    let strangers = Vec::from_iter((0..300).map_while(|_| answered_from(&fixture, 2, UPGRADE)));
+    assert!(answered_from(&fixture, 3, PROBE).is_some(), "it is refused beside {} strangers", strangers.len());
+}
+
+#[test]
+fn idle_strangers_of_many_addresses_make_way_on_a_node_with_few_files() {
+    let fixture = with_few_files();
+    let strangers = Vec::from_iter((0..300).filter_map(|n| answered_from(&fixture, (2 + n % 100) as u8, PROBE)));
+    assert!(answered_from(&fixture, 200, PROBE).is_some(), "it is refused beside {} strangers", strangers.len());
+}
+
+#[test]
+#[should_panic(expected = "known-3")]
+fn websockets_without_a_token_of_many_addresses_keep_no_health_check_out() {
+    let (fixture, start, mut strangers) = (with_few_files(), Instant::now(), std::collections::VecDeque::new());
+    for host in (2..100).cycle().take_while(|_| start.elapsed() < PATIENCE) {
+        match answered_from(&fixture, host, UPGRADE) {
+            Some(stranger) => strangers.push_front(stranger),
+            None => assert!(answered_from(&fixture, 200, PROBE).is_some(), "known-3: a health check is refused"),
+        }
+        strangers.truncate(300);
+    }
 }
 
 /// The head of a player's call over HTTP, with more `headers`.

@@ -69,12 +69,16 @@ impl Fixture {
     }
 
     pub(crate) fn secure_with_cores(nodes: usize, cores: usize, flags: &[&str]) -> Self {
+        Self::secure_with(Options { nodes, cores, ..Options::new(PROGRAM) }, flags)
+    }
+
+    pub(crate) fn secure_with(options: Options, flags: &[&str]) -> Self {
         let keys = Keys::new();
         let authority = std::fs::read_to_string(loom_keys::authority_certificate(keys.folder.path())).unwrap();
         let access = Some(Access { authority, token: keys.token("admin", Role::Operator) });
         let flags = [flags, &["--keys", keys.folder.path().to_str().unwrap()]].concat();
         let flags = flags.into_iter().map(String::from).collect();
-        let options = Options { nodes, cores, flags, access, allow_faults: false, ..Options::new(PROGRAM) };
+        let options = Options { flags, access, allow_faults: false, ..options };
         Self { cluster: LocalCluster::start(options).unwrap(), keys: Some(keys) }
     }
 
@@ -158,7 +162,10 @@ impl Response {
 }
 
 pub(crate) fn connect(address: &str, tls: Option<&Arc<ClientConfig>>) -> Box<dyn Stream> {
-    let socket = TcpStream::connect(address).unwrap();
+    wrap(TcpStream::connect(address).unwrap(), tls)
+}
+
+pub(crate) fn wrap(socket: TcpStream, tls: Option<&Arc<ClientConfig>>) -> Box<dyn Stream> {
     socket.set_nodelay(true).unwrap();
     socket.set_read_timeout(Some(PATIENCE)).unwrap();
     socket.set_write_timeout(Some(PATIENCE)).unwrap();

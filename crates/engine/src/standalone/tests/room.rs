@@ -239,6 +239,27 @@ fn the_tasks_that_timers_start_on_another_shard_are_bounded_too() {
 }
 
 #[test]
+#[should_panic(expected = "known-3")]
+fn deleting_a_subtree_takes_no_copy_of_it() {
+    let mut world = world_of(|scope, method, number| match method {
+        "create" => assert!(scope.create_child("kind", "0")),
+        "store" => {
+            let Some(Reach::Here(child)) = scope.child("kind", "0") else { panic!("it is missing") };
+            let store = || child.put(FieldId::of("field"), &number.to_be_bytes(), &vec![0; 1 << 20]);
+            child.call_here(CallKind::Returning, store);
+        }
+        _ => {
+            assert!(scope.delete_child("kind", "0"));
+            assert!(scope.undo_bytes() < 8 << 20, "known-3: a copy of {} bytes", scope.undo_bytes());
+        }
+    });
+    commit(&mut world, "create", 0);
+    (0..16).for_each(|number| commit(&mut world, "store", number));
+    let outcome = world.call(&player(), &Path::root(), "delete", args(&0));
+    assert!(matches!(outcome, Outcome::Ok(..)), "{outcome:?}");
+}
+
+#[test]
 fn a_destructor_that_finds_no_room_for_its_task_has_its_call_refused() {
     struct Order<'a>(&'a Scope);
 
