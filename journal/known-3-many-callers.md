@@ -17,7 +17,7 @@
 
 **Cost.** On a small disk a player's bound can be below `--player-records-mib`. With little memory, calls can't bring a context to its 100,000 tasks. Speed was not measured.
 
-**What remains.** Servers' records have no sum, and tasks that timers, follow-ups and other tasks start are counted but never refused. Moves are not refused for either.
+**What remained.** Servers' records have no sum, and tasks that timers, follow-ups and other tasks start are counted but never refused. Moves are not refused for either.
 A view's size is an estimate, and the shards' side of its streams is not counted. Deleting a subtree still copies it.
 
 ## A second opinion
@@ -33,7 +33,35 @@ Two things broke, both for honest clients, and are mended.
 A refusal for tasks held. It leaves nothing on a third shard (`a_call_that_one_shard_refuses_for_its_tasks_leaves_nothing_on_a_third`). By reading, it is answered only after a commit, never says `"taken":false`, and stops the client's later calls,
 so a failover can't double or half apply the event. No token's subject can pass for a path. The simulator does not reach this bound.
 
-Three tests are expected to fail for what remains: `many_servers_together_are_bounded`, `the_tasks_that_timers_start_are_bounded_too` and `very_many_players_who_never_acknowledge_keep_no_other_out`. By reading, one
+Three tests were then expected to fail: `many_servers_together_are_bounded`, `the_tasks_that_timers_start_are_bounded_too` and `very_many_players_who_never_acknowledge_keep_no_other_out`. By reading, one
 result that is as large as the room also keeps all players out, until it is acknowledged or expires.
 
 Those two changes were read once more, and not run. No fault was found: the notes only decide what an `ack` frees, and a view that is being picked keeps its history.
+
+## Servers, large results, timers and connections
+
+Those three are ordinary tests now.
+
+- **Servers** share a room of their own, three times the players'. Operators have none, since they are trusted, and must get through when all else is full.
+- **A result was never weighed,** since its size is known only after the run. So one large result, or a few hundred small ones, filled the room for all. Now, from half of the room on, a run is undone with `overloaded` if its record
+  would take over an eighth of what is left, unless it only takes the place of what its `ack` frees at its home. The record that crosses the half may be of any size, and does not count against the others.
+  Refusing that one too was considered, but a shard's part of the disk can be a few MB, and an honest large result would then be refused for good.
+  The tests are `results_as_large_as_the_room_keep_no_other_out` and `a_player_who_acknowledges_keeps_his_place_in_a_room_that_is_used_up`.
+- **Timers and follow-ups** are postponed while their task has no room (`follow_ups_wait_for_room_for_their_tasks`). A task's result is not, or a full room could never drain.
+  Another shard can't tell a result's event from a timer's without a new field in the peers' protocol, so it refuses neither.
+- **With few open files,** one address could take all connections. Its default is now at most a quarter of them, and HTTP connections without a token make way from half of them on.
+  The tests are `one_address_does_not_take_all_connections_of_a_node_with_few_files` and `idle_strangers_of_many_addresses_make_way_on_a_node_with_few_files`.
+
+**Cost.** No format changes, and speed was not measured. A server that never acknowledges, as over HTTP, is refused from three eighths of its shard's part of the disk on, even if that is below `--server-records-mib`.
+While a room is over half full, a large result may have to wait until it no longer is. Parked tasks that fill a shard's room hold up the timers and follow-ups that start more, and the follow-ups behind those, until an operator acts.
+
+**What remains** has these expected failures: `the_tasks_that_timers_start_on_another_shard_are_bounded_too`, `deleting_a_subtree_takes_no_copy_of_it`, `a_newcomer_is_served_in_a_room_that_is_used_up` and
+`websockets_without_a_token_of_many_addresses_keep_no_health_check_out`. A new leader does not know which record was excused, so that one counts against all until it is acknowledged or expires.
+
+## What can't be mended
+
+Until a call is acknowledged or its window has passed, a retry must get its original outcome. A result can be any bytes, such as random ones, and the state that gave it may have changed since. So a shard that has applied
+calls with N bytes of such results must keep N bytes, or it answers some retry wrongly. With a bound on its disk, it must therefore refuse some call before it takes effect.
+
+- For one subject that is ack-1. Its test asks for 200 kB of results within a bound of 100 KiB. To forget a result, and answer its retry with `expired`, would apply nothing twice, but would break the promise of the original outcome.
+- For many subjects, each of which needs room for one record, some number of tokens fills any room. A newcomer can't be told from one more of those. The same holds for tasks, which may not be dropped. Only that number could be raised.

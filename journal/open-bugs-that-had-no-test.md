@@ -4,7 +4,7 @@ All are open, and no fix was tried here. Each test is deterministic, and is expe
 
 | id | test | how it fails |
 | --- | --- | --- |
-| ack-1 | `a_subject_that_never_acknowledges_is_served_beyond_its_bound`, in the engine | Of 200 calls, 81 are served. To serve the rest, a shard would have to forget results that a retry may still ask for, or keep them without a bound. |
+| ack-1 | `a_subject_that_never_acknowledges_is_served_beyond_its_bound`, in the engine | Of 200 calls, 81 are served. To serve the rest, a shard would have to forget results that a retry may still ask for, or keep them without a bound. So it [can't be mended](known-3-many-callers.md#what-cant-be-mended). |
 | calls-1 | `calls_to_a_child_on_another_shard_take_linear_work`, a script | The caller [runs again from its start](run-again-instead-of-waiting.md) for each answer, so twice the calls take over three times the rounds of its loop. |
 | nodes-1 | `a_node_that_was_lost_a_year_ago_is_forgotten`, in the cluster | The directory never removes a record. |
 | slow-1 | `a_room_too_hot_to_split_leaves_a_slow_machine`, in the cluster | A room's lane needs 1.3 cores for a quarter of an hour, where any other machine would need 0.7. |
