@@ -10,3 +10,8 @@ Two readers who wrote none of them read the changed and removed lines of the old
 - `node/bad_input.rs` and `deployment/chart.rs` expect what the fixes of clients-12 and health-1 have changed. Those pages have second opinions.
 
 The rest is mechanical, or as strict or stricter.
+
+## The check of succession, read again
+A third reader compared it with f884216, and found the change of a5562a9 right. An excuse needs both a request for that shard and a higher era, and is used up by the first leader of that era. The check of flushes still applies to that leader.
+No seed asks for a salvage, and no script of f884216 did, so for all of those the check is exactly as strict as it was. It is looser only in the scripts that salvage, which it must be.
+There a request that was refused, or that found its shard healthy, also leaves an excuse. So in those scripts this check would not catch a needless salvage of a healthy shard, and only their own assertions could.

@@ -42,3 +42,6 @@ was applied. The protocol allows a retryable error for any call, and says what t
   It would take a record of the refusal, which was turned down above. Loom's clients send only unanswered calls again. The fix stays, since a wrong order is worse than an error.
 
 By reading, no call hangs, and a client that sends only unanswered calls again gets at least one outcome in every two rounds. A round takes Loom's clients 10 ms and a commit or more, so a good call behind a thousand with bad arguments waits for over 10 s.
+
+## A third opinion
+Keep e14ff88. This is by reading only. A refusal goes unnoted only if a later open call of that client acknowledges it, and such a client has had the answer. Had that `ack` come after the refusal, it would have lifted it in the same way.

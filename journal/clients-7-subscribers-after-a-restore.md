@@ -87,3 +87,7 @@ By reading, the cluster's number stays below 2^53, a shard that is founded later
 ## What remains
 A shard's *second* salvage raises neither part, if another shard was salvaged in between, its node has not heard of that, and most clocks have gone back to before it. `it_ends_too_if_that_shard_had_been_salvaged_before` is expected to fail.
 The sum was the attempt at that. To count each shard's salvages would mend it unless those are forgotten too, but a term has no room for the count, and a record for it was not tried.
+
+## A third opinion
+Keep a1ff8c4c. This is by reading only. The survey and the gateways work out the cluster's era with one function, and neither of its parts falls while no shard is forgotten. So a gateway's date reaches a salvaged context's era once gossip has arrived,
+and until then it dates a new subscription by the feed's own. No way to skip an output was found beyond the one above.

@@ -71,3 +71,7 @@ shows that the home is a required address, such a call is now denied again. `a_c
 
 The wait remains for a home such as `bells[0]`, and for arguments that are not a map. A denial might be wrong there, and nothing records when a build last ran. A wait of one retry window is less harmful than the denial of an applied call.
 `so_is_one_whose_home_only_a_former_build_could_work_out` shows it, and is expected to fail.
+
+## A third opinion
+Keep b521172b. This is by reading only. `Address` and the search for a home both decode a `Path`, so a map in which the search finds no address is one that no build could admit.
+A home that is optional, renamed or nested, and arguments that are too deep or not a map with text for keys, all still get `unavailable`, which is the safe side.

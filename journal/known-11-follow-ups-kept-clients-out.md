@@ -34,3 +34,5 @@ Afterwards "100% had arrived after 19 s", on a crowded machine.
 **Homes that waited for another shard stopped the follow-ups to healthy ones.** With 40 such homes, some were always at the front of the shared list, and none of 100 follow-ups to a healthy context ran in 20 s. A follow-up whose home has no room now
 gets its unit's own list, however many there are. `follow_ups_to_homes_that_wait_for_another_shard_hold_up_no_others` failed before. By reading, those that were queued just before their home filled up still hold up the shared list, until they are declined.
 The list of queues that have a deadline was only read, and no fault was found. The reproduction was not run again.
+
+Another reader checked that change, in e3f24d4, and would keep it. A follow-up still joins the list of its queued predecessor or duplicate, so their order holds. There are no more lists than queued calls.

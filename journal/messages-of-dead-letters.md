@@ -22,3 +22,5 @@ By reading only: a rejection that goes after a sender which has changed owner tr
 ## A second opinion
 Keep the fix. Both cuts fall between characters. The test had only ASCII and did not look at the cut at 128 bytes. It now has characters of three bytes, and checks both lengths.
 By reading, a retry uses only the follow-up, and `#[on_rejected]` runs before the cut, so no handler sees a shorter message. Once one caller has filled an address, the letters of others are cut to 128 bytes too.
+
+Another reader checked the test as c8bd5b98 changed it. Its message is as long as before, both cuts fall within a character, and it keeps all the earlier demands. That commit changed no code that ships.

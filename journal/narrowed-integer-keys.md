@@ -39,3 +39,6 @@ A map that is an item of an array in an untagged variant was still missed, since
 A harmless build can now be refused. Serde does not say which untagged variant took a value. If an enum with a map from IP addresses to maps with `u64` keys gains a map from any text to maps with `u8` keys,
 the new variant answers for both, and the old one seems to narrow. To take the widest range under any text would hide a real narrowing of the other variant, so that was not tried. A refusal harms nothing,
 and a new `version` gets past it, so the old fault was worse. `an_untagged_enum_may_gain_a_variant_with_other_text_keys_and_narrower_integer_keys` shows it, and is expected to fail.
+
+## A fourth opinion
+Keep 3ab9de09. This is by reading only. The array's header and its items agree for every length from 1 to 32. The visited item comes first, so a complaint about it is heard even if the example after it is refused.

@@ -122,3 +122,7 @@ which is also when the balancer made its first moves since second 5.
 Its cause is not established, since the nodes' logs were not kept, and the run was not repeated. It began when the lead would go back, like the stall of 1,114 ms in the same run at c191fe7. So it may be a handover that this fix does not cover, or one that it makes worse.
 But it lasted much longer than any replay that was measured, as if one lane were full, which would be promises-8. The machine seems to have been slower than at 82a6175: the nodes took 21% more CPU for each event, and the unchanged judge 25% more.
 The next step is to repeat it with the logs kept, and to read the `tail_bytes` and the load of the returned leader.
+
+## A third opinion on the transferee's wait
+Keep 54d3b5e5. This is by reading only. The wait is counted from the start of the canvass, which lasts for as long as the replica is the transferee of a known leader, so new manifests don't lengthen it.
+A transferee that leads, is a candidate, or has lost its leader while it gets ready does not wait. The change decides only when a tail is read, and not what is in it.

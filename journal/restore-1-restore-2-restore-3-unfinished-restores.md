@@ -76,3 +76,18 @@ This costs one more note for each restore, a read for each name and owner, and a
 The pause at the import did not fail when the first command's parts were let in, since they were the same as the later restore's. `one_that_was_paused_at_its_parts_loads_none_after_a_later_restore_was_resumed` does.
 The only older test that changed, `nor_does_one_of_the_root`, lost its mark as expected to fail and kept its assertion. A player who calls `loom.restore.supersede` is `forbidden`, which `testing/system/tests/client.rs` now checks.
 By reading, f884216 left neither notes nor runs, and the events still take the arguments of its command.
+
+## A third opinion on restores that overlap
+Keep 8f30b465 and e3f24d4. Reading found nothing against the stage `checking` or the runs in `loom.enlist`. Three more cases failed, each in a new test of `subtrees.rs`, and are mended.
+
+- **An inner restore still created an owner that an outer one then loaded over,** if that owner lay beneath the outer one's root. Owners were listed from the bottom, so the note at that root was met too late, and a confirmed write to the owner was lost.
+  Missing owners are now first created from the top, by a `loom.restore.adopt` that lists nothing. So either the outer one's root exists before its note, or the inner one stops before it has created anything there.
+  The test is `nor_one_that_lies_beneath_the_root_of_the_other`. To read the owners' notes again before the listing was considered, and leaves a race. To list from the top would leave an owner with a child that is missing.
+- **A restore loaded over a context that had come to exist after its note,** as when an owner's event creates the subtree's root. A subtree's import now rejects, with `not_empty`, a context that exists and has no mark of a restore.
+  Once that is deleted, `--resume` goes on. The test is `none_loads_over_a_root_that_its_owner_has_created_meanwhile`. By reading, this also stops a restore of `/` without some kind, whose root always exists, if it begins
+  between two steps of an inner one. It then loses nothing, but must start again in a new cluster.
+- **A refused restore freed a unique name that another still needed,** so a second context could take it. Two restores share the reservation of a missing owner's name. A bucket now keeps the ids of those that hold one, and the last to release it frees the name.
+  The test is `one_that_is_refused_leaves_a_name_that_it_shares_with_another`.
+
+This costs one more event for each owner above the root's own, a read for each part, and a cell for each name while it is reserved. That cell is new within format 5, and a reservation without it is released as before.
+A node of an earlier build rejects the new use of `loom.restore.adopt`, so a restore of a deep subtree stops there, and is resumed after the rollout.

@@ -41,7 +41,7 @@ pub const PROBE: &str = "loom.restore.probe";
 /// Sent to the first part's context with an [`Import`]. Gives the positions of the parts that live on other shards,
 /// which must be sent again.
 pub const IMPORT: &str = "loom.restore.import";
-/// Sent to a context with the path of a child, lists that child. A missing owner is created empty.
+/// Sent to a context with the path of a child, lists that child. A missing owner is created empty. A deeper path is not listed.
 pub const ADOPT: &str = "loom.restore.adopt";
 /// Like [`ADOPT`], for an owner whose unique name the restore has not taken. Rejects with `no_such_context` if it is missing.
 pub const REJOIN: &str = "loom.restore.rejoin";

@@ -10,7 +10,7 @@
 //! A [unique](crate::unique) name also has an *alias*: an address beneath its bucket, which forwards follow-ups to one of
 //! the entry's paths. If the context has left that path, they go after it from there, as any follow-up does.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use loom_engine::{CallKind, FieldId, FindableKinds, Reach, Scope};
 pub(crate) use loom_protocol::backup::RELIST;
@@ -44,6 +44,8 @@ const ENTRIES: FieldId = FieldId::of("entries");
 const ALIASES: FieldId = FieldId::of("aliases");
 /// The path of each name that a restore has taken, until its context exists.
 const RESERVED: FieldId = FieldId::of("reserved");
+/// The ids of the restores that need each of those names. Several do if they have one missing owner in common.
+const RESERVED_BY: FieldId = FieldId::of("reserved_by");
 
 /// A kind and a name: the arguments of [`FIND`].
 #[derive(Serialize, Deserialize)]
@@ -131,12 +133,14 @@ pub(crate) fn claim(root: &Scope, path: &Path) -> bool {
 pub(crate) fn enlist(root: &Scope, args: &Payload) -> Invocation {
     let Enlist { path, step, by } = decode_arguments(args)?;
     let Reach::Here(bucket) = root.reach(&bucket_of(&path)) else { fail(root, "an event ran away from its home") };
-    if let Some(Err(superseded)) = by.map(|by| bucket.admit_latest_run(&by)) {
+    if let Some(Err(superseded)) = by.as_ref().map(|by| bucket.admit_latest_run(by)) {
         return Ok(Err(superseded));
     }
     let key = key_of(&path);
     let reservation = Cell::new(&bucket, RESERVED, key.as_bytes());
     let is_reserved = reservation.read::<Path>().as_ref() == Some(&path);
+    let (holders, id) = (Cell::new(&bucket, RESERVED_BY, key.as_bytes()), by.map(|by| by.id));
+    let mut ids: BTreeSet<u64> = holders.read().filter(|_| is_reserved).unwrap_or_default();
     match step {
         EnlistStep::Check | EnlistStep::Reserve if !is_reserved => {
             if let Some(entry) = Cell::new(&bucket, ENTRIES, key.as_bytes()).read() {
@@ -147,11 +151,24 @@ pub(crate) fn enlist(root: &Scope, args: &Payload) -> Invocation {
                 reservation.write(&path);
             }
         }
-        EnlistStep::Confirm if is_reserved => drop(reservation.take::<Path>()),
-        EnlistStep::Release if is_reserved => Relisting { from: Some(path), to: None }.apply(&bucket),
+        EnlistStep::Confirm if is_reserved => end_reservation(&bucket, &key),
+        EnlistStep::Release if is_reserved => {
+            ids.retain(|&other| Some(other) != id);
+            if ids.is_empty() { Relisting { from: Some(path), to: None }.apply(&bucket) } else { holders.write(&ids) }
+        }
         _ => {}
     }
+    if step == EnlistStep::Reserve {
+        ids.extend(id);
+        holders.write(&ids);
+    }
     Ok(Ok(vec![EMPTY_MAP]))
+}
+
+fn end_reservation(bucket: &Scope, key: &str) {
+    if Cell::new(bucket, RESERVED, key.as_bytes()).take::<Path>().is_some() {
+        bucket.remove(RESERVED_BY, key.as_bytes());
+    }
 }
 
 /// No context is at `path`. So a count for it is one that a deletion or a change of owner has yet to take off, and a
@@ -225,7 +242,7 @@ impl Relisting {
         let cell = Cell::new(bucket, ENTRIES, key.as_bytes());
         let mut entry: Entry = cell.take().unwrap_or_default();
         if self.from != self.to {
-            Cell::new(bucket, RESERVED, key.as_bytes()).take::<Path>();
+            end_reservation(bucket, &key);
         }
         for (path, change) in [(self.from, -1), (self.to, 1)] {
             if let Some(path) = path {

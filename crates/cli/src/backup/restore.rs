@@ -352,6 +352,11 @@ impl Loader<'_> {
             from == Stage::Loading || !has_root || call(session, &self.header.root, backup::PROBE, &()).await?;
         if from <= Stage::Listing && is_there {
             self.note(Some(Stage::Listing)).await?;
+            // Missing owners are created from the top, where an outer restore that would load over them has its note.
+            let maybe_missing = Vec::from_iter(self.owners().take_while(|owner| !present.contains(owner)).skip(1));
+            for owner in maybe_missing.iter().rev() {
+                call::<IgnoredAny>(session, owner, backup::ADOPT, &self.step(&self.header.root)).await?;
+            }
             let mut child = self.header.root.clone();
             while let Some(owner) = child.parent() {
                 let event = if present.contains(&owner) { backup::REJOIN } else { backup::ADOPT };

@@ -67,6 +67,11 @@ impl Account {
         self.bags.create(&loom::name!("main"));
     }
 
+    #[event]
+    fn buy_bag(&self) {
+        self.bags.create(&loom::name!("spare"));
+    }
+
     /// Pays one coin by address, and one by name.
     #[event]
     fn pay(&self, cx: &Cx, to: Address<Self>) {

@@ -399,3 +399,64 @@ pub(crate) fn one_that_was_paused_at_its_parts_loads_none_after_a_later_restore_
         loom.says(&format!("call {ADA} coins"), "has 0 coins");
     }
 }
+
+/// Backups of a region, and of a bag that Ada has bought since. Her gate is shut in the first.
+fn region_and_later_bag() -> (LocalCluster, [String; 2]) {
+    let (cluster, loom) = start();
+    let [eu, bag] = ["eu", "bag"].map(|name| file(&cluster, name));
+    loom.says(&sign_up("eu", "ada"), "{}");
+    gate(&loom, ADA, true);
+    loom.says(&format!("backup {eu} --context /region:eu"), "contexts");
+    loom.says(&format!("call {ADA} buy_bag"), "{}");
+    loom.says(&format!("backup {bag} --context {ADA}/bag:spare"), "contexts");
+    (cluster, [eu, bag])
+}
+
+fn paused_at(loom: &Shell, file: &str, event: &'static str) -> Paused {
+    Paused::start(loom, &format!("restore {file}"), move |sent| sent.contains(event))
+}
+
+pub(crate) fn nor_one_that_lies_beneath_the_root_of_the_other() {
+    let (_cluster, [eu, bag]) = region_and_later_bag();
+    for event in [IMPORT, ADOPT] {
+        let (_restored, loom) = start();
+        let (inner, outer) = (paused_at(&loom, &bag, event), paused_at(&loom, &eu, IMPORT));
+        let (_, said) = inner.finish();
+        // The outer one would shut the gate again.
+        loom.ends_with(3, &format!(r#"call {ADA} gate {{"shut":false}}"#), "no_such_context");
+        assert!(said.contains("--resume"), "{said}");
+        assert_eq!(outer.finish().0, 0);
+        loom.says(&format!("restore {bag} --resume"), "Restored");
+        assert_eq!(loom.json(&format!("inspect {ADA}"))["fields"]["bags"], serde_json::json!(["main", "spare"]));
+        loom.ends_with(3, &sign_up("us", "ada"), "taken");
+    }
+}
+
+pub(crate) fn none_loads_over_a_root_that_its_owner_has_created_meanwhile() {
+    let (cluster, loom) = start();
+    let file = file(&cluster, "eu");
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(&format!("backup {file} --context /region:eu"), "contexts");
+
+    let (_restored, loom) = start();
+    let paused = paused_at(&loom, &file, IMPORT);
+    loom.says(&sign_up("eu", "bob"), "{}");
+    let (_, said) = paused.finish();
+    assert!(said.contains("not_empty") && said.contains("--resume"), "{said}");
+    loom.says(&format!("call {BOB} coins"), "has 0 coins");
+    loom.says(r#"call / raze {"region":"eu"}"#, "{}");
+    loom.says(&format!("restore {file} --resume"), "Restored");
+    loom.says(&format!("call {ADA} coins"), "has 0 coins");
+}
+
+pub(crate) fn one_that_is_refused_leaves_a_name_that_it_shares_with_another() {
+    let (_cluster, [eu, bag]) = region_and_later_bag();
+    let (_restored, loom) = start();
+    // Each needs Ada's name: one for a context in its backup, and one for an owner that is missing.
+    let inner = Paused::start(&loom, &format!("restore {bag}"), |sent| sent.contains(NOTE) && sent.contains("loading"));
+    let outer = paused_at(&loom, &eu, IMPORT);
+    loom.ends_with(1, &format!("restore {bag} --resume"), "is unfinished, and covers");
+    assert_eq!(outer.finish().0, 0);
+    assert_ne!(inner.finish().0, 0);
+    loom.ends_with(3, &sign_up("us", "ada"), "taken");
+}
