@@ -41,3 +41,12 @@ At one failure in 5,000, more are waiting: `cargo run --release -p loom-sim -- 0
 Later, 100,000 seeds had nine failures, all of them bug 10. With that fixed and `waits` judged in one seed of five, seeds
 200000..220000 passed at bc152c5, and 300000..313000 at 6c1bf07.
 In 3 to 4% of runs an event expires with its outcome unknown, and the replay proves less.
+
+These ran at a5562a9, in a release build on a busy machine. No seed failed any check.
+
+| seeds | mode | result |
+| --- | --- | --- |
+| 7000050000..7000052000 | faults | all 2,000 passed, so none failed `waits` |
+| 9100000000..9100000060 | faults | all 60 passed |
+| 9100000000..9100000040 | `--backups` | all 40 passed |
+| 9100000000..9100000100 | `--layouts` | all 100 passed |
