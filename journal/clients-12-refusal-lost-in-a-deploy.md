@@ -62,3 +62,6 @@ To apply the good call, the gateway must know that the client has the refusal, o
 | Give the good call an `ack` of the gateway's own. | A floor is kept at one home, and a build that has the refused event may give it another. It would also give up earlier results that the client may lack. |
 
 The first two would trade an error, which a client avoids with `ack`, for a rare wrong order.
+
+## A third opinion
+Keep e14ff88. This is by reading only. A refusal goes unnoted only if a later open call of that client acknowledges it, and such a client has had the answer. Had that `ack` come after the refusal, it would have lifted it in the same way.

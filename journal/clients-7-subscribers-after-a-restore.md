@@ -116,3 +116,7 @@ so that has a test of its own in `loom-units`. It still covers a salvage of anot
 It costs two messages and a field (peer protocol 9). `salvage` gets `unavailable` while all nodes of some other shard are away. The salvaged shard could not have served until their return anyway.
 
 **What remains** is a cluster in which no node that answers has any trace of the earlier salvage, and whose clocks have gone back to before it. That is just what a first salvage looks like, so it must get the same era, and no rule can mend it.
+
+## A third opinion
+Keep a1ff8c4c. This is by reading only. The survey and the gateways work out the cluster's era with one function, and neither of its parts falls while no shard is forgotten. So a gateway's date reaches a salvaged context's era once gossip has arrived,
+and until then it dates a new subscription by the feed's own. No way to skip an output was found beyond the one above.

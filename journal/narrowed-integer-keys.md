@@ -52,3 +52,6 @@ an unchanged application can be refused once, as if it had narrowed. A new `vers
 
 **What remains.** A name does not show the integer inside a key such as `Slot(u64)`, and no macro of Loom's sees the fields of a type that is derived by hand. A transparent type, a flattened field and one with `with` can't be marked without
 changing their schema, or not at all. Those keys are still found by trying, with the gaps above. `nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there` is expected to fail.
+
+## A fourth opinion
+Keep 3ab9de09. This is by reading only. The array's header and its items agree for every length from 1 to 32. The visited item comes first, so a complaint about it is heard even if the example after it is refused.
