@@ -62,3 +62,8 @@ To apply the good call, the gateway must know that the client has the refusal, o
 | Give the good call an `ack` of the gateway's own. | A floor is kept at one home, and a build that has the refused event may give it another. It would also give up earlier results that the client may lack. |
 
 The first two would trade an error, which a client avoids with `ack`, for a rare wrong order.
+
+## A second opinion on refusals out of order
+Somebody who had not written that fix read it, and found no fault. The shard looks for the call's record first, decodes just as a run would, and answers after a commit, so it refuses only what it would refuse in order.
+The gateway notes that refusal like any other, so no later call passes it. A call that waits for the later ones to come back is still timed out.
+`bad_calls_are_answered_by_their_ids_and_spoil_no_neighbour` is stricter than before: it demands the same replies in one round less. The runtime's `api` tests pass.

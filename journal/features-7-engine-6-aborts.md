@@ -66,9 +66,9 @@ An overflow in an access rule or in a view's code blamed nothing, so each node t
 
 - **Rules and views are watched** (`node/src/guarded.rs`). Nothing is copied. The thread leaves a pointer to the input, and the signal's handler hashes that. A poisoned rule forbids, like one that panics.
   A poisoned value counts as unreadable and not as hidden, since a failed allocation may blame a good value, and a mirror must be exact.
-- **Bans** (`node/src/quarantines.rs`). What has no client, and so stays, is banned at its first abort. After a hang or a shortage of memory it gets one more try, since it may only have been slow. A ban lasts until the node is started
+- **Bans** (`node/src/quarantines.rs`). What has no client, and so stays, is banned at its first stack overflow. After anything else it gets one more try, since it may only have been slow or unlucky. A ban lasts until the node is started
   from outside, so both a deploy and a restart lift it. It names its program by length and checksum, or in a rollout an old node would ban a timer on the nodes that have the fix.
-- **Memory.** A handler is poisoned if under a quarter of the memory is left, and less than the process has taken since the watchdog first saw that run. Of several, it is the one whose thread has had most page faults.
+- **Memory.** A handler is poisoned if under a quarter of the memory is left, and less than it has taken since the watchdog first saw that run. Of several, it is the one that has taken most.
 
 To use such a timer up, as after a panic, would be simpler, but would lose a good one for a wrong blame.
 
@@ -78,3 +78,20 @@ The last sets its limit with `ulimit -m`, and no test has the kernel do the kill
 
 **Cost.** The peer protocol is version 8, for one new greeting, which version 7 hangs up on. Nothing new is stored. While anything is poisoned, each call is hashed at its gateway, and while anything is banned, so is each timer,
 follow-up and rendered value. That was not measured. A timer that was blamed wrongly waits for an operator, whom `LoomWorkPostponed` tells. A good handler that takes over half of the memory that is left on a full node is rejected.
+
+## A second opinion on those
+The fixes stay. Somebody who had not written them found three ways in which good code was blamed, and mended them.
+
+- **Any growth of the process counted against a handler that had one page fault.** On a node that was short already, a call that took a few MiB was rejected, and restarted the node. Now a handler is charged only with its thread's part
+  of the process's page faults, and must have taken over `EVENT_BYTES` and over an eighth of what the process uses. So a handler that takes the last of a nearly full node gets it killed, as it did at first.
+  `a_modest_handler_is_not_blamed_on_a_node_that_was_short_of_memory_before` failed without this.
+- **One failed allocation banned a good timer, follow-up or value on every node.** A value is banned for all contexts of its kind. Now only a stack overflow bans at once, which the signal's handler knows by SIGSEGV being blocked.
+  So a timer that aborts otherwise stops two nodes. `a_timer_whose_allocation_failed_runs_once_there_is_memory_again` failed without this.
+- **A repeating timer that was slow twice, even months apart, was banned.** Now the second stop must come within an hour of the quarantine's end. This was found by reading, and has only a unit test.
+
+By reading, the page cache is not counted as used, a kill still blames nobody, a poisoned rule refuses only its own caller, and a ban loses nothing and shows in `loom waits`. No test has a real control group, and
+what other processes take of a shared group is not seen. A ban does not know the state, so a timer that overflowed at a value which has since gone still waits for a restart of the nodes. A client's call that overflows is banned too, which stops nothing,
+but makes the nodes hash each timer, follow-up and rendered value from then on.
+
+The new form of `an_access_rule_that_overflows_its_stack_ends_its_node_only_once` is stricter than the old. Two tests could fail on a busy machine, where a view may first be `unavailable`, and the call that sets a timer may be
+`expired` when its node is back. They now allow that, and count the stops as before.

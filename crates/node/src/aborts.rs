@@ -11,7 +11,8 @@ use std::cell::Cell;
 use std::ffi::{c_int, c_void};
 use std::num::NonZeroU64;
 use std::ptr::null_mut;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ const LONGEST_HOLD: Duration = Duration::from_secs(10);
 
 /// The fingerprint of a task whose try has aborted, or zero.
 static ABORTED_TASK: AtomicU64 = AtomicU64::new(0);
+
+static HAS_OVERFLOWED: AtomicBool = AtomicBool::new(false);
 
 static ABORTED_CODE: OnceLock<AbortedCode> = OnceLock::new();
 
@@ -132,10 +135,26 @@ pub(crate) fn aborted_task() -> Option<u64> {
     NonZeroU64::new(ABORTED_TASK.load(Relaxed)).map(NonZeroU64::get)
 }
 
+/// Whether a thread has aborted at a stack overflow.
+pub(crate) fn has_overflowed() -> bool {
+    HAS_OVERFLOWED.load(SeqCst)
+}
+
+/// That is where the standard library aborts after an overflow. A signal is blocked while it is being handled.
+fn is_handling_sigsegv() -> bool {
+    // SAFETY: all zeroes are a valid `sigset_t`, the mask is only read, and both calls are allowed in a signal's handler.
+    unsafe {
+        let mut blocked = std::mem::zeroed();
+        libc::pthread_sigmask(libc::SIG_BLOCK, std::ptr::null(), &mut blocked);
+        libc::sigismember(&blocked, libc::SIGSEGV) == 1
+    }
+}
+
 /// It allocates nothing, and waits for no thread but one that is in this handler too.
 extern "C" fn hold(_signal: c_int, info: *mut libc::siginfo_t, _context: *mut c_void) {
     // SAFETY: the kernel passes a valid `siginfo_t`, and that of a signal which a process has sent names that process.
     let is_own = unsafe { (*info).si_pid() == libc::getpid() };
+    HAS_OVERFLOWED.fetch_or(is_handling_sigsegv(), SeqCst);
     let has_culprit = match WORK.get() {
         Work::Handlers(probe) if is_own => probe.note_abort(),
         Work::Task(fingerprint) if is_own => {

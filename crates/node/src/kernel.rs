@@ -26,6 +26,11 @@ impl ThreadProbe {
         File::open("/proc/thread-self/stat").ok().map(Self)
     }
 
+    /// Its counts are the sums for the process.
+    pub(crate) fn of_all_threads() -> Option<Self> {
+        File::open("/proc/self/stat").ok().map(Self)
+    }
+
     pub(crate) fn read(&self) -> Option<ThreadState> {
         let mut text = [0; 1024];
         let length = self.0.read_at(&mut text, 0).ok()?;

@@ -9,6 +9,7 @@ use std::fs::File;
 use std::io::{BufRead, BufReader};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use loom_engine::MAX_BANS;
 use loom_units::Moment;
@@ -18,6 +19,9 @@ use crate::clock;
 
 /// Carries the bans across a node's restart of itself: the program, and then the fingerprints, in hexadecimal.
 pub(crate) const BANS_VARIABLE: &str = "_LOOM_BANS";
+
+/// A repeating timer keeps its fingerprint. If it stops no node for so long after a quarantine, the next stop is a new matter.
+const PROBATION: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub(crate) struct Quarantines {
@@ -47,9 +51,9 @@ impl Quarantines {
         last_end > Moment(0) && clock::moment() < last_end && self.has(fingerprint(), |until| clock::moment() < until)
     }
 
-    /// Whether it has sat out a quarantine before.
-    pub(crate) fn has_lapsed(&self, fingerprint: u64) -> bool {
-        self.has(fingerprint, |until| clock::moment() >= until)
+    /// Whether it has just sat out a quarantine.
+    pub(crate) fn has_lately_lapsed(&self, now: Moment, fingerprint: u64) -> bool {
+        self.has(fingerprint, |until| until <= now && now < until + PROBATION)
     }
 
     fn has(&self, fingerprint: u64, is_wanted: impl Fn(Moment) -> bool) -> bool {
@@ -95,6 +99,13 @@ pub(crate) fn program() -> Option<u64> {
         }
         Some(length << 32 | u64::from(checksum.finalize()))
     })
+}
+
+#[test]
+fn a_quarantine_of_long_ago_does_not_count_towards_a_ban() {
+    let (quarantines, minute) = (Quarantines::default(), |count: u64| Moment(0) + Duration::from_secs(60 * count));
+    quarantines.poison(1, minute(10));
+    assert_eq!([9, 11, 24 * 60].map(|count| quarantines.has_lately_lapsed(minute(count), 1)), [false, true, false]);
 }
 
 #[test]

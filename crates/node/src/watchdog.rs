@@ -23,6 +23,7 @@ use loom_engine::{Culprit, ProbeSample, Quarantine};
 use loom_units::Moment;
 
 use crate::kernel::{MachineSample, ThreadProbe, ThreadState};
+use crate::memory_limit::Usage;
 use crate::node::{LaneHandle, Node, Notice};
 use crate::{aborts, clock, memory_limit, peers, poisoned, quarantines};
 
@@ -88,7 +89,7 @@ struct WatchedRun {
     /// The polls and the time charged, when it was last reported as suspected.
     reported: Option<(u32, Duration)>,
     /// The process's memory and the thread's page faults, when it was first seen.
-    memory: Option<(u64, u64)>,
+    memory: Option<(Usage, u64)>,
 }
 
 impl WatchedRun {
@@ -96,11 +97,10 @@ impl WatchedRun {
         Self { run, thread, polls: 0, charged: Duration::ZERO, reported: None, memory: None }
     }
 
-    /// How many page faults its thread has had, if the memory has been running out since it was first seen.
+    /// How much it has taken since it was first seen, if the memory is running out for that.
     fn share_in_shortage(&self) -> Option<u64> {
-        let (in_use, page_faults) = self.memory?;
-        let share = self.thread?.page_faults.checked_sub(page_faults).filter(|&share| share > 0)?;
-        memory_limit::is_running_out(in_use)?.then_some(share)
+        let (usage, page_faults) = self.memory?;
+        memory_limit::share_in_shortage(usage, self.thread?.page_faults.checked_sub(page_faults)?)
     }
 
     /// Takes in one more poll. It is charged at most its nominal length, so a pause of the whole process costs
@@ -169,8 +169,10 @@ fn keep_a_spare_thread(node: &Node) {
 }
 
 fn look_for_aborts(node: &Arc<Node>) {
+    // An allocation may have failed only because others had taken the memory.
+    let bans = |fingerprint| aborts::has_overflowed() || is_back(node, fingerprint);
     if let Some(Culprit { event, label, .. }) = node.lanes.iter().find_map(|lane| lane.probe.aborted_call()) {
-        poison(node, event, true, move || {
+        poison(node, event, bans(event), move || {
             tracing::error!(
                 handler = label,
                 "a handler aborted, as at a stack overflow or a failed allocation, and the node restarts itself: a \
@@ -193,11 +195,15 @@ fn look_for_aborts(node: &Arc<Node>) {
         } else {
             ("an access rule aborted", "it will forbid what was asked")
         };
-        poison(node, code.fingerprint, code.is_view, move || {
+        poison(node, code.fingerprint, code.is_view && bans(code.fingerprint), move || {
             tracing::error!(of = code.name(), "{why}, and the node restarts itself: {effect}. Fix the code");
         });
         restart_or_halt(node, why);
     }
+}
+
+fn is_back(node: &Node, fingerprint: u64) -> bool {
+    node.quarantines.has_lately_lapsed(clock::moment(), fingerprint)
 }
 
 /// Of the handlers under which the memory has run low, blames the one that has taken most.
@@ -208,7 +214,7 @@ fn look_for_shortage(node: &Arc<Node>, runs: &[Option<WatchedRun>]) {
     });
     let culprit = suspects.max_by_key(|&(share, ..)| share).and_then(|(_, lane, run)| lane.probe.culprit(run));
     let Some(Culprit { event, label, .. }) = culprit else { return };
-    poison(node, event, node.quarantines.has_lapsed(event), move || {
+    poison(node, event, is_back(node, event), move || {
         tracing::error!(
             handler = label,
             "a handler was using up the memory, and the node restarts itself: a client's call will be rejected with \
@@ -237,7 +243,7 @@ fn watch(node: &Arc<Node>, lane: &LaneHandle, watched: Option<WatchedRun>) -> Op
     let sample = lane.probe.look()?;
     let thread = lane.thread.get().and_then(ThreadProbe::read);
     let Some(mut watched) = watched.filter(|watched| watched.run == sample.run) else {
-        let memory = memory_limit::in_use().zip(thread.map(|thread| thread.page_faults));
+        let memory = Usage::now().zip(thread.map(|thread| thread.page_faults));
         return Some(WatchedRun { memory, ..WatchedRun::new(sample.run, thread) });
     };
     match watched.observe(sample.is_loading, thread, node.config.handler_limit) {
@@ -264,7 +270,7 @@ fn suspect(node: &Arc<Node>, culprit: &Culprit, polls: u32) {
 fn quarantine_and_restart(node: &Arc<Node>, culprit: &Culprit) {
     let handler = culprit.label.clone();
     // The first time, it may only have been slow.
-    poison(node, culprit.event, node.quarantines.has_lapsed(culprit.event), move || {
+    poison(node, culprit.event, is_back(node, culprit.event), move || {
         tracing::error!(
             handler,
             "a handler never returned, and the node restarts itself: a client's call will be rejected with \

@@ -24,6 +24,14 @@ fn recurse(levels: u64) -> u64 {
     if levels == 0 { 0 } else { std::hint::black_box(recurse(levels - 1)) ^ frame[7] }
 }
 
+fn take_memory(mib: u32) -> Vec<Vec<u8>> {
+    let take_one = |_| {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+        vec![1_u8; 1 << 20]
+    };
+    std::hint::black_box(Vec::from_iter((0..mib).map(take_one)))
+}
+
 #[loom::task]
 async fn dig(_task: &Task, levels: u64) -> Result<u64, Retry> {
     Ok(recurse(levels))
@@ -217,14 +225,16 @@ impl Yard {
         self.signs.insert(&1, levels);
     }
 
-    /// Takes 100 MiB of memory a second, and has its process killed when it has so many.
+    /// Takes 100 MiB of memory a second, until it has so many.
+    #[event]
+    fn graze(&self, mib: u32) {
+        take_memory(mib);
+    }
+
+    /// The same, and then has its process killed.
     #[event]
     fn gorge(&self, mib: u32) {
-        let take_one = |_| {
-            std::thread::sleep(std::time::Duration::from_millis(10));
-            vec![1_u8; 1 << 20]
-        };
-        let _taken = std::hint::black_box(Vec::from_iter((0..mib).map(take_one)));
+        let _taken = take_memory(mib);
         self.perish();
     }
 
@@ -234,11 +244,18 @@ impl Yard {
         let _never_ends = std::process::Command::new("sh").args(["-c", "kill -KILL $PPID"]).status();
     }
 
-    /// Counts, and then asks for so much memory.
+    /// Counts, also as a visit, and then asks for so much memory.
     #[event]
     fn allocate(&self, bytes: u64) -> usize {
         self.add_one();
+        self.visits.add(1);
         std::hint::black_box(Vec::<u8>::with_capacity(bytes as usize)).capacity()
+    }
+
+    /// Sets a timer that asks for so much memory.
+    #[event]
+    fn allocate_later(&self, cx: &Cx<Self>, bytes: u64) {
+        cx.timer("allocation").after(std::time::Duration::from_secs(1)).allocate(bytes);
     }
 
     /// Starts a task that recurses so deep, and counts a visit when it has finished.

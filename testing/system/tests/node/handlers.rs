@@ -202,6 +202,18 @@ fn a_handler_that_is_using_up_the_memory_is_named_and_stops_only_one_node() {
     check_one_stop(fixture, "gorge", json!({"mib": 1000}));
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_modest_handler_is_not_blamed_on_a_node_that_was_short_of_memory_before() {
+    use rustix::process::{Pid, Resource, Rlimit, prlimit};
+
+    let fixture = Fixture::secure(1, &["--handler-limit-ms", "600000"]);
+    let pid = Pid::from_raw(fixture.cluster.pid(0).unwrap() as i32);
+    prlimit(pid, Resource::Rss, Rlimit { current: Some(1 << 20), maximum: None }).unwrap();
+    let call = fixture.socket(0, "c").prepare("/", "graze", json!({"mib": 40}));
+    assert_eq!(retry_everywhere(&fixture, &call)["ok"], json!({}));
+}
+
 fn lines_with(fixture: &Fixture, text: &str) -> usize {
     fixture.cluster.all().map(|node| fixture.log(node).matches(text).count()).sum()
 }
@@ -240,9 +252,15 @@ const WINDOW: Duration = Duration::from_secs(10);
 /// Starts a cluster with that retry window, and has it apply an event.
 fn after_event(nodes: usize, event: &str, args: Value) -> Fixture {
     let fixture = Fixture::secure(nodes, &["--retry-window", &WINDOW.as_secs().to_string()]);
-    let call = fixture.socket(0, "c").prepare("/", event, args);
-    assert_eq!(retry_everywhere(&fixture, &call)["ok"], json!({}));
+    apply(&fixture, event, args);
     fixture
+}
+
+/// A timer may stop the node before the answer has left, and keep it away for longer than the window. So only its effect is sure.
+fn apply(fixture: &Fixture, event: &str, args: Value) {
+    let call = fixture.socket(0, event).prepare("/", event, args);
+    let reply = retry_everywhere(fixture, &call);
+    assert!(reply["ok"] == json!({}) || code(&reply) == "expired", "{reply}");
 }
 
 /// Waits for so many stops, and sees that none follows for so long.
@@ -278,12 +296,34 @@ fn a_timer_that_never_returns_gets_only_one_more_try() {
     check_stops(&after_event(1, "hang_later", json!({})), "a handler never returned", 2, 3 * WINDOW, || ());
 }
 
+#[cfg(target_os = "linux")]
+#[test]
+fn a_timer_whose_allocation_failed_runs_once_there_is_memory_again() {
+    use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
+
+    let fixture = Fixture::secure(1, &["--retry-window", &WINDOW.as_secs().to_string()]);
+    let pid = fixture.cluster.pid(0).unwrap();
+    let set_limit = |limit| prlimit(Pid::from_raw(pid as i32), Resource::As, limit).unwrap();
+    let sizes = std::fs::read_to_string(format!("/proc/{pid}/statm")).unwrap();
+    let size = sizes.split(' ').next().unwrap().parse::<u64>().unwrap() * rustix::param::page_size() as u64;
+    let usual = getrlimit(Resource::As);
+    set_limit(Rlimit { current: Some(size + (1 << 30)), ..usual });
+    apply(&fixture, "allocate_later", json!({"bytes": 2_u64 << 30}));
+    eventually("a stop", || lines_with(&fixture, "memory allocation of") > 0);
+    set_limit(usual);
+    let question = json!({"to": "/", "event": "visits"});
+    eventually("the timer's visit", || {
+        let visits = fixture.cluster.operator().request(&fixture.cluster.address(0), "/v1/call", Some(&question));
+        visits.is_ok_and(|(_, body)| serde_json::from_str::<Value>(&body).unwrap()["ok"] == 1)
+    });
+}
+
 #[test]
 fn a_view_whose_code_overflows_its_stack_stops_only_one_node_and_is_shown_once_the_value_is_gone() {
     let fixture = after_event(3, "put_up_sign", json!({"levels": ENDLESS}));
     let token = fixture.keys().token("watcher", Role::Server);
     let mirror = |node| answer_of(&fixture, node, &token, &json!({"op": "mirror", "id": 1, "context": "/"}));
-    assert_eq!(mirror(0), None);
+    eventually("the node to stop", || mirror(0).inspect(|it| assert_eq!(it["error"]["retry"], true)).is_none());
     let check_all = || fixture.cluster.all().filter_map(mirror).for_each(|it| assert_eq!(code(&it), "unavailable"));
     check_stops(&fixture, OVERFLOW, 1, 3 * WINDOW, check_all);
 
