@@ -63,5 +63,10 @@ To apply the good call, the gateway must know that the client has the refusal, o
 
 The first two would trade an error, which a client avoids with `ack`, for a rare wrong order.
 
+## A second opinion on refusals out of order
+Somebody who had not written that fix read it, and found no fault. The shard looks for the call's record first, decodes just as a run would, and answers after a commit, so it refuses only what it would refuse in order.
+The gateway notes that refusal like any other, so no later call passes it. A call that waits for the later ones to come back is still timed out.
+`bad_calls_are_answered_by_their_ids_and_spoil_no_neighbour` is stricter than before: it demands the same replies in one round less. The runtime's `api` tests pass.
+
 ## A third opinion
 Keep e14ff88. This is by reading only. A refusal goes unnoted only if a later open call of that client acknowledges it, and such a client has had the answer. Had that `ack` come after the refusal, it would have lifted it in the same way.
