@@ -196,7 +196,9 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)
 - [A hot room stalled when its lead was handed back, and once without a fault (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)
 - [paths-1, paths-2, P114: paths of over 700 bytes got the wrong answers](paths-1-paths-2-long-paths.md)
+- [promises-2, promises-8: a full lane in a warm cluster got no relief](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md)
 - [promises-5: a `move` that was asked for twice left its first caller without an answer](promises-5-the-same-move-twice.md)
+- [promises-6: a move on slow disks pauses its context for over 300 ms](promises-6-moves-on-slow-disks.md)
 - [raft-1, cluster-3: a node that returns to its earlier machine voted with an old disk](raft-1-cluster-3-an-earlier-machine.md)
 - [raft-4: a replica whose reads hang took the lead, and kept it](raft-4-a-leader-whose-disk-hangs.md)
 - [raft-5: after a loss of power, one follower with a full disk kept its shards down](raft-5-a-full-follower-after-a-loss-of-power.md)

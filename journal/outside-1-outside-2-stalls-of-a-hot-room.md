@@ -1,6 +1,6 @@
 # A hot room stalled when its lead was handed back, and once without a fault (outside-1, outside-2)
 
-[Outside-1 is fixed](#the-cause-of-outside-1) for planned handovers, though [a like stall has been seen since](#the-outside-check-of-52a101c), and outside-2 is open. The sections before its cause were written while both were open. Each was first seen at f884216, with every node a process of its own under the black-box judge. No event was lost, doubled or misordered, and no node crashed.
+[Outside-1 is fixed](#the-cause-of-outside-1) for planned handovers, [a like stall had another cause](#the-outside-check-of-52a101c), and outside-2 is open. The sections before its cause were written while both were open. Each was first seen at f884216, with every node a process of its own under the black-box judge. No event was lost, doubled or misordered, and no node crashed.
 
 ## How it showed
 
@@ -119,6 +119,6 @@ The return after the kill still shows: events of seconds 21 and 22 took up to 34
 while their median stayed under 4 ms. The slowest bystander took 1,942 ms, and the slowest event 3,831 ms. No event was given up, and every answer was right. The stall ended when the festival's load began to fall, at 35 s,
 which is also when the balancer made its first moves since second 5.
 
-Its cause is not established, since the nodes' logs were not kept, and the run was not repeated. It began when the lead would go back, like the stall of 1,114 ms in the same run at c191fe7. So it may be a handover that this fix does not cover, or one that it makes worse.
+Its cause was not established then, since the nodes' logs were not kept. It began when the lead would go back, like the stall of 1,114 ms in the same run at c191fe7. So it may be a handover that this fix does not cover, or one that it makes worse.
 But it lasted much longer than any replay that was measured, as if one lane were full, which would be promises-8. The machine seems to have been slower than at 82a6175: the nodes took 21% more CPU for each event, and the unchanged judge 25% more.
-The next step is to repeat it with the logs kept, and to read the `tail_bytes` and the load of the returned leader.
+It has since been repeated with the logs kept: the tail was short, and [the lane was full](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md).

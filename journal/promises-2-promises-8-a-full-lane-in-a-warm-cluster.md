@@ -1,0 +1,62 @@
+# A full lane in a warm cluster got no relief (promises-2, promises-8)
+
+Two causes of long waits are fixed here. **Both bugs stay open,** since a lane that takes over a failed node's shard is still full for a second or two, and its own players wait too.
+
+## How it showed
+
+`festival-kill` broke P40 at 52a101c and again at a5562a9. Events waited for 3.8 and 6.0 s, and bystanders for 1.9 and 2.8 s. The balancer moved nothing for as long as that lasted, or nearly so.
+No answer was wrong. In the second run the waits began two seconds before the kill.
+
+## Cause
+
+The run was repeated, cut short at 37 s, with a log of each sample that a balancer is shown. Events waited for 9 s.
+
+- **It is not outside-1.** The lead went back with a tail of 3 MB. The region's lane was simply full: at 94 to 100% of its core before the kill, at the node that took over, and after the return.
+- **The other lanes were at 60 to 90%,** though much of that is spent for each batch, and they had room. Their mean of 80% put the limit for shedding at 90%.
+- **So strain grew by only 0.1 a second, and a warm cluster needs 1.** A full lane would shed after 10 s, however long its queue, since CPU can't pass 100%. Each change of leader began the count again. It never passed 0.37.
+
+Three more things stood in the way, which later runs and the balancer's model showed.
+
+- A destination had to be 20 points cooler, and refused to go above 78%.
+- It also had to have a fifth fewer events than the *shard*. Two shards that share a full lane each seem to have few.
+- The jump in CPU that comes with a new term brings that shard no more events, so it could pass for [a stall](balancer-1-stalls-taken-for-load.md) for 4 s.
+
+In `lose-two`, both failed nodes' shards went to one node in five runs of eight. The placer waited for 12 s before it passed one on, so that repair came first.
+
+## Fix
+
+- A lane is *overrun* if it is above 90%, and its shard has narrowed all its clients' windows at two samples in a row. It then sheds without waiting for strain, unless it may be in a stall.
+- It may fill other lanes up to 15 points above the cluster's mean, and 90% at most, which is where they would shed. It counts the events of all its shards, and a destination that is not cool must still have a fifth fewer.
+- Nothing passes for a stall in the 4 s after a term has begun on the lane.
+- A saturated lane that leads two shards more than another replica's passes one on after 2 s.
+
+| one run each, in turn | without | with |
+| --- | --- | --- |
+| `festival-kill` to 37 s: longest wait, s | 9.0, 2.7, 1.9, 6.6 | 1.6, 2.2, 1.8, 1.9 |
+| its slowest bystander, s | 3.1, 1.0, 0.8, 2.8 | 1.3, 1.1, 0.3, 1.3 |
+| `lose-two`: from the kill until one of two shards has left the lane that got both, s | 13 to 14, in four runs | 4 to 5, in one |
+
+Each node had a core of its own, and its files in memory, but the rest of the machine was very busy. The limit for a bystander is 0.5 s.
+
+## Tests
+
+In the balancer's model, `a_lane_that_is_overrun_in_a_warm_cluster_is_relieved` fails without the first two points, and `a_lane_that_is_overrun_by_two_ordinary_shards_is_relieved` also if only the shard's events are counted.
+Both check that the moves then end. `a_lane_that_is_saturated_by_a_new_term_sheds_within_two_seconds` fails without the third, and the placer's
+`a_leader_whose_lane_is_crowded_and_saturated_hands_over_at_once_and_only_once` without the fourth.
+
+## Cost
+
+A nearly full cluster makes more moves: about 150 in a run of `lose-two` that had made 30. A new leader whose replay fills its lane for over a second may shed rooms that it could have kept.
+The early handover starts the grace periods afresh, and so puts repair off by some 2 to 5 s. No format or message has changed.
+
+## Attempts that failed
+
+- To hand the lead back only once the returned node's other replicas had caught up made the return up to a second later, and no smoother, in two runs of `lose-two`.
+- To take any hot lane that narrows its windows for a saturated one made moves go on all through the festival, and events waited for 4.5 s (one run).
+
+## What remains
+
+- **A successor is chosen without regard to load.** It must be one of the two followers that get entries at once. In one run it was the busiest node of all.
+- **A lane's shards share it evenly,** and a connection's window holds back all its clients. So the host's own players wait until rooms have moved, and for as long as the failure lasts if the others have no room.
+- **A call in doubt still has its client's later calls answered `unavailable`,** so they can't be given up. That was only read, and no fix was tried.
+- **`no_wait_passes_10_s_when_a_busy_node_is_killed` still fails.** Each of its five nodes has one context that takes 70% of a core. No placement of those on four cores keeps up, so no move can mend it.
