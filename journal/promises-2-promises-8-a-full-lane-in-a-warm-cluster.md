@@ -25,7 +25,8 @@ In `lose-two`, both failed nodes' shards went to one node in five runs of eight.
 
 ## Fix
 
-- A lane is *overrun* if it is above 90%, and its shard has narrowed all its clients' windows at two samples in a row. It then sheds without waiting for strain, unless it may be in a stall.
+- A lane is *overrun* if it is above 90%, and its shard has narrowed all its clients' windows at two samples in a row. It then sheds without waiting for strain.
+  But a stall holds clients back too. So the lane must just have come to lead a second busy shard, or the windows must have been narrow for 4 s.
 - It may fill other lanes up to 15 points above the cluster's mean, and 90% at most, which is where they would shed. It counts the events of all its shards, and a destination that is not cool must still have a fifth fewer.
 - Nothing passes for a stall in the 4 s after a term has begun on the lane.
 - A saturated lane that leads two shards more than another replica's passes one on after 2 s.
@@ -34,9 +35,11 @@ In `lose-two`, both failed nodes' shards went to one node in five runs of eight.
 | --- | --- | --- |
 | `festival-kill` to 37 s: longest wait, s | 9.0, 2.7, 1.9, 6.6 | 1.6, 2.2, 1.8, 1.9 |
 | its slowest bystander, s | 3.1, 1.0, 0.8, 2.8 | 1.3, 1.1, 0.3, 1.3 |
-| `lose-two`: from the kill until one of two shards has left the lane that got both, s | 13 to 14, in four runs | 4 to 5, in one |
+| `lose-two`: from the kill until one of two shards has left the lane that got both, s | 13 to 14, in four runs | 3.9, in one |
 
-Each node had a core of its own, and its files in memory, but the rest of the machine was very busy. The limit for a bystander is 0.5 s.
+Each node had a core of its own, and its files in memory, but the rest of the machine was very busy. The limit for a bystander is 0.5 s. **These runs had the fix before it told a warm lane's stall from an overrun, and were not repeated.** A lane with one shard now waits 4 s where it did not, so it may gain less.
+So had one whole run of `festival-kill`, in which P40 held: the slowest bystander took 322 ms. In that run one room of each region did not fold back (P57). The nodes took a tenth more CPU for each event than before,
+so the owners were probably too warm to take them, but that was not established.
 
 ## Tests
 
@@ -51,6 +54,8 @@ The early handover starts the grace periods afresh, and so puts repair off by so
 
 ## Attempts that failed
 
+- To count an overrun lane as a whole core, and let destinations go above 78% only for such a source, failed `under_steady_uneven_load_moves_stop`. That was not traced.
+- At first any lane that was saturated and narrowed its windows was overrun. In the model, a warm cluster then made moves at its checkpoints, 71 in a minute. `a_cluster_that_is_warm_everywhere_settles_and_stays_still` found that, once its lanes held clients back in a stall. It also failed if a rise in events, or any new term, was enough.
 - To hand the lead back only once the returned node's other replicas had caught up made the return up to a second later, and no smoother, in two runs of `lose-two`.
 - To take any hot lane that narrows its windows for a saturated one made moves go on all through the festival, and events waited for 4.5 s (one run).
 
