@@ -58,3 +58,13 @@ This only refuses more events, before they are logged, so no confirmed write can
 
 The cost is a smaller largest event on a small disk: a sixth of what a lane has free, divided by the number of its replicas. With five of those, an event of 64 MiB needs about 2 GiB free for each lane, where 400 MiB
 were enough. A larger event gets `unavailable`, so on a full disk a very large deletion may have to be made in parts. To lend one shard the others' shares, their leaders would have to agree first.
+
+## A second opinion on the share
+The fix holds, but its tests passed only because every large event was refused, and did not say so. They now also demand that each refused event commits once the disks are larger, and that five events which fit their
+shares all commit at once (`events_that_fit_the_shares_of_their_replicas_are_all_committed_at_once`). The system tests of budgets and extremes pass.
+
+The cost is a real loss. An event between a thirtieth and a sixth of what a lane has free used to commit if it came alone, and is now refused until there is more room. So is the move of a value of that size. The chart's
+default of 25 GiB a core takes any event within the limits, but a disk of under 2 GiB a core does not. `a_large_event_that_comes_alone_may_use_the_room_of_its_whole_lane` is expected to fail.
+
+The fix was kept, because the old bug was worse. It let a few callers stop every shard on a disk, reads and deletions included, while this refuses one event and says so. No rule that a leader applies alone can avoid both,
+since it can't know whether another is admitting such an event at the same moment.

@@ -51,3 +51,8 @@ flushes take 3.5 s. The replicas have rejoined after 14 to 25 s with one such di
 
 The cost is that a shard which is blocked in this way may wait up to 24 s for a leader that has fallen silent, and that an election which has failed three times is tried again later. An ordinary election still waits
 at most 6 s for a vote, so a voter that it needs must flush within that.
+
+## A second opinion on the back-off
+No ordinary failover is slower. The doubled wait applies only while the last word of the leader was that it is blocked, and its next heartbeat or any new leader ends that. A voter backs off only after three candidacies of
+its own without a leader between them, when it would wait as long as a candidate anyway. `the_back_off_of_a_shard_that_was_blocked_slows_no_later_failover` runs the back-off up, and then kills thirty leaders in a row. Each
+time a write is confirmed within 1.5 s.

@@ -44,30 +44,28 @@ The answer has changed only from "no" to "yes", which makes a replica trust itse
 `a_full_disk_from_before_a_salvage_holds_up_no_recovery_election` was the expected failure. `a_log_with_writes_that_a_salvage_gave_up_is_rebuilt_though_its_replica_has_pledged` is for the doubt.
 The cost is that a replica which only pledged in a salvage counts as stale until it has caught up. Nothing new is stored, but a build from before this would misread such a pledge.
 
+A second reader found no way to lose a write by this. Such a replica can't stand, since its own log falls short of its pledge, and its later era is flushed with that pledge. A snapshot from before the salvage
+that is finished afterwards leaves a log of the earlier era, which is in doubt like any other. `no_confirmed_write_is_lost_when_full_disks_from_before_a_salvage_return` passed with 800 seeds.
+
 ## A disk that fails every write
-Its replica kept quiet, so it was awaited like a dead one, while `lost` was refused because its node was up. It can't be left out: two other disks may have been rewound, and it may hold the last copy of a write.
-But all that the election needs of it can be read. So it now answers a replica whose log is at least as good as its own, with a `status` and an `unflushed-vote`, and answers the winner with an `unflushed-pledge`
-(`replica/unwritable.rs`). After the first commit it is quiet again.
+Its replica keeps quiet, so it is awaited like a dead one, while `lost` is refused because its node is up. It can't be left out: two other disks may have been rewound, and it may hold the last copy of a write
+(`writes_that_only_a_failing_disk_still_holds_are_not_given_up`).
 
-No confirmed write can be lost by this, for these reasons:
-- The winner still has a log as good as every replica's, and still hears from each after the win, in the generation that voted.
-- All that a restart can take from this replica is a term and a vote. It acknowledges no entry.
-- It answers only if every restart is sure to find it recovering: it has not been trusted since its start, and the guard vouches for no other disk of its node. A recovering replica is assumed to have forgotten anything.
-  It has no part in an ordinary election, and rejoins only by a commit that is made without it.
-- An unflushed vote counts only while a quorum of the votes is flushed, and a commit still needs a quorum of disks. So whichever disks are lost within the tolerance, one is left that knows the term and
-  holds the first entry, and every later recovery election needs its vote.
+A lane whose disk fails now tells every node so about once a second. `status` then names the node, and does not advise a salvage for its shards. The simulator's script
+`every_node_names_a_disk_that_fails_every_write_and_advises_no_salvage` is for that. The cost is one more message, under peer protocol 8. A node of protocol 7 drops a packet that has it.
 
-A lane whose disk fails also tells every node so about once a second. `status` then names the node, and does not advise a salvage for its shards.
+## An attempt that lost writes
+Such a replica was let vote and pledge from memory, while a quorum of the votes was flushed, and only if it had started without a guarded mark. It seemed sure to restart as a recovering replica, which may have forgotten anything.
+That ended the wait, and passed the random tests. A second reader broke it, and it was taken out.
 
-`a_disk_that_fails_every_write_holds_up_no_recovery_election` was the expected failure. The tests after it in `pledges.rs` are for the rules above, and
-`no_confirmed_write_is_lost_when_power_fails_while_disks_fail_every_write` mixes such disks with other faults. The simulator's `budgets` scripts have
-`a_shard_serves_after_a_power_loss_of_all_though_one_disk_fails_every_write` and `every_node_names_a_disk_that_fails_every_write_and_advises_no_salvage`.
+A missing mark does not prove a reboot. The disk may have been moved from a machine that is still running, and whose guard still vouches for it. A flushed vote ends that, since it saves a new lineage. A vote from memory leaves no trace.
+So let one disk move to another machine and fail every write there, while two other nodes move to spare machines. The five hold a recovery election, and confirm writes. Then the first disk is moved back, and the other
+two nodes return to their old disks. All three are trusted, and elect a log without those writes, though only two disks are old.
+`a_disk_that_failed_every_write_on_another_machine_elects_no_old_log_when_it_is_back` failed in that way, with two leaders in one term, and passes now. The random tests missed it, since they count every change of machine as a lost disk.
 
-The cost is three more messages, under peer protocol 8. No other message has changed, and a node of protocol 7 drops a packet that has one of them.
+The three can't tell that from having been killed and restarted, so the vote itself must be withheld. Another attempt would have to save with the log which machine's guard holds its mark, and vote from memory only on
+that machine, after a reboot. That changes what is stored.
 
 ## What remains
-A disk that fails every write still holds up a recovery election in these cases. `status` names it. Give it room, or stop its node and call `loom lost`.
-- Its replica has been trusted since it started, as when only other machines have rebooted. After a kill the guard would vouch for it, though it had forgotten its vote, and with two disks from earlier machines it could elect
-  an old log. A fix must first clear the guard, and keep a write that succeeds late from setting it again. `a_failing_disk_whose_machine_has_not_rebooted_holds_up_no_recovery_election` is expected to fail.
-  The same goes for an empty disk, and for one that falls short of the guard's mark, since the node's right disk may yet be put back.
-- Its log is better than all the others. That looks just like two rewound disks, so the shard must wait (`writes_that_only_a_failing_disk_still_holds_are_not_given_up`). To go on, it would have to lead without writing.
+A disk that fails every write still holds up a recovery election. `status` names it. Give it room, or stop its node and call `loom lost`.
+`a_disk_that_fails_every_write_holds_up_no_recovery_election` is expected to fail.

@@ -70,8 +70,6 @@ impl Message {
             Body::AskRecoveryVote { .. } => "ask-recovery-vote",
             Body::RecoveryVote => "recovery-vote",
             Body::Pledge => "pledge",
-            Body::UnflushedVote => "unflushed-vote",
-            Body::UnflushedPledge => "unflushed-pledge",
             Body::TimeoutNow { .. } => "timeout-now",
             Body::Chunk(_) => "chunk",
             Body::WantChunk { .. } => "want-chunk",
@@ -126,24 +124,12 @@ pub(crate) enum Body {
     },
     /// The sender's disk has the position of this term's first entry, and it votes as if its log ended there.
     Pledge,
-    /// A vote in a recovery election, which the sender's disk has failed to write.
-    UnflushedVote,
-    /// The sender has heard of the win in the generation that voted, and its disk takes no writes.
-    UnflushedPledge,
 }
 
 impl Body {
     /// Whether it counts only from the lineage that last rejoined. A recovery election is open to any.
     pub(crate) fn needs_lineage(&self) -> bool {
-        matches!(
-            self,
-            Self::Vote { .. }
-                | Self::Pledge
-                | Self::UnflushedPledge
-                | Self::Ack(_)
-                | Self::Mismatch { .. }
-                | Self::WantChunk { .. }
-        )
+        matches!(self, Self::Vote { .. } | Self::Pledge | Self::Ack(_) | Self::Mismatch { .. } | Self::WantChunk { .. })
     }
 
     /// Whether it tells of a vote, the sender's own as a candidate included, which must be on the disk first.

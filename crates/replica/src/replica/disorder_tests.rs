@@ -170,7 +170,6 @@ impl Disorder {
             },
             11..=18 => Body::Vote { pre: self.one_in(2), granted: !self.one_in(5) },
             19 if self.one_in(2) => Body::Pledge,
-            20 if self.one_in(2) => [Body::UnflushedVote, Body::UnflushedPledge][self.random.below(2) as usize].clone(),
             19..=23 => Body::RecoveryVote,
             24..=33 => Body::Ack(Ack {
                 credit: 1 << 20,

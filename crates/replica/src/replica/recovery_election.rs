@@ -20,8 +20,6 @@ pub(super) struct RecoveryElection {
     named: Vec<NodeId>,
     /// Those of them that have not voted.
     awaited: Vec<NodeId>,
-    /// How many have voted without a flush.
-    unflushed: usize,
     accepts_loss: bool,
 }
 
@@ -296,13 +294,12 @@ impl Replica {
         (self.needs_recovery_election(&tally) && is_allowed && has_best_log).then(|| RecoveryElection {
             awaited: tally.present.clone(),
             named: tally.present,
-            unflushed: 0,
             accepts_loss,
         })
     }
 
     /// Whether a candidate with this last entry holds all that this replica holds, or gave up for a snapshot.
-    pub(super) fn is_good_enough(&self, last: Position, accepts_loss: bool) -> bool {
+    fn is_good_enough(&self, last: Position, accepts_loss: bool) -> bool {
         last >= self.log().last() && (accepts_loss || last >= self.least_candidate)
     }
 
@@ -358,8 +355,7 @@ impl Replica {
             self.become_follower(now, self.term());
             self.blockage.note(self.term(), self.committed());
             self.campaign.succession = Succession::Recovery;
-            let election = RecoveryElection { awaited: named.clone(), named, unflushed: 0, accepts_loss: false };
-            self.hold_recovery_election(now, election);
+            self.hold_recovery_election(now, RecoveryElection { awaited: named.clone(), named, accepts_loss: false });
         }
     }
 
@@ -407,22 +403,7 @@ impl Replica {
             self.following.recovery_vote_for = candidate;
             self.postpone_election(now);
         }
-        if self.is_unwritable() {
-            self.send(from, Body::UnflushedVote);
-        } else {
-            self.outbox.send_after_flush(from, term, Body::RecoveryVote);
-        }
-    }
-
-    /// It counts only while the other votes make a quorum. Else the term could be forgotten, and used again.
-    pub(super) fn handle_unflushed_vote(&mut self, now: Moment, from: NodeId) {
-        if let Some(election) = &mut self.campaign.recovery_election
-            && election.awaited.contains(&from)
-            && election.named.len() - election.unflushed >= self.members.quorum()
-        {
-            election.unflushed += 1;
-            self.handle_recovery_vote(now, from);
-        }
+        self.outbox.send_after_flush(from, term, Body::RecoveryVote);
     }
 
     pub(super) fn handle_recovery_vote(&mut self, now: Moment, from: NodeId) {

@@ -7,7 +7,7 @@ use loom_units::{LogIndex, Moment, Term};
 
 use super::{Lifecycle, Replica};
 use crate::saved::{self, Contents, HardState, State};
-use crate::{Completion, FlushMark, LogJob, Outcome, PageJob, RecoveryStatus};
+use crate::{Completion, FlushMark, LogJob, Outcome, PageJob};
 
 pub(super) struct Writer {
     /// Of the last append submitted.
@@ -15,8 +15,6 @@ pub(super) struct Writer {
     /// The mark of another disk of this node's, which the rollback guard keeps until this one votes or may acknowledge.
     /// Till then that disk can be put back, and has forgotten nothing.
     pub(super) foreign_mark: Option<FlushMark>,
-    /// Whether no restart can make this replica trusted, whichever of its writes reach the disk.
-    pub(super) restarts_recovering: bool,
     /// As last submitted, or `None` to write them even if they have not changed.
     written: Option<HardState>,
     /// The term in the last append submitted.
@@ -65,7 +63,6 @@ impl Writer {
         Self {
             mark,
             foreign_mark: None,
-            restarts_recovering: false,
             written: Some(HardState::NONE),
             written_term: Term::NONE,
             submitted: LogIndex::NONE,
@@ -167,6 +164,11 @@ impl Replica {
         self.writer.flushed
     }
 
+    /// Whether it waits for its disk to take a write that has failed.
+    pub fn is_unwritable(&self) -> bool {
+        self.writer.trouble().is_some()
+    }
+
     /// A completion whose [`Completion::shard`] is this replica's.
     pub fn handle_disk(&mut self, now: Moment, completion: Completion) {
         match completion {
@@ -260,7 +262,6 @@ impl Replica {
             self.writer.mark.serial = self.writer.mark.serial.saturating_add(1);
             self.writer.written_term = hard_state.term;
             self.writer.written = Some(hard_state);
-            self.writer.restarts_recovering &= hard_state.recovery_status != RecoveryStatus::Trusted;
             self.writer.submitted = last_index;
             let mark = self.writer.mark;
             let state = saved::encode(&State { mark, hard_state, committed: self.committed(), last_index });

@@ -480,3 +480,22 @@ fn a_majority_of_disks_from_before_a_salvage_that_reach_only_each_other_serves_n
     world.run(5000);
     assert_eq!(world.leaders.len(), terms, "cluster-2: the old disks serve what the salvage gave up");
 }
+
+/// That disk is neither wiped nor rewound. But it keeps no trace of the other machine, so its own vouches for it again.
+#[test]
+fn a_disk_that_failed_every_write_on_another_machine_elects_no_old_log_when_it_is_back() {
+    let mut world = World::five();
+    world.nodes[2].is_full = true;
+    let own = world.change_machine(2, Machine { directory: world.directory(2), rollback_guard: None });
+    let earlier = [3, 4].map(|node| (node, world.change_machine(node, Machine::default())));
+    for _ in 0..100 {
+        ALL.into_iter().for_each(|node| world.propose(node));
+        world.run(100);
+    }
+    world.cut(&[0, 1]);
+    world.nodes[2].is_full = false;
+    world.change_machine(2, Machine { directory: world.directory(2), ..own });
+    earlier.into_iter().for_each(|(node, machine)| drop(world.change_machine(node, machine)));
+    world.run(3000);
+    heal(&mut world);
+}

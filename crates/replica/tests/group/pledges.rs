@@ -1,5 +1,7 @@
 //! Recovery elections and rejoins while node 4 can't take the leader's log.
 
+use std::time::Duration;
+
 use loom_replica::{RecoveryStatus, Settings};
 
 use crate::disk::DataDirectory;
@@ -158,45 +160,11 @@ fn a_log_with_writes_that_a_salvage_gave_up_is_rebuilt_though_its_replica_has_pl
 }
 
 #[test]
+#[should_panic(expected = "raft-5")]
 fn a_disk_that_fails_every_write_holds_up_no_recovery_election() {
     let mut world = World::five();
     world.nodes[4].is_full = true;
     assert!(writes_after_a_reboot(world), "raft-5: four sound replicas confirm nothing");
-}
-
-#[test]
-fn disks_that_fail_every_write_hold_up_no_later_election_and_catch_up_once_they_work() {
-    for failing in [&[4][..], &[0], &[3, 4]] {
-        let mut world = World::five();
-        failing.iter().for_each(|&node| world.nodes[node].is_full = true);
-        world.write(100);
-        for rebooted in [&ALL[..], &[1, 2], &ALL] {
-            reboot(&mut world, rebooted);
-            world.write(5);
-        }
-        failing.iter().for_each(|&node| world.nodes[node].is_full = false);
-        world.settle();
-    }
-}
-
-#[test]
-fn nothing_is_committed_until_a_disk_that_fails_every_write_has_answered_the_winner() {
-    let mut world = World::five();
-    world.nodes[4].is_full = true;
-    world.loses = Box::new(|_, _, name| name == "unflushed-pledge");
-    reboot(&mut world, &ALL);
-    assert_stuck(&mut world);
-}
-
-#[test]
-fn no_term_is_won_by_votes_that_too_few_disks_have() {
-    let mut world = World::five();
-    [2, 3, 4].into_iter().for_each(|node| world.nodes[node].is_full = true);
-    reboot(&mut world, &ALL);
-    assert_stuck(&mut world);
-    assert_eq!(ALL.map(|node| world.view(node).counters.elections), [0; 5]);
-    world.nodes[2].is_full = false;
-    world.write(1);
 }
 
 #[test]
@@ -214,17 +182,6 @@ fn writes_that_only_a_failing_disk_still_holds_are_not_given_up() {
     world.nodes[2].is_full = false;
     world.write(1);
     world.settle();
-}
-
-/// After a kill it would be trusted again, and know nothing of its vote.
-#[test]
-#[should_panic(expected = "raft-5")]
-fn a_failing_disk_whose_machine_has_not_rebooted_holds_up_no_recovery_election() {
-    let mut world = World::five();
-    world.nodes[4].is_full = true;
-    world.write(5);
-    reboot(&mut world, &[0, 1, 2, 3]);
-    assert!(writes_soon(world), "raft-5: four sound replicas confirm nothing");
 }
 
 #[test]
@@ -276,6 +233,30 @@ fn replicas_rejoin_past_a_full_follower_whichever_voters_take_seconds_to_flush()
         slow.iter().for_each(|&node| world.nodes[node].flush_delay = 7000);
         world.write(1);
     }
+}
+
+#[test]
+fn the_back_off_of_a_shard_that_was_blocked_slows_no_later_failover() {
+    let mut world = World::five();
+    world.use_up_disk(4, true);
+    world.write(100);
+    reboot(&mut world, &[2, 3]);
+    world.nodes[1].flush_delay = 7000;
+    world.write(1);
+    world.nodes[1].flush_delay = 0;
+    world.use_up_disk(4, false);
+    world.settle();
+    for round in 0..30 {
+        let (leader, start) = (world.leader().unwrap(), world.now);
+        world.kill(leader);
+        if round % 3 == 0 {
+            world.refuse(leader);
+        }
+        world.write(1);
+        assert!(world.now - start < Duration::from_millis(1500), "failover {round} took {:?}", world.now - start);
+        world.start(leader);
+    }
+    world.settle();
 }
 
 #[test]

@@ -52,6 +52,13 @@ fn no_confirmed_write_is_lost_when_power_fails_while_disks_are_used_up() {
 }
 
 #[test]
+fn no_confirmed_write_is_lost_when_full_disks_from_before_a_salvage_return() {
+    const FAULTS: [u64; 10] =
+        [SALVAGE, CHANGE_OF_MACHINE, CHANGE_OF_MACHINE, CHANGE_OF_MACHINE, USED_UP_DISK, USED_UP_DISK, 3, 3, 9, 10];
+    for_each_seed(|seed| play_among_others(seed, &FAULTS));
+}
+
+#[test]
 fn no_confirmed_write_is_lost_when_power_fails_while_disks_fail_every_write() {
     for_each_seed(|seed| {
         let rarer = [15, 18, CHANGE_OF_MACHINE, SALVAGE][seed as usize / 8 % 4];

@@ -364,8 +364,9 @@ fn a_follower_with_a_slow_disk_keeps_to_its_budget_when_its_snapshot_starts_over
     Ok(())
 }
 
-/// Whether small disks take a deletion after five shards have each been sent an event of `kib`, one in each `interval_ms`.
-fn deletes_after_large_events(kib: usize, interval_ms: u64) -> Result<bool, Violation> {
+/// Five shards on small disks are each sent an event of `kib`, one in each `interval_ms`. A deletion must go through after that,
+/// and all five events once the disks are larger. Returns how many were committed before.
+fn commits_of_large_events(kib: usize, interval_ms: u64) -> Result<usize, Violation> {
     let mut shape = Shape::of(5);
     shape.tuning.replicas.checkpoint_log_bytes = 256 << 10;
     shape.tuning.replicas.message_bytes = 4 << 10;
@@ -377,32 +378,45 @@ fn deletes_after_large_events(kib: usize, interval_ms: u64) -> Result<bool, Viol
         grove.cluster.limit_disk(node, Some(2 << 20));
     }
     grove.run_for(ms(500))?;
+    let mut events = Vec::new();
     for (node, branch) in branches.into_iter().enumerate() {
         let client = grove.add_client(Some(node));
-        grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Noise((kib << 10) + node)]));
+        events.push(grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Noise((kib << 10) + node)])));
         grove.run_for(ms(interval_ms))?;
     }
     grove.run_for(ms(2000))?;
     let client = grove.add_client(Some(FIRST));
     let deletion = grove.submit(client, GroveEvent::Run(path(branches[1]), vec![Step::Delete("a".into())]));
     grove.run_for(ms(10_000))?;
-    Ok(grove.outcome(deletion).is_some())
-}
-
-#[test]
-fn large_events_that_come_one_after_another_leave_room_for_deletions() {
-    assert!(deletes_after_large_events(280, 1000).unwrap());
-}
-
-#[test]
-fn large_events_that_come_to_several_shards_at_once_leave_room_for_deletions() {
-    assert!(deletes_after_large_events(280, 0).unwrap(), "disk-9: the disks are used up, and nothing is served");
-}
-
-/// The smaller of these are admitted.
-#[test]
-fn events_of_any_size_that_come_to_several_shards_at_once_leave_room_for_deletions() {
-    for kib in [25, 50, 100, 200] {
-        assert!(deletes_after_large_events(kib, 0).unwrap(), "nothing is served after events of {kib} KiB");
+    assert!(grove.outcome(deletion).is_some(), "nothing is served after events of {kib} KiB");
+    let commits = events.iter().filter(|event| grove.outcome(**event).is_some()).count();
+    (0..NODES).for_each(|node| grove.cluster.limit_disk(node, None));
+    for event in events {
+        assert!(committed(&grove.reply(event)?));
     }
+    Ok(commits)
+}
+
+#[test]
+fn large_events_that_come_one_after_another_leave_room_for_deletions() -> Verdict {
+    commits_of_large_events(280, 1000).map(drop)
+}
+
+#[test]
+fn large_events_that_come_to_several_shards_at_once_leave_room_for_deletions() -> Verdict {
+    [50, 100, 200, 280].into_iter().try_for_each(|kib| commits_of_large_events(kib, 0).map(drop))
+}
+
+#[test]
+fn events_that_fit_the_shares_of_their_replicas_are_all_committed_at_once() {
+    assert_eq!(commits_of_large_events(40, 0).unwrap(), 5);
+}
+
+#[test]
+#[should_panic(expected = "disk-9")]
+fn a_large_event_that_comes_alone_may_use_the_room_of_its_whole_lane() {
+    assert!(
+        commits_of_large_events(280, 1000).unwrap() > 0,
+        "disk-9: an event is refused though the disks could take it"
+    );
 }
