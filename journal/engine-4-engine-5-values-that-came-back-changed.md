@@ -58,7 +58,7 @@ The notes of variants were read by someone else, who found no fault. Nothing mor
 
 Such an enum does say something: every stored type has a `JsonSchema`, which lists the variants. A variant can only be mistaken for another that writes the same bytes.
 So where no comparison can tell, the encoded value is matched against the schema of what the type writes (`runtime/src/doubt/overlap.rs`). If only one variant fits at each place, the
-encodings settle it, as before. If several do, `Debug` is asked (`runtime/src/doubt.rs`): it must name one of them, and have the same capitalised words before and after. Otherwise the event is rejected, and told to give
+encodings settle it, as before. If several do, `Debug` is asked (`runtime/src/doubt.rs`): it must name one of them, and after reading it must have lost none of their names and gained no capitalised word but `None`. Otherwise the event is rejected, and told to give
 the enum a tag or `#[loom::data]`. A type without a schema is judged by its `Debug` alone. `#[loom::data]` marks its own enums in the schema, for Loom's eyes only (`runtime/src/marks.rs`), so those are never doubted.
 
 | also weighed | why not |
@@ -71,7 +71,7 @@ the enum a tag or `#[loom::data]`. A type without a schema is judged by its `Deb
 **Tests.** `api/foreign_enums.rs` tries eleven ways to lose a variant, and sound values of twelve shapes, one of them a hundred levels deep. `so_it_is_in_an_enum_that_is_derived_by_hand` was expected to fail, and passes.
 
 **Cost.** A sound value is now refused if another variant could have written it and no `Debug` says which: `Gold(1)` as well as `Gems(1)`. That includes each such write through `cx.former`, and an update of such a value that is stored already.
-The form of a text is not looked at, so two variants that both hold text overlap. An argument or a result that has `Debug`, but no schema and no `==`, is refused if a skipped field shows a change.
+The form of a text is not looked at, so two variants that both hold text overlap. An argument or a result that has `Debug`, but no schema and no `==`, is refused if a skipped field comes back showing a new name, such as a default variant.
 Values that are compared by their encodings pay one look-up, and those with such an enum one more encoding and a walk. This was not measured. No format changed.
 
 ## Why the rest can't be mended
@@ -80,3 +80,19 @@ What passes between an owner and its child needs only `Serialize` and `Deseriali
 other function can be called on them. So Loom takes both or refuses both, and it can't tell their type from a plain `Vec<u8>` with a wrapper, which is sound. Only to demand more of every such type would end it, and
 that would stop sound applications from compiling. A schema that is written by hand and hides the variants leaves as little to go by.
 `it_is_refused_in_a_call_though_its_type_has_nothing_but_serde` is expected to fail.
+
+## A second opinion on the doubt
+
+Keep the change. Three kinds of value that used to be taken were refused though they have a derived `Debug`, and are taken again. `the_earlier_one_is_taken_if_debug_shows_which_it_is` fails for each without its mend.
+
+- `Count(1)`, beside a variant that holds an enum with overlapping variants, and a `None` of an `Option` of an enum with two variants that can be null. `Debug` was asked to name a variant of an enum that was not in the value.
+  What is in doubt within one variant is now also settled by the name of another that fits.
+- An argument with a `#[serde(skip)]` cache, no schema and no `==`. Any change in the capitalised words counted. Now only a new word does, other than `None`, or the loss of an overlapping variant's name.
+  So without a schema, a change to a variant that is itself called `None` is not seen.
+
+`usual_types_are_taken_without_debug_or_equality` passes JSON values, nested options, an address, a time, results and a generic enum, and found no fault. Values that `==` or `#[loom::data]` can compare pay one more branch.
+
+One more gap was found, which is not new. A schema does not describe the keys of a map, so a foreign enum in a key can still change if the value around it has no `==`. To ask `Debug` about every such value would refuse skipped fields again,
+and do nothing for a type without it. `it_is_refused_as_a_key_of_a_map_too` is expected to fail.
+
+The three tests that demand a refusal were seen to fail without the doubt.

@@ -42,13 +42,25 @@ and a new `version` gets past it, so the old fault was worse. `an_untagged_enum_
 
 ## Keys by name
 The name of a Rust type has what its schema lacks: `BTreeMap<Colour, BTreeMap<u64, u8>>`. `#[loom::data]` now marks each field's schema with the key types in its name, for Loom's eyes only (`runtime/src/marks.rs`),
-and so are a context's fields and a method's arguments marked. The maps in the name are paired with those in the schema by their order, if there are as many (`runtime/src/stored/key_names.rs`). No value has to be guessed, so neither
-a text's form nor another variant can mislead. The decoder is asked only about the keys that are left.
+and so are a context's fields and a method's arguments marked. The maps in the name are paired with those in the schema by their order, if there are as many (`runtime/src/stored/key_names.rs`). No value has to be guessed, so
+a text's form can't mislead. The name counts where trying finds no range, or a narrower one.
 
 The two tests that were expected to fail pass, and so does `nor_may_those_beneath_a_key_of_such_a_form`.
 
-**Cost.** What is stored keeps its format, but a build's schema may now have a range that it lacked, and so another id. If an earlier checkout recorded too wide a range, because a wider variant had answered for a narrower one,
-an unchanged application can be refused once, as if it had narrowed. A new `version` gets past that, or `retired` for an argument. This was found by reading.
+**Cost.** What is stored keeps its format, but a build's schema may now have a range that it lacked, and so another id.
 
 **What remains.** A name does not show the integer inside a key such as `Slot(u64)`, and no macro of Loom's sees the fields of a type that is derived by hand. A transparent type, a flattened field and one with `with` can't be marked without
 changing their schema, or not at all. Those keys are still found by trying, with the gaps above. `nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there` is expected to fail.
+
+## A fourth opinion
+Keep the change, with one mend. At first the name always counted, and that got an unchanged application refused. In `Few(BTreeMap<u8, u32>)` beside `Many(BTreeMap<u64, u8>)`, trying gives both variants `u64` keys, and a5562a9 has recorded that.
+By name, `Few` then seemed to narrow. A cluster remembers every build, so it would have been refused until its `version` changed.
+
+The keys are now tried just as before, on a schema without marks, and a name only fills a gap or widens a range (`widen_keys`). So no range is ever narrower than the one that a5562a9 recorded, and f884216 recorded none.
+A schema gets another id only if trying had missed a range or found too narrow a one. If a compiler should spell the names of types otherwise, what is left is the range that is found by trying.
+`an_unchanged_application_keeps_its_schema_though_an_earlier_checkout_recorded_too_wide_a_range` fails without the mend. It costs a second description of the application when a node starts.
+
+The price is that `Few` may really narrow unseen, as it could before. To record both ranges would need a new form of record, which a node of an earlier checkout could not compare.
+`the_keys_of_a_variant_may_not_narrow_though_another_variant_has_wider_ones` is expected to fail.
+
+Emberfall and the three examples have the same schema ids as at a5562a9. The three tests of keys by name were seen to fail there.

@@ -76,7 +76,11 @@ fn judge(overlaps: &Overlaps, written: &str, read: &str) -> Likeness {
         Some(variant) => written.iter().any(|name| letters(name) == variant),
         None => !written.is_empty(),
     };
-    if written != read {
+    // A skipped field loses names, and mostly gains none but `None`. Another variant brings its own.
+    let is_variant = |name: &str| overlaps.iter().flatten().flatten().any(|variant| letters(variant) == letters(name));
+    let is_gained = |name: &&str| count(&read, name) > count(&written, name) && *name != "None";
+    let is_lost = |name: &&str| count(&read, name) < count(&written, name) && is_variant(name);
+    if written != read && (read.iter().any(is_gained) || written.iter().any(is_lost)) {
         Likeness::Different
     } else if overlaps.iter().all(|variants| variants.iter().any(is_shown)) {
         Likeness::Unknown
@@ -91,4 +95,8 @@ fn names(shown: &str) -> Vec<&str> {
     let mut names = Vec::from_iter(words.filter(|word| word.starts_with(char::is_uppercase)));
     names.sort_unstable();
     names
+}
+
+fn count(sorted: &[&str], name: &str) -> usize {
+    sorted.partition_point(|it| *it <= name) - sorted.partition_point(|it| *it < name)
 }

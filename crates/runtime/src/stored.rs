@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use self::integer_keys::{Texts, note_integer_keys};
-use self::key_names::name_keys;
+use self::key_names::{name_keys, widen_keys};
 use crate::context::{FieldVisitor, MethodSchemas};
 use crate::encoding::{Complain, complaint};
 use crate::keywords::{definition_name, reduce_integer};
@@ -25,10 +25,12 @@ use crate::{Context, Root};
 
 /// The stored schema of the application whose root is an `R`.
 pub(crate) fn describe<R: Root>() -> Build {
-    let mut kinds = BTreeMap::new();
-    with_marks(|| describe_kind::<R>(ROOT, &mut kinds));
+    let (mut kinds, mut named) = (Kinds::new(), Kinds::new());
+    describe_kind::<R>(ROOT, &mut kinds);
+    with_marks(|| describe_kind::<R>(ROOT, &mut named));
     let texts = Texts::new(kinds.values().map(|(kind, _)| kind));
-    Build { kinds: kinds.into_values().map(|(kind, decoders)| with_integer_keys(kind, decoders, &texts)).collect() }
+    let tried = kinds.into_values().map(|(kind, decoders)| with_integer_keys(kind, decoders, &texts));
+    Build { kinds: tried.zip(named.into_values()).map(|(tried, (named, _))| widen_keys(tried, named)).collect() }
 }
 
 type Kinds = BTreeMap<&'static str, (Kind, Decoders)>;

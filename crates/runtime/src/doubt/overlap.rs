@@ -19,8 +19,9 @@ use crate::encoding::encode;
 use crate::keywords::{definition_name, reduce_integer};
 use crate::marks::{NOTED, with_marks};
 
-/// For each such place, the names of those variants. One that has a tag has no name in the schema.
-pub(super) type Overlaps = BTreeSet<Vec<Option<String>>>;
+/// For each such place, the names of those variants, and of those that would leave the value without that place. One that has a tag has
+/// no name in the schema.
+pub(super) type Overlaps = BTreeSet<BTreeSet<Option<String>>>;
 
 /// Those in `value`, but for the ones in enums that note their variant.
 pub(super) fn overlaps<T: Serialize + JsonSchema + ?Sized>(value: &T) -> Overlaps {
@@ -195,16 +196,20 @@ impl Search<'_> {
     fn fit_options(&mut self, options: &[Value], value: &Node<'_>, is_alone: bool) -> Fit {
         let mut found = Vec::from_iter(options.iter().map(|option| (option, self.fit(option, value, is_alone))));
         let mut fit = Fit::new(found.iter().any(|(_, fit)| fit.fits));
-        if fit.fits {
-            found.retain(|(_, fit)| fit.fits);
-            // A flattened `Option` adds an option that says nothing.
-            let variants =
-                found.iter().map(|(option, _)| *option).filter(|it| !it.as_object().is_some_and(Map::is_empty));
-            if variants.clone().count() > 1 && variants.clone().any(is_silent) {
-                fit.overlaps.insert(variants.map(|variant| variant["title"].as_str().map(str::to_owned)).collect());
-            }
+        found.retain(|(_, option)| option.fits || !fit.fits);
+        // A flattened `Option` adds an option that says nothing.
+        found.retain(|(option, _)| !option.as_object().is_some_and(Map::is_empty));
+        let name = |(variant, _): &(&Value, Fit)| variant["title"].as_str().map(str::to_owned);
+        if fit.fits && found.len() > 1 && found.iter().any(|(variant, _)| is_silent(variant)) {
+            fit.overlaps.insert(found.iter().map(name).collect());
         }
-        fit.overlaps.extend(found.into_iter().flat_map(|(_, fit)| fit.overlaps));
+        for (at, (_, within)) in found.iter().enumerate() {
+            // What is in doubt within one variant does not matter if the value has another.
+            let others = found.iter().enumerate().filter(|(other, (_, fit))| *other != at && fit.fits);
+            let widen =
+                |names: &BTreeSet<_>| names.iter().cloned().chain(others.clone().map(|it| name(it.1))).collect();
+            fit.overlaps.extend(within.overlaps.iter().map(widen));
+        }
         fit
     }
 

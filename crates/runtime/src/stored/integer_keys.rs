@@ -1,8 +1,8 @@
 //! Finds out the types of the integer keys of maps within a value, of which JSON Schema says only whether they have a sign.
 //!
-//! Most are known [by name](super::key_names). For each other such map, the field's type is given a value that leads there and has a key that is no number. Serde then complains that it
+//! For each such map, the field's type is given a value that leads there and has a key that is no number. Serde then complains that it
 //! "expected u16". Where it says anything else, as within an untagged enum, it is given ever smaller keys until it takes one.
-//! If it takes none, the range stays unknown and is not compared.
+//! If it takes none, the range is not compared, unless it is known [by name](super::key_names).
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};

@@ -103,6 +103,12 @@ impl Port {
     }
 
     #[event]
+    fn label_often(&self) -> u32 {
+        let ship = self.ships.get_or_create(&crate::name("a"));
+        (0..200).fold(0, |sum, _| ship.stick(Labels { all: [("a".into(), sum), ("b".into(), 1)].into() }))
+    }
+
+    #[event]
     fn weigh_each(&self, weights: HashMap<String, u32>) -> u32 {
         let ship = self.ships.get_or_create(&crate::name("a"));
         weights.into_values().map(|weight| ship.weigh(weight)).sum()
@@ -148,6 +154,11 @@ impl Ship {
     #[internal]
     fn label(&self, labels: Labels) -> u32 {
         labels.all.values().sum()
+    }
+
+    #[internal]
+    fn stick(&self, labels: Labels) -> u32 {
+        self.weigh(labels.all.values().sum())
     }
 
     #[internal]
@@ -223,6 +234,16 @@ fn a_flattened_hash_table_can_be_passed_to_another_shard() {
 fn so_can_many_in_tagged_variants_and_a_flattened_map_beside_them_keeps_its_order() {
     for (entries, port) in [(2, Sandbox::<Port>::together()), (2, Sandbox::new()), (20, Sandbox::new())] {
         assert_eq!(port.call("/", "moor", json!({"entries": entries})).unwrap(), json!([[3, 1, 2], 100 * entries]));
+    }
+}
+
+#[test]
+#[should_panic(expected = "engine-8")]
+fn so_can_a_small_one_in_each_of_many_calls() {
+    assert_eq!(Sandbox::<Port>::together().call("/", "label_often", json!({})).unwrap(), json!(200));
+    match Sandbox::<Port>::new().call("/", "label_often", json!({})) {
+        Err(declined) if declined.message.contains("not deterministic") => panic!("engine-8: {declined:?}"),
+        answer => assert_eq!(answer.unwrap(), json!(200)),
     }
 }
 

@@ -95,6 +95,74 @@ enum Noted {
     Gems(u8),
 }
 
+/// A small count could also be either variant of the enum within `Other`.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(untagged)]
+enum Setting {
+    Count(u8),
+    Other(Shown),
+}
+
+/// Both variants can be written as `None` is.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(untagged)]
+enum Note {
+    Empty,
+    Free(serde_json::Value),
+}
+
+/// It has no schema and no `==`, and its author does not want the cache passed on.
+#[derive(Debug, Serialize, Deserialize)]
+struct Cached<T> {
+    value: T,
+    #[serde(skip)]
+    #[expect(dead_code, reason = "only `Debug` reads it")]
+    cache: Option<Vec<Metal>>,
+}
+
+fn cached<T>(value: T) -> Cached<T> {
+    Cached { value, cache: Some(vec![Metal::Gold]) }
+}
+
+/// Usual types, in one that has no `==`.
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Usual {
+    json: Vec<serde_json::Value>,
+    options: Vec<Option<Option<()>>>,
+    address: Option<std::net::IpAddr>,
+    time: std::time::SystemTime,
+    results: Vec<Result<Option<u8>, String>>,
+    either: Vec<Either<u32, Either<String, Vec<u32>>>>,
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+#[serde(untagged)]
+enum Either<L, R> {
+    Left(L),
+    Right(R),
+}
+
+fn usual() -> Usual {
+    Usual {
+        json: vec![json!(null), json!({"B": [1, -1, 0.5, "Text"], "A": {}})],
+        options: vec![None, Some(None), Some(Some(()))],
+        address: "::1".parse().ok(),
+        time: std::time::UNIX_EPOCH,
+        results: vec![Ok(None), Err("No".into())],
+        either: vec![Either::Left(1), Either::Right(Either::Left("1".into())), Either::Right(Either::Right(vec![]))],
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
+#[serde(untagged)]
+enum Slot {
+    Left(u8),
+    Right(u8),
+}
+
+#[derive(Serialize, Deserialize, JsonSchema)]
+struct Rack(BTreeMap<Slot, u8>);
+
 #[loom::context]
 struct Vault {
     guards: Children<Guard>,
@@ -104,6 +172,10 @@ struct Vault {
     secret: Map<u32, Chest<Secret>>,
     metal: Map<u32, Metal>,
     flattened: Map<u32, Flattened>,
+    setting: Map<u32, Setting>,
+    note: Map<u32, Option<Note>>,
+    usual: Map<u32, Usual>,
+    rack: Map<u32, Rack>,
     distinct: Map<u32, (Vec<Option<Distinct>>, Noted)>,
 }
 
@@ -130,6 +202,16 @@ impl Vault {
                 self.metal.insert(&0, if is_gold { Metal::Gold } else { Metal::Other("Gold".into()) });
             }
             "flattened" => _ = self.flattened.insert(&0, Flattened::Belt { holes: 1, purse: Purse::Gems { count: 1 } }),
+            "nested" => {
+                self.setting.insert(&0, if is_gold { Setting::Count(1) } else { Setting::Other(Shown::GoldCoins(1)) });
+            }
+            "optional" => _ = self.note.insert(&0, (!is_gold).then_some(Note::Free(json!(null)))),
+            "usual" => {
+                self.usual.insert(&0, guard.echo(usual()));
+                cx.former::<Map<u32, Usual>>("retired").insert(&0, usual());
+            }
+            "key" => _ = self.rack.insert(&0, Rack([(Slot::Right(1), 1)].into())),
+            "passed, with a cache" => guard.cached(cached(prize!(Undescribed))),
             "passed, mute" => guard.mute(&[prize!(Mute)]),
             "passed, shown" => guard.shown(prize!(Shown)),
             "passed, undescribed" => guard.undescribed(prize!(Undescribed)),
@@ -165,6 +247,14 @@ impl Guard {
     fn undescribed(&self, _prize: Undescribed) {}
 
     #[internal]
+    fn cached(&self, _prize: Cached<Undescribed>) {}
+
+    #[internal]
+    fn echo(&self, usual: Usual) -> Usual {
+        usual
+    }
+
+    #[internal]
     fn bare(&self, _prizes: Vec<Bare>) {}
 
     #[internal]
@@ -187,7 +277,16 @@ fn is_kept(what: &str, is_gold: bool) -> bool {
     refusal("keep", json!({"what": what, "is_gold": is_gold})).is_none()
 }
 
-const SHOWN: [&str; 5] = ["shown", "beside a NaN", "partly tagged", "passed, shown", "passed, undescribed"];
+const SHOWN: [&str; 8] = [
+    "shown",
+    "beside a NaN",
+    "partly tagged",
+    "nested",
+    "optional",
+    "passed, shown",
+    "passed, undescribed",
+    "passed, with a cache",
+];
 const HIDDEN: [&str; 6] = ["mute", "secret", "former", "flattened", "passed, mute", "returned, mute"];
 
 #[test]
@@ -205,6 +304,17 @@ fn what_only_one_variant_can_have_written_is_taken_and_a_refusal_says_what_to_do
     assert_eq!(refusal("keep_distinct", json!({"large": 256})), None);
     let said = refusal("keep_distinct", json!({"large": 255})).expect("a large number comes back as a small one");
     assert!(said.contains("give that enum a tag, or `#[loom::data]`"), "{said}");
+}
+
+#[test]
+fn usual_types_are_taken_without_debug_or_equality() {
+    assert!(is_kept("usual", true));
+}
+
+#[test]
+#[should_panic(expected = "engine-5")]
+fn it_is_refused_as_a_key_of_a_map_too() {
+    assert!(!is_kept("key", false), "engine-5: the right slot was stored, and comes back as the left");
 }
 
 #[test]

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use loom::prelude::*;
-use loom::testing::Sandbox;
+use loom::testing::{Sandbox, json};
 
 /// A root type with these options and fields.
 macro_rules! root {
@@ -577,4 +577,59 @@ fn a_kind_that_was_recorded_before_methods_were_is_read_and_taken_over() {
     let kind: loom_protocol::schema::Kind = serde_json::from_str(recorded).unwrap();
     assert_eq!(serde_json::to_string(&kind).unwrap(), recorded);
     assert_eq!(loom::application::<Same>().stored_schema().differences([&kind]), []);
+}
+
+/// An earlier checkout knew a range only by trying keys, and then the second variant answers for the first.
+#[loom::data]
+#[serde(untagged)]
+enum Shelves<K: Ord> {
+    Few(BTreeMap<K, u32>),
+    Many(BTreeMap<u64, u8>),
+}
+
+#[test]
+fn an_unchanged_application_keeps_its_schema_though_an_earlier_checkout_recorded_too_wide_a_range() {
+    root!(Same() { f: Map<u32, Shelves<u8>> });
+
+    let integer = |max: u64| json!({"integer": {"min": 0, "max": max}});
+    let map = |max| json!({"map": {"keys": r"^\d+$", "value": integer(max), "integer": integer(u64::MAX)}});
+    let recorded = json!({
+        "name": "/",
+        "version": 1,
+        "fields": {"f": {"shape": "map", "key": integer(u32::MAX.into()), "value": {"named": "Shelves"}}},
+        "types": {"Shelves": {"one_of": [map(u32::MAX.into()), map(255)]}},
+        "audiences": {"f": "nobody"},
+    });
+    let recorded = [serde_json::from_value(recorded).unwrap()];
+    let build = loom::application::<Same>().stored_schema();
+    assert_eq!(build.differences(&recorded), []);
+    assert_eq!(build.kinds, recorded);
+}
+
+#[test]
+#[should_panic(expected = "narrowed-integer-keys")]
+fn the_keys_of_a_variant_may_not_narrow_though_another_variant_has_wider_ones() {
+    let verdict = verdict!(Map<u32, Shelves<u16>> => Map<u32, Shelves<u8>>);
+    assert!(verdict.is_err(), "narrowed-integer-keys: the build is let in");
+}
+
+#[test]
+fn fields_with_any_attributes_can_be_marked_with_their_keys() {
+    #[loom::data]
+    enum Odd<const N: usize> {
+        #[schemars(with = "BTreeMap<u8, u8>")]
+        Described(BTreeMap<u8, u8>),
+        Skipped {
+            #[serde(skip)]
+            marker: std::marker::PhantomData<fn(u8) -> u8>,
+            #[schemars(skip)]
+            hidden: Option<u8>,
+            #[schemars(required, length(max = 3))]
+            bounded: Option<Vec<u8>>,
+            sized: [u8; 1 + 1],
+            own: Option<Box<Self>>,
+        },
+    }
+
+    assert_eq!(verdict!(Map<u32, Odd<1>> => Map<u32, Odd<2>>), Ok(()));
 }
