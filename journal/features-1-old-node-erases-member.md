@@ -121,13 +121,27 @@ Names misled the check in three ways, and each lost a confirmed member. `runtime
 - **A member's name in the source was taken for the key of its entry.** With two names swapped by `rename`, or a flattened or transparent member that is named like one of its own, an old node stored a copy without its gems.
   `#[loom::data]` now lists the key of each member that has an entry of its own (`macros/src/members.rs`), and keys are compared exactly.
 - **Only names in the schema were counted,** and that has the name by which a member is read. One with `rename(serialize = "jewels"), alias = "jewels"` was erased by any write. In stored values and arguments a key that no
-  schema has now counts too. One that an earlier build had does not, so that a former name or a removed member holds nothing up. `#[loom::data]` also refuses that pair of options, since it misleads the check of a deploy as well.
+  schema has now counts too. One that an earlier build had does not, so that a former name or a removed member holds nothing up.
 - **Namesakes cancelled each other.** If the old build wrote a pet's `lives`, which the new one leaves out, it missed the loss of the hero's `lives`. Entries are now counted by the keys that lead to them.
 
 **It costs availability for a struct that is not `#[loom::data]`,** since nothing tells its keys. If its new member is in use, an old node's `update` now waits for the new build, as a `set` does. A `#[loom::data]` member with quite another name
-no longer waits. An old node's scan of an affected value now keeps an entry for each key. An application with the refused options must swap the two names and raise its `version`. No format has changed.
+no longer waits. An old node's scan of an affected value now keeps an entry for each key. No format has changed.
 
-**What remains.** A schema has no aliases, so an old node can't tell a client's alias for a new member from a name of no build, which it must ignore. That has a test that is expected to fail. And in a type that is not `#[loom::data]`, a member that is written under
+**What remains.** A schema has no aliases, so an old node can't tell a client's alias for a new member from a name of no build, which it must ignore. That has a test that is expected to fail. And a member that is written under
 its alias alone is still missed by the check of a deploy, in what a child returns, and when a copy is recognised by its required members. Both need a stored schema with more names.
 
 The refusal when no new node is up was looked at again, and stays. The old build can't know what the new one would have done, so any outcome but a refusal may be wrong.
+
+## A second opinion on renamed members
+**The change is kept, with two corrections.**
+- **It had opened a new way to lose a member.** In a client's call, a known member that the old build leaves out with `skip_serializing_if`, or that the client spells by an alias which some schema has as a name, was taken for one that had been given up.
+  All within it was then passed over, and the call was confirmed without its new member. Nothing in a client's call counts as given up any more.
+  `a_clients_new_member_is_not_hidden_within_one_that_the_old_build_leaves_out_or_renames` failed before.
+- **`#[loom::data]` had come to refuse `rename(serialize = …)` with an `alias`,** which earlier releases let through on purpose. An unchanged application could not have been built for its own data, so that compiles again.
+  `a_deploy_is_refused_if_it_drops_the_alias_under_which_a_member_was_written` shows what remains, and is expected to fail. Having the macro put the written name in the schema would make the check refuse such an application's own data.
+
+A client's alias for a new member stays open. Counting every unknown key would also hold up calls that use an alias of the old build's own, and fail them for good after a deploy that was turned back.
+
+Counting by keys has one more cost. If a client spells a known member by an alias, and that holds a namesake of a new member or a struct that two arguments share, an old node leaves the call to the new build, with no effect.
+
+By reading, no stored schema has changed, and a field or method of which no remembered build has more takes the same path as before.

@@ -79,7 +79,7 @@ A build now follows another's expression through the call, guided by that build'
 It denies a call without a home only if the schema of each build that had the event shows that it would have refused that call. Wherever there is a doubt, the answer is still `unavailable`. A denial applies nothing, and no event
 runs anywhere else than before, so no call can be applied twice.
 
-No build can follow a call of a function, so `#[loom::events]` now refuses such a `home`. The documents only ever showed arguments. That is the cost: an event that had one needs a new name. No format has changed.
+No build can follow a call of a function, so the wait remains for such a `home`. No format has changed.
 
 The scripts are `so_is_one_whose_home_only_a_former_build_could_work_out` and `the_retry_of_such_a_call_gets_its_first_result`.
 
@@ -90,3 +90,14 @@ Three other ways were thought through, and not built.
 
 The wait remains where the schema does not show the way, as the README lists. `a_call_whose_home_is_a_renamed_member_is_denied_once_no_node_has_its_event` is expected to fail. A schema has only stored names, so if two members have swapped
 theirs, a build without the event looks at the wrong address, as it did before. `a_retry_is_not_denied_though_another_member_is_stored_under_the_name_of_its_home` shows that, and is expected to fail too.
+
+## A second opinion on homes that are parts of arguments
+**The change is kept, but for one part.** It had `#[loom::events]` refuse a `home` that calls a function. No document showed one and no application in the project has one, but it compiled and worked. Since a deploy may not change
+a `home`, an application with one could no longer have been built for its own data without renaming the event and changing all of its clients. That is worse than a wait, so it compiles again.
+`a_call_whose_home_a_function_works_out_is_denied_once_no_node_has_its_event` shows the wait, and is expected to fail.
+
+The start of an expression must therefore be checked too. With an `#[args]` parameter it was passed over, so `backwards(&tune).all_bells[0]` would have been followed as `tune.all_bells[0]`, and an applied retry denied.
+`the_retry_of_such_a_call_gets_its_first_result` now has that case.
+
+Reading found no way to apply a retry twice, since what a build does not admit it never runs, and nothing new on the path of an event that all builds share. Swapped names stay open. The stored schema can't tell them from
+plain ones, so only a wait for every `home` in a struct with two addresses, or a schema that has the source's names, would mend that.

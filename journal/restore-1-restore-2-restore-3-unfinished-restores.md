@@ -84,3 +84,7 @@ The vetting now hands the command the first 128 bytes and the length of a value 
 `so_is_one_that_is_split_between_parts` was expected to fail, and passes. `so_is_a_long_one_that_lacks_a_stretch_though_it_is_sound_with_all` is new.
 
 It changes `unfinished` and `continued` of `loom.restore.vet`, so a backup with a long value needs a command and nodes that both have this change. Backups are as they were.
+
+**A second opinion found that this could refuse a sound backup.** A context has a part for each of its pages, so one chunk may have the end of a long value and then a page of records. The vetting took the first cell of each such part for the rest of the
+long value, and read it with that one's first bytes. An unfinished value now goes on only in its context's next part. `a_sound_record_is_not_taken_for_the_rest_of_a_long_value_that_has_ended` failed before.
+By reading, the header of a record has under 80 bytes in every layout, and no release has split floors. The change is kept.

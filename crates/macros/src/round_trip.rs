@@ -217,15 +217,9 @@ impl Mistakes {
                 continue;
             };
             let names: Vec<String> = ways.iter().map(|way| way.value.to_token_stream().to_string()).collect();
-            if matches!(&names[..], [written, read] if written == read) {
-                continue;
+            if !matches!(&names[..], [written, read] if written == read) && !options.has("alias") {
+                self.add(list, "what is written under one name can't be read back under another");
             }
-            let message = if options.has("alias") {
-                "the stored schema would lack the name that is written: `rename` it to that, and make the other an `alias`"
-            } else {
-                "what is written under one name can't be read back under another"
-            };
-            self.add(list, message);
         }
     }
 }

@@ -38,8 +38,13 @@ pub(super) enum Home {
 }
 
 impl Way {
-    /// None if the schema does not show where `expression` leads, as when an earlier release has let it call a function.
+    /// None if the schema does not show where `expression` leads, as when it calls a function.
     pub(super) fn of(kind: &Kind, method: &Method, expression: &str) -> Option<Self> {
+        // Anything but a parameter's name is the start of a call, a static or the like.
+        let first = expression.split(['.', '[']).next()?.trim_start_matches("r#");
+        if !first.chars().all(|it| (it.is_alphanumeric() && !it.is_uppercase()) || it == '_') {
+            return None;
+        }
         // The expression then starts with the name of the `#[args]` parameter, which no call has.
         let is_whole = matches!(method.arguments, Type::Named(_));
         let (mut steps, mut value) = (Vec::new(), &method.arguments);

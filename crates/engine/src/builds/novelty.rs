@@ -164,6 +164,8 @@ impl Novelty {
                 None if key == WIDE_FLOAT => (Fate::Lost, Some(WIDE_FLOAT)),
                 // It may be the key of a map.
                 None if outer == Fate::Lost => (outer, None),
+                // What this build spells otherwise than the client, or leaves out, may still hold a new member.
+                None if self.place == Place::ClientsCall => (outer, None),
                 None if self.described.contains(key) => (Fate::GivenUp, None),
                 None => (Fate::Lost, Some(UNDESCRIBED)),
             };

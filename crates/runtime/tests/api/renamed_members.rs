@@ -239,6 +239,48 @@ fn a_name_that_only_an_earlier_version_wrote_holds_nothing_up() {
 }
 
 #[test]
+fn a_clients_new_member_is_not_hidden_within_one_that_the_old_build_leaves_out_or_renames() {
+    macro_rules! check {
+        ($spelling:literal, $($attribute:tt)*) => {{
+            builds!({ #[serde(default)] gems: u32 } {
+                #[loom::data]
+                #[derive(Default)]
+                struct Hero {
+                    #[serde(default, $($attribute)*)]
+                    purse: Purse,
+                }
+
+                impl Purse {
+                    #[allow(dead_code)]
+                    fn is_empty(&self) -> bool {
+                        *self == Self::default()
+                    }
+                }
+            } { self:
+                "empty" => self.hero.set(Hero::default()),
+            });
+            let camp = Sandbox::<new::Camp>::new().force_upgrade::<old::Camp>();
+            let fill = |hero| camp.call("/", "fill", json!({"hero": hero, "spare": purse(0)}));
+            fill(json!({"purse": {"coins": 1}})).unwrap();
+            fill(json!({$spelling: purse(5)})).unwrap_err();
+        }};
+    }
+    check!("purse", skip_serializing_if = "Purse::is_empty");
+    check!("spare", alias = "spare");
+}
+
+/// Both builds have the same schema, and the second can't read what the first has written.
+#[test]
+#[should_panic(expected = "features-1")]
+fn a_deploy_is_refused_if_it_drops_the_alias_under_which_a_member_was_written() {
+    with_pet!(old, (version = 1), [rename(serialize = "souls"), alias = "souls"], { pet: Pet },);
+    with_pet!(new, (version = 1), [], { pet: Pet },);
+
+    let verdict = Sandbox::<old::Camp>::new().check_build::<new::Camp>();
+    assert!(verdict.is_err(), "features-1: a build that would erase the pet's lives was let in");
+}
+
+#[test]
 #[should_panic(expected = "features-1")]
 fn a_call_is_not_confirmed_without_a_new_member_that_its_client_spells_by_an_alias() {
     with_pet!(old, (version = 1), [], { pet: Pet },);

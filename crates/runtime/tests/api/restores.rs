@@ -684,6 +684,29 @@ fn so_is_a_long_one_that_lacks_a_stretch_though_it_is_sound_with_all() {
     }
 }
 
+/// A backup has a part for each page, so one chunk may have the end of a long value and then its context's records.
+#[test]
+fn a_sound_record_is_not_taken_for_the_rest_of_a_long_value_that_has_ended() {
+    let stretch = |key: &[u8], bytes: &[u8], is_last: bool| {
+        let cells = [sized(key), sized(bytes), vec![is_last.into()]].concat();
+        Part { exists: false, cells: cells.into(), ..part("/town:a", &[]) }
+    };
+    let key = |number: u64| [&b"\x10..s\xfbc\xff"[..], &number.to_be_bytes()].concat();
+    let record = [&[1, 1, 1, 3, 1][..], &(400_u16 << 2 | 2).to_le_bytes(), &[0; 400]].concat();
+    let short = stretch(&key(2), &[1, 1, 1, 5, 1, 3, 0], true);
+    let (start, end) = (stretch(&key(1), &record[..200], false), stretch(&key(1), &record[200..], true));
+    for chunks in [vec![vec![start.clone()], vec![end.clone(), short.clone()]], vec![vec![start, end, short]]] {
+        let mut world = World::new("restorer");
+        let vetted = chunks.iter().try_fold(Vec::new(), |continued, parts| {
+            let (stamp, restore) = Default::default();
+            let vet = Vet { stamp, parts: parts.clone(), restore, continued, resumes: false };
+            world.call::<Vetted>("/", backup::VET, vet).map(|vetted| vetted.unfinished)
+        });
+        assert!(world.call::<IgnoredAny>("/", backup::IMPORT, import_of("/", &chunks.concat())).is_ok());
+        assert!(vetted.unwrap().is_empty());
+    }
+}
+
 /// Ada changes town between the two backups.
 #[test]
 #[should_panic(expected = "restore-5")]

@@ -24,11 +24,6 @@ impl World {
     fn phone(&self, caller: Name) {
         drop(caller);
     }
-
-    #[event(home = worlds.last().unwrap())]
-    fn tour(_cx: &Cx<Self>, worlds: Vec<Address<World>>) {
-        drop(worlds);
-    }
 }
 
 fn main() {}

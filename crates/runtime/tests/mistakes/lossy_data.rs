@@ -10,8 +10,6 @@ struct Player {
     friends: Vec<u32>,
     #[serde(skip)]
     marker: std::marker::PhantomData<u8>,
-    #[serde(rename(serialize = "jewels"), alias = "jewels")]
-    gems: u32,
 }
 
 #[loom::data]

@@ -63,6 +63,16 @@ macro_rules! towers {
                     cx.owned(&tune.all_bells[1].0).is_some()
                 }
 
+                #[event(home = bells.last().unwrap())]
+                fn knell(cx: &Cx<Self>, bells: Vec<Address<Bell>>) -> bool {
+                    cx.owned(bells.last().unwrap()).is_some()
+                }
+
+                #[event(home = backwards(&tune).all_bells[0].0)]
+                fn retrace(cx: &Cx<Self>, #[args] tune: Tune) -> bool {
+                    cx.owned(&backwards(&tune).all_bells[0].0).is_some()
+                }
+
                 #[event(home = echo.from)]
                 fn echo(cx: &Cx<Self>, echo: Echo) -> bool {
                     cx.owned(&echo.from).is_some()
@@ -82,6 +92,10 @@ macro_rules! towers {
             struct Tune {
                 #[serde(alias = "bells")]
                 all_bells: Vec<(Address<Bell>, u8)>,
+            }
+
+            fn backwards(tune: &Tune) -> Tune {
+                Tune { all_bells: tune.all_bells.iter().rev().cloned().collect() }
             }
 
             #[loom::data]
@@ -753,7 +767,12 @@ fn the_retry_of_such_a_call_gets_its_first_result() -> Verdict {
         assert_eq!(retry, first);
     }
     // No schema shows where these have their homes.
-    for (event, args) in [("chime", json!({ "bells": tune })), ("toll", json!({"toll": {"of": BELL}}))] {
+    for (event, args) in [
+        ("chime", json!({ "bells": tune })),
+        ("toll", json!({"toll": {"of": BELL}})),
+        ("knell", json!({ "bells": [other, BELL] })),
+        ("retrace", json!({ "allBells": tune })),
+    ] {
         let [first, retry] = retried_after_turning_back(event, args)?;
         assert!(retry == first || matches!(&retry, Outcome::Error(error) if error.code.is_retryable()), "{retry:?}");
     }
@@ -764,6 +783,13 @@ fn the_retry_of_such_a_call_gets_its_first_result() -> Verdict {
 #[should_panic(expected = "gateway-6")]
 fn a_call_whose_home_is_a_renamed_member_is_denied_once_no_node_has_its_event() {
     let codes = after_turning_back("toll", &[json!({"toll": {"of": BELL}})]).unwrap();
+    assert!(codes == [ErrorCode::UnknownEvent], "gateway-6: a call of an event that no node has got {codes:?}");
+}
+
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn a_call_whose_home_a_function_works_out_is_denied_once_no_node_has_its_event() {
+    let codes = after_turning_back("knell", &[json!({ "bells": [BELL] })]).unwrap();
     assert!(codes == [ErrorCode::UnknownEvent], "gateway-6: a call of an event that no node has got {codes:?}");
 }
 
