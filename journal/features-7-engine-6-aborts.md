@@ -76,7 +76,7 @@ To use such a timer up, as after a panic, would be simpler, but would lose a goo
 `a_handler_that_is_using_up_the_memory_…`. The first no longer waits for the process to end, since it now restarts itself. It counts the overflows, and also demands the refusal at every node.
 The last sets its limit with `ulimit -m`, and no test has the kernel do the killing.
 
-**Cost.** The peer protocol is version 8, for one new greeting, which version 7 hangs up on. Nothing new is stored. While anything is poisoned, each call is hashed at its gateway, and while anything is banned, so is each timer,
+**Cost.** The peer protocol has one new greeting, in version 9. Nothing new is stored. While anything is poisoned, each call is hashed at its gateway, and while anything is banned, so is each timer,
 follow-up and rendered value. That was not measured. A timer that was blamed wrongly waits for an operator, whom `LoomWorkPostponed` tells. A good handler that takes over half of the memory that is left on a full node is rejected.
 
 ## A second opinion on those

@@ -52,7 +52,7 @@ Its replica keeps quiet, so it is awaited like a dead one, while `lost` is refus
 (`writes_that_only_a_failing_disk_still_holds_are_not_given_up`).
 
 A lane whose disk fails now tells every node so about once a second. `status` then names the node, and does not advise a salvage for its shards. The simulator's script
-`every_node_names_a_disk_that_fails_every_write_and_advises_no_salvage` is for that. The cost is one more message, under peer protocol 8. A node of protocol 7 drops a packet that has it.
+`every_node_names_a_disk_that_fails_every_write_and_advises_no_salvage` is for that. The cost is one more message, under peer protocol 9. A node of protocol 7 drops a packet that has it.
 
 ## An attempt that lost writes
 Such a replica was let vote and pledge from memory, while a quorum of the votes was flushed, and only if it had started without a guarded mark. It seemed sure to restart as a recovering replica, which may have forgotten anything.
