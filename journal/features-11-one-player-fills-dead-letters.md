@@ -43,3 +43,13 @@ The engine has `a_player_who_fills_a_shards_room_for_tasks_at_a_shared_context_k
 
 **Cost.** A task takes about 10 bytes more, and its start and its end one more write each. There is a new kind of cell, within format 5 and layout 4. Older tasks are read, and count to no caller.
 One player's events can have only 50,000 tasks at a context. Beyond that number, players' starts there wait for open events across shards that start tasks, as does the end of a caller's last task for his own. Speed was not measured.
+
+### A second opinion on tasks
+The fix holds, and one thing was mended. An older build of format 5 ignores a task's caller and the new cells, so it misreads nothing, and the format keeps its number. But it ends tasks without lowering their
+callers' counts, which then stayed too high for good after a rollback, or in a cluster of both builds. Such counts now go with the context's last task (`the_counts_that_an_older_build_left_too_high_go_with_the_last_task`, which failed before).
+Until then they only make their callers meet a share sooner.
+
+`tasks_that_an_older_build_started_end_beside_new_ones` and `the_counts_of_callers_tasks_are_restored_and_go_as_the_tasks_end` use cells in the old form, made by hand. No directory that an older build wrote was opened.
+
+Two more costs were found by reading. One other context, too, may have only 50,000 tasks at a context, and its further follow-ups there are rejected. And very many callers at one shared context can now fill a shard's whole room for tasks,
+where that context used to stop at half.

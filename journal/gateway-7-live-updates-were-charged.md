@@ -35,3 +35,5 @@ Those are charged now: a mirror's first update *at each lane* counts. So that th
 and keep half of his burst. That memory is usually several times the snapshots. Otherwise the connection stays, and its calls go on taking a hop between lanes, which is the cost. Servers have no rate, and are always handed over.
 
 The tests are `the_snapshot_after_a_handover_is_charged` in the lane, and `mirrors::a_connection_is_handed_over_only_if_its_rate_can_spare_the_snapshots` in the `node` system tests, with a control beside it.
+
+A second reading of this found no fault. Only opening a mirror and a handover charge an update, so neither a failover nor a move does, and a connection that can't spare its snapshots is read again at once.

@@ -65,3 +65,16 @@ calls with N bytes of such results must keep N bytes, or it answers some retry w
 
 - For one subject that is ack-1. Its test asks for 200 kB of results within a bound of 100 KiB. To forget a result, and answer its retry with `expired`, would apply nothing twice, but would break the promise of the original outcome.
 - For many subjects, each of which needs room for one record, some number of tokens fills any room. A newcomer can't be told from one more of those. The same holds for tasks, which may not be dropped. Only that number could be raised.
+
+## A second opinion on servers, timers and connections
+
+Two things broke, and are mended. Both tests failed before.
+
+- **A lone server that acknowledged everything was refused,** on a small disk, if it called ever other homes. Its bound fell at half of the room, long before it counted as large, so no notes told where its `ack` could free records.
+  An account now counts as large by its bound or by half of its room, whichever is less (`a_lone_server_that_acknowledges_at_ever_other_homes_is_never_refused_for_the_room`).
+  That costs a note for each call of a subject that has over a 32nd of its room. Speed was not measured.
+- **A follow-up that waited for room was listed and logged as waiting for a build,** which sends an operator the wrong way (`follow_ups_that_wait_for_room_for_hours_are_listed_and_none_is_lost`).
+
+One sentence said too much. In a room that was used up, a player who acknowledges kept his place with results of 3,500 bytes, and lost it with results of 5,000, which are beyond his share. That is part of what remains, and the documents now say so.
+
+The bounds on connections were only read. A proxy meets the lower default only on a node with fewer than 6,144 open files, and connections that have shown a token never make way. The changelog now says so.

@@ -29,7 +29,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) const NO_ROOM_FOR_TASKS: &str = "a shard has too many tasks for this call to start another";
 
 fn awaited(reason: &str) -> &'static str {
-    if reason == NO_ROOM_FOR_TASKS { "room for a task" } else { "a build that can run it" }
+    // A follow-up's reason begins with its sender.
+    if reason.ends_with(NO_ROOM_FOR_TASKS) { "room for a task" } else { "a build that can run it" }
 }
 
 /// Something that can be postponed.

@@ -807,6 +807,21 @@ fn many_servers_together_are_bounded() {
 }
 
 #[test]
+fn a_lone_server_that_acknowledges_at_ever_other_homes_is_never_refused_for_the_room() {
+    let mut shard = Shard::new(RecordLimits::default(), WINDOW);
+    shard.engine.handle_log_limits(crate::LogLimits { players_record_bytes: 512 << 10, ..crate::LogLimits::NONE });
+    // It has 50 calls open at a time, and each acknowledges the rounds before.
+    for round in 0..100 {
+        let calls = (1..=50).map(|n| 50 * round + n).map(|seq| call("c", seq, 50 * round, 1000).to(seq));
+        calls.for_each(|sent| shard.send(sent.by("shop", Role::Server)));
+        assert_eq!(shard.settle().iter().filter(|it| is_ok(it)).count(), 50, "in round {round}");
+        shard.wait(Duration::from_millis(50));
+    }
+    assert!(shard.stored_bytes() < 3 * (512 << 10), "its records take {} bytes", shard.stored_bytes());
+    assert_eq!(find_wrong_account(SHARD, &shard.store), Ok(None));
+}
+
+#[test]
 fn very_many_players_who_never_acknowledge_keep_no_other_out() {
     let mut shard = with_room_for_players(256 << 10);
     assert!(is_ok(&shard.call(call("c", 1, 0, 1).by("honest", Role::Player))));

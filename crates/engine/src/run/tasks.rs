@@ -8,7 +8,7 @@ use crate::fair_share::fair_share;
 use crate::job::Origin;
 use crate::limits;
 use crate::message::Failure;
-use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, read_counter};
+use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, TASK_SHARE, read_counter};
 use crate::state::{Kind, Slot, Usage};
 use crate::task::{TaskKey, TaskRemedy};
 
@@ -120,6 +120,10 @@ impl Run {
             Some(share) if self.peek_counter(slot, &share) <= 1 => self.write(slot, Kind::Remove, &share, &[]),
             Some(share) => self.write(slot, Kind::Add, &share, &(-1_i64).to_le_bytes()),
             None => {}
+        }
+        // An older build ends tasks without lowering their callers' counts.
+        if self.peek_counter(slot, TASK_COUNT) == 0 && self.state.pages[slot].cells.scan(TASK_SHARE).next().is_some() {
+            self.write(slot, Kind::Clear, TASK_SHARE, &[]);
         }
     }
 

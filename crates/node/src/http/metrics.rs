@@ -30,7 +30,11 @@ const GAUGES: &[(&str, &str, Part)] = &[
     ("loom_parked_tasks", "Tasks that wait there for an operator.", |lane| lane.gauges.parked_tasks),
     ("loom_resident_bytes", "Memory taken by resident contexts.", |lane| lane.gauges.resident_bytes),
     ("loom_open_calls", "Calls of the node's clients that await an answer.", |lane| lane.gauges.open_calls),
-    ("loom_postponed", "Timers, tasks and follow-ups that this build can't run.", |lane| lane.gauges.postponed),
+    (
+        "loom_postponed",
+        "Timers, tasks and follow-ups that this build can't run, or that wait for room for a task.",
+        |lane| lane.gauges.postponed,
+    ),
     ("loom_cluster_tolerates", "How many more machines may be lost.", |lane| lane.gauges.cluster_tolerates),
     ("loom_cluster_cores", "The cores of all the nodes that take work.", |lane| lane.gauges.cluster_cores),
     ("loom_cluster_cores_wanted", "The cores that the load calls for.", |lane| lane.gauges.cluster_cores_wanted),

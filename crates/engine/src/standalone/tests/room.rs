@@ -1,7 +1,11 @@
 //! Runs that are larger than the memory or the disks that they are given.
 
+use loom_pages::Write;
+
 use super::bench::*;
 use super::*;
+use crate::background::StoredTask;
+use crate::task::TaskKey;
 use crate::{CallKind, LogLimits, MemoryLimits, Reach};
 
 #[test]
@@ -145,6 +149,52 @@ fn a_player_who_fills_a_shards_room_for_tasks_at_a_shared_context_keeps_no_other
     assert!(is_served("bob"));
 }
 
+/// Starts tasks at the root, and has `alter` change its cells as an older build would have left them. Returns how many
+/// counts of callers' tasks are left once all have ended.
+fn shares_left_after(alter: impl Fn(&mut crate::state::State, crate::state::Slot)) -> usize {
+    let mut world = world_of(|scope, _, _| _ = scope.start_task("task", &[]));
+    (0..3).for_each(|_| commit(&mut world, "order", 0));
+    let state = &mut world.shards[0].engine.parts.core.state;
+    let root = state.open(&Path::root()).unwrap();
+    alter(state, root);
+    commit(&mut world, "order", 0);
+    let state = &mut world.shards[0].engine.parts.core.state;
+    let cells = Vec::from_iter(state.pages[root].cells.scan(layout::TASK).map(|(key, _)| key.to_vec()));
+    assert_eq!(cells.len(), 4);
+    for cell in cells {
+        let cells = &mut world.shards[0].engine.parts.core.state.pages[root].cells;
+        let parked = StoredTask::decode(cells.get(&cell).unwrap()).park("", 0).encode();
+        cells.apply(Write::Put(&cell, &parked));
+        let task = TaskRef { context: Path::root(), key: TaskKey::of_cell(&cell).unwrap() };
+        assert!(matches!(world.remedy_task(&task, TaskRemedy::Discard), Outcome::Ok(..)));
+    }
+    let cells = &world.shards[0].engine.parts.core.state.pages[root].cells;
+    assert_eq!(layout::read_counter(cells.get(layout::TASK_COUNT)), Some(0));
+    cells.scan(layout::TASK_SHARE).count()
+}
+
+/// An older build stores a task without its caller.
+fn forget_callers(state: &mut crate::state::State, root: crate::state::Slot) {
+    let cells = &mut state.pages[root].cells;
+    for key in Vec::from_iter(cells.scan(layout::TASK).map(|(key, _)| key.to_vec())) {
+        cells.apply(Write::Put(&key, &StoredTask::new("task", &[], 0).encode()));
+    }
+}
+
+#[test]
+fn tasks_that_an_older_build_started_end_beside_new_ones() {
+    let left = shares_left_after(|state, root| {
+        forget_callers(state, root);
+        state.pages[root].cells.apply(Write::Clear(layout::TASK_SHARE));
+    });
+    assert_eq!(left, 0);
+}
+
+#[test]
+fn the_counts_that_an_older_build_left_too_high_go_with_the_last_task() {
+    assert_eq!(shares_left_after(forget_callers), 0);
+}
+
 #[test]
 fn a_call_that_one_shard_refuses_for_its_tasks_leaves_nothing_on_a_third() {
     let mut world = world_in(Layout::Apart, |scope, method, number| {
@@ -229,6 +279,18 @@ fn follow_ups_wait_for_room_for_their_tasks() {
     give_room_for_tasks(&mut world, 1000);
     (0..60).for_each(|_| world.advance(Duration::from_secs(1)));
     assert_eq!(open_tasks(&world), 60);
+}
+
+#[test]
+fn follow_ups_that_wait_for_room_for_hours_are_listed_and_none_is_lost() {
+    let mut world = world_with_tasks_ordered_by("send", Layout::Apart);
+    (0..240).for_each(|_| world.advance(Duration::from_secs(30)));
+    let engine = &world.shards[0].engine;
+    let waits = engine.parts.background.waits(world.now.moment, 10);
+    assert!(waits.iter().any(|wait| wait.behind.starts_with("room for a task")), "{waits:?}");
+    give_room_for_tasks(&mut world, 1000);
+    (0..60).for_each(|_| world.advance(Duration::from_secs(1)));
+    assert_eq!((open_tasks(&world), world.dead_letters().len()), (60, 0));
 }
 
 #[test]
