@@ -337,6 +337,26 @@ fn a_restored_task_replaces_the_orphan_that_its_deletion_left() {
 }
 
 #[test]
+fn the_counts_of_callers_tasks_are_restored_and_go_as_the_tasks_end() {
+    let has_count = |parts: &[Part]| parts.iter().any(|part| part.cells.windows(3).any(|it| it == [10, 0, 0x32]));
+    let mut old = World::with_towns(&["a"]);
+    old.run("/town:a", "run_errands", json!({"count": 2}));
+    // A backup from before tasks had callers has neither those nor their counts.
+    let older = [([&[0, 0x30][..], &[1; 16]].concat(), vec![1, b'k', 0, 0, 0, 0]), (vec![0, 0x31], vec![1])];
+    for (parts, tasks) in [(old.back_up("/town:a"), 2), (vec![part("/town:a", &older)], 1)] {
+        let mut new = World::new("restorer");
+        new.import("/town:a", &parts);
+        new.run("/", backup::WAKE, ["/town:a"]);
+        assert_eq!(new.shards.parked_tasks().len(), tasks);
+        for task in new.shards.parked_tasks() {
+            assert_eq!(has_count(&new.back_up("/town:a")), tasks == 2);
+            new.shards.remedy_task(&task.id, TaskRemedy::Discard);
+        }
+        assert!(new.shards.parked_tasks().is_empty() && !has_count(&new.back_up("/town:a")));
+    }
+}
+
+#[test]
 fn a_callers_share_of_dead_letters_is_restored_with_them() {
     let post = |world: &mut World, bytes: usize| {
         world.call::<IgnoredAny>("/town:a", "write_to", json!({"town": "/town:nowhere", "bytes": bytes})).map(drop)
