@@ -37,3 +37,4 @@ and keep half of his burst. That memory is usually several times the snapshots. 
 The tests are `the_snapshot_after_a_handover_is_charged` in the lane, and `mirrors::a_connection_is_handed_over_only_if_its_rate_can_spare_the_snapshots` in the `node` system tests, with a control beside it.
 
 A second reading of this found no fault. Only opening a mirror and a handover charge an update, so neither a failover nor a move does, and a connection that can't spare its snapshots is read again at once.
+The system test fails if every connection is handed over.
