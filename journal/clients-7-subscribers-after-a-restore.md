@@ -120,3 +120,12 @@ It costs two messages and a field (peer protocol 9). `salvage` gets `unavailable
 ## A third opinion
 Keep a1ff8c4c. This is by reading only. The survey and the gateways work out the cluster's era with one function, and neither of its parts falls while no shard is forgotten. So a gateway's date reaches a salvaged context's era once gossip has arrived,
 and until then it dates a new subscription by the feed's own. No way to skip an output was found beyond the one above.
+`a_subscription_ends_though_all_nodes_have_forgotten_the_earlier_salvage_and_the_clocks_have_gone_back` shows it, and is expected to fail. With right clocks the same steps pass.
+The subscription is still ended for as long as the cluster's era is below its own, so the test has one more salvage raise that.
+
+## A second opinion on asking first
+Keep cb28afdc. By reading, no cluster that could be salvaged before is stuck now. The question waits for the same founded shards as the survey does, so abandoned records and nodes that are drained or gone don't count.
+A wiped node that knows no cluster yet drops the question, which is repeated. If it is a shard's only node and has not joined in time, the command fails with its name, and can be run again. The reproductions repeat theirs anyway.
+In `lost_disks.rs` the node that is asked belongs to every shard, so its own answer is enough. A pause of that node for 600 ms, just after the request, got no salvage refused in the simulator.
+
+An era can be too low only if all who know better are silent, as the README says. That now includes a node of the shard itself which gets the leave though its answer is lost, since it no longer looks at its own directory.

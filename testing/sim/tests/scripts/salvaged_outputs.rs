@@ -212,6 +212,58 @@ fn salvage_again_in_ignorance(other_skew_ms: i64, last_skew_ms: i64) -> Verdict 
     Ok(())
 }
 
+/// Gives every node the disk of its backup, and salvages all shards.
+fn rewind_and_salvage_all(stage: &mut Stage) -> Verdict {
+    (0..7).for_each(|node| stage.cluster.kill(node));
+    (0..7).for_each(|node| stage.cluster.harm(node, Harm::Rewind));
+    (0..7).for_each(|node| stage.cluster.start(node));
+    stage.run_for(ms(3000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    for shard in status["shards"].as_array().unwrap() {
+        stage.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
+    }
+    stage.run_for(ms(3000))
+}
+
+/// It is still open: nothing tells the second salvage from a first.
+#[test]
+#[should_panic(expected = "outputs are skipped")]
+fn a_subscription_ends_though_all_nodes_have_forgotten_the_earlier_salvage_and_the_clocks_have_gone_back() {
+    salvage_again_after_all_have_forgotten(-3_600_000).unwrap();
+}
+
+#[test]
+fn it_does_end_if_the_clocks_are_right() -> Verdict {
+    salvage_again_after_all_have_forgotten(0)
+}
+
+fn salvage_again_after_all_have_forgotten(skew_ms: i64) -> Verdict {
+    let mut shape = Shape { tolerate: 0, ..Shape::of(7) };
+    shape.tuning.is_balancing_off = true;
+    shape.tuning.replicas = Default::default();
+    shape.tuning.resident_bytes = 1 << 30;
+    let mut stage = stage_in(&shape)?;
+    stage.run_for(ms(500))?;
+    (0..7).for_each(|node| stage.cluster.back_up(node));
+    emit(&mut stage, 1)?;
+    rewind_and_salvage_all(&mut stage)?;
+    emit(&mut stage, 3)?;
+    let before = place_now(&mut stage, GATEWAY)?;
+
+    (0..7).for_each(|node| stage.cluster.skew_clock(node, skew_ms));
+    rewind_and_salvage_all(&mut stage)?;
+    (0..7).for_each(|node| stage.cluster.skew_clock(node, 0));
+    stage.run_for(ms(3000))?;
+    // Until the cluster's era has passed the subscription's again, that is ended as one from another cluster.
+    salvage_alone(&mut stage, SPARE, Harm::Wipe)?;
+    let after = place_now(&mut stage, GATEWAY)?;
+    assert!(after.from < before.from, "no output was given up");
+    emit(&mut stage, 5)?;
+    let heard = subscribe(&mut stage, GATEWAY, before)?;
+    assert!(has_ended(&heard), "outputs are skipped: {heard:?}");
+    Ok(())
+}
+
 /// Every clock is right, and no packet is lost. A node joins and is salvaged. While it is down, all others get disks from before it joined.
 #[test]
 fn a_subscription_ends_though_the_cluster_has_forgotten_shards_that_were_salvaged_before() -> Verdict {
