@@ -92,6 +92,19 @@ Keep 8f30b465 and e3f24d4. Reading found nothing against the stage `checking` or
 This costs one more event for each owner above the root's own, a read for each part, and a cell for each name while it is reserved. That cell is new within format 5, and a reservation without it is released as before.
 A node of an earlier build rejects the new use of `loom.restore.adopt`, so a restore of a deep subtree stops there, and is resumed after the rollout.
 
+## A fourth opinion, and owners that leave
+Keep aba5e4eb. By reading, each context's first part has its mark, so neither `--resume` nor an old backup is refused by the new check. The cell `reserved_by` ends with its reservation, and gets into a backup only together with that.
+
+**A restore still created an owner whose unique name had gone to another context.** It took the names of missing owners only when it began. If an owner was deleted later, the restore stopped, but `--resume` created it again without its name.
+The same happened with no `--resume` if another restore had brought a missing owner, and that had been deleted since. Before the listing, a restore now looks again at each such owner, and takes the name of one that is missing.
+If another context has it, the restore stops, and can be resumed once the name is free. One that finds an owner present also reads the owners' notes again, since an outer restore may have loaded that one, and not yet those beneath it.
+That last step was found by reading, and has no test. The others have `one_that_is_resumed_creates_no_owner_whose_name_has_gone_to_another` and `nor_does_one_whose_missing_owner_has_come_and_gone`.
+
+This costs two events for each missing owner with a unique name, and one for each owner if any such is present.
+
+**What remains** is a command that is paused between that look and its next few events, while a second restore brings the owner and an event then deletes or moves it. `though_one_does_if_that_happens_after_its_last_look_at_the_name` is expected to fail.
+The second look was the attempt at it. To keep the reservation past the other restore's end would cover a deletion, but not a move. One that is left to try is to take the name and create the owner in one event of the root, as `create_unique` does.
+
 ## Records that are split between parts
 A garbled record of over 64 KiB was still found only by the import (restore-3), since the vetting stores nothing and so never had it whole. But only a record's key, its first bytes and its length decide whether it can be read.
 The vetting now hands the command the first 128 bytes and the length of a value that a part leaves unfinished, gets them back with the next part, and at the last reads them as the import will. It refuses split floors, which no backup has.

@@ -315,10 +315,23 @@ impl Loader<'_> {
         Ok(())
     }
 
+    /// An owner may have left since the restore began, or have come and gone, and its name with it. Returns those that have come.
+    async fn reserve_for_missing_owners(&self, unique: &[Path]) -> Result<Vec<Path>> {
+        let mut arrived = Vec::new();
+        for owner in self.owners().filter(|owner| unique.contains(owner)) {
+            if call::<bool>(&self.session, &owner, backup::PROBE, &()).await? {
+                arrived.push(owner);
+            } else {
+                self.enlist(&[owner], EnlistStep::Reserve).await?;
+            }
+        }
+        Ok(arrived)
+    }
+
     /// Returns false if a resumed restore finds that the subtree has left since it was loaded.
     async fn load(
         &self,
-        Findings { unique, present, forwarding, .. }: Findings,
+        Findings { unique, mut present, forwarding, .. }: Findings,
         from: Stage,
         bar: ProgressBar,
     ) -> Result<bool> {
@@ -352,6 +365,11 @@ impl Loader<'_> {
             from == Stage::Loading || !has_root || call(session, &self.header.root, backup::PROBE, &()).await?;
         if from <= Stage::Listing && is_there {
             self.note(Some(Stage::Listing)).await?;
+            present.extend(once_settled(async || self.reserve_for_missing_owners(&unique).await).await?);
+            // The steps below would meet an outer restore's note only after those beneath an owner that it has loaded.
+            if !present.is_empty() {
+                self.check_owners().await?;
+            }
             // Missing owners are created from the top, where an outer restore that would load over them has its note.
             let maybe_missing = Vec::from_iter(self.owners().take_while(|owner| !present.contains(owner)).skip(1));
             for owner in maybe_missing.iter().rev() {

@@ -460,3 +460,51 @@ pub(crate) fn one_that_is_refused_leaves_a_name_that_it_shares_with_another() {
     assert_ne!(inner.finish().0, 0);
     loom.ends_with(3, &sign_up("us", "ada"), "taken");
 }
+
+/// Deletes Ada, and gives her name to an account in another region.
+fn replace_ada(loom: &Shell) {
+    loom.says(r#"call / raze {"region":"eu"}"#, "{}");
+    loom.soon_says(&sign_up("us", "ada"), "{}");
+}
+
+/// The restore of her bag must wait until her name is free again, and then take it.
+fn assert_waits_for_her_name(loom: &Shell, bag: &str) {
+    let resume = format!("restore {bag} --resume");
+    loom.ends_with(3, &format!("call {ADA} coins"), "no_such_context");
+    loom.ends_with(1, &resume, "/region:us/account:ada has its unique name");
+    loom.ends_with(3, &format!("call {ADA} coins"), "no_such_context");
+    loom.says(r#"call / raze {"region":"us"}"#, "{}");
+    loom.soon_says(&resume, "Restored");
+    loom.says(&format!("call {ADA} coins"), "has 0 coins");
+    loom.ends_with(3, &sign_up("us", "ada"), "taken");
+}
+
+pub(crate) fn one_that_is_resumed_creates_no_owner_whose_name_has_gone_to_another() {
+    let (_cluster, [_, bag]) = region_and_later_bag();
+    let (_restored, loom) = start();
+    loom.says(&sign_up("eu", "ada"), "{}");
+    let paused = paused_at(&loom, &bag, IMPORT);
+    replace_ada(&loom);
+    assert_ne!(paused.finish().0, 0);
+    assert_waits_for_her_name(&loom, &bag);
+}
+
+pub(crate) fn nor_does_one_whose_missing_owner_has_come_and_gone() {
+    owner_comes_and_goes_before(IMPORT);
+}
+
+/// It is still open, and so expected to fail: the name is looked at in one event, and the owner created in another.
+pub(crate) fn though_one_does_if_that_happens_after_its_last_look_at_the_name() {
+    let panic = std::panic::catch_unwind(|| owner_comes_and_goes_before(ADOPT)).expect_err("the bug has been mended");
+    assert!(panic.downcast_ref::<String>().is_some_and(|why| why.contains("two accounts have one name")));
+}
+
+fn owner_comes_and_goes_before(event: &'static str) {
+    let (_cluster, [eu, bag]) = region_and_later_bag();
+    let (_restored, loom) = start();
+    let paused = paused_at(&loom, &bag, event);
+    loom.says(&format!("restore {eu}"), "Restored");
+    replace_ada(&loom);
+    assert_ne!(paused.finish().0, 0, "two accounts have one name");
+    assert_waits_for_her_name(&loom, &bag);
+}
