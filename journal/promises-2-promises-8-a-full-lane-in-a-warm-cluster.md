@@ -39,7 +39,7 @@ In `lose-two`, both failed nodes' shards went to one node in five runs of eight.
 
 Each node had a core of its own, and its files in memory, but the rest of the machine was very busy. The limit for a bystander is 0.5 s. **These runs had the fix before it told a warm lane's stall from an overrun, and were not repeated.** A lane with one shard now waits 4 s where it did not, so it may gain less.
 So had one whole run of `festival-kill`, in which P40 held: the slowest bystander took 322 ms. In that run one room of each region did not fold back (P57). The nodes took a tenth more CPU for each event than before,
-so the owners were probably too warm to take them, but that was not established.
+so the owners were probably too warm to take them: see [the second opinion](#a-second-opinion).
 
 ## Tests
 
@@ -65,3 +65,38 @@ The early handover starts the grace periods afresh, and so puts repair off by so
 - **A lane's shards share it evenly,** and a connection's window holds back all its clients. So the host's own players wait until rooms have moved, and for as long as the failure lasts if the others have no room.
 - **A call in doubt still has its client's later calls answered `unavailable`,** so they can't be given up. That was only read, and no fix was tried.
 - **`no_wait_passes_10_s_when_a_busy_node_is_killed` still fails.** Each of its five nodes has one context that takes 70% of a core. No placement of those on four cores keeps up, so no move can mend it.
+
+## A second opinion
+
+**The change stays. It shortens the worst waits, but P40 broke in all three festivals with it below.** The runs are few, and the machine's speed varied a good deal.
+
+**One bug was found and fixed.** The 4 s of narrow windows were reckoned as the number of samples times the length of the last. A lane that stood still for a second therefore made its fourth sample count as 4 s,
+and a warm lane shed rooms for a stall. The times are now added up. `a_warm_lane_that_stood_still_once_is_not_overrun` fails without that.
+
+These are all the real runs that were made, in their order. Each node had its own core and its files in memory. "Without" has the balancer's and the placer's rules of a5562a9. Only the first run lacks the fix above.
+
+| run | build | CPU for each event, µs | result |
+| --- | --- | --- | --- |
+| `festival-kill` | with | 76 | **P40 and P57 broke.** The slowest bystander took 1,393 ms, and the region ended on 4 nodes |
+| `festival-kill` | a5562a9, built with another profile | 54 | held; 118 ms |
+| `festival-kill` | with | 74 | **P40 broke;** 721 ms |
+| `festival-kill` | without | 65 | **P40 broke;** 4,260 ms, and other events waited for 9.1 s |
+| `lose-two`, at the scale 1.93 that a flood had just given | with | 35 | **P39 and P40 broke;** 326,283 events were given up, about 750 of them before the kill |
+| `festival-kill` | with | 75 | **P40 broke;** 1,688 ms, in a stall before the first kill. The region was on 4 nodes before its festival began |
+| `steady.toml`, cut to 150 s | with | 59 | held; all 94 moves came in the first 10 s |
+| `lose-two`, at 1.93 | without | 33 | **The check of failover broke;** 434,639 events were given up, and the longest wait was 4.0 s |
+| `lose-two`, at 1.93 | with | 33 | **The check of failover broke;** 202,752 events were given up, and the longest wait was 2.8 s |
+| `lose-two`, at 1.93 | without | 32 | **The check of failover broke;** 368,224 events were given up, and the longest wait was 5.0 s |
+| `lose-two`, at 1.93 | with | 28 | the judge passed it; 15,664 events were given up, and the longest wait was 1.4 s |
+
+**Why rooms stay away (P57).** It is [what remains of cluster-12](cluster-12-promises-3-folding-back.md): an owner takes rooms back only below 55% of its core, or 10 points above the mean. In the run that broke, the owner stayed at 50 to 70%,
+and so did the other region's node, which had lent nothing and taken next to nothing. The change does not touch folding, and the balancer's model fails in the same way with and without it. No real run without it broke P57, but none was as slow.
+
+**Moves come to an end (P58).** The model was run with and without the change in 60 cases, at means of 65% to 110%, with stalls, a slow machine or a crowded lane. In the third and fourth minutes it made 3 moves in all with the change, and 15 without.
+By reading, leads can't go to and fro: each early handover needs a lane with two shards fewer, so their number is bounded, and so is the delay of repair. No older test has become looser.
+
+**Two things were seen and not traced.**
+
+- In two of the three festivals with the change, and in the earlier one that broke P57, about 50 rooms were shed in the first two seconds of play. Neither run without it did that.
+  Those nodes were slower, but their terms were also new, when nothing passes for a stall.
+- In the first `lose-two`, two nodes each gave a whole region to the same third as play began, which overloaded it before the kill. Whole regions have moved at that moment without the change too.
