@@ -67,9 +67,17 @@ impl Timer {
     /// Whether it has come due at this event only because the clock that it was set by was behind. If so, it is
     /// corrected.
     pub(crate) fn correct(&mut self, event: &EventFacts) -> bool {
-        let has_caught_up = |wait: &mut Range<u64>| event.time_ms.saturating_add(SLIGHT_MS) >= wait.start;
-        let Some(wait) = self.by_later_clock.take_if(has_caught_up) else { return false };
-        self.due = wait.end;
+        let Some(wait) = self.by_later_clock.clone() else { return false };
+        let has_begun = |ms: u64| ms.saturating_add(SLIGHT_MS) >= wait.start;
+        let later = event.time_ms.saturating_add(event.maybe_later_ms);
+        if has_begun(event.time_ms) {
+            (self.due, self.by_later_clock) = (wait.end, None);
+        } else if has_begun(later) && later < wait.end {
+            // The earlier clock has jumped, but is still behind. By the other, this much of the wait is left.
+            self.due = event.time_ms.saturating_add(wait.end - later);
+        } else {
+            return false;
+        }
         true
     }
 

@@ -211,3 +211,25 @@ fn follow_ups_do_not_wait_after_all_clocks_were_ahead_for_longer_than_the_retry_
     }
     Ok(())
 }
+
+#[test]
+fn a_timer_is_not_early_if_the_one_wrong_clock_of_two_jumps_most_of_the_way_forward() -> Verdict {
+    for node in 0..2 {
+        let mut town = town_of(3, 1, 1)?;
+        (0..2).for_each(|node| town.cluster.kill(node));
+        town.cluster.skew_clock(node, -DAY_MS);
+        (0..2).for_each(|node| town.cluster.start(node));
+        town.run_for(ms(8000))?;
+        let set = town.cluster.time();
+        result(&mut town, NORTH, "arm", json!({"method": "meanwhile", "ms": 20_000}))?;
+        for skew_ms in [-3_600_000, -60_000] {
+            town.cluster.skew_clock(node, skew_ms);
+            town.run_for(ms(2000))?;
+        }
+        town.run_for(ms(19_500) - (town.cluster.time() - set))?;
+        assert_eq!(diary(&mut town, NORTH)?, json!([]), "n{node} is behind");
+        town.run_for(ms(1500))?;
+        assert_eq!(diary(&mut town, NORTH)?, json!(["meanwhile"]), "n{node} is behind");
+    }
+    Ok(())
+}
