@@ -18,3 +18,18 @@ The seed fails without the fix too, and passes with it. A clock that ends up beh
 
 ## Cost
 While two clocks disagree, a timer may take one more commit before it fires. No format has changed.
+
+The later clock may be the wrong one. If it steps back to within the wait, or runs slow, the two readings are just those of an earlier clock that has jumped forward, so the timer must wait.
+It is then late by what that clock lost, on top of the former bound of its own delay and 2 s, but not beyond the end of its wait by the later clock. Later periods of a repeating timer keep that shift. The guarantees now say so.
+
+## An attempt to break it
+Someone who did not write the fix saw its test, as it now stands, fail without it, and found one more bug.
+
+**A repeating timer that was overdue counted the jump as missed periods.** If its period had ended by the later clock too, as after a restart, it rightly fired, but counted by the earlier clock alone:
+82,816 periods of a second in 16 s. Its wait by the later clock moved on as far, and so guarded it no longer. `Timer::missed_periods` now counts no more than have passed by either clock.
+`nor_does_a_repeating_timer_that_is_overdue_count_such_a_jump_as_missed_periods` fails without that.
+
+The rest was by reading, and found only the lateness under Cost:
+- Several jumps fire nothing early, since the wait by the later clock is kept until the time itself reaches it. After a jump to near the truth, the timer is due at the end of that wait, whatever follows.
+- No timer is put off for ever. A correction never sets it beyond the end of that wait, and the one that sets it there is the last.
+- None spins. Each correction waits for all that is left, and both clocks run on with the monotonic one between readings.

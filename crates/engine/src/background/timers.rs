@@ -82,12 +82,12 @@ impl Timer {
     }
 
     /// How many periods it skips if it fires at `reached_ms`. That must be a time which has certainly been reached, or a
-    /// clock that is wrongly ahead would silence the timer for as long as its error.
-    pub(crate) fn missed_periods(&self, reached_ms: u64) -> u64 {
-        match self.every {
-            Some(every) if !self.never_skips => reached_ms.saturating_sub(self.due) / every.max(1),
-            _ => 0,
-        }
+    /// clock that is wrongly ahead would silence the timer for as long as its error. Nor does it skip more than have
+    /// passed by the later clock, which shows `later_ms`, since the earlier one may have jumped.
+    pub(crate) fn missed_periods(&self, reached_ms: u64, later_ms: u64) -> u64 {
+        let Some(every) = self.every.filter(|_| !self.never_skips) else { return 0 };
+        let by_later_clock = self.by_later_clock.as_ref().and_then(|wait| later_ms.checked_sub(wait.end));
+        reached_ms.saturating_sub(self.due).min(by_later_clock.unwrap_or(u64::MAX)) / every.max(1)
     }
 
     /// What is left of it once it has fired at this event.
@@ -345,6 +345,6 @@ impl Timers {
 #[test]
 fn a_timer_that_was_stored_without_its_last_field_is_read() {
     let timer: Timer = decode(&[7, 1, 8, 1, b'm', 1, 1, 0x80]).unwrap();
-    assert_eq!(timer.missed_periods(7 + 2 * 8), 2);
+    assert_eq!(timer.missed_periods(7 + 2 * 8, 7 + 2 * 8), 2);
     assert_eq!((timer.due, timer.every, timer.method.as_str(), timer.by_later_clock), (7, Some(8), "m", None));
 }

@@ -55,7 +55,8 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
             let timer = entry.read_timer(state, slot).ok_or(Stop::Over)?;
             // Other shards may have run their parts with the number that the first run had.
             if job.attempt.is_none() {
-                job.facts.missed_periods = timer.missed_periods(earliest_ms.min(job.facts.time_ms));
+                let later_ms = job.facts.time_ms.saturating_add(job.facts.maybe_later_ms);
+                job.facts.missed_periods = timer.missed_periods(earliest_ms.min(job.facts.time_ms), later_ms);
             }
             job.method = timer.method.into();
             job.args = timer.args;

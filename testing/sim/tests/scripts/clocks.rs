@@ -233,3 +233,30 @@ fn a_timer_is_not_early_if_the_one_wrong_clock_of_two_jumps_most_of_the_way_forw
     }
     Ok(())
 }
+
+#[test]
+fn nor_does_a_repeating_timer_that_is_overdue_count_such_a_jump_as_missed_periods() -> Verdict {
+    for node in 0..2 {
+        let mut town = town_of(3, 1, 1)?;
+        let restart = |town: &mut Town, skew_ms| {
+            (0..2).for_each(|node| town.cluster.kill(node));
+            town.run_for(ms(5000))?;
+            town.cluster.skew_clock(node, skew_ms);
+            (0..2).for_each(|node| town.cluster.start(node));
+            town.run_for(ms(8000))
+        };
+        restart(&mut town, -DAY_MS)?;
+        let set = town.cluster.time();
+        result(&mut town, NORTH, "keep_time", json!({"ms": 1000}))?;
+        restart(&mut town, -3_600_000)?;
+        for skew_ms in [-3_600_000, -60_000, 0] {
+            town.cluster.skew_clock(node, skew_ms);
+            town.run_for(ms(3000))?;
+            let beats: Vec<String> = serde_json::from_value(diary(&mut town, NORTH)?).unwrap();
+            let missed = beats.iter().map(|beat| beat.split_once(' ').unwrap().1.parse::<u64>().unwrap());
+            let (counted, passed) = (missed.map(|missed| 1 + missed).sum(), (town.cluster.time() - set).as_secs());
+            assert!((passed - 1..=passed).contains(&counted), "n{node} is off by {skew_ms}: {counted} of {passed}");
+        }
+    }
+    Ok(())
+}
