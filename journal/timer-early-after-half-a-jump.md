@@ -33,3 +33,5 @@ The rest was by reading, and found only the lateness under Cost:
 - Several jumps fire nothing early, since the wait by the later clock is kept until the time itself reaches it. After a jump to near the truth, the timer is due at the end of that wait, whatever follows.
 - No timer is put off for ever. A correction never sets it beyond the end of that wait, and the one that sets it there is the last.
 - None spins. Each correction waits for all that is left, and both clocks run on with the monotonic one between readings.
+
+That lateness is the known issue timer-late. `a_timer_is_late_by_no_more_than_its_delay_if_the_later_clock_of_two_is_wrong_and_steps_back` is expected to fail.

@@ -260,3 +260,18 @@ fn nor_does_a_repeating_timer_that_is_overdue_count_such_a_jump_as_missed_period
     }
     Ok(())
 }
+
+/// It is still open: the readings are just those of the earlier clock jumping forward, after which the timer must wait.
+#[test]
+#[should_panic(expected = "timer-late")]
+fn a_timer_is_late_by_no_more_than_its_delay_if_the_later_clock_of_two_is_wrong_and_steps_back() {
+    let mut town = town_of(3, 1, 1).unwrap();
+    (0..2).for_each(|node| town.cluster.kill(node));
+    town.cluster.skew_clock(1, 30_000);
+    (0..2).for_each(|node| town.cluster.start(node));
+    town.run_for(ms(8000)).unwrap();
+    result(&mut town, NORTH, "arm", json!({"method": "meanwhile", "ms": 20_000})).unwrap();
+    town.cluster.skew_clock(1, 10_000);
+    town.run_for(ms(43_000)).unwrap();
+    assert_eq!(diary(&mut town, NORTH).unwrap(), json!(["meanwhile"]), "timer-late");
+}
