@@ -102,8 +102,19 @@ That last step was found by reading, and has no test. The others have `one_that_
 
 This costs two events for each missing owner with a unique name, and one for each owner if any such is present.
 
-**What remains** is a command that is paused between that look and its next few events, while a second restore brings the owner and an event then deletes or moves it. `though_one_does_if_that_happens_after_its_last_look_at_the_name` is expected to fail.
-The second look was the attempt at it. To keep the reservation past the other restore's end would cover a deletion, but not a move. One that is left to try is to take the name and create the owner in one event of the root, as `create_unique` does.
+## An owner and its name in one event
+**That second look left a gap.** A command could be paused just after it, while a second restore brought the owner and an event then deleted or moved it. The first then created it again, though another context had its name.
+To keep the reservation past the other restore's end would have covered a deletion, but not a move.
+
+An owner with a unique name is now created only by the step `create` of `loom.enlist`. That is one event of the root, which creates the owner and takes its name for good, or does neither. The listing then uses `loom.restore.rejoin`, which creates nothing.
+The second look stays, so that a restore whose name is gone mostly stops before it has created the owners above. Otherwise those stay, empty and unlisted, until it is resumed.
+
+That event trusts a reservation, and the directory hears of a deletion or a move only a moment later. So a restore now confirms the names of the contexts that it has loaded before it lists them, and no longer afterwards. This was found by reading.
+
+`nor_if_that_happens_after_its_last_look_at_the_name` was expected to fail, and passes with the same demands. `no_name_is_still_reserved_when_its_context_is_listed` checks the new order.
+`an_owner_is_created_together_with_its_unique_name_or_not_at_all`, in `crates/runtime/tests/api/restores.rs`, also runs the event with the root, the bucket and the owner on different shards.
+
+The event may span shards, and takes the place of the one that confirmed that name. Nothing new is stored. A node of an earlier build rejects the step, so such a restore stops there, and is resumed after the rollout.
 
 ## Records that are split between parts
 A garbled record of over 64 KiB was still found only by the import (restore-3), since the vetting stores nothing and so never had it whole. But only a record's key, its first bytes and its length decide whether it can be read.

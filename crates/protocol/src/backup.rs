@@ -43,7 +43,7 @@ pub const PROBE: &str = "loom.restore.probe";
 pub const IMPORT: &str = "loom.restore.import";
 /// Sent to a context with the path of a child, lists that child. A missing owner is created empty. A deeper path is not listed.
 pub const ADOPT: &str = "loom.restore.adopt";
-/// Like [`ADOPT`], for an owner whose unique name the restore has not taken. Rejects with `no_such_context` if it is missing.
+/// Like [`ADOPT`], for an owner with a unique name, which only [`EnlistStep::Create`] creates. Rejects with `no_such_context` if it is missing.
 pub const REJOIN: &str = "loom.restore.rejoin";
 /// Like [`IMPORT`], with the paths of the parts that [`Part::sleeps`] marks. It wakes only so much at once, and
 /// gives the positions of the rest too.
@@ -424,6 +424,9 @@ pub enum EnlistStep {
     /// Takes a name that is free. A later restore of the same path may take over, until it is confirmed.
     #[default]
     Reserve,
+    /// Takes the name for good and creates the context, empty and unlisted, as an owner of the root of [`Enlist::by`].
+    /// It does both or neither, and neither if the context exists. It also rejects what [`ADOPT`] would.
+    Create,
     /// The context exists now, and the name is its own.
     Confirm,
     /// Frees a name that is only reserved.

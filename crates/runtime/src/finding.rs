@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loom_engine::{CallKind, FieldId, FindableKinds, Reach, Scope};
 pub(crate) use loom_protocol::backup::RELIST;
-use loom_protocol::backup::{DIRECTORY_KIND, DIRECTORY_PREFIX, Enlist, EnlistStep, UNSETTLED};
+use loom_protocol::backup::{DIRECTORY_KIND, DIRECTORY_PREFIX, Enlist, EnlistStep, Restore, UNSETTLED};
 use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub(crate) const HERE: &str = "loom.here";
 pub(crate) const WITHIN: &str = "loom.within";
 /// Asks a bucket on another shard for [`claim`].
 pub(crate) const CLAIM: &str = "loom.claim";
+/// Asks an address on another shard to become a context, for [`EnlistStep::Create`].
+pub(crate) const CREATE_OWNER: &str = "loom.create_owner";
 /// Tells an alias on another shard where to forward to.
 pub(crate) const POINT: &str = "loom.point";
 
@@ -129,12 +131,24 @@ pub(crate) fn claim(root: &Scope, path: &Path) -> bool {
     }
 }
 
-/// Runs [`ENLIST`](loom_protocol::backup::ENLIST) for the root, at the bucket's shard.
-pub(crate) fn enlist(root: &Scope, args: &Payload) -> Invocation {
+/// Runs [`ENLIST`](loom_protocol::backup::ENLIST) for the root, at the bucket's shard. `create_owner` is what
+/// [`CREATE_OWNER`] runs, and tells whether the context was missing.
+pub(crate) fn enlist(root: &Scope, args: &Payload, create_owner: impl Fn(&Scope, &Restore) -> bool) -> Invocation {
     let Enlist { path, step, by } = decode_arguments(args)?;
     let Reach::Here(bucket) = root.reach(&bucket_of(&path)) else { fail(root, "an event ran away from its home") };
     if let Some(Err(superseded)) = by.as_ref().map(|by| bucket.admit_latest_run(by)) {
         return Ok(Err(superseded));
+    }
+    if step == EnlistStep::Create {
+        let Some(by) = &by else { fail(root, "only a restore creates an owner") };
+        let was_missing = match Link::new(root, root.reach(&path)) {
+            Link::Here(owner) => owner.call_here(CallKind::Returning, || create_owner(&owner, by)),
+            Link::Elsewhere(owner) => owner.call(CREATE_OWNER, encode(by)),
+        };
+        // Otherwise the event goes on to take the name, and is undone if it can't.
+        if !was_missing {
+            return Ok(Ok(vec![EMPTY_MAP]));
+        }
     }
     let key = key_of(&path);
     let reservation = Cell::new(&bucket, RESERVED, key.as_bytes());
@@ -142,16 +156,18 @@ pub(crate) fn enlist(root: &Scope, args: &Payload) -> Invocation {
     let (holders, id) = (Cell::new(&bucket, RESERVED_BY, key.as_bytes()), by.map(|by| by.id));
     let mut ids: BTreeSet<u64> = holders.read().filter(|_| is_reserved).unwrap_or_default();
     match step {
-        EnlistStep::Check | EnlistStep::Reserve if !is_reserved => {
+        EnlistStep::Check | EnlistStep::Reserve | EnlistStep::Create if !is_reserved => {
             if let Some(entry) = Cell::new(&bucket, ENTRIES, key.as_bytes()).read() {
                 return Ok(Err(why_listed(&path, &entry)));
             }
-            if step == EnlistStep::Reserve {
+            if step != EnlistStep::Check {
                 assert!(claim_here(&bucket, &path), "a name without an entry is free");
+            }
+            if step == EnlistStep::Reserve {
                 reservation.write(&path);
             }
         }
-        EnlistStep::Confirm if is_reserved => end_reservation(&bucket, &key),
+        EnlistStep::Create | EnlistStep::Confirm if is_reserved => end_reservation(&bucket, &key),
         EnlistStep::Release if is_reserved => {
             ids.retain(|&other| Some(other) != id);
             if ids.is_empty() { Relisting { from: Some(path), to: None }.apply(&bucket) } else { holders.write(&ids) }

@@ -365,24 +365,33 @@ impl Loader<'_> {
             from == Stage::Loading || !has_root || call(session, &self.header.root, backup::PROBE, &()).await?;
         if from <= Stage::Listing && is_there {
             self.note(Some(Stage::Listing)).await?;
-            present.extend(once_settled(async || self.reserve_for_missing_owners(&unique).await).await?);
+            // A context that is listed may leave, and its name would seem reserved until the directory had heard of that.
+            let (loaded, mut missing): (Vec<_>, Vec<_>) =
+                unique.into_iter().partition(|path| self.header.root.contains(path));
+            self.enlist(&loaded, EnlistStep::Confirm).await?;
+            present.extend(once_settled(async || self.reserve_for_missing_owners(&missing).await).await?);
+            missing.retain(|owner| !present.contains(owner));
             // The steps below would meet an outer restore's note only after those beneath an owner that it has loaded.
             if !present.is_empty() {
                 self.check_owners().await?;
             }
             // Missing owners are created from the top, where an outer restore that would load over them has its note.
             let maybe_missing = Vec::from_iter(self.owners().take_while(|owner| !present.contains(owner)).skip(1));
-            for owner in maybe_missing.iter().rev() {
-                call::<IgnoredAny>(session, owner, backup::ADOPT, &self.step(&self.header.root)).await?;
+            for owner in Vec::from_iter(self.owners()).iter().rev() {
+                if missing.contains(owner) {
+                    once_settled(async || self.enlist(std::slice::from_ref(owner), EnlistStep::Create).await).await?;
+                } else if maybe_missing.contains(owner) {
+                    call::<IgnoredAny>(session, owner, backup::ADOPT, &self.step(&self.header.root)).await?;
+                }
             }
             let mut child = self.header.root.clone();
             while let Some(owner) = child.parent() {
-                let event = if present.contains(&owner) { backup::REJOIN } else { backup::ADOPT };
+                let is_unique = present.contains(&owner) || missing.contains(&owner);
+                let event = if is_unique { backup::REJOIN } else { backup::ADOPT };
                 call::<IgnoredAny>(session, &owner, event, &self.step(child)).await?;
                 child = owner;
             }
-            self.enlist(&unique, EnlistStep::Confirm).await?;
-            // The interrupted run may have created those.
+            // An interrupted run of an earlier build may have created those, and left their names reserved.
             self.enlist(if self.resumes { &present } else { &[] }, EnlistStep::Confirm).await?;
             self.note(Some(Stage::Waking)).await?;
         }

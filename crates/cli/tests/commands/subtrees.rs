@@ -493,10 +493,17 @@ pub(crate) fn nor_does_one_whose_missing_owner_has_come_and_gone() {
     owner_comes_and_goes_before(IMPORT);
 }
 
-/// It is still open, and so expected to fail: the name is looked at in one event, and the owner created in another.
-pub(crate) fn though_one_does_if_that_happens_after_its_last_look_at_the_name() {
-    let panic = std::panic::catch_unwind(|| owner_comes_and_goes_before(ADOPT)).expect_err("the bug has been mended");
-    assert!(panic.downcast_ref::<String>().is_some_and(|why| why.contains("two accounts have one name")));
+pub(crate) fn nor_if_that_happens_after_its_last_look_at_the_name() {
+    owner_comes_and_goes_before(ADOPT);
+}
+
+/// Another restore would take the reservation for its own, even just after the context had been deleted or moved.
+pub(crate) fn no_name_is_still_reserved_when_its_context_is_listed() {
+    let (_cluster, [eu, _]) = region_and_later_bag();
+    let (_restored, loom) = start();
+    let paused = paused_at(&loom, &eu, ADOPT);
+    loom.ends_with(3, &format!(r#"call / {ENLIST} {{"path":"{ADA}","step":"reserve"}}"#), "unsettled");
+    assert_eq!(paused.finish().0, 0);
 }
 
 fn owner_comes_and_goes_before(event: &'static str) {

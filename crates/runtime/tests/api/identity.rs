@@ -201,10 +201,12 @@ fn no_client_reaches_the_methods_of_the_directory() {
         sign_up(&world, "ada", "eu").unwrap();
         let args = json!({"from": "/region:eu/account:ada", "to": null, "path": "/region:eu/account:bob"});
         for to in ["/no:such/loom.names:1", "/region:eu/loom.names:1", "/no:such"] {
-            for event in ["loom.relist", "^loom.claim", "loom.returned", "$uproot"] {
+            for event in ["loom.relist", "^loom.claim", "^loom.create_owner", "loom.returned", "$uproot"] {
                 assert_eq!(world.call(to, event, args.clone()).unwrap_err().code, "unknown_event", "{event} at {to}");
             }
         }
+        let owner = world.call("/region:eu/account:bob", "^loom.create_owner", json!({}));
+        assert_eq!(owner.unwrap_err().code, "unknown_event");
         assert_eq!(world.call("/no:such", "greet", json!({})).unwrap_err().code, "no_such_context");
         assert_eq!(sign_up(&world, "ada", "us"), Err("taken".into()));
     }

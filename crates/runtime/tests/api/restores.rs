@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loom::prelude::*;
 use loom::testing::{Value as Json, json};
-use loom_engine::{Standalone, TaskRemedy, limits};
+use loom_engine::{Layout, Standalone, TaskRemedy, limits};
 use loom_protocol::backup::{self, Chunk, Opened, Part, Vet, Vetted};
 use loom_protocol::{Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role, Stamp};
 use serde::Serialize;
@@ -496,6 +496,43 @@ fn an_owner_that_has_left_during_a_restore_is_not_created_again() {
     world.run("/", "resettle", json!({"name": "ada", "from": "/town:a", "to": "/town:b"}));
     assert_eq!(world.call::<IgnoredAny>(ADA, backup::REJOIN, &bag), Err("no_such_context".into()));
     assert_eq!(world.call::<i64>(ADA, "read", json!({})), Err("no_such_context".into()));
+}
+
+#[test]
+fn an_owner_is_created_together_with_its_unique_name_or_not_at_all() {
+    let scattered = (0..8).map(|seed| Layout::Scattered { shards: 2, seed });
+    for layout in [Layout::Together, Layout::Apart].into_iter().chain(scattered) {
+        let shards = Standalone::with_layout(loom::application::<Land>(), START_MS, layout);
+        let mut world = World { shards, operator: "restorer" };
+        let run = |run: u32| json!({"id": 7, "extent": {"root": format!("{ADA}/bag:main"), "without": []}, "run": run});
+        let create = |world: &mut World, by: Json| {
+            let outcome =
+                world.call::<IgnoredAny>("/", backup::ENLIST, json!({"path": ADA, "step": "create", "by": by}));
+            assert_eq!(world.call(ADA, backup::PROBE, ()), Ok(outcome.is_ok()), "{layout:?}");
+            outcome.map(drop)
+        };
+        let namesake = json!({"citizen": "/town:b/citizen:ada"});
+        world.run("/", "found", json!({"town": "b"}));
+        assert_eq!(world.call("/", "bear", &namesake), Ok(true));
+        assert_eq!(create(&mut world, run(0)), Err("name_taken".into()));
+        world.run("/", "raze", json!({"town": "b"}));
+
+        world.run(ADA, backup::SUPERSEDE, run(1));
+        assert_eq!(create(&mut world, run(0)), Err("superseded".into()));
+        let outer = json!({"id": 8, "extent": {"root": ADA, "without": []}});
+        world.run(ADA, backup::NOTE, json!({"backup": "b", "restore": outer, "stage": "checking"}));
+        assert_eq!(create(&mut world, run(1)), Err("not_empty".into()));
+        world.run(ADA, backup::NOTE, ());
+        world.run("/", backup::ENLIST, json!({"path": ADA, "step": "check"}));
+
+        for letters in 1..=2 {
+            assert_eq!(create(&mut world, run(1)), Ok(()));
+            assert_eq!(world.call(ADA, "read", json!({})), Ok(letters));
+        }
+        world.run("/", backup::ENLIST, json!({"path": ADA, "step": "release", "by": run(1)}));
+        world.run("/", "found", json!({"town": "b"}));
+        assert_eq!(world.call("/", "bear", &namesake), Ok(false));
+    }
 }
 
 #[test]
