@@ -116,6 +116,18 @@ That event trusts a reservation, and the directory hears of a deletion or a move
 
 The event may span shards, and takes the place of the one that confirmed that name. Nothing new is stored. A node of an earlier build rejects the step, so such a restore stops there, and is resumed after the rollout.
 
+## A fifth opinion, and names that were lost
+Keep c76ca62a and 26f455f0. By reading, the step `create` is undone as a whole, only an operator can ask for it, no call reaches `loom.create_owner`, and no schema has changed. No older test became looser.
+Two more cases failed, each in a new test of `subtrees.rs`, and are mended.
+
+- **A resumed restore confirmed a name that only another had reserved,** if the owner had been deleted just before. The name was then listed with neither a context nor a reservation. Since c76ca62a the other restore stopped there as `unsettled`,
+  and nothing could free the name. The step `confirm` now leaves such a reservation alone. The test is `none_confirms_a_name_that_only_another_has_reserved`.
+- **`--resume` loaded a context whose unique name had gone to another.** This is older than those commits. An owner can create the root of a subtree that is loaded but not listed, and then delete it, which frees the names within it.
+  A restore that is resumed at the stage `loading` now reserves those names again first, and stops if one is taken. The test is `one_that_is_loaded_again_after_a_deletion_takes_its_names_again`.
+
+This costs one event for each unique name when a restore is resumed at that stage. Nothing new is stored.
+A command that is still loading does not notice such a deletion. That was not tried, and is a case of the rule in `docs/operations.md` that owners' events must not reach into the subtree meanwhile.
+
 ## Records that are split between parts
 A garbled record of over 64 KiB was still found only by the import (restore-3), since the vetting stores nothing and so never had it whole. But only a record's key, its first bytes and its length decide whether it can be read.
 The vetting now hands the command the first 128 bytes and the length of a value that a part leaves unfinished, gets them back with the next part, and at the last reads them as the import will. It refuses split floors, which no backup has.

@@ -427,7 +427,7 @@ pub enum EnlistStep {
     /// Takes the name for good and creates the context, empty and unlisted, as an owner of the root of [`Enlist::by`].
     /// It does both or neither, and neither if the context exists. It also rejects what [`ADOPT`] would.
     Create,
-    /// The context exists now, and the name is its own.
+    /// The context exists now, and the name is its own. It leaves alone a name that only other restores have reserved.
     Confirm,
     /// Frees a name that is only reserved.
     Release,

@@ -167,6 +167,8 @@ pub(crate) fn enlist(root: &Scope, args: &Payload, create_owner: impl Fn(&Scope,
                 reservation.write(&path);
             }
         }
+        // Its context has left, and other restores have reserved the name since.
+        EnlistStep::Confirm if !ids.is_empty() && id.is_some_and(|id| !ids.contains(&id)) => {}
         EnlistStep::Create | EnlistStep::Confirm if is_reserved => end_reservation(&bucket, &key),
         EnlistStep::Release if is_reserved => {
             ids.retain(|&other| Some(other) != id);

@@ -336,6 +336,12 @@ impl Loader<'_> {
         bar: ProgressBar,
     ) -> Result<bool> {
         let (session, mut reader) = (&self.session, self.read_again(&bar)?);
+        let (loaded, mut missing): (Vec<_>, Vec<_>) =
+            unique.into_iter().partition(|path| self.header.root.contains(path));
+        if self.resumes && from == Stage::Loading {
+            // An owner may have deleted what the interrupted run had loaded, which frees its names.
+            once_settled(async || self.enlist(&loaded, EnlistStep::Reserve).await).await?;
+        }
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         let mut has_root = false;
         while let Some(mut parts) = reader.chunk()? {
@@ -366,8 +372,6 @@ impl Loader<'_> {
         if from <= Stage::Listing && is_there {
             self.note(Some(Stage::Listing)).await?;
             // A context that is listed may leave, and its name would seem reserved until the directory had heard of that.
-            let (loaded, mut missing): (Vec<_>, Vec<_>) =
-                unique.into_iter().partition(|path| self.header.root.contains(path));
             self.enlist(&loaded, EnlistStep::Confirm).await?;
             present.extend(once_settled(async || self.reserve_for_missing_owners(&missing).await).await?);
             missing.retain(|owner| !present.contains(owner));

@@ -84,6 +84,8 @@ fn main() -> ExitCode {
         subtrees::nor_does_one_whose_missing_owner_has_come_and_gone,
         subtrees::nor_if_that_happens_after_its_last_look_at_the_name,
         subtrees::no_name_is_still_reserved_when_its_context_is_listed,
+        subtrees::none_confirms_a_name_that_only_another_has_reserved,
+        subtrees::one_that_is_loaded_again_after_a_deletion_takes_its_names_again,
         subtrees::an_owner_that_a_restore_creates_has_its_unique_name_and_its_version,
         subtrees::a_dead_letter_that_was_sent_by_name_is_retried_by_name,
         old_backup::it_is_restored_with_all_that_it_held,

@@ -515,3 +515,34 @@ fn owner_comes_and_goes_before(event: &'static str) {
     assert_ne!(paused.finish().0, 0, "two accounts have one name");
     assert_waits_for_her_name(&loom, &bag);
 }
+
+pub(crate) fn none_confirms_a_name_that_only_another_has_reserved() {
+    let (cluster, [_, spare]) = region_and_later_bag();
+    let main = file(&cluster, "main");
+    Shell::of(&cluster).says(&format!("backup {main} --context {ADA}/bag:main"), "contexts");
+    let (_restored, loom) = start();
+    loom.says(&sign_up("eu", "ada"), "{}");
+    let first = paused_at(&loom, &spare, IMPORT);
+    let confirms = |sent: &str| sent.contains(ENLIST) && sent.contains("confirm");
+    let resumed = Paused::start(&loom, &format!("restore {spare} --resume"), confirms);
+    loom.says(r#"call / raze {"region":"eu"}"#, "{}");
+    let other = paused_at(&loom, &main, IMPORT);
+    assert_eq!(resumed.finish().0, 0);
+    assert_ne!(first.finish().0, 0);
+    let (code, said) = other.finish();
+    assert_eq!(code, 0, "{said}");
+    loom.says(&format!("call {ADA} coins"), "has 0 coins");
+    loom.ends_with(3, &sign_up("us", "ada"), "taken");
+}
+
+pub(crate) fn one_that_is_loaded_again_after_a_deletion_takes_its_names_again() {
+    let (_cluster, [eu, _]) = region_and_later_bag();
+    let (_restored, loom) = start();
+    let lists = |sent: &str| sent.contains(NOTE) && sent.contains("listing");
+    let first = Paused::start(&loom, &format!("restore {eu}"), lists);
+    // The root does not list the region, so it creates that, and can then delete all that has been loaded.
+    loom.says(&sign_up("eu", "bob"), "{}");
+    replace_ada(&loom);
+    assert_waits_for_her_name(&loom, &eu);
+    assert_ne!(first.finish().0, 0);
+}
