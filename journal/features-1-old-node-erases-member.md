@@ -145,3 +145,23 @@ A client's alias for a new member stays open. Counting every unknown key would a
 Counting by keys has one more cost. If a client spells a known member by an alias, and that holds a namesake of a new member or a struct that two arguments share, an old node leaves the call to the new build, with no effect.
 
 By reading, no stored schema has changed, and a field or method of which no remembered build has more takes the same path as before.
+
+## A schema with more names
+`#[loom::data]` now marks each member that has an `alias` or a `rename` of its own, and the stored schema has its `OtherNames`: its aliases, the name under which it is written if that is another, and its name in the source.
+The name by which it is read is still its key, so no record of an earlier release is contradicted. A member with neither attribute is recorded as before, and an application without any keeps its id.
+
+- **A client's alias for a new member** counts as that member, with its default.
+- **A new alias for an old member** counts too, but only while a node that is up has it. Nothing tells an alias that was added from one that was given up, and the latter must cost nothing once its deploy is over.
+- **A build that does not read the name under which a member was written** is refused. By the same comparison an old node now knows that a later build writes such a name, and does not write over it.
+- **That name is also counted in what a child returns,** and is not taken for one that was given up. A copy is no longer recognised by a member that has an alias.
+
+An unchanged application with such a member gets a new id. After a deploy that was turned back, only its id lets it in, so its id without the names counts as well (`Build::ids`), for nodes, `check-build` and restores.
+
+The two tests in `renamed_members.rs` that were expected to fail pass, and four there are new. The simulator's `rollouts` has `an_old_node_does_not_ignore_an_alias_that_a_running_build_has_given_to_one_of_its_members` and
+`a_build_that_has_only_gained_names_is_let_in_though_a_deploy_was_turned_back`.
+
+**Cost.** A member's record has one more optional entry, in JSON. A call that uses an alias which its leader lacks waits for the build that has it. Nothing is added for a cluster that runs only its latest build.
+
+**What remains.** No macro of Loom's sees a struct that is derived by hand, and `schemars` drops aliases: `the_aliases_of_a_struct_that_is_derived_by_hand_count_too` is expected to fail. Variants are not marked.
+An earlier release recorded the same for a member that it wrote under an alias as for a plain one. So a build that drops the alias at once can't be told from an unchanged one, and one that begins to write under an alias can't be refused
+for the sake of old nodes, which read the member as missing.

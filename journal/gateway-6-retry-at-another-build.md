@@ -105,3 +105,12 @@ The start of an expression must therefore be checked too. With an `#[args]` para
 
 Reading found no way to apply a retry twice, since what a build does not admit it never runs, and nothing new on the path of an event that all builds share. Swapped names stay open. The stored schema can't tell them from
 plain ones, so only a wait for every `home` in a struct with two addresses, or a schema that has the source's names, would mend that.
+
+## Members' names in the source
+The stored schema now has the source's name of each `#[loom::data]` member with a `rename` of its own ([features-1](features-1-old-node-erases-member.md#a-schema-with-more-names)), and a `home` is followed by that.
+Where the schema does not show the member, its name is tried as a key only if no member was renamed to it or from it. If two builds lead to different addresses, as an earlier release's record of the same event may, the answer is `unavailable`.
+
+`a_retry_is_not_denied_though_another_member_is_stored_under_the_name_of_its_home` was expected to fail, and now demands the first result. `a_call_whose_home_is_a_renamed_member_is_denied_once_no_node_has_its_event` passes too.
+
+A struct that is derived by hand has no such names, and looks like a plain one: `nor_is_it_if_that_struct_is_derived_by_hand` is expected to fail. To mark the plain ones would change every application's schema id.
+To wait wherever a struct has two addresses would hold up the sessions of ordinary applications for a retry window. Neither was built.

@@ -74,7 +74,7 @@ impl KnownBuilds {
         }
         let mut kinds = directory.kinds();
         if has_new_kinds || running != self.running_digests {
-            self.builds = Rc::new(Builds::new(own, &kinds).while_running(&running));
+            self.builds = Rc::new(Builds::while_running(own, &kinds, &running));
         }
         if has_new_kinds {
             self.takes_over = own.differences(&kinds).is_empty();

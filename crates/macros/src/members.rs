@@ -10,8 +10,9 @@ use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use syn::ext::IdentExt;
 use syn::visit_mut::{self, VisitMut};
-use syn::{Data, DeriveInput, Expr, ExprMethodCall, Ident, Item, ItemImpl, Pat, parse_quote};
+use syn::{Data, DeriveInput, Expr, ExprMethodCall, Fields, Ident, Item, ItemImpl, Pat, parse_quote};
 
+use crate::mentions;
 use crate::round_trip::Options;
 
 /// Has each `update` of a context's field that is given such a closure name the members that it uses.
@@ -97,6 +98,42 @@ pub(crate) fn stored_names(item: &DeriveInput) -> TokenStream {
         impl #parameters ::loom::generated::StoredNames for #name #arguments #bounds {
             const NAMES: ::loom::generated::Names = &[#(#pairs),*];
         }
+    }
+}
+
+/// Has the schema of each member with a `rename` or an `alias` say what else it is called, for the other builds of a cluster.
+pub(crate) fn mark_names(item: &mut DeriveInput) {
+    let options = Options::of(&item.attrs);
+    match &mut item.data {
+        // A mark would keep `schemars` from taking a transparent type for its field.
+        Data::Struct(data) if !item.attrs.iter().any(|attribute| mentions(attribute, "transparent")) => {
+            mark_members(&mut data.fields, options.written("rename_all"));
+        }
+        Data::Enum(data) => {
+            for variant in &mut data.variants {
+                let rule = Options::of(&variant.attrs).written("rename_all");
+                mark_members(&mut variant.fields, rule.or_else(|| options.written("rename_all_fields")));
+            }
+        }
+        _ => {}
+    }
+}
+
+fn mark_members(fields: &mut Fields, rule: Option<String>) {
+    let rule = rule.unwrap_or_default();
+    for field in fields {
+        let (options, Some(name)) = (Options::of(&field.attrs), &field.ident) else { continue };
+        let (name, aliases) = (name.unraw().to_string(), options.aliases());
+        if options.has("flatten") || (aliases.is_empty() && !options.has("rename")) {
+            continue;
+        }
+        let written = || options.written("rename").unwrap_or_else(|| renamed(&name, &rule));
+        let [source, written] =
+            [options.has("rename").then(|| name.clone()), options.has_two_ways("rename").then(written)].map(|name| {
+                name.map_or(quote!(::std::option::Option::None), |name| quote!(::std::option::Option::Some(#name)))
+            });
+        let mark = quote!(::loom::generated::mark_names(#source, #written, &[#(#aliases),*]));
+        field.attrs.push(parse_quote!(#[schemars(transform = #mark)]));
     }
 }
 

@@ -36,7 +36,17 @@ impl Options {
             }
             other => other.require_name_value().ok()?.value.clone(),
         };
-        syn::parse2::<syn::LitStr>(text.into_token_stream()).ok().map(|text| text.value())
+        text_of(&text)
+    }
+
+    /// Whether a renaming gives its names for writing and for reading apart.
+    pub(crate) fn has_two_ways(&self, renaming: &str) -> bool {
+        matches!(self.get(renaming), Some(Meta::List(_)))
+    }
+
+    pub(crate) fn aliases(&self) -> Vec<String> {
+        let aliases = self.0.iter().filter(|option| option.path().is_ident("alias"));
+        aliases.filter_map(|alias| text_of(&alias.require_name_value().ok()?.value)).collect()
     }
 
     /// Whether none of them has a say in how a value is written, or in how it is then read.
@@ -48,6 +58,10 @@ impl Options {
     fn get(&self, name: &str) -> Option<&Meta> {
         self.0.iter().find(|option| option.path().is_ident(name))
     }
+}
+
+fn text_of(literal: &impl ToTokens) -> Option<String> {
+    syn::parse2::<syn::LitStr>(literal.to_token_stream()).ok().map(|text| text.value())
 }
 
 /// The impl by which `item` is exact if its fields are, or nothing if one of its serde attributes might change a value.

@@ -4,6 +4,7 @@
 
 use std::cell::Cell;
 
+use loom_protocol::schema::OtherNames;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::Value;
 
@@ -12,6 +13,9 @@ pub(crate) const NOTED: &str = "x-loom-noted";
 
 /// The keyword of the types of the keys of a value's maps.
 pub(crate) const KEYS: &str = "x-loom-keys";
+
+/// The keyword of a member's [`OtherNames`].
+pub(crate) const NAMES: &str = "x-loom-names";
 
 thread_local! {
     static IS_MARKING: Cell<bool> = const { Cell::new(false) };
@@ -39,6 +43,17 @@ pub fn mark_noted(schema: &mut Schema) {
     }
 }
 
+/// Marks the schema of a member with its [`OtherNames`].
+pub fn mark_names(source: Option<&str>, written: Option<&str>, aliases: &[&str]) -> impl FnMut(&mut Schema) + use<> {
+    let aliases = aliases.iter().map(|&alias| alias.to_owned()).collect();
+    let names = OtherNames { source: source.map(str::to_owned), written: written.map(str::to_owned), aliases };
+    move |schema| {
+        if IS_MARKING.get() {
+            schema.insert(NAMES.to_owned(), serde_json::to_value(&names).expect("names are JSON"));
+        }
+    }
+}
+
 /// Marks the schema of a `T` with the types of its maps' integer keys, if it has any.
 pub fn mark_keys<T: ?Sized>(schema: &mut Schema) {
     let keys = key_names(std::any::type_name::<T>());
@@ -47,7 +62,7 @@ pub fn mark_keys<T: ?Sized>(schema: &mut Schema) {
     }
 }
 
-/// The schema of a `T` with that mark.
+/// The schema of a `T` with the mark of its keys.
 pub(crate) fn schema_with_keys<T: JsonSchema>(generator: &mut SchemaGenerator) -> Schema {
     let mut schema = generator.subschema_for::<T>();
     mark_keys::<T>(&mut schema);

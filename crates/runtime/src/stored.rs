@@ -19,7 +19,7 @@ use self::key_names::{name_keys, widen_keys};
 use crate::context::{FieldVisitor, MethodSchemas};
 use crate::encoding::{Complain, complaint};
 use crate::keywords::{definition_name, reduce_integer};
-use crate::marks::{KEYS, schema_with_keys, with_marks};
+use crate::marks::{KEYS, NAMES, schema_with_keys, with_marks};
 use crate::view::ViewBuilder;
 use crate::{Context, Root};
 
@@ -30,7 +30,20 @@ pub(crate) fn describe<R: Root>() -> Build {
     with_marks(|| describe_kind::<R>(ROOT, &mut named));
     let texts = Texts::new(kinds.values().map(|(kind, _)| kind));
     let tried = kinds.into_values().map(|(kind, decoders)| with_integer_keys(kind, decoders, &texts));
-    Build { kinds: tried.zip(named.into_values()).map(|(tried, (named, _))| widen_keys(tried, named)).collect() }
+    let merge = |(tried, (mut named, _))| widen_keys(with_names(tried, &mut named), named);
+    Build { kinds: tried.zip(named.into_values()).map(merge).collect() }
+}
+
+/// A kind with the other names of its members, which it has where it is `marked`.
+fn with_names(mut kind: Kind, marked: &mut Kind) -> Kind {
+    let mut all = Vec::new();
+    marked.each_member(|_, member| all.push(member.names.clone()));
+    let mut all = all.into_iter();
+    kind.each_member(|name, member| {
+        member.names = all.next().unwrap_or_default();
+        member.names.written.take_if(|written| written == name);
+    });
+    kind
 }
 
 type Kinds = BTreeMap<&'static str, (Kind, Decoders)>;
@@ -198,5 +211,6 @@ fn reduce_member(schema: &Value, required: bool) -> Member {
     let value = reduce(schema);
     let is_option = !required && matches!(&value, Type::OneOf(options) if options.contains(&Type::Null));
     let default = schema.get("default").or(is_option.then_some(&Value::Null)).map(Value::to_string);
-    Member { value, required, default }
+    let names = serde_json::from_value(schema[NAMES].clone()).unwrap_or_default();
+    Member { value, required, default, names }
 }

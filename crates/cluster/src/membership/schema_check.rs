@@ -42,11 +42,14 @@ impl SchemaCheck {
         if now < self.asking.0 && directory.kind_count() == self.asking.1 {
             return self.asking.0;
         }
-        let fellows = || directory.nodes().map(|(_, node)| node).filter(|node| node.schema == Some(id));
+        let differences = state.build.differences(&directory.kinds());
+        // A build that can be enrolled is, also if it has only gained names.
+        let ids = if differences.is_empty() { [id; 2] } else { state.build.ids() };
+        let fellows =
+            || directory.nodes().map(|(_, node)| node).filter(|node| node.schema.is_some_and(|it| ids.contains(&it)));
         // A deploy may be turned back, and old nodes may be added, for as long as it has not reached every node.
         let is_running = fellows().any(|node| node.is_up());
-        let differences = if is_running { Vec::new() } else { state.build.differences(&directory.kinds()) };
-        if !differences.is_empty() {
+        if !is_running && !differences.is_empty() {
             let (differences, deadline) = (explain(&differences), state.started + PATIENCE);
             if self.forced == Some(id) {
                 tracing::warn!(

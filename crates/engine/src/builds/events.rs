@@ -25,15 +25,17 @@ struct ForeignEvent {
 impl ForeignEvent {
     /// Where the call's record is, if any of those builds has applied it. [`Home::Absent`] leaves only its target.
     fn home(&self, call: &Call) -> Home {
-        let mut found = Home::Absent;
+        let (mut found, mut address) = (Home::Absent, None);
         for way in &self.ways {
             match way.as_ref().map_or(Home::Hidden, |way| way.follow(call)) {
                 Home::Absent => {}
                 Home::Hidden => found = Home::Hidden,
-                home @ Home::At(_) => return home,
+                // As when an earlier release has recorded the same event without its members' names in the source.
+                Home::At(home) if address.as_ref().is_some_and(|other| *other != home) => return Home::Hidden,
+                Home::At(home) => address = Some(home),
             }
         }
-        found
+        address.map_or(found, Home::At)
     }
 }
 
@@ -50,7 +52,7 @@ impl Events {
                     let foreign = ForeignEvent { is_known: event.is_some(), ways: Vec::new() };
                     let of_name = events.0.entry(name.clone()).or_default();
                     let ways = &mut of_name.entry(other.name.clone()).or_insert(foreign).ways;
-                    ways.extend(home.map(|home| Way::of(other, theirs, home)));
+                    ways.extend(home.map(|home| Way::of(other, name, home)));
                 }
             }
         }

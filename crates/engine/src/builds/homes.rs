@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_protocol::schema::{Kind, Method, Type};
+use loom_protocol::schema::{Kind, Member, MemberOf, Type};
 use loom_protocol::{ARGUMENT_DEPTH, Call, Path};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -39,7 +39,8 @@ pub(super) enum Home {
 
 impl Way {
     /// None if the schema does not show where `expression` leads, as when it calls a function.
-    pub(super) fn of(kind: &Kind, method: &Method, expression: &str) -> Option<Self> {
+    pub(super) fn of(kind: &Kind, event: &str, expression: &str) -> Option<Self> {
+        let method = kind.methods.get(event)?;
         // Anything but a parameter's name is the start of a call, a static or the like.
         let first = expression.split(['.', '[']).next()?.trim_start_matches("r#");
         if !first.chars().all(|it| (it.is_alphanumeric() && !it.is_uppercase()) || it == '_') {
@@ -61,7 +62,11 @@ impl Way {
                     if is_index || !name.chars().all(|it| it.is_alphanumeric() || it == '_') {
                         return None;
                     }
-                    Step::to_member(name, resolve(value, kind), !is_whole && steps.is_empty())
+                    match Step::to_member(name, resolve(value, kind), !is_whole && steps.is_empty()) {
+                        Some(described) => described,
+                        None if has_misleading_name(&kind.read_in_method(event), name) => return None,
+                        None => (Step::Member { key: name.to_owned(), required: Required::Perhaps }, &Type::Any),
+                    }
                 }
             };
             steps.push(step);
@@ -93,22 +98,35 @@ impl Way {
 }
 
 impl Step {
-    /// The step to the member of `outer` that has this name in the source, and that member's type.
-    fn to_member<'a>(name: &str, outer: &'a Type, is_argument: bool) -> (Self, &'a Type) {
-        let undescribed = || (Self::Member { key: name.to_owned(), required: Required::Perhaps }, &Type::Any);
-        let Type::Struct(members) = outer else { return undescribed() };
+    /// The step to the member of `outer` that has this name in the source, and that member's type. None if the schema does not
+    /// show which it is.
+    fn to_member<'a>(name: &str, outer: &'a Type, is_argument: bool) -> Option<(Self, &'a Type)> {
+        let Type::Struct(members) = outer else { return None };
         // `rename_all` changes no more than this takes away.
         let plain = |name: &str| name.replace(['_', '-'], "").to_lowercase();
-        let mut alike = members.iter().filter(|(key, _)| plain(key) == plain(name));
-        let only = alike.next().filter(|_| alike.next().is_none());
-        let Some((key, member)) = members.get_key_value(name).or(only) else { return undescribed() };
+        let may_be_it = |(key, member): &(&String, &Member)| {
+            member.names.source.as_ref().map_or_else(|| plain(key) == plain(name), |source| source == name)
+        };
+        let (key, member) = match Vec::from_iter(members.iter().filter(may_be_it))[..] {
+            [only] => only,
+            // A flattened struct may have a namesake.
+            ref alike if alike.iter().any(|(_, member)| member.names.source.is_some()) => return None,
+            ref alike => *alike.iter().find(|(key, _)| *key == name)?,
+        };
         let required = match member.required {
             true if is_argument => Required::Always,
             true => Required::Among(members.keys().cloned().collect()),
             false => Required::Perhaps,
         };
-        (Self::Member { key: key.clone(), required }, &member.value)
+        Some((Self::Member { key: key.clone(), required }, &member.value))
     }
+}
+
+/// Whether one of these members is renamed to `name`, or from it.
+fn has_misleading_name(members: &[MemberOf<'_>], name: &str) -> bool {
+    members
+        .iter()
+        .any(|&(key, all)| all[key].names.source.as_ref().is_some_and(|source| (source == name) != (key == name)))
 }
 
 impl Required {

@@ -82,17 +82,27 @@ impl Novelty {
         let mut defaults: BTreeMap<&str, BTreeSet<Option<&String>>> = BTreeMap::new();
         // Any struct may be the one that has an undescribed member.
         let mut companions = BTreeMap::from([(UNDESCRIBED.to_owned(), BTreeSet::from([Vec::new()]))]);
+        let mut written = BTreeSet::new();
         for &(name, all) in builds.iter().flatten() {
-            let required = all.iter().filter(|(other, it)| it.required && *other != name);
-            companions.entry(name.to_owned()).or_default().insert(required.map(|(name, _)| name.clone()).collect());
-            let member = &all[name];
-            // A default that the schema does not give agrees with no other.
-            defaults.entry(name).or_default().extend((!member.required).then_some(member.default.as_ref()));
+            // One that has an alias may be written under it.
+            let required =
+                all.iter().filter(|(other, it)| it.required && it.names.aliases.is_empty() && *other != name);
+            let (required, member) = (Vec::from_iter(required.map(|(name, _)| name.clone())), &all[name]);
+            // Elsewhere such a key counts as undescribed, so that it is never put back beside this build's key for the same member.
+            let aliases = member.names.aliases.iter().filter(|_| place == Place::ClientsCall);
+            let others = aliases.chain(member.names.written.iter().filter(|_| place == Place::Answer));
+            for key in others.map(String::as_str).chain([name]) {
+                companions.entry(key.to_owned()).or_default().insert(required.clone());
+                // A default that the schema does not give agrees with no other.
+                defaults.entry(key).or_default().extend((!member.required).then_some(member.default.as_ref()));
+            }
+            written.extend(member.names.written.as_deref());
         }
         let agreed =
             |all: BTreeSet<Option<&String>>| serde_json::from_str((*all.first().filter(|_| all.len() == 1)?)?).ok();
         let members = defaults.into_iter().map(|(name, all)| (name.to_owned(), agreed(all))).collect();
-        let described = any.iter().map(|&(name, _)| name.to_owned()).collect();
+        let described =
+            any.iter().filter(|(name, _)| !written.contains(name)).map(|&(name, _)| name.to_owned()).collect();
         (!builds.is_empty()).then(|| Rc::new(Self { members, companions, described, place }))
     }
 

@@ -99,7 +99,11 @@ impl Kind {
                 (Some(is), was) if is.required && !was.is_some_and(|was| was.required) => {
                     add("may be missing, and is neither an `Option` nor `#[default]`");
                 }
-                (Some(is), was) => misread.extend(was.and_then(|was| compare(&is.value, &was.value, place))),
+                (Some(is), Some(was)) => match is.misses(was) {
+                    Some(how) => add(&how),
+                    None => misread.extend(compare(&is.value, &was.value, place)),
+                },
+                (Some(_), None) => {}
             }
         }
         misread

@@ -15,7 +15,7 @@ use sha2::{Digest, Sha256};
 
 pub use self::methods::Method;
 use self::types::{Comparison, members_within};
-pub use self::types::{Member, MemberOf, Type};
+pub use self::types::{Member, MemberOf, OtherNames, Type};
 
 /// Every context's event that only upgrades its state. It gives `{"upgraded":…}`, which is whether that was due.
 pub const UPGRADE: &str = "loom.upgrade";
@@ -182,6 +182,14 @@ impl Build {
         SchemaId(digest(self))
     }
 
+    /// Its id, and the one that the same application had before schemas had [`OtherNames`]. Where a build with either has been let
+    /// in, this one may follow it whatever its [differences](Self::differences).
+    pub fn ids(&self) -> [SchemaId; 2] {
+        let mut build = self.clone();
+        build.kinds.iter_mut().for_each(|kind| kind.each_member(|_, member| member.names = OtherNames::default()));
+        [self.id(), build.id()]
+    }
+
     /// The kind with this name.
     pub fn kind(&self, name: &str) -> Option<&Kind> {
         self.kinds.iter().find(|kind| kind.name == name)
@@ -222,6 +230,13 @@ impl Kind {
     /// Tells it from every other, of this name too.
     pub fn digest(&self) -> u64 {
         digest(self)
+    }
+
+    /// Calls `visit` for each argument and each member of a struct, with its name. The order depends only on the types' forms.
+    pub fn each_member(&mut self, mut visit: impl FnMut(&str, &mut Member)) {
+        let fields = self.fields.values_mut().map(|field| &mut field.value);
+        let arguments = self.methods.values_mut().map(|method| &mut method.arguments);
+        fields.chain(arguments).chain(self.types.values_mut()).for_each(|top| top.each_member(&mut visit));
     }
 
     /// If a build with `other` may store something in `field` that a build with this kind does not read whole, all the members

@@ -81,7 +81,7 @@ pub enum Type {
 /// use loom_protocol::schema::{Member, Type};
 ///
 /// // The form of `struct Door { open: bool }`.
-/// let open = Member { value: Type::Bool, required: true, default: None };
+/// let open = Member { value: Type::Bool, required: true, default: None, names: Default::default() };
 /// let door = Type::Struct([("open".to_owned(), open)].into());
 /// ```
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,12 +93,65 @@ pub struct Member {
     /// What it is in a value without it, in JSON, if that is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub default: Option<String>,
+    /// What else it is called.
+    #[serde(default, skip_serializing_if = "OtherNames::is_empty")]
+    pub names: OtherNames,
+}
+
+/// The names of a member besides that by which it is read. Only `#[loom::data]` tells them, and earlier releases recorded none.
+///
+/// ```
+/// use loom_protocol::schema::OtherNames;
+///
+/// // Those of `#[serde(rename = "of")] bell`.
+/// let names = OtherNames { source: Some("bell".to_owned()), ..OtherNames::default() };
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OtherNames {
+    /// Its name in the source, if it has a `rename` of its own.
+    pub source: Option<String>,
+    /// The name under which it is written, if that is another.
+    pub written: Option<String>,
+    /// Those by which it is read too.
+    pub aliases: BTreeSet<String>,
+}
+
+impl OtherNames {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+impl Member {
+    /// How this would miss what `old`, which is read by the same name, has written. None if it would not.
+    pub(super) fn misses(&self, old: &Self) -> Option<String> {
+        let written = old.names.written.as_ref().filter(|_| old.names.written != self.names.written)?;
+        (!self.names.aliases.contains(written)).then(|| format!("was written as `{written}`, and has no such alias"))
+    }
 }
 
 impl Type {
     /// Stands for an argument whose type has no `JsonSchema`, and which therefore can't be compared.
     pub fn undescribed() -> Self {
         Self::Other("undescribed".to_owned())
+    }
+
+    /// Calls `visit` for each member that is spelled out in this type, with its name.
+    pub(super) fn each_member(&mut self, visit: &mut impl FnMut(&str, &mut Member)) {
+        match self {
+            Self::List { item: inner, .. } | Self::Map { value: inner, .. } => inner.each_member(visit),
+            Self::Tuple(parts) | Self::OneOf(parts) | Self::AllOf(parts) => {
+                parts.iter_mut().for_each(|part| part.each_member(visit));
+            }
+            Self::Struct(members) => {
+                for (name, member) in members {
+                    visit(name, member);
+                    member.value.each_member(visit);
+                }
+            }
+            _ => {}
+        }
     }
 
     pub(super) fn is_struct(&self, types: &BTreeMap<String, Self>) -> bool {
@@ -240,6 +293,9 @@ impl<'a> Comparison<'a> {
             }
         }
         for (name, old) in old_members {
+            if let Some(how) = members[name].misses(old) {
+                return Err(mismatch(name, &how));
+            }
             self.reads(&members[name].value, &old.value, &format!("{place}.{name}"))?;
         }
         Ok(())

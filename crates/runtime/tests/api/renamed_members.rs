@@ -269,24 +269,122 @@ fn a_clients_new_member_is_not_hidden_within_one_that_the_old_build_leaves_out_o
     check!("spare", alias = "spare");
 }
 
-/// Both builds have the same schema, and the second can't read what the first has written.
+/// The second build can't read what the first has written.
 #[test]
-#[should_panic(expected = "features-1")]
 fn a_deploy_is_refused_if_it_drops_the_alias_under_which_a_member_was_written() {
     with_pet!(old, (version = 1), [rename(serialize = "souls"), alias = "souls"], { pet: Pet },);
     with_pet!(new, (version = 1), [], { pet: Pet },);
 
     let verdict = Sandbox::<old::Camp>::new().check_build::<new::Camp>();
-    assert!(verdict.is_err(), "features-1: a build that would erase the pet's lives was let in");
+    assert!(verdict.is_err(), "a build that would erase the pet's lives was let in");
 }
 
 #[test]
-#[should_panic(expected = "features-1")]
 fn a_call_is_not_confirmed_without_a_new_member_that_its_client_spells_by_an_alias() {
     with_pet!(old, (version = 1), [], { pet: Pet },);
     with_pet!(new, (version = 1), [], { pet: Pet, #[serde(default, alias = "jewels")] gems: u8 },);
 
     let camp = Sandbox::<new::Camp>::new().force_upgrade::<old::Camp>();
     let outcome = camp.call("/", "fill", json!({"hero": {"coins": 1, "pet": {}, "jewels": 5}}));
+    assert!(outcome.is_err(), "a build that knows of no gems has confirmed the call");
+    camp.call("/", "fill", json!({"hero": {"coins": 1, "pet": {}, "jewels": 0, "of_no_build": 5}})).unwrap();
+}
+
+#[test]
+fn so_long_as_it_keeps_that_alias_a_build_may_write_the_member_under_either_name() {
+    with_pet!(old, (version = 1), [rename(deserialize = "souls"), alias = "lives"], { pet: Pet },);
+    with_pet!(kept, (version = 1), [rename = "souls", alias = "lives"], { pet: Pet },);
+    with_pet!(dropped, (version = 1), [rename = "souls"], { pet: Pet },);
+
+    let camp = Sandbox::<old::Camp>::new();
+    camp.call("/", "fill", json!({"hero": {"coins": 1, "pet": {"souls": [9]}}})).unwrap();
+    assert!(camp.check_build::<dropped::Camp>().is_err());
+    assert_eq!(camp.upgrade::<kept::Camp>().inspect("/")["hero"]["pet"], json!({"souls": [9]}));
+}
+
+#[test]
+fn an_old_build_does_not_erase_a_member_that_the_new_one_has_begun_to_write_under_an_alias() {
+    with_pet!(old, (version = 1), [], { pet: Pet },);
+    with_pet!(new, (version = 1), [rename(serialize = "souls"), alias = "souls"], { pet: Pet },);
+
+    let camp = Sandbox::<old::Camp>::new().upgrade::<new::Camp>();
+    camp.call("/", "fill", json!({"hero": {"coins": 1, "pet": {"lives": [9]}}})).unwrap();
+    let camp = camp.force_upgrade::<old::Camp>();
+    // It may refuse.
+    drop(camp.call("/", "earn", json!({})));
+    assert_eq!(camp.force_upgrade::<new::Camp>().inspect("/")["hero"]["pet"], json!({"souls": [9]}));
+}
+
+#[test]
+fn a_copy_is_recognised_though_its_required_member_is_written_under_an_alias() {
+    macro_rules! build {
+        ($name:ident { $($members:tt)* }) => {
+            mod $name {
+                use loom::prelude::*;
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Purse {
+                    #[serde(rename(serialize = "gold"), alias = "gold")]
+                    coins: u32,
+                    $($members)*
+                }
+
+                #[loom::context]
+                pub(super) struct Camp {
+                    hero: Value<Purse>,
+                    spare: Value<Purse>,
+                }
+
+                #[loom::events]
+                impl Camp {
+                    #[event]
+                    fn fill(&self, hero: Purse, spare: Purse) {
+                        self.hero.set(hero);
+                        self.spare.set(spare);
+                    }
+
+                    #[event]
+                    fn change(&self, how: String) {
+                        assert_eq!(how, "copy");
+                        self.hero.set(self.spare.get());
+                    }
+                }
+            }
+        };
+    }
+    build!(old {});
+    build!(new {
+        #[serde(default)]
+        gems: u32
+    });
+    let copy = |gems| is_confirmed::<old::Camp, new::Camp>(&purse(0), &purse(gems), "copy");
+    assert_eq!([copy(0), copy(7)], [true, false]);
+}
+
+/// An earlier release recorded the schema of `plain` for both.
+#[test]
+fn an_application_with_other_names_takes_over_what_it_stored_before_schemas_had_them() {
+    with_pet!(plain, (version = 1), [], { pet: Pet },);
+    with_pet!(named, (version = 1), [rename(serialize = "souls"), alias = "souls"], { #[serde(rename = "pet")] dog: Pet },);
+
+    let (plain, named) = (loom::application::<plain::Camp>(), loom::application::<named::Camp>());
+    let (recorded, build) = (plain.stored_schema(), named.stored_schema());
+    assert!(!serde_json::to_string(&recorded).unwrap().contains("names"));
+    assert_eq!(build.differences(&recorded.kinds), []);
+    assert!(build.ids().contains(&recorded.id()));
+}
+
+/// No macro of Loom's sees this `Purse`.
+#[test]
+#[should_panic(expected = "features-1")]
+fn the_aliases_of_a_struct_that_is_derived_by_hand_count_too() {
+    builds!({ #[serde(default, alias = "jewels")] gems: u32 } {
+        type Hero = Purse;
+    } { self:
+        "empty" => self.hero.set(Hero::default()),
+    });
+    let camp = Sandbox::<new::Camp>::new().force_upgrade::<old::Camp>();
+    let outcome = camp.call("/", "fill", json!({"hero": {"coins": 0, "jewels": 5}, "spare": purse(0)}));
     assert!(outcome.is_err(), "features-1: a build that knows of no gems has confirmed the call");
 }

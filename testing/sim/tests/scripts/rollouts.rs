@@ -78,6 +78,11 @@ macro_rules! towers {
                     cx.owned(&echo.from).is_some()
                 }
 
+                #[event(home = echo.from)]
+                fn resound(cx: &Cx<Self>, echo: ForeignEcho) -> bool {
+                    cx.owned(&echo.from).is_some()
+                }
+
                 #[event(home = toll.bell)]
                 fn toll(cx: &Cx<Self>, toll: Toll) -> bool {
                     cx.owned(&toll.bell).is_some()
@@ -106,6 +111,16 @@ macro_rules! towers {
 
             #[loom::data]
             struct Echo {
+                #[serde(rename = "to")]
+                from: Address<Bell>,
+                #[serde(rename = "from")]
+                to: Address<Bell>,
+            }
+
+            #[derive(Clone, Debug, PartialEq, loom::serde::Serialize, loom::serde::Deserialize, loom::schemars::JsonSchema)]
+            #[serde(crate = "loom::serde")]
+            #[schemars(crate = "loom::schemars")]
+            struct ForeignEcho {
                 #[serde(rename = "to")]
                 from: Address<Bell>,
                 #[serde(rename = "from")]
@@ -818,10 +833,9 @@ fn the_retry_of_such_a_call_gets_its_first_result() -> Verdict {
 }
 
 #[test]
-#[should_panic(expected = "gateway-6")]
 fn a_call_whose_home_is_a_renamed_member_is_denied_once_no_node_has_its_event() {
     let codes = after_turning_back("toll", &[json!({"toll": {"of": BELL}})]).unwrap();
-    assert!(codes == [ErrorCode::UnknownEvent], "gateway-6: a call of an event that no node has got {codes:?}");
+    assert!(codes == [ErrorCode::UnknownEvent], "a call of an event that no node has got {codes:?}");
 }
 
 #[test]
@@ -832,10 +846,92 @@ fn a_call_whose_home_a_function_works_out_is_denied_once_no_node_has_its_event()
 }
 
 #[test]
-#[should_panic(expected = "gateway-6")]
 fn a_retry_is_not_denied_though_another_member_is_stored_under_the_name_of_its_home() {
     let args = json!({"echo": {"to": BELL, "from": format!("{NORTH}/bell:small")}});
     let [first, retry] = retried_after_turning_back("echo", args).unwrap();
+    assert_eq!(retry, first);
+}
+
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn nor_is_it_if_that_struct_is_derived_by_hand() {
+    let args = json!({"echo": {"to": BELL, "from": format!("{NORTH}/bell:small")}});
+    let [first, retry] = retried_after_turning_back("resound", args).unwrap();
     let is_retryable = matches!(&retry, Outcome::Error(error) if error.code.is_retryable());
     assert!(retry == first || is_retryable, "gateway-6: the retry of an applied call got {retry:?}");
+}
+
+/// A build with these attributes on the gems of its purses, and these further fields.
+macro_rules! with_gems {
+    ($name:ident, [$($gems:tt)*], { $($fields:tt)* }) => {
+        #[allow(dead_code)]
+        mod $name {
+            use loom::prelude::*;
+
+            towers!();
+
+            #[loom::data]
+            #[derive(Default)]
+            struct Purse {
+                coins: u32,
+                #[serde(default, $($gems)*)]
+                gems: u32,
+            }
+
+            #[loom::context(retired = ["purse", "plan"])]
+            pub(super) struct Town {
+                towers: Children<Tower>,
+                $($fields)*
+            }
+
+            #[loom::events]
+            impl Town {
+                #[event]
+                fn count(&self, purse: Purse) -> u32 {
+                    purse.gems
+                }
+            }
+        }
+    };
+}
+
+with_gems!(plain, [], {});
+with_gems!(aliased, [alias = "jewels"], {});
+with_gems!(extended, [], { level: Counter });
+
+#[test]
+fn an_old_node_does_not_ignore_an_alias_that_a_running_build_has_given_to_one_of_its_members() -> Verdict {
+    let count =
+        |stage: &Stage, client, key: &str| call(stage, client, ("/", "count", json!({"purse": {"coins": 0, key: 5}})));
+    let mut stage = stage(1)?;
+    roll::<plain::Town>(&mut stage, &[0, 1, 2])?;
+    roll::<aliased::Town>(&mut stage, &[2])?;
+    stage.place(&path("/"), 0)?;
+    let (by_name, by_alias) = (count(&stage, "a", "gems"), count(&stage, "b", "jewels"));
+    assert_eq!(result(&send(&mut stage, 2, &by_name)?), 5);
+    let early = send(&mut stage, 2, &by_alias)?;
+    assert!(matches!(&early, Outcome::Error(why) if why.code.is_retryable()), "{early:?}");
+    stage.place(&path("/"), 2)?;
+    assert_eq!(result(&send(&mut stage, 2, &by_alias)?), 5);
+
+    // Once it has been given up, it is a name of no build.
+    roll::<plain::Town>(&mut stage, &[2])?;
+    let late = count(&stage, "c", "jewels");
+    assert_eq!(result(&send(&mut stage, 2, &late)?), 0);
+    Ok(())
+}
+
+/// An earlier release recorded the schema of `plain` for `aliased`.
+#[test]
+fn a_build_that_has_only_gained_names_is_let_in_though_a_deploy_was_turned_back() -> Verdict {
+    let mut stage = stage(1)?;
+    roll::<plain::Town>(&mut stage, &[0, 1, 2])?;
+    roll::<extended::Town>(&mut stage, &[2])?;
+    roll::<plain::Town>(&mut stage, &[2])?;
+    restart::<aliased::Town>(&mut stage, &[0, 1, 2]);
+    stage.run_for(ms(8000))?;
+    assert!(refused(&stage).is_empty());
+    let count = call(&stage, "a", ("/", "count", json!({"purse": {"coins": 0, "jewels": 5}})));
+    assert_eq!(result(&send(&mut stage, 2, &count)?), 5);
+    Ok(())
 }
