@@ -1,6 +1,6 @@
 # A full lane in a warm cluster got no relief (promises-2, promises-8)
 
-Two causes of long waits are fixed here. **Both bugs stay open,** since a lane that takes over a failed node's shard is still full for a second or two, and its own players wait too.
+**Both bugs are open.** A fix for two of their causes was built, and [undone](#why-it-was-undone). The sections before that one describe it as it was at fad80671, with its tests.
 
 ## How it showed
 
@@ -23,7 +23,7 @@ Three more things stood in the way, which later runs and the balancer's model sh
 
 In `lose-two`, both failed nodes' shards went to one node in five runs of eight. The placer waited for 12 s before it passed one on, so that repair came first.
 
-## Fix
+## The attempt
 
 - A lane is *overrun* if it is above 90%, and its shard has narrowed all its clients' windows at two samples in a row. It then sheds without waiting for strain.
   But a stall holds clients back too. So the lane must just have come to lead a second busy shard, or the windows must have been narrow for 4 s.
@@ -68,7 +68,7 @@ The early handover starts the grace periods afresh, and so puts repair off by so
 
 ## A second opinion
 
-**The change stays. It shortens the worst waits, but P40 broke in all three festivals with it below.** The runs are few, and the machine's speed varied a good deal.
+**This reader would have kept the change. It shortens the worst waits, but P40 broke in all three festivals with it below.** The runs are few, and the machine's speed varied a good deal.
 
 **One bug was found and fixed.** The 4 s of narrow windows were reckoned as the number of samples times the length of the last. A lane that stood still for a second therefore made its fourth sample count as 4 s,
 and a warm lane shed rooms for a stall. The times are now added up. `a_warm_lane_that_stood_still_once_is_not_overrun` fails without that.
@@ -100,3 +100,15 @@ By reading, leads can't go to and fro: each early handover needs a lane with two
 - In two of the three festivals with the change, and in the earlier one that broke P57, about 50 rooms were shed in the first two seconds of play. Neither run without it did that.
   Those nodes were slower, but their terms were also new, when nothing passes for a stall.
 - In the first `lose-two`, two nodes each gave a whole region to the same third as play began, which overloaded it before the kill. Whole regions have moved at that moment without the change too.
+
+## Why it was undone
+
+The outside check of fad80671 had the change. `festival-kill` still broke P40, though by less: the slowest bystander took 799 ms, against 2,769 ms at a5562a9. It also broke P57, and `lose-two` broke P40. Both had held at a5562a9.
+
+That run's moves show how the change does harm. When two nodes were killed for 2 s, a survivor at once shed 47 rooms of the *other* region, 19 of them to the festival's owner. Nearly all stayed away. The owner stopped taking its own rooms back at 66 s,
+presumably because it was too warm with those guests, and its region ended on six nodes. P57 broke in three of the five whole runs with the change, and in none without it.
+
+So it did not restore P40, it broke a promise that had held, and it made moves before any fault that nobody has explained. Its code and its five tests are gone, and the waits are again those of a5562a9.
+The expected failure for [what remains of cluster-12](cluster-12-promises-3-folding-back.md) is kept, since that does not depend on it.
+
+A next attempt could keep only the overrun of 4 s and the early handover, since the needless moves seem to come from the rule about new terms. It should have an owner send guests home before it refuses its own rooms.

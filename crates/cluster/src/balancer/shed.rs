@@ -59,7 +59,7 @@ impl Balancer {
         if own.events_per_s < 1.0 {
             return;
         }
-        if let Some(target) = self.pressure.call_for_shedding(scene.now) {
+        if let Some(target) = self.pressure.call_for_shedding() {
             self.next_shedding = scene.now + ROUND_INTERVAL;
             self.shed_heat(scene, target);
         } else if own.memory > FULL {
@@ -78,15 +78,13 @@ impl Balancer {
     /// Deals the pieces out, each to the destination that has the fewest events by then, so that all are busy taking
     /// them in at once. A context too hot to fit stays, and so its neighbours go.
     fn shed_heat(&mut self, scene: &Scene, target: f32) {
-        let own = self.pressure.outlook_for_shedding();
-        let ceiling = self.pressure.ceiling_in_an_overrun().unwrap_or(0.0);
+        let own = self.pressure.outlook();
         let to_keep = (target / own.cpu).powf(EVENTS_BY_CPU).max(1.0 - MOST_GIVEN_IN_A_ROUND);
         let room = self.pressure.room_elsewhere().max(LEAST_ROOM) / own.cpu;
         let count = ((1.0 - to_keep) / room.min(to_keep * SHARE_OF_WHAT_IS_KEPT)).ceil() as usize;
         let mut destinations = self.draw_destinations(scene, count.min(DESTINATIONS_PER_ROUND), |load| {
             let fewer = own.events_per_s * if load.cpu < COMFORTABLE { 1.0 } else { CLEARLY_FEWER };
-            let is_cooler = load.cpu + WORTHWHILE_GAP < own.cpu.min(1.0) || load.cpu < ceiling;
-            is_cooler && load.events_per_s < fewer && load.memory < FULL
+            load.cpu + WORTHWHILE_GAP < own.cpu.min(1.0) && load.events_per_s < fewer && load.memory < FULL
         });
         if destinations.is_empty() {
             return;
@@ -99,7 +97,7 @@ impl Balancer {
             let Some((to, theirs)) = coolest.filter(|_| self.planned.len() < MOVES_PER_ROUND) else { break };
             let rest = kept - piece.share;
             let fits = theirs.events_per_s + events_per_s <= own.events_per_s * rest
-                && theirs.cpu + cpu <= target.max(COMFORTABLE).max(ceiling).max(own.cpu * rest);
+                && theirs.cpu + cpu <= target.max(COMFORTABLE).max(own.cpu * rest);
             if rest >= to_keep && fits && !self.is_spoken_for(&piece.path) {
                 (kept, theirs.cpu, theirs.events_per_s) = (rest, theirs.cpu + cpu, theirs.events_per_s + events_per_s);
                 self.plan_piece(scene, piece, *to, Why::Hot, own);
