@@ -165,3 +165,15 @@ The two tests in `renamed_members.rs` that were expected to fail pass, and four 
 **What remains.** No macro of Loom's sees a struct that is derived by hand, and `schemars` drops aliases: `the_aliases_of_a_struct_that_is_derived_by_hand_count_too` is expected to fail. Variants are not marked.
 An earlier release recorded the same for a member that it wrote under an alias as for a plain one. So a build that drops the alias at once can't be told from an unchanged one, and one that begins to write under an alias can't be refused
 for the sake of old nodes, which read the member as missing.
+
+### A review of the names
+Keep the change, with one mend. A member with `rename(deserialize = "in"), rename(serialize = "out")`, in two options, was recorded as written under its name in the source, since only the first option was read.
+The check of a later deploy would then have asked for the wrong alias. `each_member_has_its_own_names_wherever_it_is_and_no_client_sees_them` fails without the mend.
+It also shows that the names reach the right members in generic structs, in variants, behind `flatten` and `with`, and beside a member that `cfg` leaves out, and that the public schema has no mark.
+
+The rest is by reading. A record without names never makes `Member::misses` complain, so the names alone can't get an unchanged application refused or make its events wait. No fixture of an earlier release has a renamed member, though.
+The marks are made only when a schema is, and no event of a cluster with one build takes another path.
+
+The new id has two more costs. Such an application's first start on this release counts as a deploy, and so waits for the root shard. And in a cluster that remembers a deploy which was turned back or forced, a build that changes
+nothing but an alias or a member's name in the source is now another build, and needs `--force-schema` like any other. `Build::ids` leaves out only the names, so the same holds once for an application whose
+[integer keys](narrowed-integer-keys.md) have given it a new id.

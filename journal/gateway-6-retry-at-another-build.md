@@ -114,3 +114,6 @@ Where the schema does not show the member, its name is tried as a key only if no
 
 A struct that is derived by hand has no such names, and looks like a plain one: `nor_is_it_if_that_struct_is_derived_by_hand` is expected to fail. To mark the plain ones would change every application's schema id.
 To wait wherever a struct has two addresses would hold up the sessions of ordinary applications for a retry window. Neither was built.
+
+A review, by reading, keeps this. Without names in the source, `to_member` picks the same member as before. Two addresses now give `unavailable` where the first one won, and no call is run that was not before.
+An earlier release's record of an event with swapped names still leads to the wrong address, and counts if the record with the names can't follow the call, as when that gives its `home` by an alias.

@@ -29,14 +29,15 @@ impl Options {
 
     /// The text that a renaming gives for writing.
     pub(crate) fn written(&self, renaming: &str) -> Option<String> {
-        let text = match self.get(renaming)? {
+        // The names for writing and for reading may be given by two options.
+        let text = self.0.iter().filter(|option| option.path().is_ident(renaming)).find_map(|option| match option {
             Meta::List(list) => {
                 let ways = list.parse_args_with(Punctuated::<MetaNameValue, Token![,]>::parse_terminated).ok()?;
-                ways.into_iter().find(|way| way.path.is_ident("serialize"))?.value
+                Some(ways.into_iter().find(|way| way.path.is_ident("serialize"))?.value)
             }
-            other => other.require_name_value().ok()?.value.clone(),
-        };
-        text_of(&text)
+            other => Some(other.require_name_value().ok()?.value.clone()),
+        });
+        text_of(&text?)
     }
 
     /// Whether a renaming gives its names for writing and for reading apart.

@@ -375,6 +375,89 @@ fn an_application_with_other_names_takes_over_what_it_stored_before_schemas_had_
     assert!(build.ids().contains(&recorded.id()));
 }
 
+#[test]
+fn each_member_has_its_own_names_wherever_it_is_and_no_client_sees_them() {
+    #[allow(dead_code)]
+    mod awkward {
+        use std::collections::BTreeMap;
+
+        use loom::prelude::*;
+
+        #[loom::data]
+        #[serde(rename_all = "camelCase")]
+        struct Bag<T> {
+            #[serde(alias = "of_any")]
+            any: serde_json::Value,
+            #[serde(rename = "kind")]
+            r#type: T,
+            #[serde(with = "BTreeMap::<u8, Pet>", alias = "of_pets")]
+            pets: BTreeMap<u8, Pet>,
+            #[cfg(any())]
+            #[serde(alias = "of_absent")]
+            absent: u8,
+            #[serde(rename(deserialize = "read"), alias = "lastOne")]
+            last_one: Option<Box<Pet>>,
+            #[serde(rename(deserialize = "in"), rename(serialize = "out"), alias = "out")]
+            apart: u8,
+            #[serde(flatten)]
+            mood: Option<Mood>,
+        }
+
+        #[loom::data]
+        #[serde(tag = "tag")]
+        enum Pet {
+            Cat {
+                plain: u8,
+            },
+            Dog {
+                #[serde(alias = "of_bones")]
+                bones: u8,
+            },
+        }
+
+        #[loom::data]
+        #[serde(untagged)]
+        enum Mood {
+            Glad {
+                #[serde(alias = "of_joy")]
+                joy: u8,
+            },
+        }
+
+        #[loom::context]
+        pub(super) struct Camp {
+            bags: Map<u32, Bag<bool>>,
+        }
+
+        #[loom::events]
+        impl Camp {
+            #[event]
+            fn fill(&self, bag: Bag<bool>) {
+                self.bags.insert(&0, bag);
+            }
+        }
+    }
+
+    let application = loom::application::<awkward::Camp>();
+    let mut found = json!({});
+    application.stored_schema().kinds[0].each_member(|name, member| {
+        if member.names != Default::default() {
+            found[name] = json!([member.names.source, member.names.written, member.names.aliases]);
+        }
+    });
+    let expected = json!({
+        "any": [null, null, ["of_any"]],
+        "bones": [null, null, ["of_bones"]],
+        "in": ["apart", "out", ["out"]],
+        "joy": [null, null, ["of_joy"]],
+        "kind": ["type", null, []],
+        "pets": [null, null, ["of_pets"]],
+        "read": ["last_one", "lastOne", ["lastOne"]],
+    });
+    assert_eq!(found, expected);
+    assert!(!application.schema().contains("x-loom-names"));
+}
+
 /// No macro of Loom's sees this `Purse`.
 #[test]
 #[should_panic(expected = "features-1")]
