@@ -14,7 +14,7 @@ So did the present rule while it went by momentary events, which dip in a stall 
 
 **Cost.** After a failover, contexts that are still needed elsewhere may go back once, and be lent out again.
 
-**What remains.** An owner whose usual load is over both 55% and that limit does not get all its rooms back. That [has broken P57 on slow machines, with a change that has since been undone](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md#a-second-opinion), and `a_festival_folds_back_at_60_percent_in_an_idle_cluster` is expected to fail.
+**What remains.** An owner whose usual load is over both 55% and that limit does not get all its rooms back. That [has broken P57 on slow machines](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md#a-second-opinion), and `a_festival_folds_back_at_60_percent_in_an_idle_cluster` is expected to fail.
 Of rooms that only made way, and never cooled, the last few may stay away.
 
 These tests also found [balancer-1](balancer-1-stalls-taken-for-load.md).

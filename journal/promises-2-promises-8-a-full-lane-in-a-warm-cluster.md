@@ -105,10 +105,13 @@ By reading, leads can't go to and fro: each early handover needs a lane with two
 
 The outside check of fad80671 had the change. `festival-kill` still broke P40, though by less: the slowest bystander took 799 ms, against 2,769 ms at a5562a9. It also broke P57, and `lose-two` broke P40. Both had held at a5562a9.
 
-That run's moves show how the change does harm. When two nodes were killed for 2 s, a survivor at once shed 47 rooms of the *other* region, 19 of them to the festival's owner. Nearly all stayed away. The owner stopped taking its own rooms back at 66 s,
-presumably because it was too warm with those guests, and its region ended on six nodes. P57 broke in three of the five whole runs with the change, and in none without it.
+That run's moves show a way in which the change may do harm. When two nodes were killed for 2 s, a survivor at once shed 47 rooms of the *other* region, 19 of them to the festival's owner. Nearly all stayed away. The owner stopped taking its own rooms back at 66 s,
+presumably because it was too warm with those guests, and its region ended on six nodes. P57 had then broken in three of the five whole runs with the change, and in none without it.
 
-So it did not restore P40, it broke a promise that had held, and it made moves before any fault that nobody has explained. Its code and its five tests are gone, and the waits are again those of a5562a9.
+So it did not restore P40, it seemed to break a promise that had held, and it made moves before any fault that nobody has explained. Its code and its five tests are gone, and the rules are again those of a5562a9.
 The expected failure for [what remains of cluster-12](cluster-12-promises-3-folding-back.md) is kept, since that does not depend on it.
+
+**The next run weakened that case.** Without the change, at cfa1d5d2, `festival-kill` broke P57 too, and ended on four nodes. Its slowest bystander took 1,028 ms. The judge took 36 µs for each event, the most of any outside check, so a slow machine
+is enough to break P57, and the change's part in that is not established. `lose-two` held, at a load that was 5% lower than at fad80671.
 
 A next attempt could keep only the overrun of 4 s and the early handover, since the needless moves seem to come from the rule about new terms. It should have an owner send guests home before it refuses its own rooms.

@@ -26,5 +26,12 @@ The last batch changes how a handler writes its state, and the outside check of 
 | 82a6175 | 23.8, 23.6, 22.8 | 21.0, 26.1, 19.2 |
 | 52a101c | 23.2, 23.5, 21.8 | 14.1, 16.1, 13.7 |
 
+A later batch watches access rules and counts callers' records and tasks. It was compared in the same way, though 12 other cores were busy, and shows no cost beyond noise. The runner lagged in two of its runs, and in one of the older build's.
+
+| build | CPU for each event, µs | worst p99 of 10 s, ms |
+| --- | --- | --- |
+| a5562a9 | 22.4, 22.5, 23.5 | 12.2, 17.2, 17.7 |
+| cfa1d5d2 | 21.6, 23.8, 23.2 | 11.6, 23.8, 24.8 |
+
 The waits of `scenarios/failures.toml` have not been compared in this way: the runs of both builds were cut off at 200 s, before their reports.
 [The outside check](../docs/promises.md) has single runs of it.
