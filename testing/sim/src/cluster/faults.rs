@@ -8,6 +8,7 @@ use super::machine::Input;
 use super::{Cluster, Happening, Harm, Packet, Weather};
 use crate::dice::{micros, ms};
 use crate::trace::trace;
+use loom_lane::Lane;
 
 pub(super) const USUAL_FLUSH_TIME: Duration = ms(1);
 
@@ -40,6 +41,14 @@ impl Cluster {
             self.machines[node].disk.borrow_mut().interrupt(&mut self.random);
             self.break_links(node);
         }
+    }
+
+    /// Like [`Self::kill`], but returns the node's lanes, for a test that weighs them.
+    pub fn kill_and_keep_lanes(&mut self, node: usize) -> Vec<Lane> {
+        let cores = self.machines[node].process.iter_mut().flat_map(|process| process.lanes.drain(..));
+        let lanes = cores.map(|core| core.lane).collect();
+        self.kill(node);
+        lanes
     }
 
     /// Like [`Self::kill`], but nobody is told, and the rollback guard is lost.
@@ -126,7 +135,7 @@ impl Cluster {
     /// Cuts the node off from all others in both directions, or reconnects it.
     pub fn set_isolated(&mut self, node: usize, is_isolated: bool) {
         trace!("n{node} is {}", if is_isolated { "cut off" } else { "reconnected" });
-        for other in 0..super::MAX_NODES {
+        for other in 0..super::NETWORK_SIZE {
             self.set_cut(node, other, is_isolated);
             self.set_cut(other, node, is_isolated);
         }

@@ -40,7 +40,10 @@ use self::schedule::Schedule;
 use self::sockets::FromClient;
 use crate::dice::{Dice, micros, ms};
 
+/// No seed has more nodes than this.
 pub(crate) const MAX_NODES: usize = 12;
+/// A script may have more.
+const NETWORK_SIZE: usize = 100;
 /// A lane that asks for this many turns in a row, with no input and no sleep, would burn a real core.
 const MAX_SPINS: u32 = 5_000;
 const DISK_RETRY_INTERVAL: Duration = ms(250);
@@ -105,7 +108,7 @@ impl Cluster {
         Self {
             schedule: Schedule::new(),
             machines: Vec::new(),
-            network: Network { latency, ..Network::default() },
+            network: Network::new(latency),
             leaderships: HashMap::default(),
             salvaged: Vec::new(),
             audits: HashMap::default(),
@@ -131,7 +134,7 @@ impl Cluster {
     /// Starts a node on a new machine, and returns its index.
     pub fn add_node(&mut self, lanes: usize) -> usize {
         let node = self.machines.len();
-        assert!(node < MAX_NODES, "the simulated network has no room for another node");
+        assert!(node < NETWORK_SIZE, "the simulated network has no room for another node");
         let name = node_name(node);
         let identity = Identity {
             client_address: format!("{name}:7700"),

@@ -7,7 +7,7 @@ use loom_units::{LaneKey, Moment, NodeId};
 
 use super::filters::Filters;
 use super::machine::Input;
-use super::{Cluster, Happening, MAX_NODES, Notice};
+use super::{Cluster, Happening, NETWORK_SIZE, Notice};
 use crate::dice::{Dice, micros, ms};
 
 /// A node's dials to a closed port are at least this far apart.
@@ -64,7 +64,7 @@ pub(crate) struct Network {
     /// The packets that found no room there.
     pub(super) overflows: u64,
     /// By sender, then receiver.
-    pub(crate) routes: [[Route; MAX_NODES]; MAX_NODES],
+    pub(crate) routes: Vec<Vec<Route>>,
     /// A script's choice of packets, and those that it has kept back or recorded.
     pub(crate) filters: Filters,
     pub(crate) held: Vec<Packet>,
@@ -80,6 +80,12 @@ pub(crate) struct Route {
     next_dial: Moment,
     /// When all that waits at the bottleneck will have left.
     drained_at: Moment,
+}
+
+impl Network {
+    pub(super) fn new(latency: Duration) -> Self {
+        Self { latency, routes: vec![vec![Route::default(); NETWORK_SIZE]; NETWORK_SIZE], ..Self::default() }
+    }
 }
 
 impl Cluster {
