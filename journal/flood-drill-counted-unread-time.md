@@ -29,3 +29,12 @@ In the outside check of 82a6175 no answer was late, and the longest wait was 7.2
 The flood turned away 368 calls of six other manners and none of theirs, and only one call was sent behind a refusal. Its 2.5 s of open work, sized from a short timing, stood in the queue for 2.3 s at p50, which is
 under the 3 s at which calls are declined. So whether a given manner is refused seems to be left to chance. The drill was not run again, and has not been mended.
 It was run once more at 52a101c, unchanged, and held in all 302,270 cases.
+
+## A surge after the flood
+At f931de4a the drill fell short in the same way again: 1,203 calls of seven other manners were turned away, and no heedful one. The drill was wrong, since nothing promises that a given client is refused.
+
+The flood, its kill and all its checks are unchanged. It is now followed by a *surge* of 5 s, in which heedful and pushy clients keep 8 s of work open, so that both are sure to be refused. The surge is held to all
+that `a_home_is_drowned` is held to. The flood itself must still turn some call away. What is no longer demanded is that a heedful client's refusal falls within the flood and not the surge.
+
+Both drills were then run once, on a machine with twice as many busy threads as cores. Each surge turned away over 2,500 heedful calls. **Both floods broke the bound on waits,** with 12.3 and 10.03 s, before their surges began.
+They were served at half the rate by which they had been sized, so they had about 5 s of work open, and those runs say nothing of a quiet machine.
