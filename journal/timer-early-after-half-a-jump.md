@@ -34,4 +34,21 @@ The rest was by reading, and found only the lateness under Cost:
 - No timer is put off for ever. A correction never sets it beyond the end of that wait, and the one that sets it there is the last.
 - None spins. Each correction waits for all that is left, and both clocks run on with the monotonic one between readings.
 
-That lateness is the known issue timer-late. `a_timer_is_late_by_no_more_than_its_delay_if_the_later_clock_of_two_is_wrong_and_steps_back` is expected to fail.
+## timer-late
+That lateness was the known issue timer-late: a timer of 20 s fired after 50 s.
+
+The wall clocks can't tell which of them has jumped, but a leader also has its monotonic clock. A timer was set before it first came due. So once its whole delay has passed since then, it can't be early.
+The leader notes that moment in memory (`Timers::note_due`), and no correction puts the timer off beyond it. The note is for one wait, so a timer that is set anew starts afresh.
+It only shortens corrections, and those are needed only if the later clock is right. Such a clock never gives two waits the same start at different times.
+
+`a_timer_is_late_by_no_more_than_its_delay_if_the_later_clock_of_two_is_wrong_and_steps_back` was the expected failure, and was seen to fail without the fix. It now has five cases, and also demands that the timer is not early.
+`a_timer_that_is_set_anew_after_it_was_put_off_waits_its_whole_delay` is for the note, and passes without the fix too.
+
+The cost is one note in memory for each timer that comes due with such a wait. No format has changed. A timer that moves away leaves its note until the term ends.
+
+### What remains, and why
+The note goes with its leader, and the next one counts anew. In the test's run the clocks show 0 and 30 s when the timer is set, and the later then loses 20 s. A new leader that starts 25 s later reads 25 and 35 s.
+It would read the same 5 s after the timer was set, if the later clock were right and the earlier had jumped by 20 s. Then the timer must not fire yet. To store what a leader has seen would not close that gap,
+since it may fail before it has stored anything. `such_a_timer_is_no_later_if_both_nodes_restart_meanwhile` is expected to fail.
+
+Each period of a repeating timer is a wait of its own. So each may be put off by up to a period, until the timer has fallen behind by as much as it did before this fix.

@@ -52,6 +52,10 @@ fn default_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(f
     Ok(T::deserialize(from).unwrap_or_default())
 }
 
+fn has_begun(wait: &Range<u64>, ms: u64) -> bool {
+    ms.saturating_add(SLIGHT_MS) >= wait.start
+}
+
 impl Timer {
     /// Makes it due `wait_ms` after the event, whichever clock is right.
     pub(crate) fn wait(&mut self, event: &EventFacts, wait_ms: u64) {
@@ -65,20 +69,27 @@ impl Timer {
     }
 
     /// Whether it has come due at this event only because the clock that it was set by was behind. If so, it is
-    /// corrected.
-    pub(crate) fn correct(&mut self, event: &EventFacts) -> bool {
+    /// corrected. Whatever the clocks say, at least `waited_ms` of its wait have passed.
+    pub(crate) fn correct(&mut self, event: &EventFacts, waited_ms: u64) -> bool {
         let Some(wait) = self.by_later_clock.clone() else { return false };
-        let has_begun = |ms: u64| ms.saturating_add(SLIGHT_MS) >= wait.start;
+        let has_begun = |ms: u64| has_begun(&wait, ms);
         let later = event.time_ms.saturating_add(event.maybe_later_ms);
-        if has_begun(event.time_ms) {
-            (self.due, self.by_later_clock) = (wait.end, None);
+        let left_ms = if has_begun(event.time_ms) {
+            wait.end.saturating_sub(event.time_ms)
         } else if has_begun(later) && later < wait.end {
             // The earlier clock has jumped, but is still behind. By the other, this much of the wait is left.
-            self.due = event.time_ms.saturating_add(wait.end - later);
+            wait.end - later
         } else {
             return false;
+        };
+        let most_left_ms = wait.end.saturating_sub(wait.start).saturating_sub(waited_ms);
+        if has_begun(event.time_ms) && left_ms <= most_left_ms {
+            (self.due, self.by_later_clock) = (wait.end, None);
+            return true;
         }
-        true
+        // If nothing is left, the next period counts from now.
+        self.due = event.time_ms.saturating_add(left_ms.min(most_left_ms));
+        most_left_ms > 0
     }
 
     /// How many periods it skips if it fires at `reached_ms`. That must be a time which has certainly been reached, or a
@@ -86,7 +97,8 @@ impl Timer {
     /// passed by the later clock, which shows `later_ms`, since the earlier one may have jumped.
     pub(crate) fn missed_periods(&self, reached_ms: u64, later_ms: u64) -> u64 {
         let Some(every) = self.every.filter(|_| !self.never_skips) else { return 0 };
-        let by_later_clock = self.by_later_clock.as_ref().and_then(|wait| later_ms.checked_sub(wait.end));
+        let wait = self.by_later_clock.as_ref().filter(|wait| has_begun(wait, later_ms));
+        let by_later_clock = wait.map(|wait| later_ms.saturating_sub(wait.end));
         reached_ms.saturating_sub(self.due).min(by_later_clock.unwrap_or(u64::MAX)) / every.max(1)
     }
 
@@ -201,6 +213,8 @@ pub(crate) struct Timers {
     /// How many more entries may be acted on. Only a standalone world limits that, to put all shards' timers in one order.
     allowed: usize,
     postponed: Postponed<TimerEntry>,
+    /// For the timers that have a [wait by a later clock](Timer::by_later_clock): that wait, and when it first came due here.
+    first_due: BTreeMap<(Path, String), (Range<u64>, Moment)>,
 }
 
 impl Timers {
@@ -213,6 +227,7 @@ impl Timers {
             horizon: 0,
             allowed: usize::MAX,
             postponed: Postponed::default(),
+            first_due: BTreeMap::new(),
         };
         timers.list_buckets(state, 0)?;
         Ok(timers)
@@ -262,6 +277,10 @@ impl Timers {
         if let Some(entry) = old.and_then(|timer| TimerEntry::of_timer(path, name, timer)) {
             entry.erase(log);
             self.near.remove(&entry);
+            let has_wait = |timer| decode::<Timer>(timer).is_ok_and(|timer| timer.by_later_clock.is_some());
+            if !self.first_due.is_empty() && !new.is_some_and(has_wait) {
+                self.first_due.remove(&(entry.path, entry.name));
+            }
         }
         if let Some(entry) = new.and_then(|timer| TimerEntry::of_timer(path, name, timer)) {
             self.add(entry, log);
@@ -316,6 +335,16 @@ impl Timers {
         self.allowed -= 1;
         let entry = self.near.pop_first()?;
         Some(if entry.due == 0 { Due::FollowUps(entry.path) } else { Due::Timer(entry) })
+    }
+
+    /// Notes that a timer has come due. Returns for how long the monotonic clock has seen it wait by a later clock.
+    pub(crate) fn note_due(&mut self, now: Moment, entry: &TimerEntry, timer: &Timer) -> u64 {
+        let Some(wait) = &timer.by_later_clock else { return 0 };
+        let first = self.first_due.entry((entry.path.clone(), entry.name.clone())).or_insert((wait.clone(), now));
+        if first.0 != *wait {
+            *first = (wait.clone(), now);
+        }
+        (now - first.1).as_millis() as u64
     }
 
     /// This build can't run the timer's method. The timer has not been spent.

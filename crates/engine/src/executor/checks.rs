@@ -58,6 +58,7 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
                 let later_ms = job.facts.time_ms.saturating_add(job.facts.maybe_later_ms);
                 job.facts.missed_periods = timer.missed_periods(earliest_ms.min(job.facts.time_ms), later_ms);
             }
+            job.history.timer_waited_ms = parts.background.timers.note_due(parts.core.now.moment, entry, &timer);
             job.method = timer.method.into();
             job.args = timer.args;
         }

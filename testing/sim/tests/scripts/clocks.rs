@@ -261,17 +261,61 @@ fn nor_does_a_repeating_timer_that_is_overdue_count_such_a_jump_as_missed_period
     Ok(())
 }
 
-/// It is still open: the readings are just those of the earlier clock jumping forward, after which the timer must wait.
+/// Two nodes start with clocks that are 30 s apart, and a timer of 20 s is set. Then the later clock steps back to this error.
+fn town_whose_later_clock_steps_back(node: usize, skew_ms: i64) -> Result<Town, Violation> {
+    let mut town = town_of(3, 1, 1)?;
+    (0..2).for_each(|node| town.cluster.kill(node));
+    town.cluster.skew_clock(node, 30_000);
+    (0..2).for_each(|node| town.cluster.start(node));
+    town.run_for(ms(8000))?;
+    result(&mut town, NORTH, "arm", json!({"method": "meanwhile", "ms": 20_000}))?;
+    town.cluster.skew_clock(node, skew_ms);
+    Ok(town)
+}
+
+#[test]
+fn a_timer_is_late_by_no_more_than_its_delay_if_the_later_clock_of_two_is_wrong_and_steps_back() -> Verdict {
+    for (node, skew_ms) in [(1, 10_000), (1, 15_000), (1, 25_000), (1, 0), (0, 10_000)] {
+        let mut town = town_whose_later_clock_steps_back(node, skew_ms)?;
+        town.run_for(ms(19_000))?;
+        assert_eq!(diary(&mut town, NORTH)?, json!([]), "n{node} is off by {skew_ms}");
+        town.run_for(ms(23_000))?;
+        assert_eq!(diary(&mut town, NORTH)?, json!(["meanwhile"]), "n{node} is off by {skew_ms}");
+    }
+    Ok(())
+}
+
+/// What a leader has seen of one wait says nothing of the next, nor does a jump of the time count as waiting.
+#[test]
+fn a_timer_that_is_set_anew_after_it_was_put_off_waits_its_whole_delay() -> Verdict {
+    for node in 0..2 {
+        let mut town = town_of(3, 1, 1)?;
+        (0..2).for_each(|node| town.cluster.kill(node));
+        town.cluster.skew_clock(node, -DAY_MS);
+        (0..2).for_each(|node| town.cluster.start(node));
+        town.run_for(ms(8000))?;
+        for skews_ms in [[-7_200_000, -3_600_000], [-60_000, 0]] {
+            result(&mut town, NORTH, "arm", json!({"method": "meanwhile", "ms": 20_000}))?;
+            for skew_ms in skews_ms {
+                town.cluster.skew_clock(node, skew_ms);
+                town.run_for(ms(9500))?;
+            }
+            assert_eq!(diary(&mut town, NORTH)?, json!([]), "n{node} is behind");
+        }
+        town.run_for(ms(2000))?;
+        assert_eq!(diary(&mut town, NORTH)?, json!(["meanwhile"]), "n{node} is behind");
+    }
+    Ok(())
+}
+
+/// It is still open: a new leader sees only the readings, which are also those of an earlier clock that has jumped forward.
 #[test]
 #[should_panic(expected = "timer-late")]
-fn a_timer_is_late_by_no_more_than_its_delay_if_the_later_clock_of_two_is_wrong_and_steps_back() {
-    let mut town = town_of(3, 1, 1).unwrap();
+fn such_a_timer_is_no_later_if_both_nodes_restart_meanwhile() {
+    let mut town = town_whose_later_clock_steps_back(1, 10_000).unwrap();
+    town.run_for(ms(25_000)).unwrap();
     (0..2).for_each(|node| town.cluster.kill(node));
-    town.cluster.skew_clock(1, 30_000);
     (0..2).for_each(|node| town.cluster.start(node));
-    town.run_for(ms(8000)).unwrap();
-    result(&mut town, NORTH, "arm", json!({"method": "meanwhile", "ms": 20_000})).unwrap();
-    town.cluster.skew_clock(1, 10_000);
-    town.run_for(ms(43_000)).unwrap();
+    town.run_for(ms(18_000)).unwrap();
     assert_eq!(diary(&mut town, NORTH).unwrap(), json!(["meanwhile"]), "timer-late");
 }
