@@ -38,7 +38,7 @@ and `engine_destructor` its result.
 
 ## What remains
 - A kill that comes before the watchdog has seen the memory run low can't be told from any other kill. `a_handler_that_gets_its_node_killed_at_once_does_so_only_once` is expected to fail.
-- Threads and Tokio tasks that the application spawns are not watched. Access rules and a view's code are watched only for aborts.
+- Threads and Tokio tasks that the application spawns are not watched. `a_handler_whose_own_thread_aborts_ends_its_node_only_once` is expected to fail.
 - A quarantine is for one call. To quarantine a method for all its contexts would let one player's input stop everybody's ticks.
 - A node that joins or is started anew knows of no ban, and stops once if it gets to run the culprit.
 - A destructor still aborts if it panics on a made-up value, if its result's type refuses one, or if it fails in a way that is not a total, as with too long a key. That stops one node, by the first fix.
@@ -95,3 +95,20 @@ but makes the nodes hash each timer, follow-up and rendered value from then on.
 
 The new form of `an_access_rule_that_overflows_its_stack_ends_its_node_only_once` is stricter than the old. Two tests could fail on a busy machine, where a view may first be `unavailable`, and the call that sets a timer may be
 `expired` when its node is back. They now allow that, and count the stops as before.
+
+## Rules and views that never return
+Such code stopped its lane for good, and nothing was blamed. So one player could stop a lane at every node.
+
+A lane now shows the watchdog which rule or value it is in (`CodeProbe`). That is a pointer under a lock, so nothing is copied or hashed until the limit is reached. The time is charged as a handler's is, and the lane is vouched for
+meanwhile. At the limit the code is poisoned for that input, and the node restarts itself. A value is banned at its second stop, as a timer is.
+
+- **The limit grows with the input,** by one handler limit for each MiB. The run includes Loom's own decoding and encoding, and a large value that was shown slowly must not begin to stop nodes.
+- **A call gets `unavailable`, and not `forbidden`.** A rule that is only slow may have admitted an earlier copy, which was applied. The reason travels as the complement of the fingerprint, so no message has changed.
+
+**Tests.** `an_access_rule_that_never_returns_stops_only_one_node` and `a_view_whose_code_never_returns_stops_only_one_node_and_is_shown_once_the_value_is_gone`. Both were seen to fail with the watchdog's look at such code turned off.
+
+**Cost.** Each rule and each shown value takes an uncontended lock twice. That was not measured. A rule that takes longer than the limit used to work, and now restarts its node. The client's later calls wait behind a poisoned one until it expires.
+
+**What remains.** A rule is not suspected before it is poisoned, so a client that is quick can reach several nodes within the limit. Each of them restarts once. Endless code at a value of over 15 MiB outlasts the vouching, and can reach the next leader.
+
+A thread that the application has spawned carries no sign of the call that spawned it, and may outlive that call. To blame whatever runs when it aborts would reject good calls, and spare the bad one. A kill for want of memory leaves no sign at all.

@@ -4,6 +4,8 @@
 //! thread that is at fault. If that thread is in a handler, a try of a task or other [`Code`], the signal's handler notes this and
 //! sleeps. The watchdog then poisons the culprit and restarts the node. Nothing is inferred from the end of a process, so
 //! a kill or a loss of power blames no call. Nor does a SIGABRT from outside.
+//!
+//! A [`CodeProbe`] also shows the watchdog such code while it runs, in case it never returns.
 
 #![expect(unsafe_code, reason = "no library lets a signal's handler have a stack of its own and hold its thread")]
 
@@ -17,6 +19,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use loom_engine::HandlerProbe;
+use parking_lot::Mutex;
 
 /// For each thread that runs the application's code. Handlers call each other down the tree, and a task must be able to decode
 /// whatever a handler could. Only what is touched takes memory.
@@ -31,7 +34,7 @@ static ABORTED_TASK: AtomicU64 = AtomicU64::new(0);
 
 static HAS_OVERFLOWED: AtomicBool = AtomicBool::new(false);
 
-static ABORTED_CODE: OnceLock<AbortedCode> = OnceLock::new();
+static ABORTED_CODE: OnceLock<FaultyCode> = OnceLock::new();
 
 /// A run of an access rule, or of a view's code for one cell.
 pub(crate) struct Code<'a> {
@@ -47,15 +50,15 @@ impl Code<'_> {
     }
 }
 
-/// What the signal's handler has noted of a [`Code`].
-pub(crate) struct AbortedCode {
+/// What has been noted of a [`Code`] that has aborted, or does not return.
+pub(crate) struct FaultyCode {
     pub(crate) fingerprint: u64,
     pub(crate) is_view: bool,
     /// Cut off, or filled up with spaces.
     name: [u8; 64],
 }
 
-impl AbortedCode {
+impl FaultyCode {
     fn of(code: &Code<'_>) -> Self {
         let name = std::array::from_fn(|at| code.name.as_bytes().get(at).copied().unwrap_or(b' '));
         Self { fingerprint: code.fingerprint(), is_view: code.is_view, name }
@@ -63,6 +66,43 @@ impl AbortedCode {
 
     pub(crate) fn name(&self) -> String {
         String::from_utf8_lossy(self.name.trim_ascii_end()).into()
+    }
+}
+
+/// Shows another thread which [`Code`] a lane is in.
+#[derive(Default)]
+pub(crate) struct CodeProbe(Mutex<ShownCode>);
+
+#[derive(Default)]
+struct ShownCode {
+    run: u64,
+    code: Option<*const Code<'static>>,
+}
+
+// SAFETY: a `Code` is `Sync`, and the pointer is only read through.
+unsafe impl Send for ShownCode {}
+
+impl CodeProbe {
+    /// The run that is under way, if any: a number that differs from one to the next, and the size of its input.
+    pub(crate) fn look(&self) -> Option<(u64, usize)> {
+        self.read(|run, code| (run, code.input.iter().map(|part| part.len()).sum()))
+    }
+
+    /// The code of this run, unless the run has ended.
+    pub(crate) fn culprit(&self, run: u64) -> Option<FaultyCode> {
+        self.read(|its, code| (its == run).then(|| FaultyCode::of(code)))?
+    }
+
+    fn read<R>(&self, read: impl FnOnce(u64, &Code<'_>) -> R) -> Option<R> {
+        let shown = self.0.lock();
+        // SAFETY: `watch_code` borrows it until it has taken the pointer away, for which it needs this lock.
+        shown.code.map(|code| read(shown.run, unsafe { &*code }))
+    }
+
+    #[inline]
+    fn show(&self, code: Option<*const Code<'static>>) {
+        let mut shown = self.0.lock();
+        *shown = ShownCode { run: shown.run + 1, code };
     }
 }
 
@@ -79,6 +119,7 @@ enum Work {
 thread_local! {
     // It has no destructor, so a signal's handler can read it.
     static WORK: Cell<Work> = const { Cell::new(Work::Nothing) };
+    static CODE_PROBE: Cell<Option<&'static CodeProbe>> = const { Cell::new(None) };
     static SIGNAL_STACK: SignalStack = SignalStack::install();
 }
 
@@ -94,8 +135,10 @@ pub(crate) fn catch() {
 }
 
 /// Says that the calling thread runs handlers for as long as the process lasts, and where to see whether it is in one.
-pub(crate) fn watch_handlers(probe: Arc<HandlerProbe>) {
+pub(crate) fn watch_handlers(probe: Arc<HandlerProbe>, code_probe: Arc<CodeProbe>) {
     SIGNAL_STACK.with(|_| ());
+    let code_probe: &'static Arc<CodeProbe> = Box::leak(Box::new(code_probe));
+    CODE_PROBE.set(Some(code_probe));
     let probe: &'static Arc<HandlerProbe> = Box::leak(Box::new(probe));
     WORK.set(Work::Handlers(probe));
 }
@@ -109,7 +152,17 @@ pub(crate) fn watch_task<R>(fingerprint: u64, part: impl FnOnce() -> R) -> R {
 /// Runs `code` on a thread that [runs handlers](watch_handlers).
 #[inline]
 pub(crate) fn watch_code<R>(code: &Code<'_>, run: impl FnOnce() -> R) -> R {
-    watch(Work::Code(std::ptr::from_ref(code).cast()), run)
+    struct Hide(&'static CodeProbe);
+
+    impl Drop for Hide {
+        fn drop(&mut self) {
+            self.0.show(None);
+        }
+    }
+
+    let code = std::ptr::from_ref(code).cast();
+    let _shown = CODE_PROBE.get().inspect(|probe| probe.show(Some(code))).map(Hide);
+    watch(Work::Code(code), run)
 }
 
 #[inline]
@@ -126,7 +179,7 @@ fn watch<R>(work: Work, part: impl FnOnce() -> R) -> R {
     part()
 }
 
-pub(crate) fn aborted_code() -> Option<&'static AbortedCode> {
+pub(crate) fn aborted_code() -> Option<&'static FaultyCode> {
     ABORTED_CODE.get()
 }
 
@@ -163,7 +216,7 @@ extern "C" fn hold(_signal: c_int, info: *mut libc::siginfo_t, _context: *mut c_
         }
         Work::Code(code) if is_own => {
             // SAFETY: `watch_code` borrows it for as long as the pointer is there, further down this thread's stack.
-            ABORTED_CODE.get_or_init(|| AbortedCode::of(unsafe { &*code }));
+            ABORTED_CODE.get_or_init(|| FaultyCode::of(unsafe { &*code }));
             true
         }
         _ => false,

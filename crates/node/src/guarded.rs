@@ -2,7 +2,10 @@
 //!
 //! Such code that [aborts](crate::aborts) is poisoned for that input. A rule then forbids, as if it had panicked. A cell counts as
 //! unreadable, so its view is not shown: to hide the cell would be a wrong answer if it was blamed wrongly.
+//!
+//! So is code that never returns. But such a rule may only be slow, and may have admitted an earlier copy of the call, so the call is `unavailable`.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use loom_engine::{Application, Failure, GroupsOfCell, Placement, Scope, TaskSpec, Undelivered, ViewShape, Views};
@@ -16,6 +19,18 @@ pub(crate) struct Guarded {
     inner: Arc<dyn Application>,
     views: Arc<Views>,
     quarantines: Arc<Quarantines>,
+}
+
+/// Why a rule is poisoned.
+#[derive(PartialEq)]
+enum Fault {
+    Aborted,
+    NeverReturned,
+}
+
+/// What is poisoned if the rule with this fingerprint never returns. A quarantine has no other way to tell its reason.
+pub(crate) fn of_endless_rule(fingerprint: u64) -> u64 {
+    !fingerprint
 }
 
 impl Guarded {
@@ -41,10 +56,24 @@ impl Guarded {
 
     /// Runs an access rule, unless it is poisoned.
     #[inline]
-    fn ask<R>(&self, name: &str, caller: &Caller, to: &Path, args: &[u8], rule: impl FnOnce() -> R) -> Option<R> {
+    fn ask<R>(
+        &self,
+        name: &str,
+        caller: &Caller,
+        to: &Path,
+        args: &[u8],
+        rule: impl FnOnce() -> R,
+    ) -> Result<R, Fault> {
         let input = [&[caller.role as u8], caller.subject.as_bytes(), to.as_str().as_bytes(), args];
         let code = Code { is_view: false, name, input };
-        (!self.quarantines.is_poisoned(|| code.fingerprint())).then(|| aborts::watch_code(&code, rule))
+        let fingerprint = LazyCell::new(|| code.fingerprint());
+        if self.quarantines.is_poisoned(|| *fingerprint) {
+            Err(Fault::Aborted)
+        } else if self.quarantines.is_poisoned(|| of_endless_rule(*fingerprint)) {
+            Err(Fault::NeverReturned)
+        } else {
+            Ok(aborts::watch_code(&code, rule))
+        }
     }
 }
 
@@ -65,8 +94,13 @@ fn read<R>(
 #[deny(clippy::missing_trait_methods, reason = "a default would stand in for the application's own method")]
 impl Application for Guarded {
     fn admit(&self, caller: &Caller, to: &Path, event: &str, args: &Payload) -> Result<Option<Path>, CallError> {
-        self.ask(event, caller, to, &args.bytes, || self.inner.admit(caller, to, event, args)).unwrap_or_else(|| {
-            Err(CallError::new(ErrorCode::Forbidden, "the event's access rule aborted at this call"))
+        self.ask(event, caller, to, &args.bytes, || self.inner.admit(caller, to, event, args)).unwrap_or_else(|fault| {
+            Err(match fault {
+                Fault::Aborted => CallError::new(ErrorCode::Forbidden, "the event's access rule aborted at this call"),
+                Fault::NeverReturned => {
+                    CallError::new(ErrorCode::Unavailable, "the event's access rule never returned at this call")
+                }
+            })
         })
     }
 
@@ -75,11 +109,11 @@ impl Application for Guarded {
     }
 
     fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
-        self.ask("a subscription", caller, context, &[], || self.inner.may_subscribe(caller, context)) == Some(true)
+        self.ask("a subscription", caller, context, &[], || self.inner.may_subscribe(caller, context)) == Ok(true)
     }
 
     fn may_mirror(&self, caller: &Caller, context: &Path) -> bool {
-        self.ask("a mirror", caller, context, &[], || self.inner.may_mirror(caller, context)) == Some(true)
+        self.ask("a mirror", caller, context, &[], || self.inner.may_mirror(caller, context)) == Ok(true)
     }
 
     fn views(&self) -> Arc<Views> {

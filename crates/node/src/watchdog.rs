@@ -10,6 +10,8 @@
 //! leader: first as suspected, which they put off, and then as poisoned, which they reject. A thread can't be killed,
 //! so the process then starts itself again. A handler or a task that [aborts](crate::aborts) is poisoned at once, and so is
 //! a handler that is about to use up the memory, since the kill that would follow can't be told from any other.
+//! An access rule and a view's code have that limit too, and as much again for each MiB of their input.
+//! They are never suspected, and their lane is vouched for until then.
 //!
 //! Only the time that a handler spends computing or asleep counts against it. Time in which it waits for a page, or in
 //! which its thread is paused, swapped out or kept from its core, does not.
@@ -25,7 +27,7 @@ use loom_units::Moment;
 use crate::kernel::{MachineSample, ThreadProbe, ThreadState};
 use crate::memory_limit::Usage;
 use crate::node::{LaneHandle, Node, Notice};
-use crate::{aborts, clock, memory_limit, peers, poisoned, quarantines};
+use crate::{aborts, clock, guarded, memory_limit, peers, poisoned, quarantines};
 
 /// How often the lanes are looked at: usually, and while one is in a handler or a long turn.
 const IDLE_POLL: Duration = Duration::from_millis(125);
@@ -137,6 +139,7 @@ impl WatchedRun {
 /// Runs for as long as the process. Since it wakes often anyway, it also samples the node's history.
 pub(crate) fn run(node: &Arc<Node>) -> ! {
     let mut runs: Vec<Option<WatchedRun>> = node.lanes.iter().map(|_| None).collect();
+    let mut code_runs: Vec<Option<WatchedRun>> = node.lanes.iter().map(|_| None).collect();
     let mut turns: Vec<Option<WatchedTurn>> = node.lanes.iter().map(|_| None).collect();
     let mut next_sample = clock::moment();
     loop {
@@ -149,7 +152,7 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
             node.machine.lock().add(sample);
             keep_a_spare_thread(node);
         }
-        let is_watching = runs.iter().any(Option::is_some) || turns.iter().any(Option::is_some);
+        let is_watching = runs.iter().chain(&code_runs).any(Option::is_some) || turns.iter().any(Option::is_some);
         std::thread::sleep(if is_watching { BUSY_POLL } else { IDLE_POLL });
         look_for_aborts(node);
         for (index, watched) in turns.iter_mut().enumerate() {
@@ -157,6 +160,9 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
         }
         for (lane, watched) in node.lanes.iter().zip(&mut runs) {
             *watched = watch(node, lane, watched.take());
+        }
+        for (lane, watched) in node.lanes.iter().zip(&mut code_runs) {
+            *watched = watch_code(node, lane, watched.take());
         }
         look_for_shortage(node, &runs);
     }
@@ -232,7 +238,9 @@ fn watch_turn(node: &Arc<Node>, index: usize, watched: Option<WatchedTurn>) -> O
     let Some(mut watched) = watched.filter(|watched| watched.began == began) else {
         return Some(WatchedTurn::new(began, thread));
     };
-    if watched.observe(now, lane.probe.look(), thread, node.config.handler_limit) {
+    let run =
+        lane.probe.look().or_else(|| lane.code_probe.look().map(|(run, _)| ProbeSample { run, is_loading: false }));
+    if watched.observe(now, run, thread, node.config.handler_limit) {
         node.acceptor.spawn(peers::vouch(node.clone(), index));
     }
     Some(watched)
@@ -255,6 +263,35 @@ fn watch(node: &Arc<Node>, lane: &LaneHandle, watched: Option<WatchedRun>) -> Op
         None => {}
     }
     Some(watched)
+}
+
+/// The same for the access rule or the view's code that it is in.
+fn watch_code(node: &Arc<Node>, lane: &LaneHandle, watched: Option<WatchedRun>) -> Option<WatchedRun> {
+    let (run, input_bytes) = lane.code_probe.look()?;
+    let thread = lane.thread.get().and_then(ThreadProbe::read);
+    let Some(mut watched) = watched.filter(|watched| watched.run == run) else {
+        return Some(WatchedRun::new(run, thread));
+    };
+    // Loom's own decoding and encoding are part of the run, and a value can be very large.
+    let limit = node.config.handler_limit.saturating_mul(1 + (input_bytes >> 20) as u32);
+    if watched.observe(false, thread, limit) != Some(Quarantine::Poisoned) {
+        return Some(watched);
+    }
+    let code = lane.code_probe.culprit(run)?;
+    let (fingerprint, why, what) = if code.is_view {
+        (code.fingerprint, "a view's code never returned", "views that have that value")
+    } else {
+        (guarded::of_endless_rule(code.fingerprint), "an access rule never returned", "what was asked")
+    };
+    poison(node, fingerprint, code.is_view && is_back(node, fingerprint), move || {
+        tracing::error!(
+            of = code.name(),
+            "{why}, and the node restarts itself: {what} will be refused. Fix the code, or raise \
+             --handler-limit-ms if it is only slow"
+        );
+    });
+    restart_or_halt(node, why);
+    None
 }
 
 /// This node's own lanes are not told. A handler that is only slow may have to be run again to finish its event.

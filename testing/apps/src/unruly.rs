@@ -15,13 +15,20 @@ pub struct Yard {
     noise: Outputs<String>,
     vaults: Children<Vault>,
     visits: Counter,
-    #[visible(to = |levels: &u64| [loom::Group::of(recurse(*levels))])]
+    #[visible(to = |levels: &u64| [loom::Group::of(read_sign(*levels))])]
     signs: Map<u32, u64>,
 }
 
 fn recurse(levels: u64) -> u64 {
     let frame = std::hint::black_box([levels; 32]);
     if levels == 0 { 0 } else { std::hint::black_box(recurse(levels - 1)) ^ frame[7] }
+}
+
+fn read_sign(levels: u64) -> u64 {
+    while std::hint::black_box(levels) == u64::MAX {
+        std::thread::park();
+    }
+    recurse(levels)
 }
 
 fn take_memory(mib: u32) -> Vec<Vec<u8>> {
@@ -219,7 +226,7 @@ impl Yard {
         cx.timer("hang").after(std::time::Duration::from_secs(1)).hang();
     }
 
-    /// Puts up a sign whose view recurses so deep.
+    /// Puts up a sign whose view recurses so deep, or sleeps for ever at the largest number.
     #[event]
     fn put_up_sign(&self, levels: u64) {
         self.signs.insert(&1, levels);
@@ -242,6 +249,12 @@ impl Yard {
     #[event]
     fn perish(&self) {
         let _never_ends = std::process::Command::new("sh").args(["-c", "kill -KILL $PPID"]).status();
+    }
+
+    /// Waits for a thread of its own, which aborts.
+    #[event]
+    fn abort_elsewhere(&self) {
+        let _never_ends = std::thread::spawn(|| std::process::abort()).join();
     }
 
     /// Counts, also as a visit, and then asks for so much memory.

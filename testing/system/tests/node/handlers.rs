@@ -189,6 +189,14 @@ fn a_handler_that_gets_its_node_killed_at_once_does_so_only_once() {
     assert!(!ends_its_node_twice(Fixture::insecure(1), connect, "perish", json!({})), "features-7: it was run again");
 }
 
+#[test]
+#[should_panic(expected = "features-7")]
+fn a_handler_whose_own_thread_aborts_ends_its_node_only_once() {
+    let connect = |fixture: &Fixture| fixture.socket(0, "c");
+    let is_run_again = ends_its_node_twice(Fixture::insecure(1), connect, "abort_elsewhere", json!({}));
+    assert!(!is_run_again, "features-7: it was run again");
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_handler_that_is_using_up_the_memory_is_named_and_stops_only_one_node() {
@@ -244,6 +252,29 @@ fn an_access_rule_that_overflows_its_stack_ends_its_node_only_once() {
         }
         assert_eq!(lines_with(&fixture, OVERFLOW), 1);
         assert_eq!(fixture.player("mallory").call("petition", json!({"levels": 0}))["ok"], 0);
+    }
+}
+
+/// The rule may only have been slow, and have admitted an earlier copy of the call. So that is not `forbidden`.
+#[test]
+fn an_access_rule_that_never_returns_stops_only_one_node() {
+    const STOP: &str = "an access rule never returned";
+    for nodes in [1, 3] {
+        let mut fixture = Fixture::secure(nodes, &[]);
+        let token = fixture.keys().token("mallory", Role::Player);
+        let mut socket = fixture.player("mallory");
+        let call = socket.prepare("/", "drone", json!({"ms": 3_600_000}));
+        socket.send(&call);
+        eventually("the node to restart itself", || fixture.log(0).matches(" started ").count() == 2);
+        fixture.cluster.await_health().unwrap();
+        for node in fixture.cluster.all() {
+            eventually("a refusal", || {
+                let answer = answer_of(&fixture, node, &token, &call);
+                answer.is_some_and(|it| code(&it) == "unavailable" && it.to_string().contains("access rule"))
+            });
+        }
+        assert_eq!(lines_with(&fixture, STOP), 1);
+        assert_eq!(fixture.player("mallory").call("drone", json!({"ms": 0}))["ok"], 0);
     }
 }
 
@@ -326,6 +357,25 @@ fn a_view_whose_code_overflows_its_stack_stops_only_one_node_and_is_shown_once_t
     eventually("the node to stop", || mirror(0).inspect(|it| assert_eq!(it["error"]["retry"], true)).is_none());
     let check_all = || fixture.cluster.all().filter_map(mirror).for_each(|it| assert_eq!(code(&it), "unavailable"));
     check_stops(&fixture, OVERFLOW, 1, 3 * WINDOW, check_all);
+
+    let call = fixture.socket(0, "d").prepare("/", "put_up_sign", json!({"levels": 0}));
+    assert_eq!(retry_everywhere(&fixture, &call)["ok"], json!({}));
+    eventually("the view", || mirror(0).is_some_and(|answer| answer["stamp"].is_string()));
+}
+
+#[test]
+fn a_view_whose_code_never_returns_stops_only_one_node_and_is_shown_once_the_value_is_gone() {
+    let fixture = Fixture::secure(3, &[]);
+    apply(&fixture, "put_up_sign", json!({"levels": u64::MAX}));
+    let token = fixture.keys().token("watcher", Role::Server);
+    let request = json!({"op": "mirror", "id": 1, "context": "/"});
+    let mirror = |node| answer_of(&fixture, node, &token, &request);
+    let check_all = || fixture.cluster.all().filter_map(mirror).for_each(|it| assert_eq!(code(&it), "unavailable"));
+    eventually("a stop", || {
+        check_all();
+        lines_with(&fixture, "a view's code never returned") > 0
+    });
+    check_stops(&fixture, "a view's code never returned", 1, WINDOW, check_all);
 
     let call = fixture.socket(0, "d").prepare("/", "put_up_sign", json!({"levels": 0}));
     assert_eq!(retry_everywhere(&fixture, &call)["ok"], json!({}));
