@@ -48,14 +48,14 @@ Those three are ordinary tests now.
   Refusing that one too was considered, but a shard's part of the disk can be a few MB, and an honest large result would then be refused for good.
   The tests are `results_as_large_as_the_room_keep_no_other_out` and `a_player_who_acknowledges_keeps_his_place_in_a_room_that_is_used_up`.
 - **Timers and follow-ups** are postponed while their task has no room (`follow_ups_wait_for_room_for_their_tasks`). A task's result is not, or a full room could never drain.
-  Another shard can't tell a result's event from a timer's without a new field in the peers' protocol, so it refuses neither.
+  Another shard could not tell a result's event from a timer's, and refused neither, until [a later fix](#tasks-on-another-shard).
 - **With few open files,** one address could take all connections. Its default is now at most a quarter of them, and HTTP connections without a token make way from half of them on.
   The tests are `one_address_does_not_take_all_connections_of_a_node_with_few_files` and `idle_strangers_of_many_addresses_make_way_on_a_node_with_few_files`.
 
 **Cost.** No format changes, and speed was not measured. A server that never acknowledges, as over HTTP, is refused from three eighths of its shard's part of the disk on, even if that is below `--server-records-mib`.
 While a room is over half full, a large result may have to wait until it no longer is. Parked tasks that fill a shard's room hold up the timers and follow-ups that start more, and the follow-ups behind those, until an operator acts.
 
-**What remains** has these expected failures: `the_tasks_that_timers_start_on_another_shard_are_bounded_too`, `deleting_a_subtree_takes_no_copy_of_it`, `a_newcomer_is_served_in_a_room_that_is_used_up` and
+**What remains** has these expected failures: `the_tasks_that_results_start_are_bounded_too`, `deleting_a_subtree_takes_no_copy_of_it`, `a_newcomer_is_served_in_a_room_that_is_used_up` and
 `websockets_without_a_token_of_many_addresses_keep_no_health_check_out`. A new leader does not know which record was excused, so that one counts against all until it is acknowledged or expires.
 
 ## What can't be mended
@@ -78,3 +78,20 @@ Two things broke, and are mended. Both tests failed before.
 One sentence said too much. In a room that was used up, a player who acknowledges kept his place with results of 3,500 bytes, and lost it with results of 5,000, which are beyond his share. That is part of what remains, and the documents now say so.
 
 Both tests of the bounds on connections fail without their fix. By reading, a proxy meets the lower default only on a node with fewer than 6,144 open files, and connections that have shown a token never make way. The changelog now says so.
+
+## Tasks on another shard
+
+A timer or a follow-up that started a task on another shard was never held back: 60 tasks went into a room for 20. An event now tells every shard whether it is that of a task's result (`EventFacts::ends_task`).
+All others are refused there as they are at home, and are then postponed.
+
+`the_tasks_that_timers_and_follow_ups_start_on_another_shard_are_bounded_too` was the expected failure, and was seen to fail without the fix. It now has follow-ups too, and demands that each task is started once when there is room.
+`a_tasks_result_waits_for_no_room_on_any_shard` is for the exception.
+
+**Cost.** `Prepare` has one more byte, so the peer protocol is 11, and nodes of protocol 9 can't share a cluster with these. Nothing that is stored has changed. A full shard now holds up other shards' timers and follow-ups that start tasks there.
+
+**Results stay unbounded.** Let the room be full of tasks whose results each start two more, which start none. No task ends but by its result's event, and that must start both or none. So either the bound is passed, or no
+task ever ends. A larger room for results only takes a larger number than two. To stop for good is the worse of those, since the excess drains by itself unless the application's tasks multiply for ever.
+`the_tasks_that_results_start_are_bounded_too` shows it, and is expected to fail.
+
+**The copy of a deleted subtree stays too,** and no fix was tried. A run changes pages in place, and may be undone until it ends, so it keeps what it has cleared. To read that back from the store instead
+would make an undo wait for the disk, and be able to fail, and would be wrong for a page with writes that have not committed.

@@ -5,7 +5,6 @@ use loom_protocol::{CallError, Caller, ErrorCode, Role};
 use super::{Interrupt, Run, Scope};
 use crate::background::{NO_ROOM_FOR_TASKS, StoredTask, TaskStep, caller_digest};
 use crate::fair_share::fair_share;
-use crate::job::Origin;
 use crate::limits;
 use crate::message::Failure;
 use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, TASK_SHARE, read_counter};
@@ -92,14 +91,9 @@ impl Run {
 
     /// Has an event try again later, if its caller has more than its share here. That is no rejection, since it depends on
     /// what else the shard has. A timer or a follow-up is postponed. The event of a task's result is never held back, since
-    /// it is what makes room. Nor is another shard's part in any event that a context has caused, which may be such a one.
+    /// it is what makes room.
     fn check_share_of_shard(&mut self, of_caller: i128) {
-        let may_end_a_task = match self.job.origin {
-            Origin::Task { .. } => true,
-            Origin::Branch(_) => self.job.facts.caller.subject.starts_with('/'),
-            _ => false,
-        };
-        if of_caller > i128::from(self.conditions.task_share) && !may_end_a_task {
+        if of_caller > i128::from(self.conditions.task_share) && !self.job.facts.ends_task {
             let error = CallError::new(ErrorCode::Overloaded, NO_ROOM_FOR_TASKS);
             self.interrupt_unless_unwinding(Interrupt::Failed(Failure::Refused(CallError {
                 after_ms: Some(COME_BACK_AFTER_MS),

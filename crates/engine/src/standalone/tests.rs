@@ -202,6 +202,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 fingerprint: None,
                 upgrades: false,
                 missed_periods: 0,
+                ends_task: false,
             },
             to: Path::root(),
             method: "store".into(),

@@ -1,9 +1,11 @@
 //! One shard that runs a test's own handler, and a test that plays its gateways and the other shards.
 
 use super::*;
-use crate::{KindView, ViewField, ViewShape, Views};
+use crate::{KindView, TaskSpec, ViewField, ViewShape, Views};
 
 pub(super) const COORDINATOR: ShardId = ShardId(0x200);
+/// The one kind of task that gets tries. All others wait for a build that has them.
+pub(super) const TRIED_TASK: &str = "tried";
 
 /// Has one handler, which is given a method and a number. The root's view shows its children of the kind `kind`.
 struct Handler(fn(&Scope, &str, u64));
@@ -25,6 +27,14 @@ impl Application for Handler {
 
     fn report(&self, _: Scope, _: &Undelivered) -> Result<(), Failure> {
         Ok(())
+    }
+
+    fn task(&self, name: &str) -> Option<TaskSpec> {
+        let (timeout, backoff, deadline) = (Duration::from_secs(60), Duration::from_secs(1), Duration::from_secs(3600));
+        let run = |_, _| unreachable!("the test ends each try");
+        let recode = |_: &[u8]| None;
+        let spec = TaskSpec { name: TRIED_TASK, concurrency: 100, timeout, backoff, deadline, run, recode };
+        (name == TRIED_TASK).then_some(spec)
     }
 
     fn placement(&self, _: &str) -> Placement {

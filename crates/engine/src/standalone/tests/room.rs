@@ -256,6 +256,7 @@ fn world_with_tasks_ordered_by(method: &str, layout: Layout) -> Standalone {
             scope.set_timer_after(&number.to_string(), 100, timer);
         }
         "send" => scope.send(&Path::root().child("kind", "0").unwrap(), "start", args(&0).bytes, false),
+        "relay" => scope.send(&Path::root(), "pass", args(&0).bytes, false),
         "pass" => _ = scope.call(&Path::root().child("kind", "0").unwrap(), "start", args(&0).bytes),
         _ => _ = scope.start_task("task", &[]),
     });
@@ -294,10 +295,54 @@ fn follow_ups_that_wait_for_room_for_hours_are_listed_and_none_is_lost() {
 }
 
 #[test]
+fn the_tasks_that_timers_and_follow_ups_start_on_another_shard_are_bounded_too() {
+    for method in ["set", "relay"] {
+        let mut world = world_with_tasks_ordered_by(method, Layout::Apart);
+        assert!((10..=20).contains(&open_tasks(&world)), "{method}: {} tasks in a room for 20", open_tasks(&world));
+        give_room_for_tasks(&mut world, 1000);
+        (0..60).for_each(|_| world.advance(Duration::from_secs(1)));
+        assert_eq!((open_tasks(&world), world.dead_letters().len()), (60, 0), "{method}");
+    }
+}
+
+/// Ends 30 tasks at the root, whose results each start two at a child, which has room for 20.
+fn world_with_tasks_started_by_results(layout: Layout) -> Standalone {
+    let mut world = world_in(layout, |scope, method, _| match method {
+        "create" => assert!(scope.create_child("kind", "0")),
+        // With an empty result, this input makes the arguments a number.
+        "order" => _ = scope.start_task(TRIED_TASK, &[1]),
+        "start" => (0..2).for_each(|_| _ = scope.start_task("task", &[])),
+        _ => match scope.child("kind", "0").unwrap() {
+            Reach::Here(child) => child.call_here(CallKind::Returning, || {
+                (0..2).for_each(|_| _ = child.start_task("task", &[]));
+            }),
+            Reach::Elsewhere(child) => _ = scope.call(&child, "start", args(&0).bytes),
+        },
+    });
+    commit(&mut world, "create", 0);
+    (0..30).for_each(|_| commit(&mut world, "order", 0));
+    give_room_for_tasks(&mut world, 20);
+    for _ in 0..30 {
+        let id = world.tries()[0].id.clone();
+        world.end_try(&id, TryEnding::Finished(Vec::new()));
+    }
+    world
+}
+
+/// Only results make room, so if they waited for it they could wait for ever.
+#[test]
+fn a_tasks_result_waits_for_no_room_on_any_shard() {
+    for layout in [Layout::Together, Layout::Apart] {
+        let mut world = world_with_tasks_started_by_results(layout);
+        assert_eq!((open_tasks(&world), world.parked_tasks().len()), (60, 0));
+    }
+}
+
+#[test]
 #[should_panic(expected = "known-3")]
-fn the_tasks_that_timers_start_on_another_shard_are_bounded_too() {
-    let tasks = open_tasks(&world_with_tasks_ordered_by("set", Layout::Apart));
-    assert!(tasks <= 20, "known-3: {tasks} tasks in a room for 20");
+fn the_tasks_that_results_start_are_bounded_too() {
+    let tasks = open_tasks(&world_with_tasks_started_by_results(Layout::Together));
+    assert!(tasks <= 30, "known-3: 30 tasks have become {tasks} in a room for 20");
 }
 
 #[test]
