@@ -68,3 +68,14 @@ default of 25 GiB a core takes any event within the limits, but a disk of under 
 
 The fix was kept, because the old bug was worse. It let a few callers stop every shard on a disk, reads and deletions included, while this refuses one event and says so. No rule that a leader applies alone can avoid both,
 since it can't know whether another is admitting such an event at the same moment.
+
+## Why the factor stays
+This was reckoned from the code, and nothing was changed or run.
+
+An event takes five times its size of what is counted as free. Its entry and its image each go through the log, each counts once more for the copy that the log may have to make, and the image goes to a segment.
+Five replicas can do that at once, which makes 25. Even without the copies, the entries and images must fit the half of the budget that the log may take, which makes 20. The step from 25 to 30 is all that is left
+for the events that are admitted before that checkpoint ends. Without it, credit could end before the manifest, which is the old bug.
+
+The expected failure needs a factor of 7, so it needs nearly all of the other replicas' shares. Those can be lent only once each of their leaders has confirmed that it has stopped using its own, on every disk that they share.
+The loan must also outlast the borrower's checkpoint, through failovers and restarts, since no measure of the disk shows an image that is only owed. That is a new agreement between shards, in which a mistake stops every shard on a disk.
+It was not attempted, to spare one event a refusal that says what to do.
