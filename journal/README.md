@@ -252,6 +252,7 @@ These have no id:
 - [Open bugs that had no test: ack-1, calls-1, nodes-1, slow-1, promises-8 and P114](open-bugs-that-had-no-test.md)
 - [A large frame took sixteen budgets of a slow turn](a-large-frame-in-slow-turns.md)
 - [A salvage passed over the best replica if another survivor had missed its joining](salvage-across-a-change-of-members.md)
+- [Two tests of handlers sent a burst, and never retried it](a-burst-in-a-test-was-never-retried.md)
 - [A salvage could go on from a replica that had some events in part](salvage-from-a-bare-snapshot.md)
 - [`salvage` erased the log of a damaged only replica](salvage-of-a-damaged-only-replica.md)
 - [`salvage` did nothing to a shard with no replica left, and that shard held up all others](salvage-of-a-shard-with-nothing-left.md)

@@ -16,9 +16,8 @@ fn a_handler_that_errs_or_panics_changes_nothing_and_the_node_lives() {
     let mut socket = fixture.socket(0, "c");
     assert_eq!(code(&socket.call("refuse", json!({}))), "no");
     let panics: Vec<_> = (0..500).map(|_| socket.prepare("/", "explode", json!({}))).collect();
-    socket.send(&panics.clone().into());
-    for _ in &panics {
-        assert_eq!(code(&socket.next().unwrap()), "handler_failed");
+    for reply in socket.settle_all(panics) {
+        assert_eq!(code(&reply), "handler_failed");
     }
     assert_eq!(socket.count(), 1);
     let log = fixture.log(0);
@@ -35,9 +34,8 @@ fn every_handler_failed_is_counted_and_logged_and_a_flood_of_one_hides_no_other(
     let started = std::time::Instant::now();
     let mut calls: Vec<_> = (0..FLOOD).map(|_| socket.prepare("/", "explode", json!({}))).collect();
     calls.push(socket.prepare("/", "answer", json!({"bytes": 65 << 20})));
-    socket.send(&calls.clone().into());
-    for _ in &calls {
-        assert_eq!(code(&socket.next().unwrap()), "handler_failed");
+    for reply in socket.settle_all(calls) {
+        assert_eq!(code(&reply), "handler_failed");
     }
 
     let counts = |text: &str| -> Vec<u64> {

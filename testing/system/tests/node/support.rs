@@ -219,6 +219,11 @@ impl Socket {
         self.unread.pop_front()
     }
 
+    /// The same, without the advice on windows that a slow node may give at any time.
+    fn next_answer(&mut self) -> Option<Value> {
+        std::iter::from_fn(|| self.next()).find(|message| message["op"] != "window")
+    }
+
     /// The client's next call, not sent yet.
     pub(crate) fn prepare(&mut self, to: &str, event: &str, args: Value) -> Value {
         self.seq += 1;
@@ -230,10 +235,28 @@ impl Socket {
     pub(crate) fn settle(&mut self, message: &Value) -> Option<Value> {
         let mut answer = None;
         eventually("a final answer", || {
-            answer = self.raw.send(Message::text(message.to_string())).ok().and_then(|()| self.next());
+            answer = self.raw.send(Message::text(message.to_string())).ok().and_then(|()| self.next_answer());
             answer.as_ref().is_none_or(|answer| answer["error"]["retry"] != true)
         });
         answer
+    }
+
+    /// Sends the calls in one frame, and again those that get a retryable error. Returns one final reply for each.
+    pub(crate) fn settle_all(&mut self, mut calls: Vec<Value>) -> Vec<Value> {
+        let mut replies = Vec::new();
+        eventually("final answers", || {
+            self.send(&calls.clone().into());
+            for _ in 0..calls.len() {
+                let reply = self.next_answer().expect("the connection stays open");
+                let at = calls.iter().position(|call| call["seq"] == reply["seq"]).unwrap_or_else(|| panic!("{reply}"));
+                if reply["error"]["retry"] != true {
+                    calls.remove(at);
+                    replies.push(reply);
+                }
+            }
+            calls.is_empty()
+        });
+        replies
     }
 
     /// The final reply to a new call to the root.
