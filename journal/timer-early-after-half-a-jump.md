@@ -52,3 +52,11 @@ It would read the same 5 s after the timer was set, if the later clock were righ
 since it may fail before it has stored anything. `such_a_timer_is_no_later_if_both_nodes_restart_meanwhile` is expected to fail.
 
 Each period of a repeating timer is a wait of its own. So each may be put off by up to a period, until the timer has fallen behind by as much as it did before this fix.
+
+### A second opinion on timer-late
+**The fix made a repeating timer early, and that is mended.** The earlier clock, which is the wrong one, catches up in steps, and is under 2 s behind when the monotonic clock ends a period. The next period counted from
+that clock's time, and kept no wait by the later one, since the two then count as the same. Once the clock was right, every later period came early by that lag. Now it counts from the later clock, as a new timer does.
+`a_repeating_timer_is_never_early_if_the_earlier_clock_of_two_catches_up_in_steps` failed before, with a second beat at 39 s for 40.
+
+The rest was by reading. A note is only ever taken after its wait began, so it understates the time waited. That also holds if its context moves away and back, is restored, or has its run undone.
+A new leader has no note, and so only waits longer.

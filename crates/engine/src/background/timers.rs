@@ -87,9 +87,13 @@ impl Timer {
             (self.due, self.by_later_clock) = (wait.end, None);
             return true;
         }
-        // If nothing is left, the next period counts from now.
+        if most_left_ms == 0 {
+            // The next period counts from now. Where it will keep no wait by the later clock, it must go by that one.
+            self.due = if event.maybe_later_ms <= SLIGHT_MS { later.min(wait.end) } else { event.time_ms };
+            return false;
+        }
         self.due = event.time_ms.saturating_add(left_ms.min(most_left_ms));
-        most_left_ms > 0
+        true
     }
 
     /// How many periods it skips if it fires at `reached_ms`. That must be a time which has certainly been reached, or a

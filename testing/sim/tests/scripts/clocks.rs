@@ -319,3 +319,27 @@ fn such_a_timer_is_no_later_if_both_nodes_restart_meanwhile() {
     town.run_for(ms(18_000)).unwrap();
     assert_eq!(diary(&mut town, NORTH).unwrap(), json!(["meanwhile"]), "timer-late");
 }
+
+/// The period that was cut short by the monotonic clock must not drag the later ones forward.
+#[test]
+fn a_repeating_timer_is_never_early_if_the_earlier_clock_of_two_catches_up_in_steps() -> Verdict {
+    for (node, lag_ms) in [0, 1].into_iter().flat_map(|node| [1000, 1900, 5000, 15_000].map(|lag_ms| (node, lag_ms))) {
+        let mut town = town_of(3, 1, 1)?;
+        (0..2).for_each(|node| town.cluster.kill(node));
+        town.cluster.skew_clock(node, -DAY_MS);
+        (0..2).for_each(|node| town.cluster.start(node));
+        town.run_for(ms(8000))?;
+        let set = town.cluster.time();
+        result(&mut town, NORTH, "keep_time", json!({"ms": 20_000}))?;
+        for (skew_ms, lasts_ms) in [(-3_600_000, 10_000), (-lag_ms, 15_000), (0, 0)] {
+            town.cluster.skew_clock(node, skew_ms);
+            town.run_for(ms(lasts_ms))?;
+        }
+        for (at_ms, beats) in [(39_800, 1), (41_000, 2), (59_800, 2), (61_000, 3)] {
+            town.run_for(ms(at_ms) - (town.cluster.time() - set))?;
+            let diary = diary(&mut town, NORTH)?;
+            assert_eq!(diary.as_array().unwrap().len(), beats, "n{node} lagged by {lag_ms}, at {at_ms}: {diary}");
+        }
+    }
+    Ok(())
+}
