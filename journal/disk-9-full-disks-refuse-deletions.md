@@ -79,3 +79,6 @@ for the events that are admitted before that checkpoint ends. Without it, credit
 The expected failure needs a factor of 7, so it needs nearly all of the other replicas' shares. Those can be lent only once each of their leaders has confirmed that it has stopped using its own, on every disk that they share.
 The loan must also outlast the borrower's checkpoint, through failovers and restarts, since no measure of the disk shows an image that is only owed. That is a new agreement between shards, in which a mistake stops every shard on a disk.
 It was not attempted, to spare one event a refusal that says what to do.
+
+## A second opinion on the factor
+That argument was read, and its sums were not checked against the code. Nothing was run, and the bug stays open.

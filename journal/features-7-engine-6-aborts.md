@@ -112,3 +112,12 @@ meanwhile. At the limit the code is poisoned for that input, and the node restar
 **What remains.** A rule is not suspected before it is poisoned, so a client that is quick can reach several nodes within the limit. Each of them restarts once. Endless code at a value of over 15 MiB outlasts the vouching, and can reach the next leader.
 
 A thread that the application has spawned carries no sign of the call that spawned it, and may outlive that call. To blame whatever runs when it aborts would reject good calls, and spare the bad one. A kill for want of memory leaves no sign at all.
+
+### A second opinion on rules and views that never return
+Nothing broke. This was by reading, besides running the tests and one measurement.
+
+- **Other callers.** A rule's fingerprint has its caller's role and subject, so a player poisons only his own call. A rule is never banned, and a stranger reaches none.
+- **A paused or starved node.** The time is charged by the code that charges a handler's, so neither counts.
+- **What a player can do.** A rule whose time grows with its arguments now restarts a node for each different input that takes it past the limit, where it used to hold a lane up. Bound such input.
+- **The log.** A rule that panics or logs while standard error is blocked is charged for that wait, as a handler is.
+- **Cost.** The two locks took 30 ns together, in a loop of their own on a busy machine. No benchmark was run.

@@ -95,3 +95,9 @@ task ever ends. A larger room for results only takes a larger number than two. T
 
 **The copy of a deleted subtree stays too,** and no fix was tried. A run changes pages in place, and may be undone until it ends, so it keeps what it has cleared. To read that back from the store instead
 would make an undo wait for the disk, and be able to fail, and would be wrong for a page with writes that have not committed.
+
+### A second opinion on tasks on another shard
+Nothing broke. This was by reading, besides running the tests.
+
+A branch's refusal is retryable, so it reaches the event's home as a refusal, and takes the same way to being postponed as one that arose there. The run is undone, so the timer or follow-up stays in its cell, and holds no lock while it waits.
+`ends_task` is copied into every further branch. Results wait on no shard, so two full shards can't hold each other up, and only parked tasks keep a room full. Those now hold up other shards' timers too, until an operator acts.
