@@ -253,6 +253,7 @@ These have no id:
 - [Growth, starved networks and many nodes, looked for again: known-4, known-5 and known-6](known-4-known-5-known-6-looked-for-again.md)
 - [A large frame took sixteen budgets of a slow turn](a-large-frame-in-slow-turns.md)
 - [A salvage passed over the best replica if another survivor had missed its joining](salvage-across-a-change-of-members.md)
+- [Two tests of handlers sent a burst, and never retried it](a-burst-in-a-test-was-never-retried.md)
 - [A salvage could go on from a replica that had some events in part](salvage-from-a-bare-snapshot.md)
 - [`salvage` erased the log of a damaged only replica](salvage-of-a-damaged-only-replica.md)
 - [`salvage` did nothing to a shard with no replica left, and that shard held up all others](salvage-of-a-shard-with-nothing-left.md)

@@ -16,9 +16,8 @@ fn a_handler_that_errs_or_panics_changes_nothing_and_the_node_lives() {
     let mut socket = fixture.socket(0, "c");
     assert_eq!(code(&socket.call("refuse", json!({}))), "no");
     let panics: Vec<_> = (0..500).map(|_| socket.prepare("/", "explode", json!({}))).collect();
-    socket.send(&panics.clone().into());
-    for _ in &panics {
-        assert_eq!(code(&socket.next().unwrap()), "handler_failed");
+    for reply in socket.settle_all(panics) {
+        assert_eq!(code(&reply), "handler_failed");
     }
     assert_eq!(socket.count(), 1);
     let log = fixture.log(0);
@@ -35,9 +34,8 @@ fn every_handler_failed_is_counted_and_logged_and_a_flood_of_one_hides_no_other(
     let started = std::time::Instant::now();
     let mut calls: Vec<_> = (0..FLOOD).map(|_| socket.prepare("/", "explode", json!({}))).collect();
     calls.push(socket.prepare("/", "answer", json!({"bytes": 65 << 20})));
-    socket.send(&calls.clone().into());
-    for _ in &calls {
-        assert_eq!(code(&socket.next().unwrap()), "handler_failed");
+    for reply in socket.settle_all(calls) {
+        assert_eq!(code(&reply), "handler_failed");
     }
 
     let counts = |text: &str| -> Vec<u64> {
@@ -189,6 +187,14 @@ fn a_handler_that_gets_its_node_killed_at_once_does_so_only_once() {
     assert!(!ends_its_node_twice(Fixture::insecure(1), connect, "perish", json!({})), "features-7: it was run again");
 }
 
+#[test]
+#[should_panic(expected = "features-7")]
+fn a_handler_whose_own_thread_aborts_ends_its_node_only_once() {
+    let connect = |fixture: &Fixture| fixture.socket(0, "c");
+    let is_run_again = ends_its_node_twice(Fixture::insecure(1), connect, "abort_elsewhere", json!({}));
+    assert!(!is_run_again, "features-7: it was run again");
+}
+
 #[cfg(target_os = "linux")]
 #[test]
 fn a_handler_that_is_using_up_the_memory_is_named_and_stops_only_one_node() {
@@ -244,6 +250,29 @@ fn an_access_rule_that_overflows_its_stack_ends_its_node_only_once() {
         }
         assert_eq!(lines_with(&fixture, OVERFLOW), 1);
         assert_eq!(fixture.player("mallory").call("petition", json!({"levels": 0}))["ok"], 0);
+    }
+}
+
+/// The rule may only have been slow, and have admitted an earlier copy of the call. So that is not `forbidden`.
+#[test]
+fn an_access_rule_that_never_returns_stops_only_one_node() {
+    const STOP: &str = "an access rule never returned";
+    for nodes in [1, 3] {
+        let mut fixture = Fixture::secure(nodes, &[]);
+        let token = fixture.keys().token("mallory", Role::Player);
+        let mut socket = fixture.player("mallory");
+        let call = socket.prepare("/", "drone", json!({"ms": 3_600_000}));
+        socket.send(&call);
+        eventually("the node to restart itself", || fixture.log(0).matches(" started ").count() == 2);
+        fixture.cluster.await_health().unwrap();
+        for node in fixture.cluster.all() {
+            eventually("a refusal", || {
+                let answer = answer_of(&fixture, node, &token, &call);
+                answer.is_some_and(|it| code(&it) == "unavailable" && it.to_string().contains("access rule"))
+            });
+        }
+        assert_eq!(lines_with(&fixture, STOP), 1);
+        assert_eq!(fixture.player("mallory").call("drone", json!({"ms": 0}))["ok"], 0);
     }
 }
 
@@ -326,6 +355,25 @@ fn a_view_whose_code_overflows_its_stack_stops_only_one_node_and_is_shown_once_t
     eventually("the node to stop", || mirror(0).inspect(|it| assert_eq!(it["error"]["retry"], true)).is_none());
     let check_all = || fixture.cluster.all().filter_map(mirror).for_each(|it| assert_eq!(code(&it), "unavailable"));
     check_stops(&fixture, OVERFLOW, 1, 3 * WINDOW, check_all);
+
+    let call = fixture.socket(0, "d").prepare("/", "put_up_sign", json!({"levels": 0}));
+    assert_eq!(retry_everywhere(&fixture, &call)["ok"], json!({}));
+    eventually("the view", || mirror(0).is_some_and(|answer| answer["stamp"].is_string()));
+}
+
+#[test]
+fn a_view_whose_code_never_returns_stops_only_one_node_and_is_shown_once_the_value_is_gone() {
+    let fixture = Fixture::secure(3, &[]);
+    apply(&fixture, "put_up_sign", json!({"levels": u64::MAX}));
+    let token = fixture.keys().token("watcher", Role::Server);
+    let request = json!({"op": "mirror", "id": 1, "context": "/"});
+    let mirror = |node| answer_of(&fixture, node, &token, &request);
+    let check_all = || fixture.cluster.all().filter_map(mirror).for_each(|it| assert_eq!(code(&it), "unavailable"));
+    eventually("a stop", || {
+        check_all();
+        lines_with(&fixture, "a view's code never returned") > 0
+    });
+    check_stops(&fixture, "a view's code never returned", 1, WINDOW, check_all);
 
     let call = fixture.socket(0, "d").prepare("/", "put_up_sign", json!({"levels": 0}));
     assert_eq!(retry_everywhere(&fixture, &call)["ok"], json!({}));
