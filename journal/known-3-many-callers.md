@@ -55,8 +55,16 @@ Those three are ordinary tests now.
 **Cost.** No format changes, and speed was not measured. A server that never acknowledges, as over HTTP, is refused from three eighths of its shard's part of the disk on, even if that is below `--server-records-mib`.
 While a room is over half full, a large result may have to wait until it no longer is. Parked tasks that fill a shard's room hold up the timers and follow-ups that start more, and the follow-ups behind those, until an operator acts.
 
-**What remains** has these expected failures: `the_tasks_that_timers_start_on_another_shard_are_bounded_too`, `deleting_a_subtree_takes_no_copy_of_it`, `a_newcomer_is_served_in_a_room_that_is_used_up` and
-`websockets_without_a_token_of_many_addresses_keep_no_health_check_out`. A new leader does not know which record was excused, so that one counts against all until it is acknowledged or expires.
+**What remains** has these expected failures: `the_tasks_that_timers_start_on_another_shard_are_bounded_too`, `deleting_a_subtree_takes_no_copy_of_it` and
+`a_newcomer_is_served_in_a_room_that_is_used_up`. A new leader does not know which record was excused, so that one counts against all until it is acknowledged or expires.
+
+## WebSockets without a token
+
+A connection left the list of strangers when it was upgraded, though it had shown no token. So many addresses could take all connections for 10 s at a time, and health checks and players were refused.
+Now its lane lists it again, until its `auth` is accepted. When it is the oldest of too many, the lane drops it at once.
+
+`websockets_without_a_token_of_many_addresses_keep_no_health_check_out` was an expected failure. `websockets_without_a_token_make_way_for_a_player_and_take_the_place_of_none` also demands that a socket stays once it has sent its token.
+Both fail without the fix. The cost is that a browser is dropped, and must dial again, if the list is filled by newer connections before its `auth` is read. That held for its handshake already.
 
 ## What can't be mended
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use loom_engine::{Quarantine, TryEnding, TryId};
 use loom_keys::Grant;
-use loom_lane::{Flush, LinkNews, OperatorRequest, PacketClass, ResponseWriter};
+use loom_lane::{ConnectionId, Flush, LinkNews, OperatorRequest, PacketClass, ResponseWriter};
 use loom_protocol::{Call, Caller, Encoding, Reply};
 use loom_replica::Completion;
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
@@ -30,6 +30,8 @@ pub(crate) enum Input {
     Flush(Flush),
     Disk(Completion),
     WebSocket(Box<NewWebSocket>),
+    /// This WebSocket had shown no token, and must make way for newer connections.
+    MakeWay(ConnectionId),
     /// A connection from another lane. Only the lanes' clients know its type.
     HandedOver(Box<dyn Any + Send>),
     HttpCall(Box<(Caller, Call)>, oneshot::Sender<Reply>),

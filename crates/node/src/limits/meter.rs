@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::account::Account;
-use super::strangers::Strangers;
+use super::strangers::{Stranger, Strangers};
 use super::{Permit, cost};
 use crate::clock;
 
@@ -34,9 +34,7 @@ const MEMORY_PER_BYTE: usize = 3;
 /// One connection's.
 pub(crate) struct Meter {
     address: Arc<Account>,
-    strangers: Arc<Strangers>,
-    /// Its number among those.
-    serial: u64,
+    stranger: Stranger,
     eviction: Arc<Notify>,
     reading: Mutex<Reading>,
 }
@@ -66,10 +64,10 @@ pub(crate) struct Serving<'a> {
 }
 
 impl Meter {
-    pub(super) fn new(address: Arc<Account>, strangers: Arc<Strangers>) -> Self {
+    pub(super) fn new(address: Arc<Account>, strangers: &Arc<Strangers>) -> Self {
         let eviction = Arc::new(Notify::new());
-        let serial = strangers.add(eviction.clone());
-        Self { address, strangers, serial, eviction, reading: Mutex::default() }
+        let notice = eviction.clone();
+        Self { address, stranger: strangers.add(move || notice.notify_one()), eviction, reading: Mutex::default() }
     }
 
     /// Waits until the connection must be closed, to make room for others that have shown no token either.
@@ -103,7 +101,7 @@ impl Meter {
 
     fn grow_to(&self, reading: &mut Reading, memory_bytes: usize) -> io::Result<()> {
         if memory_bytes > reading.memory_bytes {
-            self.strangers.grow(self.serial, memory_bytes - reading.memory_bytes);
+            self.stranger.grow(memory_bytes - reading.memory_bytes);
             self.address.change_memory(std::mem::replace(&mut reading.memory_bytes, memory_bytes), memory_bytes);
             if self.address.is_too_much_memory(memory_bytes) {
                 return Err(io::ErrorKind::QuotaExceeded.into());
@@ -122,7 +120,7 @@ impl Meter {
 
     /// A request's head has come, with a token. Its address gets back what it has paid for the request.
     pub(crate) fn begin_serving<'a>(&'a self, sender: &'a Permit, head_bytes: usize) -> Serving<'a> {
-        self.strangers.remove(self.serial);
+        self.stranger.remove();
         let mut reading = self.reading.lock();
         self.address.refund(reading.raw_bytes.saturating_sub(FREE_BYTES) as u64 * cost::TLS_BYTE);
         self.address.change_memory(reading.memory_bytes, reading.kept_bytes);
@@ -158,7 +156,6 @@ impl Drop for Serving<'_> {
 
 impl Drop for Meter {
     fn drop(&mut self) {
-        self.strangers.remove(self.serial);
         self.address.change_memory(self.reading.get_mut().memory_bytes, 0);
     }
 }

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use self::account::{Account, BURST};
 pub(crate) use self::account::{Quota, cost};
 pub(crate) use self::meter::Meter;
-pub(crate) use self::strangers::STRANGER_BYTES;
 use self::strangers::Strangers;
+pub(crate) use self::strangers::{STRANGER_BYTES, Stranger};
 use crate::clock;
 
 /// A connection's memory is counted in whole steps of this size, so that most messages change no shared count.
@@ -28,7 +28,7 @@ const MEMORY_STEP_BYTES: usize = 4 << 10;
 pub(crate) struct Limits {
     pub(crate) client_connections: usize,
     pub(crate) peer_handshakes: usize,
-    /// For all HTTP connections that have never shown a token.
+    /// For all connections that have never shown a token.
     pub(crate) strangers_bytes: usize,
     pub(crate) address: Quota,
     pub(crate) player: Quota,
@@ -84,7 +84,12 @@ impl ConnectionLimits {
 
     /// For an HTTP connection, which has this permit for its address.
     pub(crate) fn meter(&self, by_address: &Permit) -> Meter {
-        Meter::new(by_address.account.clone(), self.strangers.clone())
+        Meter::new(by_address.account.clone(), &self.strangers)
+    }
+
+    /// For a WebSocket that has shown no token yet. `evict` is called if it must make way for newer ones.
+    pub(crate) fn stranger(&self, evict: impl FnOnce() + Send + 'static) -> Stranger {
+        self.strangers.add(evict)
     }
 
     /// For a connection to the peer port that has not shown a node's certificate yet.

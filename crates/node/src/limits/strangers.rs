@@ -1,4 +1,4 @@
-//! Bounds the memory, and so the number, of all HTTP connections that have never shown a token, whatever their addresses.
+//! Bounds the memory, and so the number, of all connections that have never shown a token, whatever their addresses.
 //!
 //! The oldest make way. If the newest were refused, strangers could keep everybody else out.
 
@@ -6,7 +6,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 /// About what a connection takes for TLS and HTTP before it has sent much.
 pub(crate) const STRANGER_BYTES: usize = 32 << 10;
@@ -19,9 +18,15 @@ pub(super) struct Strangers {
 #[derive(Default)]
 struct List {
     /// Each with its memory, and with what tells it to close.
-    by_serial: BTreeMap<u64, (usize, Arc<Notify>)>,
+    by_serial: BTreeMap<u64, (usize, Box<dyn FnOnce() + Send>)>,
     last_serial: u64,
     bytes: usize,
+}
+
+/// A connection's place in the list, until this is dropped.
+pub(crate) struct Stranger {
+    strangers: Arc<Strangers>,
+    serial: u64,
 }
 
 impl Strangers {
@@ -29,37 +34,46 @@ impl Strangers {
         Self { limit_bytes, list: Mutex::default() }
     }
 
-    /// Lists a new connection, and returns its serial number.
-    pub(super) fn add(&self, eviction: Arc<Notify>) -> u64 {
+    /// Lists a new connection. `evict` is called, under the list's lock, if it must make way.
+    pub(super) fn add(self: &Arc<Self>, evict: impl FnOnce() + Send + 'static) -> Stranger {
         let serial = {
             let mut list = self.list.lock();
             list.last_serial += 1;
             let serial = list.last_serial;
-            list.by_serial.insert(serial, (0, eviction));
+            list.by_serial.insert(serial, (0, Box::new(evict)));
             serial
         };
-        self.grow(serial, STRANGER_BYTES);
-        serial
+        let stranger = Stranger { strangers: self.clone(), serial };
+        stranger.grow(STRANGER_BYTES);
+        stranger
     }
+}
 
-    /// A connection takes so much more memory. It is ignored if it is no longer listed.
-    pub(super) fn grow(&self, serial: u64, more_bytes: usize) {
-        let mut list = self.list.lock();
-        let Some((bytes, _)) = list.by_serial.get_mut(&serial) else { return };
+impl Stranger {
+    /// The connection takes so much more memory. It is ignored if it is no longer listed.
+    pub(super) fn grow(&self, more_bytes: usize) {
+        let mut list = self.strangers.list.lock();
+        let Some((bytes, _)) = list.by_serial.get_mut(&self.serial) else { return };
         *bytes += more_bytes;
         list.bytes += more_bytes;
-        while list.bytes > self.limit_bytes {
-            let (_, (bytes, eviction)) = list.by_serial.pop_first().expect("only listed connections are counted");
+        while list.bytes > self.strangers.limit_bytes {
+            let (_, (bytes, evict)) = list.by_serial.pop_first().expect("only listed connections are counted");
             list.bytes -= bytes;
-            eviction.notify_one();
+            evict();
         }
     }
 
-    /// A connection has shown a token, or has ended.
-    pub(super) fn remove(&self, serial: u64) {
-        let mut list = self.list.lock();
-        if let Some((bytes, _)) = list.by_serial.remove(&serial) {
+    /// The connection has shown a token, or has ended.
+    pub(super) fn remove(&self) {
+        let mut list = self.strangers.list.lock();
+        if let Some((bytes, _)) = list.by_serial.remove(&self.serial) {
             list.bytes -= bytes;
         }
+    }
+}
+
+impl Drop for Stranger {
+    fn drop(&mut self) {
+        self.remove();
     }
 }

@@ -390,7 +390,6 @@ fn idle_strangers_of_many_addresses_make_way_on_a_node_with_few_files() {
 }
 
 #[test]
-#[should_panic(expected = "known-3")]
 fn websockets_without_a_token_of_many_addresses_keep_no_health_check_out() {
     let (fixture, start, mut strangers) = (with_few_files(), Instant::now(), std::collections::VecDeque::new());
     for host in (2..100).cycle().take_while(|_| start.elapsed() < PATIENCE) {
@@ -400,6 +399,16 @@ fn websockets_without_a_token_of_many_addresses_keep_no_health_check_out() {
         }
         strangers.truncate(300);
     }
+}
+
+#[test]
+fn websockets_without_a_token_make_way_for_a_player_and_take_the_place_of_none() {
+    let fixture = with_few_files();
+    let mut earlier = fixture.try_socket(0, None).unwrap();
+    earlier.send(&json!({"op": "auth", "token": fixture.keys().token("earlier", Role::Player)}));
+    assert_eq!(earlier.count(), 1);
+    let _strangers = Vec::from_iter((0..300).filter_map(|n| answered_from(&fixture, (2 + n % 100) as u8, UPGRADE)));
+    assert_eq!((fixture.player("later").count(), earlier.count()), (2, 3));
 }
 
 /// The head of a player's call over HTTP, with more `headers`.
