@@ -149,7 +149,6 @@ fn a_node_restarts_itself_though_its_handler_overflowed_or_hung_while_writing_to
 
 /// Each client has one call open, and no connection has more than the narrowest window. Together they take 15 s to read.
 #[test]
-#[should_panic(expected = "known-11")]
 fn calls_that_are_slow_to_read_are_answered_or_declined_within_10_s() {
     let fixture = Fixture::secure(1, &[]);
     let mut sockets = Vec::from_iter((0..10).map(|player| fixture.player(&format!("player{player}"))));
