@@ -18,7 +18,7 @@ Afterwards the reproduction's client "got ok after 0.2 s".
 A client's call can pass follow-ups that were queued before it. Nothing ordered the two. A unit that is flooded with both gets two shares of the fair half of the time.
 
 ## What remains
-A lane that is full only of reading very large calls narrows no window. `handlers::calls_that_are_slow_to_read_are_answered_or_declined_within_10_s` is an expected failure, in which a slow access rule stands for the reading.
+A lane that is full only of reading very large calls narrows no window. The last section says what became of that.
 
 ## A second opinion
 Order holds, by reading: a follow-up joins the list of its predecessor, and the executor checks that one in any case. But `features_turn_of_follow_ups` still had "0% had arrived after 71 s", for two reasons.
@@ -36,3 +36,17 @@ gets its unit's own list, however many there are. `follow_ups_to_homes_that_wait
 The list of queues that have a deadline was only read, and no fault was found. The reproduction was not run again.
 
 Another reader checked that change, in e3f24d4, and would keep it. A follow-up still joins the list of its queued predecessor or duplicate, so their order holds. There are no more lists than queued calls.
+
+## Calls that are slow to admit
+**How it showed.** Ten players each sent 30 calls whose access rule takes 50 ms. The last reply came after 15 s, though every window was kept.
+
+**Cause.** A call is decoded and admitted as it is read. Only a shard declined calls for their age, and this queue was in front of it. Also a turn's reading was bounded only by bytes, so it could take all of those 15 s.
+
+**Fix.** A turn stops reading once that has taken 50 ms. A connection knows since when its input has waited for the lane. From 5 s on, its calls are declined before any code of the application sees them.
+Time that it spends beyond its rate or its window does not count. Such a copy has reached no shard, so `"taken":false` is true of it, and it leaves the usual gap.
+
+**Test.** `handlers::calls_that_are_slow_to_read_are_answered_or_declined_within_10_s` was an expected failure. It still failed, with 15.3 s, when only the age was checked, since the clock of a turn stands still. The first reproduction, of follow-ups, was not run again.
+
+**Cost.** One reading of the clock for each message, which was not measured. After a lane has stood still for 5 s, the calls that were waiting to be read are declined, with a pause of a second.
+
+**What remains.** A call can be declined only once it has come whole, and its age counts from its last bytes. So gigabytes of very large calls that are still in the network, or at their senders, wait for as long as they take to read. That has no test.
