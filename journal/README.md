@@ -237,6 +237,7 @@ These have no id:
 - [`create_unique` did not hold its address to `PATH_BYTES`](long-path-in-create-unique.md)
 - [An idle replica whose manifest was missing removed its segments](missing-manifest.md)
 - [The Python and C# bindings left out a null](bindings-left-out-a-null.md)
+- [The C# bindings could not read some untagged enums, and turned an unknown variant into `None`](bindings-of-untagged-enums.md)
 - [An intent near three limits at once was larger than a packet](intent-too-large-for-a-packet.md)
 - [The messages of dead letters let one player pass `ALL_DEAD_LETTER_BYTES`](messages-of-dead-letters.md)
 - [`cx.random()` can be predicted, which breaks no promise](random-numbers-can-be-predicted.md)

@@ -22,6 +22,7 @@ struct Everything {
     internal: Vec<Internal>,
     adjacent: Vec<Adjacent>,
     untagged: Vec<Untagged>,
+    alike: Vec<Alike>,
     flat: Flat,
     tree: Tree,
 }
@@ -96,6 +97,18 @@ enum Untagged {
     Many(Vec<Untagged>),
 }
 
+/// Each variant begins like the one before or after it.
+#[loom::data]
+#[serde(untagged)]
+enum Alike {
+    Small(u32),
+    Signed(i64),
+    Numbers(Vec<u32>),
+    Words(Vec<String>),
+    ByNumber { id: u32 },
+    ByName { id: String },
+}
+
 #[loom::data]
 struct Flat {
     id: u32,
@@ -159,6 +172,14 @@ fn main() -> anyhow::Result<()> {
         untagged: vec![
             Untagged::Whole(1),
             Untagged::Many(vec![Untagged::Nothing, Untagged::Real(1.5), Untagged::Class(Class::None)]),
+        ],
+        alike: vec![
+            Alike::Small(1),
+            Alike::Signed(-1),
+            Alike::Numbers(vec![1]),
+            Alike::Words(vec!["one".into()]),
+            Alike::ByNumber { id: 1 },
+            Alike::ByName { id: "one".into() },
         ],
         flat: Flat { id: 1, state: Internal::Working(task) },
         tree: Tree { branches: vec![Tree { branches: Vec::new() }] },

@@ -340,7 +340,8 @@ impl<'a> Writer<'a> {
         }
         members.push(format!("{}Unrecognized,", comment(UNRECOGNIZED)));
         reads.push(format!("default: return {name}.Unrecognized;"));
-        writes.push("default: return Json.Null;".into());
+        // A node refuses this. It would take null for the `None` of an `Option`.
+        writes.push("default: return new JsonObject();".into());
         let switch = |on: &str, cases: &[String]| block(&format!("switch ({on})\n{}", block(&cases.join("\n"))));
         let methods = format!(
             "public static {name} FromJson(Json json)\n{}\n\npublic static Json ToJson({name} value)\n{}",
@@ -359,8 +360,10 @@ impl<'a> Writer<'a> {
             let members = [body.fields, vec![format!("public override Json ToJson() => {};", body.write)]].concat();
             format!("public sealed class {class} : {name}\n{}", block(&members.join("\n")))
         };
+        let choices = Vec::from_iter(choices.iter().map(|choice| self.application.without_intersection(choice)));
+        let tags = choices.iter().filter(|choice| !matches!(choice, Type::Defined(_))).filter_map(Type::label);
+        let is_tagged = tags.collect::<BTreeSet<_>>().len() == choices.len();
         for (index, choice) in choices.iter().enumerate() {
-            let choice = &self.application.without_intersection(choice);
             let class = scope.take(&choice.label().map_or(format!("Case{}", index + 1), pascal_case));
             let hint = format!("{name}{class}");
             let wrapped = choice.wrapped();
@@ -374,7 +377,9 @@ impl<'a> Writer<'a> {
                 json = format!("json[{}]", quoted(&only.name));
                 body.write = object(&[(only, body.write)]);
             }
-            reads.push(format!("if ({}) return {};", self.test(choice), construction(&class, &body, &json)));
+            let read = format!("if ({}) return {};", self.test(choice), construction(&class, &body, &json));
+            // Variants without tags may differ only deep inside. Like serde, this takes the first that can be read.
+            reads.push(if is_tagged { read } else { format!("try\n{}\n{NEXT_VARIANT}", block(&read)) });
             members.push(variant(&class, body));
         }
         reads.push("return new Unrecognized { Value = json };".into());
@@ -454,6 +459,7 @@ impl<'a> Writer<'a> {
 }
 
 const UNRECOGNIZED: &str = "What a later build of the application has added.";
+const NEXT_VARIANT: &str = "catch (global::System.SystemException) { }";
 
 fn needs_declaration(content: &Type) -> bool {
     match content {
