@@ -63,6 +63,10 @@ To apply the good call, the gateway must know that the client has the refusal, o
 
 The first two would trade an error, which a client avoids with `ack`, for a rare wrong order.
 
+No rule in the gateway can do better. Take a client that reads its replies and repeats its batch, and one that gets no reply and repeats its overdue calls. They can send the same bytes at the same times, so the good call is applied for both or for neither.
+If it is, the second client may next send the refused call to a new build, which must then know not to apply it. That build looks for a call's record only at its home, and the old build can't work out the home of an event that it lacks.
+So a fix has to store refusals where every build looks, such as at the target, and have calls whose homes are on other shards ask there first. That changes what is stored and adds a hop to such calls, and was not built.
+
 ## A second opinion on refusals out of order
 Somebody who had not written that fix read it, and found no fault. The shard looks for the call's record first, decodes just as a run would, and answers after a commit, so it refuses only what it would refuse in order.
 The gateway notes that refusal like any other, so no later call passes it. A call that waits for the later ones to come back is still timed out.

@@ -32,3 +32,7 @@ home, and is read before a call and written after it, are declined in the same w
 
 **A second opinion.** No way was found to apply a declined call. A new script has a crowd amid repeated packets, while the coordinator or a callee fails. Moves were only read. A job may now also be declined with a sending that has no number, but the gateway holds such a call to be in doubt, or it is a direct call, which no
 link can repeat. Copies that have joined one job are declined together, and a copy that is still queued is not declined. A `CrowdedOut` for an earlier attempt, or after the final answer, is ignored.
+
+## cell-1: a crowd that never gives up
+`a_crowd_that_never_gives_up_has_its_outcomes_within_10_s` shows the wait for the backlog, and is expected to fail. Events that each read and write one cell conflict, so they take turns, and a turn takes some time.
+If none of them is ever given up, some number of them therefore takes longer than any bound. A faster turn would only raise that number. What the protocol promises under overload is an outcome or `"taken":false`, and that holds.

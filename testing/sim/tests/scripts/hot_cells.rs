@@ -88,6 +88,20 @@ fn a_crowd_that_never_gives_up_is_served_at_the_pace_of_the_cell() -> Verdict {
     grove.finish()
 }
 
+/// Each is declined in time, which is all that the protocol promises. But their turns take longer than that together.
+#[test]
+#[should_panic(expected = "cell-1")]
+fn a_crowd_that_never_gives_up_has_its_outcomes_within_10_s() {
+    let mut grove = grove().unwrap();
+    let mut events = Vec::new();
+    for id in 0..1500 {
+        let client = grove.add_client(Some(GATEWAY));
+        events.push(grove.submit(client, GroveEvent::Run(path(TOP), vec![call("b", Step::Mix(id))])));
+    }
+    grove.run_for(ms(10_000)).unwrap();
+    assert_eq!(count_committed(&grove, &events), events.len(), "cell-1: the others wait for the backlog");
+}
+
 /// The replay leaves out what was given up, so it fails if any of that was applied.
 #[test]
 fn what_is_declined_is_never_applied_amid_repeats_and_a_failover() -> Verdict {
