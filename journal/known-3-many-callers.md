@@ -62,6 +62,8 @@ While a room is over half full, a large result may have to wait until it no long
 
 A connection left the list of strangers when it was upgraded, though it had shown no token. So many addresses could take all connections for 10 s at a time, and health checks and players were refused.
 Now its lane lists it again, until its `auth` is accepted. When it is the oldest of too many, the lane drops it at once.
+A busy lane can lag behind the acceptor. So if all places are taken while a lane has yet to list or drop a stranger, a new connection waits for that, and is not refused
+(`websockets_without_a_token_keep_no_health_check_out_while_their_lane_is_busy`).
 
 `websockets_without_a_token_of_many_addresses_keep_no_health_check_out` was an expected failure. `websockets_without_a_token_make_way_for_a_player_and_take_the_place_of_none` also demands that a socket stays once it has sent its token.
 Both fail without the fix. The cost is that a browser is dropped, and must dial again, if the list is filled by newer connections before its `auth` is read. That held for its handshake already.

@@ -14,7 +14,7 @@ use mio::Waker;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::limits::Permit;
+use crate::limits::{Errand, Permit};
 use crate::socket::Socket;
 
 pub(crate) enum Input {
@@ -29,9 +29,10 @@ pub(crate) enum Input {
     /// The flush of the log that the next completions come from.
     Flush(Flush),
     Disk(Completion),
-    WebSocket(Box<NewWebSocket>),
+    /// With an errand if it has shown no token.
+    WebSocket(Box<NewWebSocket>, Option<Errand>),
     /// This WebSocket had shown no token, and must make way for newer connections.
-    MakeWay(ConnectionId),
+    MakeWay(ConnectionId, Errand),
     /// A connection from another lane. Only the lanes' clients know its type.
     HandedOver(Box<dyn Any + Send>),
     HttpCall(Box<(Caller, Call)>, oneshot::Sender<Reply>),

@@ -88,6 +88,9 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
     let names = Arc::new(Names::default());
     loop {
         let (socket, from) = stream::next_connection(&listener).await;
+        while node.connection_limits.is_making_way() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
         if let Some((permit, by_address)) = permits(&node, from) {
             let (has_had_request, upgrade) = Default::default();
             let meter = by_address.as_ref().map(|by_address| Arc::new(node.connection_limits.meter(by_address)));

@@ -58,6 +58,7 @@ impl Upgrade {
         let Ok(socket) = stream::into_socket(parts.io.into_inner()) else { return };
         let (grant, permit_for_grant) = sender.map(|sender| (sender.grant, sender.permit)).unzip();
         let Some(callers_permit) = permit_for_grant.or(by_address) else { return };
+        let errand = grant.is_none().then(|| node.connection_limits.errand());
         let websocket = NewWebSocket {
             socket,
             early_bytes: parts.read_buf.to_vec(),
@@ -69,6 +70,6 @@ impl Upgrade {
             wants_sizes,
         };
         let inbox = lane.map_or_else(|| node.next_inbox(), |lane| &node.lanes[usize::from(lane)].inbox);
-        inbox.push(Input::WebSocket(Box::new(websocket)));
+        inbox.push(Input::WebSocket(Box::new(websocket), errand));
     }
 }

@@ -42,6 +42,12 @@ pub(crate) struct ConnectionLimits {
     limits: Limits,
     accounts: Mutex<Accounts>,
     strangers: Arc<Strangers>,
+    errands: Arc<()>,
+}
+
+/// Goes with word to a lane to list a stranger or to drop one. Once the lane has done so, a place may be free.
+pub(crate) struct Errand {
+    _counted: Arc<()>,
 }
 
 /// An account outlives its connections until it is settled, or else connecting again would renew its burst.
@@ -69,7 +75,17 @@ pub(crate) struct Permit {
 
 impl ConnectionLimits {
     pub(crate) fn new(limits: Limits) -> Self {
-        Self { limits, accounts: Mutex::default(), strangers: Arc::new(Strangers::new(limits.strangers_bytes)) }
+        let strangers = Arc::new(Strangers::new(limits.strangers_bytes));
+        Self { limits, accounts: Mutex::default(), strangers, errands: Arc::default() }
+    }
+
+    pub(crate) fn errand(&self) -> Errand {
+        Errand { _counted: self.errands.clone() }
+    }
+
+    /// Whether all places are taken, but some perhaps only because a lane has yet to deal with strangers.
+    pub(crate) fn is_making_way(&self) -> bool {
+        Arc::strong_count(&self.errands) > 1 && self.permit_for_connection().is_none()
     }
 
     /// For every connection, as long as it lasts.

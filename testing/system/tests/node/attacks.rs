@@ -402,6 +402,17 @@ fn websockets_without_a_token_of_many_addresses_keep_no_health_check_out() {
 }
 
 #[test]
+fn websockets_without_a_token_keep_no_health_check_out_while_their_lane_is_busy() {
+    let fixture = with_few_files();
+    let mut player = fixture.player("player");
+    player.count();
+    let call = player.prepare("/", "drone", json!({"ms": 900}));
+    player.send(&call);
+    let _strangers = Vec::from_iter((0..300).map_while(|n| answered_from(&fixture, (2 + n % 100) as u8, UPGRADE)));
+    assert!(answered_from(&fixture, 200, PROBE).is_some());
+}
+
+#[test]
 fn websockets_without_a_token_make_way_for_a_player_and_take_the_place_of_none() {
     let fixture = with_few_files();
     let mut earlier = fixture.try_socket(0, None).unwrap();
