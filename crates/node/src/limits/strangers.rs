@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 /// About what a connection takes for TLS and HTTP before it has sent much.
 pub(crate) const STRANGER_BYTES: usize = 32 << 10;
 
+type Eviction = Box<dyn FnOnce() + Send>;
+
 pub(super) struct Strangers {
     limit_bytes: usize,
     list: Mutex<List>,
@@ -18,7 +20,7 @@ pub(super) struct Strangers {
 #[derive(Default)]
 struct List {
     /// Each with its memory, and with what tells it to close.
-    by_serial: BTreeMap<u64, (usize, Box<dyn FnOnce() + Send>)>,
+    by_serial: BTreeMap<u64, (usize, Eviction)>,
     last_serial: u64,
     bytes: usize,
 }
