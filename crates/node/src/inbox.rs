@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use loom_engine::{Quarantine, TryEnding, TryId};
 use loom_keys::Grant;
-use loom_lane::{Flush, LinkNews, OperatorRequest, PacketClass, ResponseWriter};
+use loom_lane::{ConnectionId, Flush, LinkNews, OperatorRequest, PacketClass, ResponseWriter};
 use loom_protocol::{Call, Caller, Encoding, Reply};
 use loom_replica::Completion;
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
@@ -14,7 +14,7 @@ use mio::Waker;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::limits::Permit;
+use crate::limits::{Errand, Permit};
 use crate::socket::Socket;
 
 pub(crate) enum Input {
@@ -29,7 +29,10 @@ pub(crate) enum Input {
     /// The flush of the log that the next completions come from.
     Flush(Flush),
     Disk(Completion),
-    WebSocket(Box<NewWebSocket>),
+    /// With an errand if it has shown no token.
+    WebSocket(Box<NewWebSocket>, Option<Errand>),
+    /// This WebSocket had shown no token, and must make way for newer connections.
+    MakeWay(ConnectionId, Errand),
     /// A connection from another lane. Only the lanes' clients know its type.
     HandedOver(Box<dyn Any + Send>),
     HttpCall(Box<(Caller, Call)>, oneshot::Sender<Reply>),
@@ -102,6 +105,8 @@ pub(crate) struct NewWebSocket {
     pub(crate) permit: Permit,
     /// Whether the client has asked for this lane.
     pub(crate) is_pinned: bool,
+    /// Whether it has asked to be warned of large frames.
+    pub(crate) wants_sizes: bool,
 }
 
 pub(crate) struct Inbox {
