@@ -231,6 +231,7 @@ These have no id:
 - [A test took it for granted that a failover makes a clock miss a period](failover-within-a-period.md)
 - [Small faults in a newcomer's first steps](first-steps-with-the-command.md)
 - [A restore in place overwrote a follow-up's effect](follow-up-into-half-a-context.md)
+- [Events and backups that met an unfinished restore](events-during-a-restore.md)
 - [A server could call an internal method through an old gateway](internal-method-through-an-old-gateway.md)
 - [Legal states that could not be restored](legal-states-that-could-not-be-restored.md)
 - [A context's limits ignored open intents](limits-and-open-intents.md)

@@ -13,7 +13,7 @@ A context exists from its first part on. An operator can keep clients away from 
 The restore of a backup that is not whole marks every context as `CLOSED` in the event that makes it exist, until `WAKE`. A follow-up to such a context is postponed.
 Contexts without timers or follow-ups are woken first, so that few restored follow-ups meet a closed receiver.
 
-An owner's event that reaches into the subtree is not held back. The guide says so.
+An owner's event that reaches into the subtree was [held back only later](events-during-a-restore.md).
 
 ## Test
 

@@ -21,7 +21,7 @@ The tests of restore-2 and restore-3 now pass. The first marks its parts as the 
 Five more events for a subtree's restore, and one more look for a cell in each call. A client that calls into an unfinished restore waits until an operator resumes it. There is one more cell of an address, which no backup has.
 
 ## What remains
-An owner's event is still not held back.
+An owner's event was [held back only later](events-during-a-restore.md).
 
 ## A second opinion
 - **`--resume` beside a first command that was only paused destroyed data.** That one's later parts overwrote what events had confirmed since, and left the tail of a long value in place of the whole. Each run now has a number.
@@ -126,7 +126,7 @@ Two more cases failed, each in a new test of `subtrees.rs`, and are mended.
   A restore that is resumed at the stage `loading` now reserves those names again first, and stops if one is taken. The test is `one_that_is_loaded_again_after_a_deletion_takes_its_names_again`.
 
 This costs one event for each unique name when a restore is resumed at that stage. Nothing new is stored.
-A command that is still loading does not notice such a deletion. That was not tried, and is a case of the rule in `docs/operations.md` that owners' events must not reach into the subtree meanwhile.
+A command that is still loading does not notice such a deletion. Such a deletion [can no longer happen](events-during-a-restore.md).
 
 ## Records that are split between parts
 A garbled record of over 64 KiB was still found only by the import (restore-3), since the vetting stores nothing and so never had it whole. But only a record's key, its first bytes and its length decide whether it can be read.

@@ -538,11 +538,60 @@ pub(crate) fn none_confirms_a_name_that_only_another_has_reserved() {
 pub(crate) fn one_that_is_loaded_again_after_a_deletion_takes_its_names_again() {
     let (_cluster, [eu, _]) = region_and_later_bag();
     let (_restored, loom) = start();
-    let lists = |sent: &str| sent.contains(NOTE) && sent.contains("listing");
-    let first = Paused::start(&loom, &format!("restore {eu}"), lists);
+    let first = paused_before_the_listing(&loom, &eu);
+    // A node of an earlier build lets owners' events in, as if the contexts were open.
+    loom.says(&format!(r#"call /region:eu {WAKE} ["/region:eu","{ADA}","{ADA}/bag:main"]"#), "[]");
     // The root does not list the region, so it creates that, and can then delete all that has been loaded.
     loom.says(&sign_up("eu", "bob"), "{}");
     replace_ada(&loom);
     assert_waits_for_her_name(&loom, &eu);
     assert_ne!(first.finish().0, 0);
+}
+
+fn paused_before_the_listing(loom: &Shell, file: &str) -> Paused {
+    Paused::start(loom, &format!("restore {file}"), |sent| sent.contains(NOTE) && sent.contains("listing"))
+}
+
+pub(crate) fn no_owner_frees_the_names_of_a_subtree_that_is_being_loaded() {
+    let (_cluster, [eu, _]) = region_and_later_bag();
+    let (_restored, loom) = start();
+    let paused = paused_before_the_listing(&loom, &eu);
+    // If the root could create the region, which it does not list yet, it could delete all that has been loaded.
+    let (_, said) = loom.run(&format!("{} --timeout 500ms", sign_up("eu", "bob")));
+    loom.says(r#"call / raze {"region":"eu"}"#, "{}");
+    assert_eq!(paused.finish().0, 0);
+    loom.says(&format!("call {ADA} coins"), "has 0 coins");
+    loom.ends_with(3, &sign_up("us", "ada"), "taken");
+    assert!(said.contains("no outcome in time"), "{said}");
+}
+
+pub(crate) fn no_backup_has_half_of_a_restore() {
+    let (cluster, [eu, _]) = region_and_later_bag();
+    let (_restored, loom) = start();
+    let paused = paused_before_the_listing(&loom, &eu);
+    let backups =
+        ["/", "/region:eu", ADA].map(|root| format!("backup {} --force --context {root}", file(&cluster, "b")));
+    backups.iter().for_each(|backup| loom.ends_with(3, backup, "a restore has not finished"));
+    loom.says(&format!("backup {} --without region", file(&cluster, "rest")), "contexts");
+    // An operator who has lost the file can still end the restore, and take backups again.
+    let end = r#"{"by":{"id":0,"extent":{"root":"/","without":[]}},"args":null}"#;
+    loom.says(&format!("call /region:eu {NOTE} {end}"), "[]");
+    loom.says(&backups[0], "contexts");
+    assert_eq!(paused.finish().0, 0);
+    backups.iter().for_each(|backup| loom.says(backup, "contexts"));
+}
+
+pub(crate) fn a_restore_of_the_root_alone_overwrites_no_event_there() {
+    let (cluster, loom) = start();
+    let file = file(&cluster, "rest");
+    loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
+    loom.says(&format!("backup {file} --without region"), "contexts");
+
+    let (_restored, loom) = start();
+    let paused = paused_at(&loom, &file, IMPORT);
+    let (code, said) = loom.run(r#"call / proclaim {"motto":"plenty"} --timeout 500ms"#);
+    assert_eq!(paused.finish().0, 0);
+    assert!(code != 0 || loom.json("inspect /")["fields"]["motto"] == "plenty", "a confirmed event was lost");
+    assert!(said.contains("no outcome in time"), "{said}");
+    loom.says(r#"call / proclaim {"motto":"plenty"}"#, "{}");
 }

@@ -3,16 +3,16 @@
 //! The subtrees tile the subtree, because a shard loses its snapshot when its share changes.
 
 use loom_pages::Cells;
-use loom_protocol::backup::{Chunk, Extent, Part, Read};
+use loom_protocol::backup::{Chunk, Extent, Part, Read, Stage, UNSETTLED};
 use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Fragment, arguments, attempt_of, lists_outside, lost, malformed, result};
+use super::{Fragment, arguments, attempt_of, lists_outside, lost, malformed, noted_progress, result};
 use crate::records;
 use crate::state::layout::{
-    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, SHARD_FLOORS, TIMER, is_record_page, page_key,
-    parse_page_key,
+    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, SHARD_FLOORS, TIMER, is_closed, is_record_page,
+    page_key, parse_page_key,
 };
 use crate::state::{Listing, Snapshot, SomeKeys, State, Subtree};
 use crate::txn::{SnapshotReads, SnapshotStatus};
@@ -70,7 +70,7 @@ pub(crate) fn read_chunk(
                 continue;
             }
         }
-        chunk.parts.extend(read_page(state, index, &subtree, &extent, &mut cursor, &mut room));
+        chunk.parts.extend(read_page(state, index, &subtree, &extent, &mut cursor, &mut room)?);
         if cursor.unfinished.is_some() {
             break;
         }
@@ -119,23 +119,39 @@ fn read_page(
     extent: &Extent,
     cursor: &mut Cursor,
     room: &mut usize,
-) -> Option<Part> {
+) -> Result<Option<Part>, Rejection> {
     let from = cursor.unfinished.take().unwrap_or_default();
-    let (path, number) = parse_page_key(&cursor.page)
-        .filter(|(path, number)| number.is_none_or(is_record_page) && subtree.covers(path.as_str()))?;
+    let page = parse_page_key(&cursor.page)
+        .filter(|(path, number)| number.is_none_or(is_record_page) && subtree.covers(path.as_str()));
+    let Some((path, number)) = page else { return Ok(None) };
     let was_used = match number {
         Some(number) => state.was_record_page_used(&path, number),
         None => state.was_used(&path),
     };
-    let home = state.open(&path)?;
+    let Some(home) = state.open(&path) else { return Ok(None) };
     let slot = number.map_or(home, |number| state.open_record_page(home, number));
     let attempt = state.snapshots[snapshot].attempt;
+    if number.is_none() {
+        check_restored(state.cells_at_cut(attempt, slot), &path, extent)?;
+    }
     *room = room.saturating_sub(cursor.page.len());
     let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
     cursor.unfinished = copy_cells(state.cells_at_cut(attempt, slot), extent, from, room, &mut part);
     // A backup must not push the pages that are in use out of memory.
     state.end_look(slot, was_used, !was_used && cursor.unfinished.is_none());
-    Some(part).filter(|part| !part.cells.is_empty())
+    Ok(Some(part).filter(|part| !part.cells.is_empty()))
+}
+
+/// A backup has no marks, so what a restore has only half loaded or not yet listed would come back open.
+fn check_restored(cells: &Cells, path: &Path, extent: &Extent) -> Result<(), Rejection> {
+    let has_begun = noted_progress(cells).is_some_and(|noted| (Stage::Naming..Stage::Waking).contains(&noted.stage));
+    if has_begun || (*path == extent.root && is_closed(cells)) {
+        return Err(Rejection::new(
+            UNSETTLED,
+            format!("a restore has not finished with {path}; wait for it, or resume it"),
+        ));
+    }
+    Ok(())
 }
 
 /// Fills `part` from a place in the page on. If the room runs out, returns the place where it did.

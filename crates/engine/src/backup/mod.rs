@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use loom_pages::Cells;
-use loom_protocol::backup::{self, Extent, Part, SnapshotId};
+use loom_protocol::backup::{self, Extent, Part, Progress, SnapshotId};
 use loom_protocol::{CallError, Caller, Encoding, ErrorCode, Path, Payload, Rejection, Role, is_name};
 use serde::{Deserialize, Serialize};
 
@@ -21,7 +21,7 @@ use crate::limits;
 use crate::message::{AdminOp, AttemptId, Purpose};
 use crate::state::layout::{
     self, CHILD, DEAD_LETTER, DEAD_LETTER_TALLY, DeadLetterTally, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP,
-    ORPHANED_TASK, TASK, TIMER,
+    ORPHANED_TASK, RESTORING, TASK, TIMER,
 };
 use crate::task::TaskKey;
 
@@ -87,6 +87,11 @@ impl Fragment<'_> {
 pub(crate) fn lists_outside(extent: &Extent, owner: &Path, key: &[u8]) -> bool {
     let segment = key.strip_prefix(CHILD).filter(|_| owner.is_root() && !extent.without.is_empty());
     segment.is_some_and(|segment| !extent.contains(format!("/{}", String::from_utf8_lossy(segment))))
+}
+
+/// How far the restore has come whose root has these cells.
+pub(crate) fn noted_progress(cells: &Cells) -> Option<Progress> {
+    layout::decode(cells.get(RESTORING)?).ok()
 }
 
 /// Whether a call with this event is part of a restore.

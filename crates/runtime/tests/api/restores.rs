@@ -76,6 +76,11 @@ impl Land {
     }
 
     #[event]
+    fn supply(&self, cx: &Cx<Self>, town: Address<Town>) -> bool {
+        cx.owned(&town).map(|town| town.store(0, 1)).is_some()
+    }
+
+    #[event]
     fn resettle(&self, cx: &Cx<Self>, name: Name, from: Address<Town>, to: Address<Town>) {
         cx.owned(&to).unwrap().arrive(cx.owned(&from).unwrap().leave(&name, &to));
     }
@@ -673,6 +678,35 @@ fn a_follow_up_that_reaches_a_context_halfway_through_its_restore_is_not_lost() 
     world.run("/", backup::WAKE, ["/town:a"]);
     world.shards.advance(Duration::from_secs(5));
     assert_eq!(world.call("/town:a", "stored", json!({})), Ok(1));
+}
+
+#[test]
+fn no_owner_reaches_a_context_halfway_through_its_restore() {
+    let mut world = World::with_towns(&["a"]);
+    world.run("/town:a", "store", json!({"key": 0, "bytes": 300_000}));
+    let mut parts = world.back_up("/town:a");
+    parts.iter_mut().for_each(|part| part.sleeps = part.exists);
+    let (first, rest) = parts.split_at(1);
+    let events =
+        [("found", json!({"town": "a"})), ("supply", json!({"town": "/town:a"})), ("bear", json!({ "citizen": ADA }))];
+    for layout in [Layout::Together, Layout::Apart] {
+        for (event, args) in &events {
+            let shards = Standalone::with_layout(loom::application::<Land>(), START_MS, layout);
+            let mut world = World { shards, operator: "restorer" };
+            let import = |world: &mut World, parts: &[Part]| {
+                parts.chunks(1).for_each(|part| world.run("/town:a", backup::IMPORT, import_of("/town:a", part)));
+            };
+            import(&mut world, first);
+            let outcome = world.outcome("/", event, args);
+            let is_held = matches!(&outcome, Outcome::Error(error) if error.code == ErrorCode::Unavailable);
+            assert!(is_held, "{event} in {layout:?}: {outcome:?}");
+            import(&mut world, rest);
+            world.run("/", backup::ADOPT, "/town:a");
+            world.run("/town:a", backup::WAKE, ["/town:a"]);
+            assert_eq!(world.call("/town:a", "stored", json!({})), Ok(300_000));
+            world.run("/", event, args);
+        }
+    }
 }
 
 #[test]
