@@ -17,12 +17,27 @@ beneath it, and a random model of the maps found such a circle in 2 of 24,000 ru
 **Cost.** One more move for each deleted context. A new message and a new reason for a move, within peer protocol 7. A lane that still has a route to the old place of a context that has been created again waits for that
 shard's election if it is silent, since its map no longer has the entry by which to pass it.
 
-**What remains.** Only the last holder's entry goes. One stays at each earlier holder of a context that moved more than once or had parts elsewhere, where `Absorbed` is lost in a failover, and for a deleted owner at the shards that had its `Apart` children.
-`an_address_that_returns_from_a_second_shard_leaves_no_entry` is expected to fail.
+**What remains.** Only the last holder's entry goes. One stays at each earlier holder of a context that moved more than once or had parts elsewhere, where `Absorbed` is lost in a failover, and for a deleted owner at the shards that had its `Apart` children. The first of these has [since been mended](#earlier-holders).
 
 **A second opinion.** The random model of salvages was given `Absorbed` too, and found a circle of redirects that never ends. The target is salvaged, and forgets the root into which it took the address. It learns the way on from the
 entries that its survey shows. A late `Absorbed` then points the source at that forgotten root. So a shard now absorbs no entry that a survey may have seen: none from before the last survey, or from an earlier term. That leaves
 one more entry where the source fails over just after such a move. Test: `that_also_holds_if_entries_are_absorbed_before_or_after_a_salvage`. No path ever had two owners.
 
 **A further way.** An entry also stays if the context itself moved once, but its owner had moved before. In one such run the holder gave the address back to the owner's former shard, which passed it on, and so the holder became an earlier one.
-The scripts `nor_is_one_whose_owner_had_moved` and `nor_is_one_that_had_moved_more_often` are expected to fail.
+
+## Earlier holders
+
+**Fix.** A shard remembers, beside an entry, which shards have given it that subtree, and with which epoch. When the entry goes, it passes `Absorbed` on to each, and names the entry which that one made then. The receiver's rules are as before:
+it absorbs only that very entry, and only if it is newer than its last survey. One rule is wider. An entry for the root of the siblings may now be newer than the absorbed one, if it is the same as the message's.
+
+**Tests.** `an_address_that_returns_from_a_second_shard_leaves_no_entry`, and the scripts `nor_is_one_whose_owner_had_moved` and `nor_is_one_that_had_moved_more_often`, were expected to fail, and pass. Both random models now pass the message on too.
+A copy of each was run with 100,000 seeds, and found no circle. In two of the seeds without salvages, a random walk took over 200 redirects though a way existed. So did one without this change.
+The original reproduction was not run again.
+
+**Cost.** One message for each earlier holder, and a little memory for each entry. No message has changed, and nothing new is stored.
+
+**Considered and not done.** A shard could absorb any entry that is older than the last move, which would also cover the holes of a subtree. The models pass that too, but their epochs come from one clock. Real ones don't,
+so only an entry that a shard has made itself is known to be later than its survey.
+
+**What remains.** An entry stays if its shard has changed leader since it made it, and then so do those of the holders before it. One also stays for a context that went back to its owner's shard while it lived, or that had parts elsewhere.
+The script `nor_is_one_whose_earlier_holder_has_restarted` is expected to fail.

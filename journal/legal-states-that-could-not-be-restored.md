@@ -36,4 +36,5 @@ Its tests pass. Two cases are open, each with a test in `crates/runtime/tests/ap
 
 - restore-4: a root whose upgrade creates children is `not_empty` once anything has read it. A restore would have to prove that no such child has changed, on whatever shard, and then delete them all with their names
   and timers. That was not built. The refusal changes nothing.
+  A digest at each child would not do either, since its timers, tasks and follow-ups change it with no call, and nothing tells their effects from confirmed ones. A wrong guess would delete confirmed state, which is worse than the refusal.
 - tasks-1: a context whose state is full of tasks can't be deleted until some have ended, since the deletion writes each again as an orphan. It has [since been fixed](tasks-1-deleting-a-context-full-of-tasks.md).

@@ -282,7 +282,7 @@ mod tests {
     use loom_units::Random;
 
     use super::*;
-    use crate::state::map_tests::{PATHS, assert_all_in_reach, founded, move_any, owner};
+    use crate::state::map_tests::{PATHS, assert_all_in_reach, deliver, founded, move_and_tell, owner};
 
     fn routes_of(map: &Map) -> Vec<Route> {
         map.routes().cloned().collect()
@@ -307,14 +307,10 @@ mod tests {
                 for _ in 0..random.below(25) {
                     history.push(maps.iter().map(routes_of).collect::<Vec<_>>());
                     epoch += 1;
-                    let owners = paths.each_ref().map(|path| owner(&maps, path));
-                    if let Some(route) = move_any(&mut maps, &paths, epoch, &mut random).filter(|_| absorbs) {
-                        let into = maps[route.shard.0 as usize].route(&route.prefix).unwrap().clone();
-                        let source = owners[paths.iter().position(|path| *path == route.prefix).unwrap()];
-                        under_way.extend((into.prefix != route.prefix).then_some((source, route, into)));
-                    }
-                    for (source, route, into) in under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0) {
-                        maps[source].absorb(&route, into, &mut Default::default());
+                    move_and_tell(&mut maps, &paths, epoch, &mut random, &mut under_way);
+                    under_way.retain(|_| absorbs);
+                    for word in Vec::from_iter(under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0)) {
+                        deliver(&mut maps, word, &mut under_way);
                         assert_all_in_reach(&maps, &paths, seed, &mut Random(seed));
                     }
                 }

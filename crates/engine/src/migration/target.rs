@@ -266,7 +266,7 @@ impl IncomingMoves {
         let state = &mut *core.state;
         state.log.write_table(INCOMING_MOVES_PAGE, Write::Remove(&encode(&attempt)));
         let Some(stamp) = stamp else { return };
-        state.map.take(&subtree, stamp.clock, &mut state.log);
+        let givers = state.map.take_from(attempt.shard, &subtree, stamp.clock, &mut state.log);
         state.last_takeover = state.totals.clock;
         for (path, cells) in built.pages {
             if state.resident(path.as_str()).is_none() {
@@ -284,10 +284,10 @@ impl IncomingMoves {
 
         let route = Route { prefix: subtree.prefix, shard: core.shard, epoch: stamp.clock };
         core.routes.borrow_mut().learn(route.clone());
-        let into = core.state.map.route(&route.prefix).filter(|into| into.prefix != route.prefix);
-        if let Some(into) = into.filter(|_| seal.contexts == 0) {
-            let absorbed = BetweenShards::Absorbed(Box::new((route.clone(), into.clone())));
-            core.outbox.to_shard_after_commit(attempt.shard, absorbed);
+        if let Some(into) = core.state.map.route(&route.prefix).filter(|_| seal.contexts == 0) {
+            for (giver, entry) in givers {
+                core.outbox.to_shard_after_commit(giver, BetweenShards::Absorbed(Box::new((entry, into.clone()))));
+            }
         }
         if let Some(parent) = route.prefix.parent() {
             let owner = core.likely_owner(&parent);

@@ -16,6 +16,9 @@ use super::subtree::Subtree;
 use super::{Committed, Damaged, Log, read_table};
 use crate::routes::Route;
 
+/// Shards that have given a subtree away, each with the entry that this left in its map.
+pub(crate) type Givers = Vec<(ShardId, Route)>;
+
 pub(crate) struct Map {
     me: ShardId,
     routes: BTreeMap<Path, Route>,
@@ -25,6 +28,9 @@ pub(crate) struct Map {
     changes: u64,
     /// No entry up to this epoch is [absorbed](Self::absorb).
     kept_up_to: u64,
+    /// For some entries, the shards from which the subtree has come here, each with the epoch of its last such move.
+    /// It is not stored, since no entry of an earlier term is absorbed.
+    sources: BTreeMap<Path, BTreeMap<ShardId, u64>>,
 }
 
 /// A shard's committed map. Any copy can tell it, so that finding a context never waits for an election elsewhere.
@@ -40,7 +46,7 @@ impl Map {
     /// The map of the shard `me` that has these entries.
     pub(crate) fn of(me: ShardId, routes: &[Route]) -> Self {
         let routes = routes.iter().map(|route| (route.prefix.clone(), route.clone())).collect();
-        Self { me, routes, version: 0, changes: 0, kept_up_to: 0 }
+        Self { me, routes, version: 0, changes: 0, kept_up_to: 0, sources: BTreeMap::new() }
     }
 
     /// Takes the entries of `other` in place of its own, after a salvage.
@@ -132,6 +138,24 @@ impl Map {
         }
     }
 
+    /// As [`Self::take`], and remembers the `source`. If the subtree has become part of another, returns the shards that
+    /// have given it to this one, each with the entry that it made then and may now [absorb](Self::absorb).
+    pub(crate) fn take_from(&mut self, source: ShardId, subtree: &Subtree, epoch: u64, log: &mut Log) -> Givers {
+        let mut sources = self.sources.remove(&subtree.prefix).unwrap_or_default();
+        sources.insert(source, epoch);
+        self.take(subtree, epoch, log);
+        if !self.routes.contains_key(&subtree.prefix) {
+            return self.givers(&subtree.prefix, sources);
+        }
+        self.sources.insert(subtree.prefix.clone(), sources);
+        Vec::new()
+    }
+
+    fn givers(&self, prefix: &Path, sources: BTreeMap<ShardId, u64>) -> Givers {
+        let entry = |epoch| Route { prefix: prefix.clone(), shard: self.me, epoch };
+        sources.into_iter().map(|(source, epoch)| (source, entry(epoch))).collect()
+    }
+
     /// Points an entry for a subtree that is elsewhere at a later owner of it.
     pub(crate) fn shorten(&mut self, route: &Route, log: &mut Log) {
         let known = self.routes.get(&route.prefix);
@@ -140,25 +164,28 @@ impl Map {
         }
     }
 
-    /// The shard to which this one gave `route` has made it part of `into`. So one entry for that can stand for this and
+    /// The shard to which this one gave `route`, or a later owner, has made it part of `into`. So one entry for that can stand for this and
     /// all others like it: that shard then owned all on the way down, and whatever has left it since can be found from there.
     ///
     /// The entry stays if there are others beneath it or on the way down. Those may be stale, and it is then the way past them.
-    pub(crate) fn absorb(&mut self, route: &Route, into: Route, log: &mut Log) {
+    /// If it goes, this returns the shards that held the subtree before this one, and may do the same.
+    pub(crate) fn absorb(&mut self, route: &Route, into: Route, log: &mut Log) -> Givers {
         let mut between = route.prefix.lineage().skip(1).take_while(|prefix| prefix.len() > into.prefix.as_str().len());
         let has_others =
             between.any(|prefix| self.routes.contains_key(prefix)) || self.beneath(&route.prefix).next().is_some();
         let known = self.routes.get(&into.prefix).cloned();
         let has_changed = self.routes.get(&route.prefix) != Some(route)
-            || known.as_ref().is_some_and(|known| known.epoch > route.epoch)
+            || known.as_ref().is_some_and(|known| *known != into && known.epoch > route.epoch)
             || self.owns(&into.prefix);
         if has_others || has_changed || route.epoch <= self.kept_up_to {
-            return;
+            return Vec::new();
         }
+        let sources = self.sources.remove(&route.prefix).unwrap_or_default();
         self.remove(&route.prefix, log);
         if known.as_ref() != Some(&into) {
             self.set(into, log);
         }
+        self.givers(&route.prefix, sources)
     }
 
     /// A salvaged shard may have surveyed this map at `clock`. It may have forgotten what it had absorbed, and then knows
@@ -185,6 +212,7 @@ impl Map {
         self.changes += 1;
         log.write_table(MAP_PAGE, Write::Remove(prefix.as_str().as_bytes()));
         self.routes.remove(prefix);
+        self.sources.remove(prefix);
     }
 }
 
@@ -224,6 +252,34 @@ pub(crate) mod tests {
 
     /// Moves one of the paths to any shard, and returns its route, unless it was there already.
     pub(crate) fn move_any(maps: &mut [Map], paths: &[Path], epoch: u64, random: &mut Random) -> Option<Route> {
+        move_and_tell(maps, paths, epoch, random, &mut Vec::new())
+    }
+
+    /// A message that an entry may be absorbed: its receiver, the entry, and what that has become part of.
+    pub(crate) type Word = (ShardId, Route, Route);
+
+    /// Returns whether the entry has gone.
+    pub(crate) fn deliver(maps: &mut [Map], (shard, route, into): Word, under_way: &mut Vec<Word>) -> bool {
+        let map = &mut maps[shard.0 as usize];
+        let earlier = map.absorb(&route, into.clone(), &mut Log::default());
+        under_way.extend(earlier.into_iter().map(|(shard, route)| (shard, route, into.clone())));
+        !map.routes.contains_key(&route.prefix)
+    }
+
+    fn take_and_tell(map: &mut Map, source: usize, subtree: &Subtree, epoch: u64, under_way: &mut Vec<Word>) {
+        let givers = map.take_from(ShardId(source as u64), subtree, epoch, &mut Log::default());
+        let into = map.route(&subtree.prefix).unwrap();
+        under_way.extend(givers.into_iter().map(|(shard, route)| (shard, route, into.clone())));
+    }
+
+    /// As [`move_any`], and adds the messages that let entries be absorbed.
+    pub(crate) fn move_and_tell(
+        maps: &mut [Map],
+        paths: &[Path],
+        epoch: u64,
+        random: &mut Random,
+        under_way: &mut Vec<Word>,
+    ) -> Option<Route> {
         let (prefix, to) = (&paths[random.below(paths.len() as u64) as usize], random.below(SHARDS) as usize);
         let (from, route) = (owner(maps, prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
         if from == to {
@@ -231,7 +287,7 @@ pub(crate) mod tests {
         }
         let (subtree, log) = (maps[from].subtree(prefix), &mut Log::default());
         maps[from].give(route.clone(), log);
-        maps[to].take(&subtree, epoch, log);
+        take_and_tell(&mut maps[to], from, &subtree, epoch, under_way);
         // Word of the move goes to whichever shard is thought to own the parent.
         maps[random.below(SHARDS) as usize].shorten(&route, log);
         Some(route)
@@ -282,15 +338,9 @@ pub(crate) mod tests {
         for seed in 0..3000 {
             let (mut random, mut maps, mut under_way) = (Random(seed), founded(), Vec::new());
             for epoch in 1..60 {
-                let owners: Vec<_> = paths.iter().map(|path| owner(&maps, path)).collect();
-                if let Some(route) = move_any(&mut maps, &paths, epoch, &mut random) {
-                    let into = maps[route.shard.0 as usize].route(&route.prefix).unwrap().clone();
-                    let source = owners[paths.iter().position(|path| *path == route.prefix).unwrap()];
-                    under_way.extend((into.prefix != route.prefix).then_some((source, route, into)));
-                }
-                for (source, route, into) in under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0) {
-                    maps[source].absorb(&route, into, &mut Log::default());
-                    dropped += u32::from(!maps[source].routes.contains_key(&route.prefix));
+                move_and_tell(&mut maps, &paths, epoch, &mut random, &mut under_way);
+                for word in Vec::from_iter(under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0)) {
+                    dropped += u32::from(deliver(&mut maps, word, &mut under_way));
                 }
                 paths.iter().for_each(|path| _ = owner(&maps, path));
                 assert_all_in_reach(&maps, &paths, seed, &mut random);
@@ -306,9 +356,10 @@ pub(crate) mod tests {
         for (epoch, &to) in (1..).zip(shards.iter().chain(&[0])) {
             let (from, route) = (owner(&maps, &prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
             maps[from].give(route.clone(), log);
-            maps[to].take(&Subtree::whole(prefix.clone()), epoch, log);
-            if let Some(into) = maps[to].route(&prefix).filter(|into| into.prefix != prefix).cloned() {
-                maps[from].absorb(&route, into, log);
+            let mut under_way = Vec::new();
+            take_and_tell(&mut maps[to], from, &Subtree::whole(prefix.clone()), epoch, &mut under_way);
+            while let Some(word) = under_way.pop() {
+                deliver(&mut maps, word, &mut under_way);
             }
         }
         maps.iter().filter(|map| map.routes.contains_key(&prefix)).count()
@@ -320,9 +371,9 @@ pub(crate) mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "cluster-10")]
     fn an_address_that_returns_from_a_second_shard_leaves_no_entry() {
         assert_eq!(entries_left_after_stays_at(&[1, 2]), 0, "cluster-10: its first holder keeps an entry");
+        assert_eq!(entries_left_after_stays_at(&[1, 2, 3, 2, 1, 4]), 0);
     }
 
     #[test]

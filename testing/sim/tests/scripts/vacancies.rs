@@ -82,6 +82,10 @@ fn deleted_contexts_give_their_places_up_even_after_a_restart_and_get_new_ones_w
 
 /// How many entries the maps have for a tower that was placed on these nodes in turn and then deleted, five minutes later.
 fn entries_left_after(nodes: &[usize], has_owner_moved: bool) -> Result<usize, Violation> {
+    entries_left_with(nodes, has_owner_moved, |_| {})
+}
+
+fn entries_left_with(nodes: &[usize], has_owner_moved: bool, fault: impl Fn(&mut Town)) -> Result<usize, Violation> {
     let mut town = Town::found(&Shape::of(7), 1)?;
     town.run_for(ms(2000))?;
     if has_owner_moved {
@@ -94,7 +98,12 @@ fn entries_left_after(nodes: &[usize], has_owner_moved: bool) -> Result<usize, V
     for &node in nodes {
         town.place(&tower, node)?;
     }
+    if !nodes.is_empty() {
+        // For so long the balancer leaves alone what an operator has moved.
+        town.run_for(ms(600_000))?;
+    }
     assert!(entries(&town) > 0);
+    fault(&mut town);
     assert!(committed(&town.call(("/", "raze", arguments))?));
     town.run_for(ms(300_000))?;
     Ok(entries(&town))
@@ -106,7 +115,6 @@ fn a_deleted_context_that_had_moved_once_is_in_no_map() {
 }
 
 #[test]
-#[should_panic(expected = "cluster-10")]
 fn nor_is_one_that_had_moved_more_often() {
     assert_eq!(
         entries_left_after(&[FIRST, SECOND], false).unwrap(),
@@ -116,7 +124,17 @@ fn nor_is_one_that_had_moved_more_often() {
 }
 
 #[test]
-#[should_panic(expected = "cluster-10")]
 fn nor_is_one_whose_owner_had_moved() {
     assert_eq!(entries_left_after(&[], true).unwrap(), 0, "cluster-10: its holder keeps its entry");
+}
+
+#[test]
+#[should_panic(expected = "cluster-10")]
+fn nor_is_one_whose_earlier_holder_has_restarted() {
+    let restart = |town: &mut Town| {
+        (0..7).for_each(|node| town.cluster.kill(node));
+        (0..7).for_each(|node| town.cluster.start(node));
+    };
+    let left = entries_left_with(&[FIRST, SECOND], false, restart).unwrap();
+    assert_eq!(left, 0, "cluster-10: no entry of an earlier term is absorbed");
 }
