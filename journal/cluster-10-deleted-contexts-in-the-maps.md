@@ -34,6 +34,9 @@ it absorbs only that very entry, and only if it is newer than its last survey. O
 A copy of each was run with 100,000 seeds, and found no circle. In two of the seeds without salvages, a random walk took over 200 redirects though a way existed. So did one without this change.
 The original reproduction was not run again.
 
+`nor_is_one_that_had_moved_more_often` could not have passed. The balancer leaves alone for ten minutes what an operator has moved, and the script waited five, so the address never returned. It now waits those ten out before the deletion,
+and still allows five after it. Without the fix it then finds one entry left, as does the script with the owner.
+
 **Cost.** One message for each earlier holder, and a little memory for each entry. No message has changed, and nothing new is stored.
 
 **Considered and not done.** A shard could absorb any entry that is older than the last move, which would also cover the holes of a subtree. The models pass that too, but their epochs come from one clock. Real ones don't,
