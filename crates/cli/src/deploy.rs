@@ -36,7 +36,8 @@ pub(crate) async fn check_build(args: CheckBuildArgs, cluster: &Connection, scre
     let (id, differences) = (build.id(), build.differences(&remembered.kinds));
     let is_running = remembered.running.values().any(|running| *running == id);
     ensure!(
-        differences.is_empty() || build.ids().iter().any(|id| remembered.running.values().any(|running| running == id)),
+        differences.is_empty()
+            || build.ids(&remembered.kinds).iter().any(|id| remembered.running.values().any(|running| running == id)),
         "{name} can't take over the cluster's state, so its nodes would be refused:\n{}",
         explain(&differences)
     );

@@ -66,7 +66,9 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         let Remembered { build, .. } = cluster.operator()?.get("stored-schema", &[]).await?;
         let differences = build.differences(&kinds);
         ensure!(
-            differences.is_empty() || build.ids().iter().any(|id| header.running.contains(id)) || args.force_schema,
+            differences.is_empty()
+                || build.ids(&kinds).iter().any(|id| header.running.contains(id))
+                || args.force_schema,
             "the cluster's build can't take over the backup's state:\n{}\nTo restore it in spite of this, add --force-schema",
             explain(&differences)
         );

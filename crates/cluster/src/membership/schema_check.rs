@@ -42,9 +42,10 @@ impl SchemaCheck {
         if now < self.asking.0 && directory.kind_count() == self.asking.1 {
             return self.asking.0;
         }
-        let differences = state.build.differences(&directory.kinds());
+        let kinds = directory.kinds();
+        let differences = state.build.differences(&kinds);
         // A build that can be enrolled is, also if it has only gained names.
-        let ids = if differences.is_empty() { [id; 2] } else { state.build.ids() };
+        let ids = if differences.is_empty() { vec![id] } else { state.build.ids(&kinds) };
         let fellows =
             || directory.nodes().map(|(_, node)| node).filter(|node| node.schema.is_some_and(|it| ids.contains(&it)));
         // A deploy may be turned back, and old nodes may be added, for as long as it has not reached every node.

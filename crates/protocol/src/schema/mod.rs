@@ -3,6 +3,7 @@
 //! A cluster remembers every [`Kind`] of every build that has joined it. Nodes, the `loom` command and the test kit all
 //! ask [`Build::differences`], so they can't disagree.
 
+mod likeness;
 mod methods;
 mod types;
 
@@ -182,14 +183,6 @@ impl Build {
         SchemaId(digest(self))
     }
 
-    /// Its id, and the one that the same application had before schemas had [`OtherNames`]. Where a build with either has been let
-    /// in, this one may follow it whatever its [differences](Self::differences).
-    pub fn ids(&self) -> [SchemaId; 2] {
-        let mut build = self.clone();
-        build.kinds.iter_mut().for_each(|kind| kind.each_member(|_, member| member.names = OtherNames::default()));
-        [self.id(), build.id()]
-    }
-
     /// The kind with this name.
     pub fn kind(&self, name: &str) -> Option<&Kind> {
         self.kinds.iter().find(|kind| kind.name == name)
@@ -234,9 +227,18 @@ impl Kind {
 
     /// Calls `visit` for each argument and each member of a struct, with its name. The order depends only on the types' forms.
     pub fn each_member(&mut self, mut visit: impl FnMut(&str, &mut Member)) {
+        self.each_type(|part| {
+            if let Type::Struct(members) = part {
+                members.iter_mut().for_each(|(name, member)| visit(name, member));
+            }
+        });
+    }
+
+    /// Calls `visit` for each type that is spelled out in it, and then for those within that.
+    pub fn each_type(&mut self, mut visit: impl FnMut(&mut Type)) {
         let fields = self.fields.values_mut().map(|field| &mut field.value);
         let arguments = self.methods.values_mut().map(|method| &mut method.arguments);
-        fields.chain(arguments).chain(self.types.values_mut()).for_each(|top| top.each_member(&mut visit));
+        fields.chain(arguments).chain(self.types.values_mut()).for_each(|top| top.each_part(&mut visit));
     }
 
     /// If a build with `other` may store something in `field` that a build with this kind does not read whole, all the members

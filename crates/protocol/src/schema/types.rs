@@ -137,19 +137,15 @@ impl Type {
         Self::Other("undescribed".to_owned())
     }
 
-    /// Calls `visit` for each member that is spelled out in this type, with its name.
-    pub(super) fn each_member(&mut self, visit: &mut impl FnMut(&str, &mut Member)) {
+    /// Calls `visit` for this type, and then for each that is spelled out in it.
+    pub(super) fn each_part(&mut self, visit: &mut impl FnMut(&mut Self)) {
+        visit(self);
         match self {
-            Self::List { item: inner, .. } | Self::Map { value: inner, .. } => inner.each_member(visit),
+            Self::List { item: inner, .. } | Self::Map { value: inner, .. } => inner.each_part(visit),
             Self::Tuple(parts) | Self::OneOf(parts) | Self::AllOf(parts) => {
-                parts.iter_mut().for_each(|part| part.each_member(visit));
+                parts.iter_mut().for_each(|part| part.each_part(visit));
             }
-            Self::Struct(members) => {
-                for (name, member) in members {
-                    visit(name, member);
-                    member.value.each_member(visit);
-                }
-            }
+            Self::Struct(members) => members.values_mut().for_each(|member| member.value.each_part(visit)),
             _ => {}
         }
     }

@@ -372,7 +372,7 @@ fn an_application_with_other_names_takes_over_what_it_stored_before_schemas_had_
     let (recorded, build) = (plain.stored_schema(), named.stored_schema());
     assert!(!serde_json::to_string(&recorded).unwrap().contains("names"));
     assert_eq!(build.differences(&recorded.kinds), []);
-    assert!(build.ids().contains(&recorded.id()));
+    assert!(build.ids(&recorded.kinds).contains(&recorded.id()));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use loom::prelude::*;
 use loom::testing::{Sandbox, json};
+use loom_protocol::schema::{Build, Type};
 
 /// A root type with these options and fields.
 macro_rules! root {
@@ -632,4 +633,75 @@ fn fields_with_any_attributes_can_be_marked_with_their_keys() {
     }
 
     assert_eq!(verdict!(Map<u32, Odd<1>> => Map<u32, Odd<2>>), Ok(()));
+}
+
+/// Whether `New` is let in where a node runs `running`, in a cluster that also remembers the `other` builds.
+fn follows<New: loom::Root>(running: &Build, others: &[Build]) -> bool {
+    let kinds = Vec::from_iter(others.iter().chain([running]).flat_map(|build| build.kinds.clone()));
+    loom::application::<New>().stored_schema().ids(&kinds).contains(&running.id())
+}
+
+#[test]
+fn an_application_follows_itself_though_an_earlier_checkout_recorded_less_of_it() {
+    #[loom::context]
+    struct Same {
+        skins: Recent<Outfit, 4>,
+        slots: Value<BTreeMap<u16, u8>>,
+    }
+
+    #[loom::events]
+    impl Same {
+        #[event]
+        fn wear(&self, _skin: Skin) {}
+    }
+
+    root!(Wide() { slots: Value<BTreeMap<u32, u8>> });
+    root!(Narrow() { slots: Value<BTreeMap<u16, u8>> });
+    root!(Other() { slots: Value<BTreeMap<u16, u16>> });
+
+    let mut recorded = loom::application::<Same>().stored_schema();
+    recorded.kinds[0].each_type(|part| {
+        if let Type::Map { integer, .. } = part {
+            *integer = None;
+        }
+    });
+    assert!(follows::<Same>(&recorded, &[]));
+
+    // As the first release had it.
+    let kind = &mut recorded.kinds[0];
+    (kind.methods, kind.audiences) = Default::default();
+    kind.types.remove("Skin");
+    kind.fields.values_mut().for_each(|field| field.kept = None);
+    kind.each_member(|_, member| member.default = None);
+    assert!(follows::<Same>(&recorded, &[]));
+    assert!(!follows::<Narrow>(&recorded, &[]));
+
+    let [wide, narrow] = [loom::application::<Wide>(), loom::application::<Narrow>()].map(|it| it.stored_schema());
+    assert!(!follows::<Narrow>(&wide, &[]) && !follows::<Other>(&narrow, &[]));
+}
+
+#[test]
+fn so_it_does_with_other_aliases_unless_something_may_be_stored_under_one_that_it_drops() {
+    macro_rules! build {
+        ($root:ident, $purse:ident, [$($gems:tt)*]) => {
+            mod $purse {
+                #[loom::data]
+                pub(super) struct Purse {
+                    #[serde(default, $($gems)*)]
+                    gems: u8,
+                }
+            }
+            root!($root() { f: Map<u32, $purse::Purse> });
+        };
+    }
+    build!(Jewels, jewels, [alias = "jewels"]);
+    build!(Stones, stones, [alias = "stones"]);
+    build!(Renamed, renamed, [rename = "jewels"]);
+    build!(Written, written, [rename(serialize = "jewels"), alias = "jewels"]);
+
+    let running = loom::application::<Jewels>().stored_schema();
+    assert!(follows::<Stones>(&running, &[]));
+    for other in [loom::application::<Renamed>(), loom::application::<Written>()] {
+        assert!(!follows::<Stones>(&running, &[other.stored_schema()]));
+    }
 }

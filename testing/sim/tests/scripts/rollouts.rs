@@ -935,3 +935,19 @@ fn a_build_that_has_only_gained_names_is_let_in_though_a_deploy_was_turned_back(
     assert_eq!(result(&send(&mut stage, 2, &count)?), 5);
     Ok(())
 }
+
+#[test]
+fn so_is_one_that_has_only_changed_an_alias() -> Verdict {
+    with_gems!(respelled, [alias = "stones"], {});
+
+    let mut stage = stage(1)?;
+    roll::<aliased::Town>(&mut stage, &[0, 1, 2])?;
+    roll::<extended::Town>(&mut stage, &[2])?;
+    roll::<aliased::Town>(&mut stage, &[2])?;
+    restart::<respelled::Town>(&mut stage, &[0, 1, 2]);
+    stage.run_for(ms(8000))?;
+    assert!(refused(&stage).is_empty());
+    let count = call(&stage, "a", ("/", "count", json!({"purse": {"coins": 0, "stones": 5}})));
+    assert_eq!(result(&send(&mut stage, 2, &count)?), 5);
+    Ok(())
+}

@@ -1,0 +1,87 @@
+//! Recognises an application in records that say less of it, or that differ only in its aliases.
+//!
+//! After a deploy was turned back or forced, a build is let in only because a node runs its schema. That must also hold if
+//! a later release describes the same application more exactly, and so gives it another id.
+
+use std::collections::BTreeSet;
+
+use super::{Build, Kind, OtherNames, SchemaId, Type};
+
+/// Each kind is mostly like one record, but the builds that could be made of several for each are too many to list.
+const MAX_BUILDS: usize = 256;
+
+impl Build {
+    /// Its id, and those that the same application may have had when it recorded its kinds among `earlier`. Where a build with
+    /// one of them has been let in, this one may follow it whatever its [differences](Self::differences).
+    pub fn ids(&self, earlier: &[Kind]) -> Vec<SchemaId> {
+        let mut builds = vec![Vec::new()];
+        for kind in &self.kinds {
+            let namesakes = Vec::from_iter(earlier.iter().filter(|old| old.name == kind.name));
+            let alike = Vec::from_iter(namesakes.iter().filter(|old| kind.may_stand_for(old, &namesakes)));
+            let longer = builds.iter().flat_map(|kinds| alike.iter().map(move |&&old| [&kinds[..], &[old]].concat()));
+            builds = longer.take(MAX_BUILDS).collect();
+        }
+        let id = |kinds: Vec<&Kind>| Self { kinds: kinds.into_iter().cloned().collect() }.id();
+        [self.id()].into_iter().chain(builds.into_iter().map(id)).collect()
+    }
+}
+
+impl Kind {
+    /// Whether this has the form of `old`, and reads whatever that reads of the state of its `namesakes`.
+    fn may_stand_for(&self, old: &Self, namesakes: &[&Self]) -> bool {
+        let takes_calls_of =
+            |old| self.changed_arguments(old).is_empty() && self.changed_homes(old, namesakes).is_empty();
+        // The earliest records have no methods, so they can't vouch for this kind's.
+        let is_earliest = old.methods.is_empty() && old.audiences.is_empty();
+        let has_its_form = self.outline() == old.outline()
+            || (is_earliest && self.has_only_the_state_of(old) && namesakes.iter().copied().all(takes_calls_of));
+        let needs_dropped_alias = || {
+            let (kept, stored) =
+                (self.aliases(), BTreeSet::from_iter(namesakes.iter().flat_map(|it| it.stored_names())));
+            let count = |all: &[(String, String)], one| all.iter().filter(|it| *it == one).count();
+            let had = old.aliases();
+            had.iter().any(|alias| count(&had, alias) > count(&kept, alias) && stored.contains(&alias.1))
+        };
+        has_its_form && self.differences(old).is_empty() && takes_calls_of(old) && !needs_dropped_alias()
+    }
+
+    /// This without all that a release may not have known of the same types.
+    fn outline(&self) -> Self {
+        let mut outline = self.clone();
+        outline.each_type(|part| match part {
+            Type::Struct(members) => members.values_mut().for_each(|member| member.names = OtherNames::default()),
+            Type::Map { integer, .. } => *integer = None,
+            _ => {}
+        });
+        outline
+    }
+
+    /// Whether one of the earliest records would have said the same of this kind as `old` does.
+    fn has_only_the_state_of(&self, old: &Self) -> bool {
+        let mut own = Self { findable: false, grouped: false, ..self.outline() };
+        own.methods.clear();
+        own.audiences.clear();
+        own.fields.values_mut().for_each(|field| field.kept = None);
+        own.types.retain(|name, _| old.types.contains_key(name));
+        own.each_member(|_, member| member.default = None);
+        own == *old
+    }
+
+    /// Each alias, after the name that it stands for.
+    fn aliases(&self) -> Vec<(String, String)> {
+        let mut all = Vec::new();
+        self.each_name(|name, others| all.extend(others.aliases.iter().map(|alias| (name.to_owned(), alias.clone()))));
+        all
+    }
+
+    /// The names that its values may have been stored with.
+    fn stored_names(&self) -> Vec<String> {
+        let mut all = Vec::new();
+        self.each_name(|name, others| all.push(others.written.as_deref().unwrap_or(name).to_owned()));
+        all
+    }
+
+    fn each_name(&self, mut visit: impl FnMut(&str, &OtherNames)) {
+        self.clone().each_member(|name, member| visit(name, &member.names));
+    }
+}
