@@ -57,10 +57,14 @@ pub fn doubt<T: ?Sized>(
         return likeness;
     }
     let overlaps = overlaps(written);
+    let [written, read] = [written, read].map(|value| show(value).unwrap_or_default());
     if overlaps.as_ref().is_some_and(Overlaps::is_empty) {
-        return Likeness::Unknown;
+        // No schema describes the keys of a map. A skipped map loses its keys, and gains none.
+        let [written, read] = [&written, &read].map(|shown| names_in_keys(shown));
+        let has_gained = read.iter().any(|name| count(&read, name) > count(&written, name));
+        return if has_gained { Likeness::Different } else { Likeness::Unknown };
     }
-    judge(&overlaps.unwrap_or_default(), &show(written).unwrap_or_default(), &show(read).unwrap_or_default())
+    judge(&overlaps.unwrap_or_default(), &written, &read)
 }
 
 /// How to check a type of which only the schema is known.
@@ -95,6 +99,34 @@ fn names(shown: &str) -> Vec<&str> {
     let mut names = Vec::from_iter(words.filter(|word| word.starts_with(char::is_uppercase)));
     names.sort_unstable();
     names
+}
+
+/// Those of them that are before a colon within braces, and not in quotes.
+fn names_in_keys(shown: &str) -> Vec<&str> {
+    // The words of the entries that are open and have had no colon yet. For each open bracket, where its entry's words begin.
+    let (mut found, mut words, mut open) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut quote, mut is_escaped) = (None, false);
+    for piece in shown.split_inclusive(|letter: char| !letter.is_alphanumeric() && letter != '_') {
+        let mark = piece.chars().next_back().filter(|letter| !letter.is_alphanumeric() && *letter != '_');
+        let word = mark.and_then(|mark| piece.strip_suffix(mark)).unwrap_or(piece);
+        if quote.is_some() {
+            let is_plain = !is_escaped || !word.is_empty();
+            quote.take_if(|quote| is_plain && mark == Some(*quote));
+            is_escaped = is_plain && mark == Some('\\');
+            continue;
+        }
+        words.extend(Some(word).filter(|word| word.starts_with(char::is_uppercase)));
+        match (mark, open.last()) {
+            (Some('"' | '\''), _) => quote = mark,
+            (Some(bracket @ ('{' | '(' | '[')), _) => open.push((bracket, words.len())),
+            (Some('}' | ')' | ']'), _) => drop(open.pop()),
+            (Some(':'), Some(&('{', start))) => found.extend(words.drain(start..)),
+            (Some(','), Some(&('{', start))) => words.truncate(start),
+            _ => {}
+        }
+    }
+    found.sort_unstable();
+    found
 }
 
 fn count(sorted: &[&str], name: &str) -> usize {

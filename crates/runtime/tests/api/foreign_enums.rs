@@ -153,7 +153,7 @@ fn usual() -> Usual {
     }
 }
 
-#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema)]
 #[serde(untagged)]
 enum Slot {
     Left(u8),
@@ -162,6 +162,27 @@ enum Slot {
 
 #[derive(Serialize, Deserialize, JsonSchema)]
 struct Rack(BTreeMap<Slot, u8>);
+
+/// Its label and its skipped fields look like keys.
+#[derive(Debug, Serialize, Deserialize, JsonSchema)]
+#[expect(dead_code, reason = "only `Debug` reads what is skipped")]
+struct Shelf {
+    label: String,
+    racks: Vec<BTreeMap<Slot, Option<u8>>>,
+    #[serde(skip)]
+    cache: BTreeMap<Slot, u8>,
+    #[serde(skip, default = "hint")]
+    hint: (char, &'static str, Option<Metal>),
+}
+
+fn hint() -> (char, &'static str, Option<Metal>) {
+    ('"', "\" {Left: 1} \\", Some(Metal::Gold))
+}
+
+fn shelf(slot: Slot) -> Shelf {
+    let (racks, cache) = (vec![[(slot, None)].into()], [(Slot::Right(1), 1)].into());
+    Shelf { label: "{Right: \"".into(), racks, cache, hint: ('{', "", None) }
+}
 
 #[loom::context]
 struct Vault {
@@ -176,6 +197,7 @@ struct Vault {
     note: Map<u32, Option<Note>>,
     usual: Map<u32, Usual>,
     rack: Map<u32, Rack>,
+    shelf: Map<u32, Shelf>,
     distinct: Map<u32, (Vec<Option<Distinct>>, Noted)>,
 }
 
@@ -211,6 +233,7 @@ impl Vault {
                 cx.former::<Map<u32, Usual>>("retired").insert(&0, usual());
             }
             "key" => _ = self.rack.insert(&0, Rack([(Slot::Right(1), 1)].into())),
+            "key, shown" => _ = self.shelf.insert(&0, shelf(if is_gold { Slot::Left(1) } else { Slot::Right(1) })),
             "passed, with a cache" => guard.cached(cached(prize!(Undescribed))),
             "passed, mute" => guard.mute(&[prize!(Mute)]),
             "passed, shown" => guard.shown(prize!(Shown)),
@@ -277,7 +300,8 @@ fn is_kept(what: &str, is_gold: bool) -> bool {
     refusal("keep", json!({"what": what, "is_gold": is_gold})).is_none()
 }
 
-const SHOWN: [&str; 8] = [
+const SHOWN: [&str; 9] = [
+    "key, shown",
     "shown",
     "beside a NaN",
     "partly tagged",
@@ -313,7 +337,7 @@ fn usual_types_are_taken_without_debug_or_equality() {
 
 #[test]
 #[should_panic(expected = "engine-5")]
-fn it_is_refused_as_a_key_of_a_map_too() {
+fn it_is_refused_as_a_key_of_a_map_though_the_value_has_no_debug() {
     assert!(!is_kept("key", false), "engine-5: the right slot was stored, and comes back as the left");
 }
 
