@@ -177,3 +177,34 @@ The marks are made only when a schema is, and no event of a cluster with one bui
 The new id has two more costs. Such an application's first start on this release counts as a deploy, and so waits for the root shard. And in a cluster that remembers a deploy which was turned back or forced, a build that changes
 nothing but an alias or a member's name in the source is now another build, and needs `--force-schema` like any other. `Build::ids` leaves out only the names, so the same holds once for an application whose
 [integer keys](narrowed-integer-keys.md) have given it a new id.
+
+## Asking the decoders
+Serde tells a deserializer the names of a struct's members and of an enum's variants, with all their aliases. So when a node describes its application, it leads each field's and each method's own decoder to every struct and enum in it, and ends
+it there with an error that holds those names (`runtime/src/probe.rs`). Two names mean the same if the decoder makes the same identifier of them. A second description, of what the types write, says under which of them each is stored
+(`runtime/src/stored/survey.rs`). That needs no macro, so it covers structs that are derived by hand, variants, and `cfg_attr`. `#[loom::data]` also marks a member's aliases within `cfg_attr`, under the same condition.
+
+Serde decodes an untagged, internally tagged or flattened type from a buffer of its own, where no deserializer of Loom's is asked. There a variant is paired with its written name by its position. The members that are only read are paired with
+the names that are only written, if there are as many, and each is taken to read them all. So the alias under which something was written can't be dropped there either.
+
+**An old node no longer takes a member to be missing that a later build writes under an alias.** If the value that an event reads, or gets from another shard, has such a name, the event waits for the new build, as a write would.
+A view takes a value with such a key to be unreadable, so its mirror gets `unavailable` at that node.
+
+**Tests.** `the_aliases_of_a_struct_that_is_derived_by_hand_count_too` was expected to fail, and passes. New in `renamed_members.rs` are `the_alias_under_which_a_variant_or_a_member_of_any_struct_was_written_may_not_be_dropped`, the two
+`nor_may_…` after it, and `an_old_build_does_not_take_a_member_to_be_missing_that_the_new_one_writes_under_an_alias`. So are `nor_does_its_view`, and the simulator's `an_old_nodes_mirror_does_not_show_a_member_as_missing_that_is_written_under_an_alias`.
+All were seen to fail with the fix switched off. The check of what comes from another shard has no test. `features_new_member` was not run again.
+
+**Cost.** A node describes its application a third time when it starts. An application with such names gets a new schema id. A variant without contents that has other names is a new sort of type in the record, which an earlier checkout
+can't read or let in, so the peer protocol is now 11. Earlier records are read as before. Within a buffered type, a build that keeps an unmarked alias and no longer writes under it is refused, though it is harmless, and needs a new `version`. So can be a change to a struct there that skips one member
+when writing and another when reading. In a rollout that begins to write under an alias, events that only read now wait too, and an old node's mirrors begin again once.
+
+### An unchanged application is not refused
+After a deploy that was turned back or forced, a build is let in only because a node runs its schema, so each gain of the schema needed `--force-schema` once. `Build::ids` now looks among the remembered kinds for those that have this build's
+form, apart from names, ranges of keys, and what the first release did not record (`protocol/src/schema/likeness.rs`). A build that is made of those counts as this one, if this one can take it over, and drops no alias under which any
+remembered build may have stored something. The tests are `an_application_follows_itself_though_an_earlier_checkout_recorded_less_of_it` and the one after it in `stored_schema.rs`, and the simulator's `so_is_one_that_has_only_changed_an_alias`. All three fail with the former ids.
+
+### What no decoder tells
+Each of these has a test in `renamed_members.rs` that is expected to fail.
+
+- **An alias that is only read, in a struct that is derived by hand and is buffered or has a flattened member.** Serde's code for it compares each key with its names, and lists them to nobody but its own buffer. To find one would be to guess it.
+  To count every unknown key of a call would refuse calls that the protocol says are taken.
+- **An alias that is dropped by the first build that records names.** The earlier record is the same, byte for byte, as that of an application which never had it, so a refusal would hit every application.

@@ -117,3 +117,26 @@ To wait wherever a struct has two addresses would hold up the sessions of ordina
 
 A review, by reading, keeps this. Without names in the source, `to_member` picks the same member as before. Two addresses now give `unavailable` where the first one won, and no call is run that was not before.
 An earlier release's record of an event with swapped names still leads to the wrong address, and counts if the record with the names can't follow the call, as when that gives its `home` by an alias.
+
+## No denial on a guess
+The key of a `home`'s member was guessed from its name, which misled in a struct that is derived by hand, with a `rename` within `cfg_attr`, and with a namesake in a flattened or transparent member. Now `#[loom::events]` has the compiler
+find the type at each step of the expression, and records the members' keys if `#[loom::data]` knows them all (`Method::home_keys`). Only a way that has just those keys is certain.
+
+Any other is still followed, so that a retry gets its result if the guess is right. But if no record is there, the call is denied only if that argument has no other address, and otherwise it gets `unavailable`.
+
+**One more way to a denial** was found by reading. A build that has the event, but lacks an alias of a variant or of a required member, can't read the call, and looked for its record at the target. It now looks at the home.
+
+`nor_is_it_if_that_struct_is_derived_by_hand` was expected to fail, and passes. `nor_is_it_if_its_home_is_in_a_transparent_member_with_a_namesake` and `a_retry_is_not_denied_because_it_uses_an_alias_that_this_build_lacks` are new. All three fail without the fix, and
+`a_call_with_several_addresses_is_denied_if_its_home_is_certain_and_so_is_any_with_one` guards against needless waits. The two reproductions were not run again.
+
+**Cost.** A method's record has one more optional entry, so an application with a member for a `home` gets a new schema id. The wait for an event that no node has any more now also comes with an uncertain way and several addresses.
+That includes every such event that an earlier checkout has recorded, since a cluster forgets no record.
+
+### What stays open
+The first release recorded no events. If the next deploy removes one with a `home`, nothing in the cluster says that it ever existed, and its retry looks like any call of an unknown event. Not to deny those would hold up, for a retry window, every
+session that makes such a call with an address, and for good, since nothing records when that release last ran. `a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event` is expected to fail.
+
+A retry is also denied, by reading, where two builds have one schema and only one can read the arguments that the admission decodes. Every malformed call would have to be followed to its home, also in a cluster of one build. That is possible,
+but changes the path of such calls in every application, and was not built. `so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments` is expected to fail.
+
+The wait was looked at again, and stays. Where the way is unknown, only a search of every shard beneath the target could show that no record exists. The other ways out are the three that are rejected above.

@@ -67,3 +67,14 @@ The price is that `Few` may really narrow unseen, as it could before. To record 
 `the_keys_of_a_variant_may_not_narrow_though_another_variant_has_wider_ones` is expected to fail.
 
 Emberfall and the three examples have the same schema ids as at a5562a9. The three tests of keys by name were seen to fail there.
+
+## Keys by asking the decoder
+A map asks its deserializer for a key and a value at once, so [one that only asks](features-1-old-node-erases-member.md#asking-the-decoders) can go into either without making up a key. At the key, the decoder names the integer that it wants,
+through any wrapper. That fills the gaps that trying and names have left, and changes no range that they have found. `nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there` was expected to fail, and passes,
+and `nor_may_those_in_a_type_that_is_transparent_or_derived_by_hand_there` is new. Both fail without the change. A schema that gains a range gets a new id, which [no longer needs force](features-1-old-node-erases-member.md#an-unchanged-application-is-not-refused).
+
+**What remains** lies in serde's own buffer, for untagged, internally tagged and flattened types. A decoder gets there only with a valid key above it, or valid members beside it, and those can't be guessed.
+`nor_may_wrapped_ones_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form` is expected to fail.
+
+A variant whose keys narrow beside wider ones stays open too. A second range in the record would mend it, and was not built: `an_unchanged_application_keeps_its_schema_though_an_earlier_checkout_recorded_too_wide_a_range` demands the very record
+that can't show it.

@@ -9,10 +9,16 @@ use std::collections::BTreeSet;
 use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::{ToTokens, quote};
 use syn::ext::IdentExt;
+use syn::parse::Parser;
+use syn::punctuated::Punctuated;
 use syn::visit_mut::{self, VisitMut};
-use syn::{Data, DeriveInput, Expr, ExprMethodCall, Fields, Ident, Item, ItemImpl, Pat, parse_quote};
+use syn::{
+    Attribute, Data, DeriveInput, Expr, ExprMethodCall, Fields, Ident, Item, ItemImpl, Member, Meta, Pat, Token,
+    parse_quote,
+};
 
 use crate::mentions;
+use crate::method::Method;
 use crate::round_trip::Options;
 
 /// Has each `update` of a context's field that is given such a closure name the members that it uses.
@@ -101,6 +107,37 @@ pub(crate) fn stored_names(item: &DeriveInput) -> TokenStream {
     }
 }
 
+/// The statement that tells the stored schema the keys of the members through which an event's `home` leads from an argument.
+/// None unless it has such members, and nothing else but constant positions.
+pub(crate) fn of_home(method: &Method) -> Option<TokenStream> {
+    let (mut rest, mut members) = (method.event()?.home.as_ref()?, Vec::new());
+    let argument = loop {
+        rest = match rest {
+            Expr::Field(field) => {
+                if let Member::Named(member) = &field.member {
+                    members.insert(0, (member.unraw().to_string(), &field.base));
+                }
+                &field.base
+            }
+            Expr::Index(item) if matches!(*item.index, Expr::Lit(_)) => &item.expr,
+            Expr::Path(start) => break method.arguments().find(|argument| start.path.is_ident(&argument.ident))?,
+            _ => return None,
+        };
+    };
+    let (ident, ty) = (&argument.ident, method.checked_type(argument));
+    let each = members.iter().map(|(name, outer)| {
+        let part = if matches!(***outer, Expr::Path(_)) { quote!(#outer) } else { quote!(&#outer) };
+        quote!((#name, ::loom::generated::part_of::<#ty, _>(|#ident| #part).stored_names()))
+    });
+    (!members.is_empty()).then(|| {
+        quote!({
+            #[allow(unused_imports)]
+            use ::loom::generated::NoStoredNames as _;
+            __methods.leads_through(&[#(#each),*]);
+        })
+    })
+}
+
 /// Has the schema of each member with a `rename` or an `alias` say what else it is called, for the other builds of a cluster.
 pub(crate) fn mark_names(item: &mut DeriveInput) {
     let options = Options::of(&item.attrs);
@@ -124,6 +161,8 @@ fn mark_members(fields: &mut Fields, rule: Option<String>) {
     for field in fields {
         let (options, Some(name)) = (Options::of(&field.attrs), &field.ident) else { continue };
         let (name, aliases) = (name.unraw().to_string(), options.aliases());
+        let conditional = Vec::from_iter(field.attrs.iter().filter_map(mark_conditional_aliases));
+        field.attrs.extend(conditional);
         if options.has("flatten") || (aliases.is_empty() && !options.has("rename")) {
             continue;
         }
@@ -135,6 +174,19 @@ fn mark_members(fields: &mut Fields, rule: Option<String>) {
         let mark = quote!(::loom::generated::mark_names(#source, #written, &[#(#aliases),*]));
         field.attrs.push(parse_quote!(#[schemars(transform = #mark)]));
     }
+}
+
+/// If `attribute` is a `cfg_attr` that gives aliases, one that marks those under the same condition.
+fn mark_conditional_aliases(attribute: &Attribute) -> Option<Attribute> {
+    let list = attribute.meta.require_list().ok().filter(|list| list.path.is_ident("cfg_attr"))?;
+    let mut tokens = list.tokens.clone().into_iter();
+    let is_comma = |token: &TokenTree| matches!(token, TokenTree::Punct(it) if it.as_char() == ',');
+    let condition = TokenStream::from_iter(tokens.by_ref().take_while(|token| !is_comma(token)));
+    let within = Punctuated::<Meta, Token![,]>::parse_terminated.parse2(tokens.collect()).ok()?;
+    let aliases = Options::of(&Vec::from_iter(within.iter().map(|meta| parse_quote!(#[#meta])))).aliases();
+    let none = quote!(::std::option::Option::None);
+    let mark = quote!(::loom::generated::mark_names(#none, #none, &[#(#aliases),*]));
+    (!aliases.is_empty()).then(|| parse_quote!(#[cfg_attr(#condition, schemars(transform = #mark))]))
 }
 
 /// What serde makes of a member's name under this `rename_all`.

@@ -43,13 +43,18 @@ pub fn mark_noted(schema: &mut Schema) {
     }
 }
 
-/// Marks the schema of a member with its [`OtherNames`].
+/// Marks the schema of a member with its [`OtherNames`], besides those that it has already.
 pub fn mark_names(source: Option<&str>, written: Option<&str>, aliases: &[&str]) -> impl FnMut(&mut Schema) + use<> {
     let aliases = aliases.iter().map(|&alias| alias.to_owned()).collect();
     let names = OtherNames { source: source.map(str::to_owned), written: written.map(str::to_owned), aliases };
     move |schema| {
         if IS_MARKING.get() {
-            schema.insert(NAMES.to_owned(), serde_json::to_value(&names).expect("names are JSON"));
+            let mut all: OtherNames =
+                schema.remove(NAMES).and_then(|it| serde_json::from_value(it).ok()).unwrap_or_default();
+            all.source = all.source.or(names.source.clone());
+            all.written = all.written.or(names.written.clone());
+            all.aliases.extend(names.aliases.iter().cloned());
+            schema.insert(NAMES.to_owned(), serde_json::to_value(all).expect("names are JSON"));
         }
     }
 }

@@ -1,5 +1,7 @@
 //! Which entries of a stored struct a closure can reach. A member may be stored under any name, also under another's.
 
+use std::marker::PhantomData;
+
 /// Members' names in the source, each with that of its entry.
 pub type Names = &'static [(&'static str, &'static str)];
 
@@ -23,6 +25,21 @@ pub trait NoStoredNames {
 }
 
 impl<F> NoStoredNames for F {}
+
+/// Stands for the type of some part of an argument, which no macro can name.
+pub struct Part<T: ?Sized>(PhantomData<T>);
+
+/// The part of an `A` that a function gives. It is not called.
+pub fn part_of<A, T: ?Sized>(_: fn(&A) -> &T) -> Part<T> {
+    Part(PhantomData)
+}
+
+impl<T: StoredNames> Part<T> {
+    /// Those of its type. This wins over [`NoStoredNames`].
+    pub fn stored_names(&self) -> Names {
+        T::NAMES
+    }
+}
 
 /// All that the closure of an `update` uses of its struct.
 #[derive(Clone, Copy)]

@@ -5,33 +5,43 @@
 
 mod integer_keys;
 mod key_names;
+mod survey;
 
 use std::collections::BTreeMap;
 
 use loom_engine::{FieldId, Scope};
 use loom_protocol::schema::{Audience, Build, Field, Kind, Member, Method, ROOT, Type};
+use schemars::generate::SchemaSettings;
 use schemars::{JsonSchema, SchemaGenerator};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use self::integer_keys::{Texts, note_integer_keys};
 use self::key_names::{name_keys, widen_keys};
+use self::survey::survey;
 use crate::context::{FieldVisitor, MethodSchemas};
-use crate::encoding::{Complain, complaint};
 use crate::keywords::{definition_name, reduce_integer};
 use crate::marks::{KEYS, NAMES, schema_with_keys, with_marks};
+use crate::probe::Decoder;
 use crate::view::ViewBuilder;
 use crate::{Context, Root};
 
 /// The stored schema of the application whose root is an `R`.
 pub(crate) fn describe<R: Root>() -> Build {
-    let (mut kinds, mut named) = (Kinds::new(), Kinds::new());
-    describe_kind::<R>(ROOT, &mut kinds);
-    with_marks(|| describe_kind::<R>(ROOT, &mut named));
+    let describe = |settings: SchemaSettings| {
+        let mut kinds = Kinds::new();
+        describe_kind::<R>(ROOT, &settings, &mut kinds);
+        kinds
+    };
+    let kinds = describe(SchemaSettings::default());
+    let named = with_marks(|| describe(SchemaSettings::default()));
+    let written = describe(SchemaSettings::default().for_serialize());
     let texts = Texts::new(kinds.values().map(|(kind, _)| kind));
-    let tried = kinds.into_values().map(|(kind, decoders)| with_integer_keys(kind, decoders, &texts));
-    let merge = |(tried, (mut named, _))| widen_keys(with_names(tried, &mut named), named);
-    Build { kinds: tried.zip(named.into_values()).map(merge).collect() }
+    let merge = |(name, (kind, decoders)): (&str, (Kind, Decoders))| {
+        let (tried, mut named) = (with_integer_keys(kind, &decoders, &texts), named[name].0.clone());
+        surveyed(widen_keys(with_names(tried, &mut named), named), &written[name].0, &decoders, &texts)
+    };
+    Build { kinds: kinds.into_iter().map(merge).collect() }
 }
 
 /// A kind with the other names of its members, which it has where it is `marked`.
@@ -51,11 +61,11 @@ type Kinds = BTreeMap<&'static str, (Kind, Decoders)>;
 /// Those of one kind, by name.
 #[derive(Default)]
 struct Decoders {
-    fields: Vec<(&'static str, Complain)>,
-    methods: Vec<(String, Complain)>,
+    fields: Vec<(&'static str, Decoder)>,
+    methods: Vec<(String, Decoder)>,
 }
 
-fn describe_kind<C: Context>(name: &'static str, kinds: &mut Kinds) {
+fn describe_kind<C: Context>(name: &'static str, settings: &SchemaSettings, kinds: &mut Kinds) {
     if kinds.contains_key(name) {
         return;
     }
@@ -64,29 +74,45 @@ fn describe_kind<C: Context>(name: &'static str, kinds: &mut Kinds) {
     let retired = C::RETIRED.iter().map(|&name| name.to_owned()).collect();
     let (version, unique, findable) = (C::VERSION, C::UNIQUE, C::FINDABLE);
     let kind = Kind { name: name.to_owned(), version, unique, findable, retired, ..Kind::default() };
-    let mut fields = Fields { kind, kinds, generator: SchemaGenerator::default(), decoders: Decoders::default() };
+    let mut fields =
+        Fields { kind, kinds, generator: settings.clone().into_generator(), decoders: Decoders::default() };
     C::each_field(&mut fields);
     let Fields { mut kind, mut generator, mut decoders, .. } = fields;
     let mut methods = MethodSchemas { generator: &mut generator, methods: Vec::new() };
     C::describe_methods(&mut methods);
     for method in methods.methods {
-        decoders.methods.push((method.name.clone(), method.complain));
+        decoders.methods.push((method.name.clone(), method.decoder));
         let (arguments, home) = (reduce(method.arguments.as_value()), method.home.map(str::to_owned));
-        kind.methods.insert(method.name, Method { arguments, is_event: method.is_event, home });
+        kind.methods
+            .insert(method.name, Method { arguments, is_event: method.is_event, home, home_keys: method.home_keys });
     }
     ViewBuilder::new(C::VERSION, C::describe_view).note_audiences(&mut kind);
     kind.types = generator.definitions().iter().map(|(name, schema)| (name.clone(), reduce(schema))).collect();
     kinds.insert(name, (kind, decoders));
 }
 
-fn with_integer_keys(mut kind: Kind, decoders: Decoders, texts: &Texts) -> Kind {
-    for (field, complain) in decoders.fields {
-        let field = kind.fields.get_mut(field).expect("each decoder is a field's");
-        note_integer_keys(&mut field.value, &mut kind.types, texts, complain);
+fn with_integer_keys(mut kind: Kind, decoders: &Decoders, texts: &Texts) -> Kind {
+    for (field, decoder) in &decoders.fields {
+        let field = kind.fields.get_mut(*field).expect("each decoder is a field's");
+        note_integer_keys(&mut field.value, &mut kind.types, texts, decoder.complain);
     }
-    for (method, complain) in decoders.methods {
-        let method = kind.methods.get_mut(&method).expect("each of these is a method's");
-        note_integer_keys(&mut method.arguments, &mut kind.types, texts, complain);
+    for (method, decoder) in &decoders.methods {
+        let method = kind.methods.get_mut(method).expect("each of these is a method's");
+        note_integer_keys(&mut method.arguments, &mut kind.types, texts, decoder.complain);
+    }
+    kind
+}
+
+/// `written` is the same kind, with its types as they are written.
+fn surveyed(mut kind: Kind, written: &Kind, decoders: &Decoders, texts: &Texts) -> Kind {
+    for (name, decoder) in &decoders.fields {
+        let field = kind.fields.get_mut(*name).expect("each decoder is a field's");
+        survey(&mut field.value, &mut kind.types, (&written.fields[*name].value, &written.types), texts, decoder.ask);
+    }
+    for (name, decoder) in &decoders.methods {
+        let method = kind.methods.get_mut(name).expect("each of these is a method's");
+        let written = (&written.methods[name].arguments, &written.types);
+        survey(&mut method.arguments, &mut kind.types, written, texts, decoder.ask);
     }
     kind
 }
@@ -108,7 +134,7 @@ impl<C> FieldVisitor<C> for Fields<'_> {
         let key = Some(reduce(self.generator.subschema_for::<K>().as_value())).filter(|key| *key != Type::Null);
         let value = reduce(schema_with_keys::<V>(&mut self.generator).as_value());
         self.kind.fields.insert(name.to_owned(), Field { shape: shape.to_owned(), key, value, kept: None });
-        self.decoders.fields.push((name, complaint::<V>));
+        self.decoders.fields.push((name, Decoder::of::<V>()));
         self.kind.audiences.insert(name.to_owned(), Audience::Nobody);
     }
 
@@ -119,7 +145,7 @@ impl<C> FieldVisitor<C> for Fields<'_> {
     fn children<T: Context>(&mut self, name: &'static str) {
         self.kind.audiences.insert(name.to_owned(), Audience::Nobody);
         self.kind.owns.insert(T::KIND.to_owned());
-        describe_kind::<T>(T::KIND, self.kinds);
+        describe_kind::<T>(T::KIND, self.generator.settings(), self.kinds);
     }
 }
 

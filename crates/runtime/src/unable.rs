@@ -20,6 +20,15 @@ pub(crate) fn would_lose(scope: &Scope, what: &str, member: &str) -> ! {
     ))
 }
 
+/// Ends an event in which this build would take a member of `what` to be missing, which is there under another `name`.
+#[cold]
+pub(crate) fn would_misread(scope: &Scope, what: &str, name: &str) -> ! {
+    let path = scope.path();
+    scope.leave_to_later_build(format!(
+        "{path}: another build has written a member as `{name}` in {what}, and this build would miss it"
+    ))
+}
+
 /// Ends the event unless this build `knows` all of the value that `came`.
 pub(crate) fn check_whole(scope: &Scope, novelty: &Novelty, what: &str, came: &[u8], knows: &[u8]) {
     novelty.lost(came, knows).inspect(|lost| would_lose(scope, what, lost));

@@ -27,7 +27,7 @@ impl ForeignEvent {
     fn home(&self, call: &Call) -> Home {
         let (mut found, mut address) = (Home::Absent, None);
         for way in &self.ways {
-            match way.as_ref().map_or(Home::Hidden, |way| way.follow(call)) {
+            match way.as_ref().map_or(Home::Hidden, |way| way.follow(call).0) {
                 Home::Absent => {}
                 Home::Hidden => found = Home::Hidden,
                 // As when an earlier release has recorded the same event without its members' names in the source.
@@ -36,6 +36,16 @@ impl ForeignEvent {
             }
         }
         address.map_or(found, Home::At)
+    }
+
+    /// Whether one of those builds may have kept the call's record elsewhere than at its [`home`](Self::home).
+    fn is_home_in_doubt(&self, call: &Call) -> bool {
+        let home = match self.home(call) {
+            Home::Hidden => return true,
+            Home::At(home) => Some(home),
+            Home::Absent => None,
+        };
+        self.ways.iter().flatten().flat_map(|way| way.follow(call).1).any(|other| Some(other) != home)
     }
 }
 
@@ -46,7 +56,9 @@ impl Events {
             let kind = own.kind(&other.name);
             for (name, theirs) in other.methods.iter().filter(|(_, method)| method.is_event) {
                 let event = kind.and_then(|kind| kind.event(name));
-                let takes_more = kind.is_some_and(|kind| kind.unread_in_method(other, name).is_some());
+                let takes_more = kind.is_some_and(|kind| {
+                    kind.unread_in_method(other, name).is_some() || kind.lacks_alias_in_method(other, name)
+                });
                 if takes_more || event.is_none_or(|event| event.home != theirs.home) {
                     let home = theirs.home.as_ref().filter(|_| !other.runs_at_target(name, remembered));
                     let foreign = ForeignEvent { is_known: event.is_some(), ways: Vec::new() };
@@ -97,7 +109,7 @@ impl Builds {
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Option<CallError> {
         let verdict = guarded(admit);
-        let is_home_unknown = || self.foreign_event(call).is_some_and(|event| event.home(call) == Home::Hidden);
+        let is_home_unknown = || self.foreign_event(call).is_some_and(|event| event.is_home_in_doubt(call));
         match self.admit(call, || verdict.clone()) {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
             Ok((_, wanted)) if wanted.as_ref() != home || is_home_unknown() => {

@@ -12,6 +12,8 @@ pub(super) struct Way {
     steps: Vec<Step>,
     /// Whether the schema shows an address there, so that the build reads nothing else.
     ends_at_address: bool,
+    /// How many of the steps are certain, if not all. The next is to a member whose key is guessed from its name in the source.
+    certain_steps: Option<usize>,
 }
 
 enum Step {
@@ -72,13 +74,28 @@ impl Way {
             steps.push(step);
         }
         let form = if let Type::Text { form, .. } = resolve(value, kind) { form.as_deref() } else { None };
-        Some(Self { steps, ends_at_address: form.is_some_and(|form| form.ends_with("-address")) })
+        let members = steps.iter().enumerate().skip((!is_whole).into()).filter_map(|(at, step)| match step {
+            Step::Member { key, .. } => Some((at, key)),
+            Step::Item(_) => None,
+        });
+        let (places, keys): (Vec<_>, Vec<_>) = members.unzip();
+        let certain_steps = places.first().copied().filter(|_| !keys.into_iter().eq(&method.home_keys));
+        Some(Self { steps, ends_at_address: form.is_some_and(|form| form.ends_with("-address")), certain_steps })
     }
 
-    pub(super) fn follow(&self, call: &Call) -> Home {
+    /// Where the call's home is, or most likely is. The second part has every address that it may be, if that is a guess.
+    pub(super) fn follow(&self, call: &Call) -> (Home, Vec<Path>) {
+        let mut candidates = Vec::new();
+        (self.follow_noting(call, &mut candidates), candidates)
+    }
+
+    fn follow_noting(&self, call: &Call, candidates: &mut Vec<Path>) -> Home {
         let Some(mut value) = arguments_of(call) else { return Home::Hidden };
         let absent_if = |is_sure| if is_sure && self.ends_at_address { Home::Absent } else { Home::Hidden };
-        for step in &self.steps {
+        for (at, step) in self.steps.iter().enumerate() {
+            if self.certain_steps == Some(at) {
+                value.list_addresses(candidates);
+            }
             value = match (step, value) {
                 (Step::Member { key, required }, Argument::Struct(mut members)) => match members.remove(key) {
                     Some(member) => member,
@@ -151,6 +168,17 @@ enum Argument {
     List(Vec<Argument>),
     Scalar(#[expect(dead_code, reason = "only its form counts")] Option<Scalar>),
     Other(IgnoredAny),
+}
+
+impl Argument {
+    fn list_addresses(&self, all: &mut Vec<Path>) {
+        match self {
+            Self::Address(address) => all.push(address.clone()),
+            Self::Struct(members) => members.values().for_each(|member| member.list_addresses(all)),
+            Self::List(items) => items.iter().for_each(|item| item.list_addresses(all)),
+            Self::Scalar(_) | Self::Other(_) => {}
+        }
+    }
 }
 
 #[derive(Deserialize)]

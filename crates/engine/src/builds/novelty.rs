@@ -25,6 +25,8 @@ pub struct Novelty {
     companions: BTreeMap<String, BTreeSet<Vec<String>>>,
     /// The names that any other build has had here. One that is not among the `members` has been given up.
     described: BTreeSet<String>,
+    /// The names under which they write members that this build has too, but does not read by those.
+    respelled: BTreeSet<String>,
     place: Place,
 }
 
@@ -79,6 +81,17 @@ impl Novelty {
     /// From the members of each build of which this one does not read all, and from those that `any` other has had here.
     /// None if there is no such build.
     pub(super) fn of(builds: &[Vec<MemberOf<'_>>], any: &[MemberOf<'_>], place: Place) -> Option<Rc<Self>> {
+        Self::beyond(&[], builds, any, place)
+    }
+
+    /// The same, given the members that this build has there.
+    pub(super) fn beyond(
+        own: &[MemberOf<'_>],
+        builds: &[Vec<MemberOf<'_>>],
+        any: &[MemberOf<'_>],
+        place: Place,
+    ) -> Option<Rc<Self>> {
+        let mut respelled = BTreeSet::new();
         let mut defaults: BTreeMap<&str, BTreeSet<Option<&String>>> = BTreeMap::new();
         // Any struct may be the one that has an undescribed member.
         let mut companions = BTreeMap::from([(UNDESCRIBED.to_owned(), BTreeSet::from([Vec::new()]))]);
@@ -97,13 +110,16 @@ impl Novelty {
                 defaults.entry(key).or_default().extend((!member.required).then_some(member.default.as_ref()));
             }
             written.extend(member.names.written.as_deref());
+            let is_missed =
+                |key: &&String| own.iter().any(|&(it, all)| it == name && !all[it].names.aliases.contains(*key));
+            respelled.extend(member.names.written.iter().filter(is_missed).cloned());
         }
         let agreed =
             |all: BTreeSet<Option<&String>>| serde_json::from_str((*all.first().filter(|_| all.len() == 1)?)?).ok();
         let members = defaults.into_iter().map(|(name, all)| (name.to_owned(), agreed(all))).collect();
         let described =
             any.iter().filter(|(name, _)| !written.contains(name)).map(|&(name, _)| name.to_owned()).collect();
-        (!builds.is_empty()).then(|| Rc::new(Self { members, companions, described, place }))
+        (!builds.is_empty()).then(|| Rc::new(Self { members, companions, described, respelled, place }))
     }
 
     /// The name of something that the value which `came` has, and that is missing from what this build `knows` of it.
@@ -114,6 +130,27 @@ impl Novelty {
     /// All such names.
     pub fn all_lost<'a>(&'a self, came: &[u8], knows: &[u8]) -> impl Iterator<Item = &'a str> + use<'a> {
         self.surplus(came, knows).into_keys()
+    }
+
+    /// The names that this build can [misread](Self::misread) here, if there are any.
+    pub(crate) fn respelled(&self) -> Option<&BTreeSet<String>> {
+        Some(&self.respelled).filter(|names| !names.is_empty())
+    }
+
+    /// The name under which the value that `came` has a member that this build has too, and has taken to be missing.
+    pub fn misread(&self, came: &[u8], knows: &[u8]) -> Option<&str> {
+        if self.respelled.is_empty() {
+            return None;
+        }
+        let mut entries = Entries::default();
+        self.count(came, 1, &mut entries);
+        self.count(knows, -1, &mut entries);
+        entries
+            .all
+            .iter()
+            .filter(|entry| entry.surplus > 0)
+            .find_map(|entry| self.respelled.get(entry.key))
+            .map(String::as_str)
     }
 
     /// Whether `new` has a struct that a later build would give this `member`. It may be a copy of one that was read without it.
@@ -246,6 +283,22 @@ impl Novelty {
     fn is_member(&self, key: &[u8]) -> bool {
         text_of(key).is_some_and(|name| self.members.contains_key(name))
     }
+}
+
+/// Whether a map anywhere in `value` has one of these keys.
+pub(crate) fn has_key_among(value: &[u8], keys: &BTreeSet<String>) -> bool {
+    let mut open = vec![value];
+    while let Some(next) = open.pop() {
+        match Parts::of(next) {
+            Parts::Map(entries) if entries.iter().any(|(key, _)| text_of(key).is_some_and(|it| keys.contains(it))) => {
+                return true;
+            }
+            Parts::Map(entries) => open.extend(entries.into_iter().flat_map(|(key, value)| [key, value])),
+            Parts::Array(items) => open.extend(items),
+            Parts::Other => {}
+        }
+    }
+    false
 }
 
 fn text_of(value: &[u8]) -> Option<&str> {

@@ -1,5 +1,6 @@
 //! Assembles a view from the shards' own feeds, as a gateway does.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::{CallError, Caller, ErrorCode, Path};
@@ -7,7 +8,7 @@ use serde_json::Value;
 
 use super::{GATEWAY, Standalone};
 use crate::message::{FromGateway, Incoming, ToGateway};
-use crate::view::{Assembly, Litter, Viewer};
+use crate::view::{Assembly, Litter, Viewer, Views};
 use crate::view_stream::ViewAsk;
 
 /// An upgrade that fails would otherwise hang the test.
@@ -18,7 +19,8 @@ const STEP: Duration = Duration::from_millis(2);
 impl Standalone {
     /// The snapshot that a mirror of `context` would begin with. `is_admitted` is the verdict of the context's rule.
     pub fn view(&mut self, caller: &Caller, context: &Path, is_admitted: bool) -> Result<Value, CallError> {
-        let (views, viewer) = (self.application.views(), Viewer::new(caller, is_admitted));
+        let views = Arc::new(Views::clone(&self.application.views()).minding(&self.builds));
+        let viewer = Viewer::new(caller, is_admitted);
         viewer.check_chance(&views, context)?;
         let mut assembly = Assembly::new(self.now.moment, GATEWAY.0, context.clone(), views, self.seq).screened();
         assembly.expect(self.now.moment, &viewer, false);

@@ -9,6 +9,7 @@ use loom_protocol::{Encoding, Path, Payload};
 use serde::Serialize;
 use smallvec::SmallVec;
 
+use crate::builds::{Builds, has_key_among};
 use crate::state::FieldId;
 use crate::state::layout::Key;
 use crate::view_stream::{KindPlan, Plan};
@@ -108,6 +109,24 @@ impl KindView {
         }
     }
 
+    /// Takes a value of the field `id` to be unreadable if it has one of these `keys`.
+    fn shun(&mut self, id: FieldId, keys: &BTreeSet<String>) {
+        let is_clear = {
+            let keys = keys.clone();
+            move |value: Option<&[u8]>| value.is_none_or(|value| !has_key_among(value, &keys))
+        };
+        for field in self.fields.iter_mut().filter(|field| FieldId::of(field.name) == id) {
+            if let ViewShape::Value(show) | ViewShape::Map(show) | ViewShape::Recent(_, show) = &mut field.shape {
+                let (inner, is_clear) = (show.clone(), is_clear.clone());
+                *show = Arc::new(move |key, value| is_clear(value).then(|| inner(key, value))?);
+            }
+        }
+        for (_, groups) in self.viewers.iter_mut().chain(&mut self.groups).filter(|(field, _)| *field == id) {
+            let (inner, is_clear) = (groups.clone(), is_clear.clone());
+            *groups = Arc::new(move |value| is_clear(value).then(|| inner(value))?);
+        }
+    }
+
     fn cells(&self) -> impl Iterator<Item = FieldId> {
         let stored = self.fields.iter().filter(|field| !matches!(field.shape, ViewShape::Children(_)));
         let rules = self.viewers.iter().chain(&self.groups).map(|(id, _)| *id);
@@ -127,6 +146,8 @@ impl KindView {
 pub struct Views {
     /// The root's kind is written as empty text, as in its path.
     kinds: Vec<(&'static str, KindView)>,
+    /// The keys with which values are [not shown](Self::minding).
+    shunned: Vec<(&'static str, FieldId, BTreeSet<String>)>,
 }
 
 impl Views {
@@ -156,10 +177,27 @@ impl Views {
         views
     }
 
+    /// These views, in which a value can't be read if another build has written a member under a name that this one would miss.
+    #[must_use]
+    pub fn minding(mut self, builds: &Builds) -> Self {
+        for (kind, view) in &mut self.kinds {
+            for (id, keys) in builds.respelled(if kind.is_empty() { ROOT } else { kind }) {
+                view.shun(id, keys);
+                self.shunned.push((kind, id, keys.clone()));
+            }
+        }
+        self
+    }
+
     /// Whether two [narrowings](Self::narrowed) of the same views have come out alike.
     pub fn shows_same(&self, other: &Self) -> bool {
         let marks = |view: &KindView| Vec::from_iter(view.fields.iter().map(|field| (field.name, field.audience)));
-        self.kinds.iter().zip(&other.kinds).all(|((_, a), (_, b))| a.version == b.version && marks(a) == marks(b))
+        self.shunned == other.shunned
+            && self
+                .kinds
+                .iter()
+                .zip(&other.kinds)
+                .all(|((_, a), (_, b))| a.version == b.version && marks(a) == marks(b))
     }
 
     /// Whether the state of this context has a say in who may mirror it.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 
+use super::types::count;
 use super::{Build, Kind, OtherNames, SchemaId, Type};
 
 /// Each kind is mostly like one record, but the builds that could be made of several for each are too many to list.
@@ -38,7 +39,6 @@ impl Kind {
         let needs_dropped_alias = || {
             let (kept, stored) =
                 (self.aliases(), BTreeSet::from_iter(namesakes.iter().flat_map(|it| it.stored_names())));
-            let count = |all: &[(String, String)], one| all.iter().filter(|it| *it == one).count();
             let had = old.aliases();
             had.iter().any(|alias| count(&had, alias) > count(&kept, alias) && stored.contains(&alias.1))
         };
@@ -50,9 +50,11 @@ impl Kind {
         let mut outline = self.clone();
         outline.each_type(|part| match part {
             Type::Struct(members) => members.values_mut().for_each(|member| member.names = OtherNames::default()),
+            Type::Variant(name, _) => *part = Type::of_variant(name.clone(), OtherNames::default()),
             Type::Map { integer, .. } => *integer = None,
             _ => {}
         });
+        outline.methods.values_mut().for_each(|method| method.home_keys.clear());
         outline
     }
 
@@ -70,18 +72,14 @@ impl Kind {
     /// Each alias, after the name that it stands for.
     fn aliases(&self) -> Vec<(String, String)> {
         let mut all = Vec::new();
-        self.each_name(|name, others| all.extend(others.aliases.iter().map(|alias| (name.to_owned(), alias.clone()))));
+        self.clone().each_type(|part| all.extend(part.aliases()));
         all
     }
 
     /// The names that its values may have been stored with.
     fn stored_names(&self) -> Vec<String> {
         let mut all = Vec::new();
-        self.each_name(|name, others| all.push(others.written.as_deref().unwrap_or(name).to_owned()));
-        all
-    }
-
-    fn each_name(&self, mut visit: impl FnMut(&str, &OtherNames)) {
-        self.clone().each_member(|name, member| visit(name, &member.names));
+        self.clone().each_type(|part| all.extend(part.names()));
+        all.into_iter().map(|(name, others)| others.written.unwrap_or(name)).collect()
     }
 }

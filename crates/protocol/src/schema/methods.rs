@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::types::{Comparison, members_within, resolve};
+use super::types::{Comparison, aliases_within, count, members_within, resolve};
 use super::{Difference, Kind, Member, MemberOf, Type};
 
 /// A method that Loom calls by its name. That which takes a task's result is called `TASK.finished`, and has the arguments
@@ -28,6 +28,9 @@ pub struct Method {
     pub is_event: bool,
     /// The expression that names its home.
     pub home: Option<String>,
+    /// The keys of the structs' members that its home leads through. Empty unless `#[loom::data]` tells them all.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub home_keys: Vec<String>,
 }
 
 impl Kind {
@@ -60,6 +63,15 @@ impl Kind {
     /// The arguments of `method`, and the members of all the structs that those may hold.
     pub fn read_in_method(&self, method: &str) -> Vec<MemberOf<'_>> {
         self.methods.get(method).map_or_else(Vec::new, |method| members_within(&method.arguments, &self.types))
+    }
+
+    /// Whether the arguments of `other`'s `method` may be spelled by an alias that this kind's lack.
+    pub fn lacks_alias_in_method(&self, other: &Self, method: &str) -> bool {
+        let aliases = |kind: &Self| {
+            kind.methods.get(method).map_or_else(Vec::new, |it| aliases_within(&it.arguments, &kind.types))
+        };
+        let (own, theirs) = (aliases(self), aliases(other));
+        theirs.iter().any(|alias| count(&theirs, alias) > count(&own, alias))
     }
 
     pub(super) fn changed_arguments(&self, old: &Self) -> Vec<Difference> {
@@ -99,7 +111,7 @@ impl Kind {
                 (Some(is), was) if is.required && !was.is_some_and(|was| was.required) => {
                     add("may be missing, and is neither an `Option` nor `#[default]`");
                 }
-                (Some(is), Some(was)) => match is.misses(was) {
+                (Some(is), Some(was)) => match is.names.miss(&was.names) {
                     Some(how) => add(&how),
                     None => misread.extend(compare(&is.value, &was.value, place)),
                 },

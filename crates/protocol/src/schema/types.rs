@@ -40,6 +40,8 @@ pub enum Type {
     },
     /// Just this value, in JSON: a variant without contents, or a tag.
     Constant(String),
+    /// The same for a variant that has other names. This one is not in JSON.
+    Variant(String, OtherNames),
     /// A list or a set.
     List {
         /// The type of its items.
@@ -98,7 +100,7 @@ pub struct Member {
     pub names: OtherNames,
 }
 
-/// The names of a member besides that by which it is read. Only `#[loom::data]` tells them, and earlier releases recorded none.
+/// The names of a member or a variant besides that by which it is read. Earlier releases recorded none.
 ///
 /// ```
 /// use loom_protocol::schema::OtherNames;
@@ -121,20 +123,52 @@ impl OtherNames {
     fn is_empty(&self) -> bool {
         *self == Self::default()
     }
-}
 
-impl Member {
-    /// How this would miss what `old`, which is read by the same name, has written. None if it would not.
-    pub(super) fn misses(&self, old: &Self) -> Option<String> {
-        let written = old.names.written.as_ref().filter(|_| old.names.written != self.names.written)?;
-        (!self.names.aliases.contains(written)).then(|| format!("was written as `{written}`, and has no such alias"))
+    /// How these would miss what was written with the `old` ones, which go with the same name. None if they would not.
+    pub(super) fn miss(&self, old: &Self) -> Option<String> {
+        let written = old.written.as_ref().filter(|_| old.written != self.written)?;
+        (!self.aliases.contains(written)).then(|| format!("was written as `{written}`, and has no such alias"))
     }
 }
 
 impl Type {
+    /// The name of a variant without contents, or of a tag's, and what else it is called.
+    pub fn variant(&self) -> Option<(String, OtherNames)> {
+        match self {
+            Self::Constant(json) => Some((serde_json::from_str(json).ok()?, OtherNames::default())),
+            Self::Variant(name, others) => Some((name.clone(), others.clone())),
+            _ => None,
+        }
+    }
+
+    /// The type of such a variant.
+    pub fn of_variant(name: String, others: OtherNames) -> Self {
+        if others.is_empty() {
+            Self::Constant(serde_json::Value::from(name).to_string())
+        } else {
+            Self::Variant(name, others)
+        }
+    }
+
     /// Stands for an argument whose type has no `JsonSchema`, and which therefore can't be compared.
     pub fn undescribed() -> Self {
         Self::Other("undescribed".to_owned())
+    }
+
+    /// The names of its own members, or its own name as a variant, each with what else it is called.
+    pub(super) fn names(&self) -> Vec<(String, OtherNames)> {
+        match self {
+            Self::Struct(members) => {
+                members.iter().map(|(name, member)| (name.clone(), member.names.clone())).collect()
+            }
+            _ => Vec::from_iter(self.variant()),
+        }
+    }
+
+    /// The aliases among those, each after the name that it stands for.
+    pub(super) fn aliases(&self) -> Vec<(String, String)> {
+        let pairs = |(name, others): (String, OtherNames)| others.aliases.into_iter().map(move |it| (name.clone(), it));
+        self.names().into_iter().flat_map(pairs).collect()
     }
 
     /// Calls `visit` for this type, and then for each that is spelled out in it.
@@ -163,18 +197,32 @@ pub type MemberOf<'a> = (&'a str, &'a BTreeMap<String, Member>);
 
 /// The members of all the structs that a value of this type may hold, at any depth.
 pub(super) fn members_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type>) -> Vec<MemberOf<'a>> {
+    let structs = parts_within(top, types)
+        .into_iter()
+        .filter_map(|part| if let Type::Struct(it) = part { Some(it) } else { None });
+    structs.flat_map(|members| members.keys().map(move |name| (name.as_str(), members))).collect()
+}
+
+/// The aliases of all those, and of its variants, each after the name that it stands for.
+pub(super) fn aliases_within(top: &Type, types: &BTreeMap<String, Type>) -> Vec<(String, String)> {
+    parts_within(top, types).into_iter().flat_map(Type::aliases).collect()
+}
+
+pub(super) fn count<T: PartialEq>(all: &[T], one: &T) -> usize {
+    all.iter().filter(|it| *it == one).count()
+}
+
+fn parts_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type>) -> Vec<&'a Type> {
     let (mut found, mut open, mut seen) = (Vec::new(), vec![top], BTreeSet::new());
     while let Some(next) = open.pop() {
         match next {
             Type::Named(name) if seen.insert(name) => open.extend(types.get(name)),
             Type::List { item: inner, .. } | Type::Map { value: inner, .. } => open.push(inner),
             Type::Tuple(parts) | Type::OneOf(parts) | Type::AllOf(parts) => open.extend(parts),
-            Type::Struct(members) => {
-                found.extend(members.keys().map(|name| (name.as_str(), members)));
-                open.extend(members.values().map(|member| &member.value));
-            }
+            Type::Struct(members) => open.extend(members.values().map(|member| &member.value)),
             _ => {}
         }
+        found.push(next);
     }
     found
 }
@@ -242,6 +290,13 @@ impl<'a> Comparison<'a> {
             (Type::Struct(members), Type::Struct(old_members)) => {
                 return self.reads_struct(members, old_members, place);
             }
+            (Type::Variant(..), _) | (_, Type::Variant(..)) => match new.variant().zip(old.variant()) {
+                Some(((name, names), (old_name, old_names))) if name == old_name => match names.miss(&old_names) {
+                    Some(how) => return Err(Mismatch { place: format!("{place}.{name}"), how }),
+                    None => true,
+                },
+                _ => false,
+            },
             _ => new == old,
         };
         if fits { Ok(()) } else { Err(changed()) }
@@ -289,7 +344,7 @@ impl<'a> Comparison<'a> {
             }
         }
         for (name, old) in old_members {
-            if let Some(how) = members[name].misses(old) {
+            if let Some(how) = members[name].names.miss(&old.names) {
                 return Err(mismatch(name, &how));
             }
             self.reads(&members[name].value, &old.value, &format!("{place}.{name}"))?;
@@ -303,7 +358,10 @@ fn is_other_variant(new: &Type, old: &Type) -> bool {
     let (Type::Struct(members), Type::Struct(old_members)) = (new, old) else { return false };
     let mut shared = old_members.iter().filter_map(|(name, old)| Some((&members.get(name)?.value, &old.value)));
     (shared.clone().next().is_none() && !old_members.is_empty())
-        || shared.any(|pair| matches!(pair, (Type::Constant(new), Type::Constant(old)) if new != old))
+        || shared.any(|(new, old)| match (new, old) {
+            (Type::Constant(new), Type::Constant(old)) => new != old,
+            _ => new.variant().zip(old.variant()).is_some_and(|(new, old)| new.0 != old.0),
+        })
 }
 
 pub(super) fn resolve<'a>(named: &'a Type, types: &'a BTreeMap<String, Type>) -> &'a Type {
@@ -351,7 +409,7 @@ impl fmt::Display for Type {
             Self::Tuple(parts) => write!(f, "({})", list(parts, ", ")),
             Self::Struct(members) => {
                 let shown = members.iter().map(|(name, member)| match &member.value {
-                    Self::Constant(tag) => format!("{name}: {tag}"),
+                    tag @ (Self::Constant(_) | Self::Variant(..)) => format!("{name}: {tag}"),
                     _ => name.clone(),
                 });
                 write!(f, "{{ {} }}", shown.collect::<Vec<_>>().join(", "))
@@ -361,6 +419,7 @@ impl fmt::Display for Type {
             Self::Map { value, .. } => write!(f, "a map from text to {value}"),
             Self::OneOf(options) => write!(f, "{}", list(options, " or ")),
             Self::AllOf(parts) => write!(f, "{}", list(parts, " with ")),
+            Self::Variant(name, _) => write!(f, "{name:?}"),
             Self::Constant(text) | Self::Named(text) | Self::Other(text) => write!(f, "{text}"),
         }
     }

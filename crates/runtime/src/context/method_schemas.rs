@@ -8,8 +8,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
-use crate::encoding::{Complain, complaint, decode, encode};
+use crate::encoding::{decode, encode};
 use crate::marks::schema_with_keys;
+use crate::members::Names;
+use crate::probe::Decoder;
 
 /// Collects the methods of one type of context.
 pub struct MethodSchemas<'a> {
@@ -22,7 +24,8 @@ pub(crate) struct MethodSchema {
     pub(crate) arguments: Schema,
     pub(crate) is_event: bool,
     pub(crate) home: Option<&'static str>,
-    pub(crate) complain: Complain,
+    pub(crate) home_keys: Vec<String>,
+    pub(crate) decoder: Decoder,
 }
 
 /// The schema of an argument's type.
@@ -97,9 +100,23 @@ impl MethodSchemas<'_> {
         );
     }
 
+    /// Says that the home of the event which has just been added leads through these members, each of a struct with those names.
+    pub fn leads_through(&mut self, members: &[(&str, Names)]) {
+        let key = |(member, names): &(&str, Names)| Some(names.iter().find(|(name, _)| name == member)?.1.to_owned());
+        let event = self.methods.last_mut().expect("the event has been added");
+        event.home_keys = members.iter().map(key).collect::<Option<_>>().unwrap_or_default();
+    }
+
     fn push<A: DeserializeOwned>(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Schema) {
         let (name, is_event, home) = (name.to_owned(), event.is_some(), event.flatten());
-        self.methods.push(MethodSchema { name, arguments, is_event, home, complain: complaint::<A> });
+        self.methods.push(MethodSchema {
+            name,
+            arguments,
+            is_event,
+            home,
+            home_keys: Vec::new(),
+            decoder: Decoder::of::<A>(),
+        });
     }
 }
 

@@ -119,11 +119,11 @@ impl Search<'_> {
             Type::OneOf(parts) | Type::AllOf(parts) => parts.iter_mut().for_each(|part| self.visit(part, way)),
             Type::List { item, min, .. } => {
                 let items = if (1..=ARRAY_ITEMS).contains(min) { *min as usize } else { 1 };
-                let others = encode(&self.example(item, EXAMPLE_DEPTH)).repeat(items - 1);
+                let others = encode(&self.example(item)).repeat(items - 1);
                 self.visit(item, &way.through(array_header(items), &[], &others));
             }
             Type::Tuple(parts) => {
-                let examples = Vec::from_iter(parts.iter().map(|part| encode(&self.example(part, EXAMPLE_DEPTH))));
+                let examples = Vec::from_iter(parts.iter().map(|part| encode(&self.example(part))));
                 for (at, part) in parts.iter_mut().enumerate() {
                     let (before, after) = (examples[..at].concat(), examples[at + 1..].concat());
                     self.visit(part, &way.through(array_header(examples.len()), &before, &after));
@@ -144,7 +144,7 @@ impl Search<'_> {
 
     /// Leads into a map whose keys are text. The schema does not say of which form, so each is tried.
     fn through_text(&self, way: &Way, value: &Type) -> Way {
-        let value = self.example(value, EXAMPLE_DEPTH);
+        let value = self.example(value);
         let texts = ["a"].into_iter().chain(self.texts.0.values().map(String::as_str));
         let taken =
             texts.map(|text| way.through_entry(&text)).find(|way| (self.complain)(&way.filled(&value)).is_none());
@@ -154,7 +154,7 @@ impl Search<'_> {
     /// A tag comes before the member that is visited. The others come after it, since their examples may be refused.
     fn visit_members(&mut self, members: &mut BTreeMap<String, Member>, way: &Way) {
         let required = members.iter().filter(|(_, member)| member.required).map(|(name, member)| {
-            let entry = [encode(name), encode(&self.example(&member.value, EXAMPLE_DEPTH))].concat();
+            let entry = [encode(name), encode(&self.example(&member.value))].concat();
             (name.clone(), matches!(member.value, Type::Constant(_)), entry)
         });
         let required = Vec::from_iter(required);
@@ -171,7 +171,7 @@ impl Search<'_> {
 
     /// The type of the keys of the map that fills the hole in `way`.
     fn integer_key(&self, way: &Way, is_signed: bool, value: &Type) -> Option<Type> {
-        let value = self.example(value, EXAMPLE_DEPTH);
+        let value = self.example(value);
         let said = (self.complain)(&way.through_entry(&NO_NUMBER).filled(&value))?;
         expected_integer(&said).or_else(|| {
             let greatest = |bits: u32| u64::MAX >> (64 - bits + u32::from(is_signed));
@@ -181,7 +181,22 @@ impl Search<'_> {
         })
     }
 
-    /// A value that the type is likely to take.
+    fn example(&self, of: &Type) -> Value {
+        example(of, self.types, self.texts)
+    }
+}
+
+/// A value that the type is likely to take.
+pub(super) fn example(of: &Type, types: &BTreeMap<String, Type>, texts: &Texts) -> Value {
+    Examples { types, texts }.example(of, EXAMPLE_DEPTH)
+}
+
+struct Examples<'a> {
+    types: &'a BTreeMap<String, Type>,
+    texts: &'a Texts,
+}
+
+impl Examples<'_> {
     fn example(&self, of: &Type, depth: u8) -> Value {
         let Some(depth) = depth.checked_sub(1) else { return Value::Null };
         match of {
@@ -190,6 +205,7 @@ impl Search<'_> {
             Type::Float(_) => 0.into(),
             Type::Text { form, .. } => self.texts.of(form.as_deref().unwrap_or_default()).into(),
             Type::Constant(json) => serde_json::from_str(json).unwrap_or_default(),
+            Type::Variant(name, _) => name.as_str().into(),
             Type::List { item, min: min @ 1..=ARRAY_ITEMS, .. } => {
                 vec![self.example(item, depth); *min as usize].into()
             }

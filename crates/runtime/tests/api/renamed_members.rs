@@ -460,7 +460,6 @@ fn each_member_has_its_own_names_wherever_it_is_and_no_client_sees_them() {
 
 /// No macro of Loom's sees this `Purse`.
 #[test]
-#[should_panic(expected = "features-1")]
 fn the_aliases_of_a_struct_that_is_derived_by_hand_count_too() {
     builds!({ #[serde(default, alias = "jewels")] gems: u32 } {
         type Hero = Purse;
@@ -469,5 +468,239 @@ fn the_aliases_of_a_struct_that_is_derived_by_hand_count_too() {
     });
     let camp = Sandbox::<new::Camp>::new().force_upgrade::<old::Camp>();
     let outcome = camp.call("/", "fill", json!({"hero": {"coins": 0, "jewels": 5}, "spare": purse(0)}));
+    assert!(outcome.is_err(), "a build that knows of no gems has confirmed the call");
+}
+
+/// The check's verdict on a field's change from one type to another.
+macro_rules! is_let_in {
+    ($old:ty => $new:ty) => {{
+        #[loom::context]
+        #[allow(dead_code)]
+        struct Old {
+            f: loom::Map<u32, $old>,
+        }
+
+        #[loom::events]
+        impl Old {}
+
+        #[loom::context]
+        #[allow(dead_code)]
+        struct New {
+            f: loom::Map<u32, $new>,
+        }
+
+        #[loom::events]
+        impl New {}
+
+        Sandbox::<Old>::together().check_build::<New>().is_ok()
+    }};
+}
+
+/// Declares a `Thing` three times, with these attributes in the place of `#[named]`: one writes under an alias, one only keeps that
+/// alias, and one has dropped it. Gives the verdicts on the ways from the first to each, and from the last to the first.
+macro_rules! verdicts {
+    ($held:ty, [$($before:tt)*] { $($members:tt)* }) => {{
+        verdicts!(@ written, [rename(serialize = "souls"), alias = "souls"], $held, [$($before)*] { $($members)* });
+        verdicts!(@ kept, [alias = "souls"], $held, [$($before)*] { $($members)* });
+        verdicts!(@ dropped, [], $held, [$($before)*] { $($members)* });
+        [
+            is_let_in!(written::Held => written::Held),
+            is_let_in!(written::Held => kept::Held),
+            is_let_in!(written::Held => dropped::Held),
+            is_let_in!(dropped::Held => written::Held),
+        ]
+    }};
+    (@ $name:ident, [$($names:tt)*], $held:ty, [$($before:tt)*] { $($members:tt)* }) => {
+        #[allow(dead_code)]
+        mod $name {
+            #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+            $($before)* Thing {
+                #[serde($($names)*)]
+                $($members)*
+            }
+
+            #[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+            #[serde(tag = "is")]
+            pub(super) enum Tagged<T> {
+                Just { it: T },
+            }
+
+            pub(super) type Held = $held;
+        }
+    };
+}
+
+#[test]
+fn the_alias_under_which_a_variant_or_a_member_of_any_struct_was_written_may_not_be_dropped() {
+    let all = [
+        verdicts!(Thing, [pub(super) struct] { lives: Option<u8>, zest: u8 }),
+        verdicts!((u8, std::collections::BTreeMap<loom::Name, Vec<Thing>>), [pub(super) struct] { lives: Option<u8>, age: u8 }),
+        verdicts!(Option<Thing>, [pub(super) enum] { Lives, Other }),
+        verdicts!(std::collections::BTreeMap<Thing, u8>, [pub(super) enum] { Lives, Other }),
+        verdicts!(Thing, [pub(super) enum] { Lives(u8), Other }),
+        verdicts!(Thing, [#[serde(tag = "is")] pub(super) enum] { Lives { left: u8 }, Other }),
+        verdicts!(Thing, [#[serde(tag = "is", content = "of")] pub(super) enum] { Lives(u8), Other }),
+    ];
+    assert_eq!(all, [[true, true, false, true]; 7]);
+    // Serde shows no aliases there.
+    let [same, _, dropped, added] = verdicts!(Tagged<Thing>, [pub(super) enum] { Lives, Other(u8) });
+    assert_eq!([same, dropped, added], [true, false, true]);
+}
+
+#[test]
+fn nor_may_that_of_a_member_of_a_struct_that_is_derived_by_hand_within_a_tagged_enum() {
+    let all = [
+        verdicts!(Tagged<Thing>, [pub(super) struct] { lives: Option<u8>, age: u8 }),
+        verdicts!(Tagged<Thing>, [pub(super) struct] { lives: u8 }),
+        verdicts!(Tagged<Thing>, [pub(super) struct] {
+            lives: u8,
+            #[serde(rename(serialize = "age"), alias = "age")]
+            years: u8
+        }),
+    ];
+    assert_eq!(all.map(|[same, _, dropped, added]| [same, dropped, added]), [[true, false, true]; 3]);
+}
+
+/// Serde decodes what is in such an enum from a buffer of its own, and tells no names.
+#[test]
+#[should_panic(expected = "features-1")]
+fn an_alias_counts_in_a_struct_that_is_derived_by_hand_within_a_tagged_enum() {
+    macro_rules! build {
+        ($name:ident { $($members:tt)* }) => {
+            mod $name {
+                #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+                struct Purse {
+                    coins: u32,
+                    $($members)*
+                }
+
+                #[loom::data]
+                #[serde(tag = "is")]
+                enum Gift {
+                    Money { purse: Purse },
+                }
+
+                #[loom::context]
+                pub(super) struct Camp {}
+
+                #[loom::events]
+                impl Camp {
+                    #[event]
+                    fn give(&self, gift: Gift) -> Gift {
+                        gift
+                    }
+                }
+            }
+        };
+    }
+    build!(old {});
+    build!(new {
+        #[serde(default, alias = "jewels")]
+        gems: u32
+    });
+    let camp = Sandbox::<new::Camp>::new().force_upgrade::<old::Camp>();
+    let outcome = camp.call("/", "give", json!({"gift": {"is": "Money", "purse": {"coins": 0, "jewels": 5}}}));
     assert!(outcome.is_err(), "features-1: a build that knows of no gems has confirmed the call");
+}
+
+#[test]
+fn nor_may_one_within_cfg_attr() {
+    macro_rules! thing {
+        ($name:ident, $($attribute:tt)*) => {
+            #[loom::data]
+            #[serde(tag = "is")]
+            enum $name {
+                Pet {
+                    age: u8,
+                    $($attribute)*
+                    lives: Option<u8>,
+                },
+            }
+        };
+    }
+    thing!(Written, #[cfg_attr(test, serde(rename(serialize = "souls"), alias = "souls"))]);
+    thing!(Kept, #[serde(alias = "years")] #[cfg_attr(any(test, unix), serde(alias = "souls"))]);
+    thing!(Dropped, #[cfg_attr(not(test), serde(alias = "souls"))]);
+    assert_eq!([is_let_in!(Written => Kept), is_let_in!(Written => Dropped)], [true, false]);
+}
+
+/// An earlier release recorded the schema of `plain` for both, so it is only in the stored bytes that they differ.
+#[test]
+#[should_panic(expected = "features-1")]
+fn nor_may_it_be_dropped_by_the_first_build_that_records_names() {
+    with_pet!(named, (version = 1), [rename(serialize = "souls"), alias = "souls"], { pet: Pet },);
+    with_pet!(plain, (version = 1), [], { pet: Pet },);
+
+    let mut recorded = loom::application::<named::Camp>().stored_schema();
+    recorded.kinds[0].each_member(|_, member| member.names = Default::default());
+    let differences = loom::application::<plain::Camp>().stored_schema().differences(&recorded.kinds);
+    assert!(!differences.is_empty(), "features-1: a build that would erase the pet's lives was let in");
+}
+
+macro_rules! with_lives {
+    ($name:ident, $($lives:tt)*) => {
+        mod $name {
+            use loom::prelude::*;
+
+            #[loom::data]
+            #[derive(Default)]
+            struct Pet {
+                #[serde(default, $($lives)*)]
+                lives: u8,
+            }
+
+            #[loom::context]
+            pub(super) struct Camp {
+                #[visible]
+                pet: Value<Pet>,
+                pets: Map<u32, Pet>,
+            }
+
+            #[loom::events]
+            impl Camp {
+                #[event]
+                fn fill(&self, lives: u8) {
+                    self.pet.set(Pet { lives });
+                    self.pets.insert(&0, Pet { lives });
+                }
+
+                #[event(read_only)]
+                fn lives(&self, scans: bool) -> u8 {
+                    if scans { self.pets.entries()[0].1.lives } else { self.pet.get().lives }
+                }
+            }
+        }
+    };
+}
+with_lives!(unaware,);
+with_lives!(prepared, alias = "souls");
+with_lives!(respelling, rename(serialize = "souls"), alias = "souls");
+
+#[test]
+fn an_old_build_does_not_take_a_member_to_be_missing_that_the_new_one_writes_under_an_alias() {
+    fn lives<R: Root>(camp: &Sandbox<R>) -> [Option<Value>; 2] {
+        [false, true].map(|scans| camp.call("/", "lives", json!({ "scans": scans })).ok())
+    }
+
+    let nine = [Some(json!(9)), Some(json!(9))];
+    let camp = Sandbox::<unaware::Camp>::new();
+    camp.call("/", "fill", json!({"lives": 9})).unwrap();
+    let camp = camp.upgrade::<respelling::Camp>().force_upgrade::<unaware::Camp>();
+    assert_eq!(lives(&camp), nine);
+    let camp = camp.force_upgrade::<respelling::Camp>();
+    camp.call("/", "fill", json!({"lives": 9})).unwrap();
+    let camp = camp.force_upgrade::<unaware::Camp>();
+    assert_eq!(lives(&camp), [None, None]);
+    assert_eq!(lives(&camp.upgrade::<prepared::Camp>()), nine);
+}
+
+#[test]
+fn nor_does_its_view() {
+    let camp = Sandbox::<unaware::Camp>::new();
+    camp.call("/", "fill", json!({"lives": 9})).unwrap();
+    let camp = camp.upgrade::<respelling::Camp>().force_upgrade::<unaware::Camp>();
+    assert_eq!(camp.view("/"), Ok(json!({"pet": {"lives": 9}})));
+    let camp = camp.upgrade::<respelling::Camp>();
+    camp.call("/", "fill", json!({"lives": 9})).unwrap();
+    assert_eq!(camp.force_upgrade::<unaware::Camp>().view("/").map_err(|why| why.code), Err("unavailable".into()));
 }

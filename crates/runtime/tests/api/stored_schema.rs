@@ -485,7 +485,6 @@ fn nor_may_those_beneath_a_key_of_such_a_form() {
 }
 
 #[test]
-#[should_panic(expected = "narrowed-integer-keys")]
 fn nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there() {
     #[loom::data]
     #[derive(Eq, PartialOrd, Ord)]
@@ -493,7 +492,42 @@ fn nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there() {
 
     type Dyed<K> = BTreeMap<Colour, BTreeMap<Slot<K>, u8>>;
 
-    assert!(verdict!(Value<Dyed<u64>> => Value<Dyed<u8>>).is_err(), "narrowed-integer-keys: the build is let in");
+    assert!(verdict!(Value<Dyed<u64>> => Value<Dyed<u8>>).is_err(), "the build is let in");
+    assert_eq!(verdict!(Value<Dyed<u8>> => Value<Dyed<u64>>), Ok(()));
+}
+
+#[test]
+fn nor_may_those_in_a_type_that_is_transparent_or_derived_by_hand_there() {
+    #[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+    struct Wardrobe<K: Ord> {
+        dyed: BTreeMap<Colour, Hooks<K>>,
+    }
+
+    #[loom::data]
+    #[serde(transparent)]
+    struct Hooks<K: Ord>(BTreeMap<K, u8>);
+
+    assert_refused(verdict!(Map<u32, Wardrobe<i32>> => Map<u32, Wardrobe<i16>>), "was a map from i32");
+}
+
+#[test]
+#[should_panic(expected = "narrowed-integer-keys")]
+fn nor_may_wrapped_ones_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form() {
+    #[loom::data]
+    #[derive(Eq, PartialOrd, Ord)]
+    struct Slot<K>(K);
+
+    #[loom::data]
+    #[serde(untagged)]
+    enum Slots<K: Ord> {
+        Some { colour: Colour, slots: BTreeMap<Slot<K>, u8> },
+        None,
+    }
+
+    assert!(
+        verdict!(Map<u32, Slots<u64>> => Map<u32, Slots<u8>>).is_err(),
+        "narrowed-integer-keys: the build is let in"
+    );
 }
 
 #[test]
@@ -704,4 +738,35 @@ fn so_it_does_with_other_aliases_unless_something_may_be_stored_under_one_that_i
     for other in [loom::application::<Renamed>(), loom::application::<Written>()] {
         assert!(!follows::<Stones>(&running, &[other.stored_schema()]));
     }
+}
+
+#[test]
+fn a_type_is_described_though_its_decoder_passes_over_errors() {
+    use serde::de::{Deserializer, SeqAccess, Visitor};
+
+    struct Lenient;
+
+    impl<'de> Visitor<'de> for Lenient {
+        type Value = Vec<Skin>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            f.write_str("skins")
+        }
+
+        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<Skin>, A::Error> {
+            Ok(std::iter::from_fn(|| items.next_element().transpose()).flatten().collect())
+        }
+    }
+
+    fn lenient<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Skin>, D::Error> {
+        from.deserialize_seq(Lenient)
+    }
+
+    #[loom::data]
+    struct Wardrobe {
+        #[serde(deserialize_with = "lenient")]
+        skins: Vec<Skin>,
+    }
+
+    assert_eq!(verdict!(Map<u32, Wardrobe> => Map<u32, Wardrobe>), Ok(()));
 }

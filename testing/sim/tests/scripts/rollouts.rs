@@ -83,6 +83,11 @@ macro_rules! towers {
                     cx.owned(&echo.from).is_some()
                 }
 
+                #[event(home = muted.echo.bell)]
+                fn mute(cx: &Cx<Self>, muted: Muted) -> bool {
+                    cx.owned(&muted.echo.bell).is_some()
+                }
+
                 #[event(home = toll.bell)]
                 fn toll(cx: &Cx<Self>, toll: Toll) -> bool {
                     cx.owned(&toll.bell).is_some()
@@ -106,6 +111,23 @@ macro_rules! towers {
             #[loom::data]
             struct Toll {
                 #[serde(rename = "of")]
+                bell: Address<Bell>,
+            }
+
+            #[loom::data]
+            #[serde(transparent)]
+            struct Muted {
+                echo: Pair,
+            }
+
+            #[loom::data]
+            struct Pair {
+                echo: Single,
+                bell: Address<Bell>,
+            }
+
+            #[loom::data]
+            struct Single {
                 bell: Address<Bell>,
             }
 
@@ -853,12 +875,100 @@ fn a_retry_is_not_denied_though_another_member_is_stored_under_the_name_of_its_h
 }
 
 #[test]
-#[should_panic(expected = "gateway-6")]
 fn nor_is_it_if_that_struct_is_derived_by_hand() {
     let args = json!({"echo": {"to": BELL, "from": format!("{NORTH}/bell:small")}});
     let [first, retry] = retried_after_turning_back("resound", args).unwrap();
     let is_retryable = matches!(&retry, Outcome::Error(error) if error.code.is_retryable());
-    assert!(retry == first || is_retryable, "gateway-6: the retry of an applied call got {retry:?}");
+    assert!(retry == first || is_retryable, "the retry of an applied call got {retry:?}");
+}
+
+#[test]
+fn nor_is_it_if_its_home_is_in_a_transparent_member_with_a_namesake() {
+    let args = json!({"muted": {"echo": {"bell": format!("{NORTH}/bell:small")}, "bell": BELL}});
+    let [first, retry] = retried_after_turning_back("mute", args).unwrap();
+    assert!(retry == first || matches!(&retry, Outcome::Error(error) if error.code.is_retryable()), "{retry:?}");
+}
+
+#[test]
+fn a_call_with_several_addresses_is_denied_if_its_home_is_certain_and_so_is_any_with_one() -> Verdict {
+    let small = format!("{NORTH}/bell:small");
+    let several = [json!({"echo": {"to": BELL, "from": small}})];
+    assert_eq!(after_turning_back("echo", &several)?, [ErrorCode::UnknownEvent]);
+    let tune = [json!({"allBells": [[small, 1], [BELL, 2]]})];
+    assert_eq!(after_turning_back("chime", &tune)?, [ErrorCode::UnknownEvent]);
+    let one = [json!({"echo": {"to": BELL, "from": BELL}})];
+    assert_eq!(after_turning_back("resound", &one)?, [ErrorCode::UnknownEvent]);
+    Ok(())
+}
+
+/// The first release recorded no events.
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event() {
+    let mut recorded = loom::application::<second::Town>().stored_schema().kinds;
+    recorded.iter_mut().for_each(|kind| kind.methods.clear());
+    let builds = loom_engine::Builds::new(&loom::application::<first::Town>().stored_schema(), &recorded);
+    let ring = call(&stage(1).unwrap(), "a", (NORTH, "ring", json!({ "bell": BELL })));
+    let (_, home) =
+        builds.admit(&ring, || Err(loom_protocol::CallError::new(ErrorCode::UnknownEvent, "none"))).unwrap();
+    assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry is denied");
+}
+
+/// As when a later build's `try_from` takes more, which no schema shows.
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments() {
+    let build = loom::application::<second::Town>().stored_schema();
+    let ring = call(&stage(1).unwrap(), "a", (NORTH, "ring", json!({ "bell": BELL })));
+    let unread = || Err(loom_protocol::CallError::new(ErrorCode::BadRequest, "unreadable"));
+    let (_, home) = loom_engine::Builds::new(&build, &build.kinds).admit(&ring, unread).unwrap();
+    assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry is denied");
+}
+
+#[test]
+fn a_retry_is_not_denied_because_it_uses_an_alias_that_this_build_lacks() -> Verdict {
+    macro_rules! build {
+        ($name:ident, $($alias:tt)*) => {
+            #[allow(dead_code)]
+            mod $name {
+                use loom::prelude::*;
+
+                #[loom::data]
+                enum Pace {
+                    #[serde($($alias)*)]
+                    Slow,
+                }
+
+                #[loom::context(owner = Town)]
+                struct Tower {}
+
+                #[loom::events]
+                impl Tower {}
+
+                #[loom::context]
+                pub(super) struct Town {
+                    towers: Children<Tower>,
+                }
+
+                #[loom::events]
+                impl Town {
+                    #[event(home = tower)]
+                    fn climb(cx: &Cx<Self>, tower: Address<Tower>, pace: Pace) -> bool {
+                        cx.owned(&tower).is_some() && pace == Pace::Slow
+                    }
+                }
+            }
+        };
+    }
+    build!(old,);
+    build!(new, alias = "slow");
+
+    let [old, new] = [loom::application::<old::Town>(), loom::application::<new::Town>()].map(|it| it.stored_schema());
+    let climb = call(&stage(1)?, "a", ("/", "climb", json!({"tower": NORTH, "pace": "slow"})));
+    let unread = || Err(loom_protocol::CallError::new(ErrorCode::BadRequest, "unknown variant"));
+    let (_, home) = loom_engine::Builds::new(&old, &new.kinds).admit(&climb, unread).unwrap();
+    assert_eq!(home, Some(path(NORTH)));
+    Ok(())
 }
 
 /// A build with these attributes on the gems of its purses, and these further fields.
@@ -949,5 +1059,60 @@ fn so_is_one_that_has_only_changed_an_alias() -> Verdict {
     assert!(refused(&stage).is_empty());
     let count = call(&stage, "a", ("/", "count", json!({"purse": {"coins": 0, "stones": 5}})));
     assert_eq!(result(&send(&mut stage, 2, &count)?), 5);
+    Ok(())
+}
+
+#[test]
+fn an_old_nodes_mirror_does_not_show_a_member_as_missing_that_is_written_under_an_alias() -> Verdict {
+    macro_rules! build {
+        ($name:ident, $($gems:tt)*) => {
+            #[allow(dead_code)]
+            mod $name {
+                use loom::prelude::*;
+
+                towers!();
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Purse {
+                    coins: u32,
+                    #[serde(default, $($gems)*)]
+                    gems: u32,
+                }
+
+                #[loom::context(retired = ["plan"])]
+                pub(super) struct Town {
+                    #[visible]
+                    purse: Value<Purse>,
+                    towers: Children<Tower>,
+                }
+
+                #[loom::events]
+                impl Town {
+                    #[event]
+                    fn buy(&self) {
+                        self.purse.update(|purse| purse.gems += 5);
+                    }
+                }
+            }
+        };
+    }
+    build!(old,);
+    build!(new, rename(serialize = "jewels"), alias = "jewels");
+
+    let mut stage = stage(1)?;
+    roll::<old::Town>(&mut stage, &[0, 1, 2])?;
+    roll::<new::Town>(&mut stage, &[2])?;
+    stage.place(&path("/"), 2)?;
+    let buy = call(&stage, "a", ("/", "buy", json!({})));
+    assert!(committed(&send(&mut stage, 2, &buy)?));
+    let mirror = stage.send_once(1, ClientMessage::Mirror { id: 0, context: "/".into(), from: None, identity: None });
+    stage.run_for(ms(500))?;
+    let codes = stage.received(mirror).iter().filter_map(|message| match message {
+        NodeMessage::Update(_) => Some(None),
+        NodeMessage::MirrorError { error, .. } => Some(Some(error.code)),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(codes), [Some(ErrorCode::Unavailable)]);
     Ok(())
 }
