@@ -59,6 +59,8 @@ fn visit(number: u32) -> [Event; 6] {
 fn levels_after(visits: u32) -> Result<(u64, u64), Violation> {
     let mut shape = Shape::of(NODES);
     (shape.tuning.retry_window, shape.tuning.replicas.checkpoint_age) = (RETRY_WINDOW, RETRY_WINDOW / 4);
+    // Memory must level off by itself, and not at its bound.
+    shape.tuning.resident_bytes = 1 << 30;
     // The history of slow calls takes five minutes to fill.
     shape.tuning.slow_call = Duration::from_secs(60);
     let mut world = Simulation::<Emberfall>::found(&shape, 1)?;

@@ -188,6 +188,10 @@ fn sweep_page(
         }
         forget_earlier(&mut core.state, slot, cutoff);
     }
+    if core.state.pages[slot].cells.is_empty() {
+        // The store will not list this page again, so no later pass would let it go.
+        core.state.note_vacated(slot);
+    }
     // A context that nobody has used since the last pass leaves memory, even if there is room.
     core.state.end_look(slot, was_used, chunk.is_none());
 }
