@@ -38,20 +38,27 @@ large message needs no more tries in a large cluster. If that node is gone, this
 The tests are `a_fifth_primary_in_a_row_that_falls_silent_is_left_within_ten_seconds`, which fails without the fix, and
 `a_large_message_soon_gets_a_long_grace_however_many_nodes_there_are`. The script "nodes that fail one after another" holds all four clients to it.
 
-Behind a load balancer every connection has the same address, so five nodes that failed in a row still got 16 s. The last section is about that.
+Still open: behind a load balancer every connection has the same address, so five nodes that fail in a row still get 16 s. So does a node that
+falls silent, returns and falls silent again among such others. A browser sees the same events then as with a large reply, so no rule in the client can tell them
+apart. Having the node announce its large frames [made things worse](#an-attempt-that-was-undone-the-node-says-whether-its-frames-are-small).
+`a_fifth_connection_in_a_row_to_one_address_that_falls_silent_is_left_within_ten_seconds` shows it, and is expected to fail.
 
 ## A second opinion on that
 The rule was compared in all four clients by reading, and the whole of `testing.clients` passes. Nothing broke.
 
-## The node says whether its frames are small
-A browser sees the same events when a node fails as when a large reply is on its way, so no rule in the client alone can tell them apart. Loom's clients now open `/v1/ws?sizes`. The node then says `small_frames` after its `hello`, and `large_frames`
-once, ahead of its first frame of over 16 KiB. A connection that has the first word and not the second, and has sent no such frame itself, gets no grace of more than 8 s. Nor does its stall double a later grace.
-A client counts its own frames, since a proxy may keep a frame from the node until it is whole. With a node of an earlier release, which says neither, the rule is as before.
+## An attempt that was undone: the node says whether its frames are small
+In 42465629 the clients opened `/v1/ws?sizes`, and the node then warned them ahead of its first frame of over 16 KiB. A connection that had carried no such frame, in either direction, got no grace of more than 8 s.
+That mended the expected failure, once its node said so, but not a connection that had ever carried a large frame.
 
-`a_fifth_connection_in_a_row_to_one_address_that_falls_silent_is_left_within_ten_seconds` was an expected failure. Its node now says `small_frames`, as a real one does, and the demand holds for twenty connections.
-The script "connections to one address that fail one after another" holds all four clients to it, and two more scripts demand the long grace for a large frame in either direction.
-`a_client_that_asks_is_warned_once_ahead_of_the_first_large_frame` checks a real node. The reproduction `clients_slow_link` was not run again.
+## A second opinion on that attempt
+It brought back the first bug of this page, for a frame that is called small and still takes more than 8 s. All four clients were run against a real node, through the proxy of `clients_slow_link`:
 
-It costs two messages in the clients' protocol, which only a client that asks is sent. A link on which 16 KiB take more than 8 s, which is under 16 kbit/s, no longer gets a longer grace for frames of that size.
+| one call, and then another | without the attempt | with it |
+| --- | --- | --- |
+| 15,000 bytes at 12 kbit/s | both `ok` after 35 to 37 s | no outcome after 100 s and 12 or 13 connections, in all four |
+| 15,000 Chinese characters at 32 kbit/s | both `ok` after 33 s | the same hang in TypeScript and Python, which counted characters |
 
-What remains is a connection that has carried a large frame and then fails, as the fifth in a row. It still gets 16 s. While that frame is crossing, a browser can't tell the two apart. Once it has crossed, it could, but that was not built.
+The first column is of the same clients with a node of f931de4a, which gives no warning. `clients_slow_link`, `clients_large_result` and `clients_reconnect_with_backlog` passed with both nodes.
+
+Counting bytes would mend only the second row. Whatever size is called small, some link takes longer than a fixed grace to carry it. And a size so low that any link which can open a connection carries it in time is passed by nearly every connection.
+A call that never ends, and holds up all of its client's later ones, is worse than one wait of 16 s after five failures in a row. So the attempt was undone, and the clients' protocol is as it was.

@@ -49,7 +49,7 @@ namespace Loom
                 stream = secured;
             }
             var request = Encoding.UTF8.GetBytes(
-                $"GET /v1/ws?sizes HTTP/1.1\r\nHost: {uri.Authority}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+                $"GET /v1/ws HTTP/1.1\r\nHost: {uri.Authority}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
                 + $"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Protocol: {Subprotocol}\r\n"
                 + $"Sec-WebSocket-Key: {Convert.ToBase64String(Guid.NewGuid().ToByteArray())}\r\n"
                 + (token == null ? "\r\n" : $"Authorization: Bearer {token}\r\n\r\n"));

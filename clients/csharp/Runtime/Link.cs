@@ -26,8 +26,6 @@ namespace Loom
         Outbox resumed;
         Wire wire;
         string presented;
-        /// <summary>Whether the node has said that it sends only small frames so far.</summary>
-        bool getsSmallFrames;
         long owedReplies;
         long window = long.MaxValue;
         double calledAt;
@@ -60,9 +58,6 @@ namespace Loom
         public int Silences { get; private set; }
         /// <summary>The subject and role of the token that was presented last.</summary>
         public string Caller { get; private set; } = "";
-
-        /// <summary>Whether a large frame could explain its silence.</summary>
-        public bool MayCarryLargeFrame => !getsSmallFrames || wire.HasSentLargeFrame;
 
         /// <summary>False while the node would refuse a request for want of a fresh token.</summary>
         public bool MayAsk => IsOpen && (pool.Tokens == null || (!pool.Tokens.IsPending && presented == pool.Tokens.Current));
@@ -176,7 +171,6 @@ namespace Loom
             if (op == "reply" && owedReplies > 0) owedReplies--;
             if (op == "error") HandleError(message["error"]);
             if (op == "window") window = Math.Max(message["calls"].IntegerOrZero, 1);
-            else if (op == "small_frames" || op == "large_frames") getsSmallFrames = op == "small_frames";
             else if (op == "hello") HandleHello(message["time"].IntegerOrZero, heardAt);
             else if (IsOpen) pool.HandleMessage(this, message);
         }

@@ -64,7 +64,7 @@ namespace Loom
         /// <summary>
         /// A connection has <i>stalled</i> if it falls silent before an answer would be overdue.
         /// After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
-        /// that has stalled and come back, and so is more likely slow to reach than failing, and only if a large frame may be crossing.
+        /// that has stalled and come back, and so is more likely slow to reach than failing.
         /// </summary>
         const int StallsBeforeGrace = 3;
 
@@ -250,8 +250,7 @@ namespace Loom
                 stalled.Clear();
                 return;
             }
-            if (stalls <= StallsBeforeGrace || MayBeSlow(link)) stalls++;
-            stalled.Remove(link.Node);
+            if (stalled.Remove(link.Node) || stalls <= StallsBeforeGrace) stalls++;
             stalled.Add(link.Node);
             graceFrom = Clock.Now;
         }
@@ -270,9 +269,7 @@ namespace Loom
 
         /// <summary>Until then the link does not count as silent.</summary>
         double GraceUntil(Link link) =>
-            stalls < StallsBeforeGrace ? 0 : graceFrom + Silence * Math.Pow(2, MayBeSlow(link) ? stalls : StallsBeforeGrace);
-
-        bool MayBeSlow(Link link) => stalled.Contains(link.Node) && link.MayCarryLargeFrame;
+            stalls < StallsBeforeGrace ? 0 : graceFrom + Silence * Math.Pow(2, stalled.Contains(link.Node) ? stalls : StallsBeforeGrace);
 
         void DialCandidate()
         {

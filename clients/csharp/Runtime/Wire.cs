@@ -21,7 +21,7 @@ namespace Loom
 
     /// <summary>
     /// All that happens off the game's thread: one WebSocket is opened, written, read and parsed on the thread pool. Two
-    /// queues and two signals are all that the threads share.
+    /// queues are all that the threads share.
     /// </summary>
     sealed class Wire
     {
@@ -29,8 +29,6 @@ namespace Loom
         const int UnreadFrames = 1024;
         /// <summary>A frame takes no further message once it has this many characters.</summary>
         const int FullFrameLength = 64 << 10;
-        /// <summary>A frame of this size crosses even a very slow link within a few seconds.</summary>
-        const int SmallFrameBytes = 16 << 10;
         const int UsualFrameBytes = 128 << 10;
         /// <summary>A result of 64 MiB may be many times as long in JSON.</summary>
         const int LargestFrameBytes = 1 << 30;
@@ -41,7 +39,6 @@ namespace Loom
         readonly SemaphoreSlim unwrittenCount = new SemaphoreSlim(0);
         readonly CancellationTokenSource closing = new CancellationTokenSource();
         int reads;
-        volatile bool hasSentLargeFrame;
 
         public Wire(Dialler dialler, string address, string token)
         {
@@ -49,7 +46,6 @@ namespace Loom
         }
 
         public int Unread => arrivals.Count;
-        public bool HasSentLargeFrame => hasSentLargeFrame;
 
         /// <summary>Whether any bytes have come since this was last asked. Part of a large frame is a sign of life too.</summary>
         public bool TakeSignOfLife() => Interlocked.Exchange(ref reads, 0) > 0;
@@ -135,7 +131,6 @@ namespace Loom
                     frame.Append(frame.Length == 0 ? '[' : ',').Append(message);
                 } while (frame.Length < FullFrameLength && unwrittenCount.Wait(0));
                 var bytes = Encoding.UTF8.GetBytes(frame.Append(']').ToString());
-                if (bytes.Length > SmallFrameBytes) hasSentLargeFrame = true;
                 await socket.SendAsync(new ArraySegment<byte>(bytes), WebSocketMessageType.Text, true, CancellationToken.None);
             }
         }

@@ -30,8 +30,6 @@ BEATS_PER_CLOCK_CHECK = 20
 TOKEN_CHECK_INTERVAL = 0.25
 # A frame takes no further message once it has this many characters.
 FULL_FRAME_LENGTH = 64 << 10
-# A frame of this length crosses even a very slow link within a few seconds.
-SMALL_FRAME_LENGTH = 16 << 10
 # A result of 64 MiB may be many times as long in JSON.
 LARGEST_FRAME_BYTES = 1 << 30
 
@@ -68,9 +66,6 @@ class Link:
         self.caller = ""
         self._owner = owner
         self._presented = ""
-        # Whether the node has said that it sends only small frames so far.
-        self._gets_small_frames = False
-        self._has_sent_large_frame = False
         self._unwritten: deque[str] = deque()
         self._has_unwritten = asyncio.Event()
         self._owed_replies = 0
@@ -84,10 +79,6 @@ class Link:
         # Counted from the ping. One is enough, since TCP repeats it.
         self._unanswered_beats = 0
         self.task = asyncio.create_task(self._run())
-
-    def may_carry_large_frame(self) -> bool:
-        """Whether a large frame could explain its silence."""
-        return self._has_sent_large_frame or not self._gets_small_frames
 
     def send(self, message: Message) -> None:
         """Messages sent in one turn of the event loop share a frame. Fields that are `None` are left out."""
@@ -130,7 +121,7 @@ class Link:
             self.caller = caller_of(token)
             async with asyncio.timeout(OPENING_TIMEOUT):
                 socket = await connect(
-                    f"{'wss' if owner.tls else 'ws'}://{self.address}/v1/ws?sizes",
+                    f"{'wss' if owner.tls else 'ws'}://{self.address}/v1/ws",
                     subprotocols=[Subprotocol("loom.json")],
                     additional_headers={"Authorization": f"Bearer {token}"} if token else {},
                     ssl=owner.tls,
@@ -176,8 +167,6 @@ class Link:
                 self._handle_error(message["error"])
             if op == "window":
                 self._window = max(message["calls"], 1)
-            elif op in ("small_frames", "large_frames"):
-                self._gets_small_frames = op == "small_frames"
             elif op == "hello":
                 self._handle_hello(message["time"])
             elif self.is_open:
@@ -221,7 +210,6 @@ class Link:
                 length += len(frame[-1])
             if not self._unwritten:
                 self._has_unwritten.clear()
-            self._has_sent_large_frame |= length > SMALL_FRAME_LENGTH
             await socket.send(f"[{','.join(frame)}]")
 
     async def _watch(self) -> None:

@@ -47,8 +47,7 @@ PATIENCE_UNDER_STRAIN = 4
 LONGEST_SILENCE = 7
 # A connection has *stalled* if it falls silent before an answer would be overdue.
 # After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
-# that has stalled and come back, and so is more likely slow to reach than failing, and only if a large frame may be
-# crossing.
+# that has stalled and come back, and so is more likely slow to reach than failing.
 STALLS_BEFORE_GRACE = 3
 
 
@@ -256,7 +255,7 @@ class Pool:
         if self._fell_silent_at - link.opened_at >= OVERDUE + PATIENCE_UNDER_STRAIN * self.silence:
             self._stalls, self._stalled = 0, []
             return
-        if self._stalls <= STALLS_BEFORE_GRACE or self._may_be_slow(link):
+        if self._stalls <= STALLS_BEFORE_GRACE or link.address in self._stalled:
             self._stalls += 1
         self._stalled = [address for address in self._stalled if address != link.address] + [link.address]
         self._grace_from = monotonic()
@@ -276,11 +275,8 @@ class Pool:
         """Until then the link does not count as silent."""
         if self._stalls < STALLS_BEFORE_GRACE:
             return -math.inf
-        doublings = self._stalls if self._may_be_slow(link) else STALLS_BEFORE_GRACE
+        doublings = self._stalls if link.address in self._stalled else STALLS_BEFORE_GRACE
         return self._grace_from + self.silence * 2.0**doublings
-
-    def _may_be_slow(self, link: Link) -> bool:
-        return link.address in self._stalled and link.may_carry_large_frame()
 
     def _dial_candidate(self) -> None:
         node = min(filter(_Node.may_dial, self._nodes.values()), key=lambda node: node.redial_at, default=None)

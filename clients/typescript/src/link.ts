@@ -25,8 +25,6 @@ const BEATS_TO_FORGET_CALLS = 6 * BEATS_PER_SILENCE;
 const BEATS_PER_CLOCK_CHECK = 20;
 /** A frame takes no further message once it has this many characters. */
 const FULL_FRAME_LENGTH = 64 << 10;
-/** A frame of this length crosses even a very slow link within a few seconds. */
-const SMALL_FRAME_LENGTH = 16 << 10;
 
 export interface LinkOwner {
   readonly options: Options;
@@ -60,9 +58,6 @@ export class Link {
   private frame = "";
   private presented?: string;
   private isGreeted = false;
-  /** Whether the node has said that it sends only small frames so far. */
-  private getsSmallFrames = false;
-  private hasSentLargeFrame = false;
   private owedReplies = 0;
   private window = Infinity;
   /** Whom to call, in this order, when the window has room. */
@@ -82,11 +77,6 @@ export class Link {
     private readonly owner: LinkOwner,
   ) {
     this.open().catch((fault) => this.close(String(fault)));
-  }
-
-  /** Whether a large frame could explain its silence. */
-  get mayCarryLargeFrame(): boolean {
-    return this.hasSentLargeFrame || !this.getsSmallFrames;
   }
 
   /** Messages sent in one turn of the event loop share a frame. */
@@ -143,7 +133,7 @@ export class Link {
     this.presented = await tokens?.get();
     if (this.state === "closed") return;
     const scheme = (options.tls ?? (options.token ?? options.ca) !== undefined) ? "wss" : "ws";
-    this.socket = platform.openSocket(`${scheme}://${this.address}/v1/ws?sizes`, "loom.json", options);
+    this.socket = platform.openSocket(`${scheme}://${this.address}/v1/ws`, "loom.json", options);
     this.socket.onmessage = (event) => this.receive(event.data);
     this.socket.onerror = (event) => this.close((event as ErrorEvent).message ?? "the connection failed");
     this.socket.onclose = (event) => this.close(event.reason || "closed by the node");
@@ -163,8 +153,6 @@ export class Link {
       if (message.op === "reply" && this.owedReplies > 0) this.owedReplies--;
       if (message.op === "window") this.window = Math.max(message.calls, 1);
       if (message.op === "hello" && this.state !== "closed") this.handleHello(message.time);
-      else if (message.op === "small_frames") this.getsSmallFrames = true;
-      else if (message.op === "large_frames") this.getsSmallFrames = false;
       else if (this.state === "open") this.owner.handleMessage(this, message);
     }
     this.resumeWaiting();
@@ -234,7 +222,6 @@ export class Link {
   }
 
   private flush(): void {
-    this.hasSentLargeFrame ||= this.frame.length > SMALL_FRAME_LENGTH;
     if (this.frame !== "" && this.state !== "closed") this.socket?.send(this.frame + "]");
     this.frame = "";
   }

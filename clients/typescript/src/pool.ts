@@ -42,8 +42,7 @@ const LONGEST_SILENCE = 7;
 const STALL_MS = 6000;
 /**
  * After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
- * that has stalled and come back, and so is more likely slow to reach than failing, and only if a large frame may be
- * crossing.
+ * that has stalled and come back, and so is more likely slow to reach than failing.
  */
 const STALLS_BEFORE_GRACE = 3;
 
@@ -271,7 +270,7 @@ export class Pool implements LinkOwner {
       [this.stalls, this.stalled] = [0, []];
       return;
     }
-    if (this.stalls <= STALLS_BEFORE_GRACE || this.mayBeSlow(link)) this.stalls++;
+    if (this.stalls <= STALLS_BEFORE_GRACE || this.stalled.includes(link.address)) this.stalls++;
     this.stalled = [...this.stalled.filter((address) => address !== link.address), link.address];
     this.graceFrom = performance.now();
   }
@@ -279,12 +278,8 @@ export class Pool implements LinkOwner {
   /** Until then the link does not count as silent. */
   private graceUntil(link: Link): number {
     if (this.stalls < STALLS_BEFORE_GRACE) return 0;
-    const doublings = this.mayBeSlow(link) ? this.stalls : STALLS_BEFORE_GRACE;
+    const doublings = this.stalled.includes(link.address) ? this.stalls : STALLS_BEFORE_GRACE;
     return this.graceFrom + (this.options.silenceMs ?? 1000) * 2 ** doublings;
-  }
-
-  private mayBeSlow(link: Link): boolean {
-    return this.stalled.includes(link.address) && link.mayCarryLargeFrame;
   }
 
   private isResponsive(link: Link): boolean {

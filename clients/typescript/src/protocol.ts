@@ -42,8 +42,6 @@ export type MirrorMessage =
 export type NodeMessage =
   | { op: "hello"; node: string; time: number }
   | { op: "window"; calls: number }
-  | { op: "small_frames" }
-  | { op: "large_frames" }
   | Reply
   | SubscriptionMessage
   | MirrorMessage;

@@ -177,7 +177,7 @@ test("via is followed only with nothing in flight", async () => {
   const [third] = await node.take();
   for (const open of [second!, third!]) node.reply(open, { ok: 1 });
   call();
-  expect(connections[1]!.url).toBe("ws://c:1/v1/ws?sizes");
+  expect(connections[1]!.url).toBe("ws://c:1/v1/ws");
   expect(await connections[1]!.take()).toMatchObject([{ seq: 4, ack: 3 }]);
 });
 

@@ -122,8 +122,8 @@ impl Link {
     }
 
     async fn open(&self, token: Option<&str>) -> Result<Socket, Fault> {
-        let query = self.lane.map(|lane| format!("&lane={lane}")).unwrap_or_default();
-        let mut request = ClientRequestBuilder::new(format!("ws://{}/v1/ws?sizes{query}", self.address).parse()?)
+        let query = self.lane.map(|lane| format!("?lane={lane}")).unwrap_or_default();
+        let mut request = ClientRequestBuilder::new(format!("ws://{}/v1/ws{query}", self.address).parse()?)
             .with_sub_protocol(self.encoding().subprotocol());
         if let Some(token) = token {
             request = request.with_header("authorization", format!("Bearer {token}"));

@@ -105,8 +105,6 @@ pub(crate) struct NewWebSocket {
     pub(crate) permit: Permit,
     /// Whether the client has asked for this lane.
     pub(crate) is_pinned: bool,
-    /// Whether it has asked to be warned of large frames.
-    pub(crate) wants_sizes: bool,
 }
 
 pub(crate) struct Inbox {

@@ -13,9 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::Path;
 use crate::timing::Stages;
 
-/// A frame of this size crosses even a very slow link within a few seconds.
-pub const SMALL_FRAME_BYTES: usize = 16 << 10;
-
 /// The largest call that a node accepts.
 pub const MAX_CALL_BYTES: usize = 1 << 20;
 
@@ -97,8 +94,6 @@ pub enum NodeMessage {
     Reply(Reply),
     /// How many calls the whole connection should have in flight, until it is told otherwise.
     Window(NonZeroU32),
-    /// Whether frames of over [`SMALL_FRAME_BYTES`] may follow on this connection. Only a client that has asked is told.
-    LargeFrames(bool),
     /// Confirms a subscription.
     Subscribed {
         /// Whose outputs.

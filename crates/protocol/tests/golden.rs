@@ -123,13 +123,6 @@ fn windows_and_a_declined_call_are_as_documented() {
 }
 
 #[test]
-fn word_of_the_size_of_frames_is_as_documented() {
-    assert_eq!(alone(Encoding::Json, &NodeMessage::LargeFrames(false)), br#"{"op":"small_frames"}"#);
-    assert_eq!(alone(Encoding::Json, &NodeMessage::LargeFrames(true)), br#"{"op":"large_frames"}"#);
-    assert!(alone(Encoding::Binary, &NodeMessage::LargeFrames(true)).starts_with(b"\x01\x1b\x01\x01"));
-}
-
-#[test]
 fn a_replys_lane_is_as_documented() {
     let outcome = Outcome::Ok(STAMP, Payload::empty_object(Encoding::Binary));
     let reply = Reply { client: "c".into(), seq: 17, outcome, via: None, lane: Some(3), stages: None, window: None };

@@ -131,7 +131,6 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
         1 => (1..=MAX_MIRROR_ID, error()).prop_map(|(id, error)| NodeMessage::MirrorError { id, error }),
         3 => reply.prop_map(NodeMessage::Reply),
         1 => any::<NonZeroU32>().prop_map(NodeMessage::Window),
-        1 => any::<bool>().prop_map(NodeMessage::LargeFrames),
         1 => output.prop_map(NodeMessage::Output),
         1 => (".*", any::<u64>()).prop_map(|(node, time)| NodeMessage::Hello { node, time }),
         1 => (path(), any::<[u64; 2]>(), any::<Option<u64>>()).prop_map(|(context, [next, incarnation], cluster)| {

@@ -141,7 +141,6 @@ impl Hub {
                             self.calls.handle_reply(now, &self.transport.clock, node, reply, &mut self.nodes)
                         }
                         NodeMessage::Window(calls) => self.nodes.handle_window(node, calls),
-                        NodeMessage::LargeFrames(may_follow) => self.nodes.handle_large_frames(node, may_follow),
                         NodeMessage::Update(update) => self.mirrors.handle_update(node, update, &mut self.nodes),
                         NodeMessage::MirrorError { id, error } => {
                             self.mirrors.handle_error(now, node, id, error, &mut self.nodes);

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use loom_protocol::{Call, ClientMessage, FrameStart, Path, SMALL_FRAME_BYTES};
+use loom_protocol::{Call, ClientMessage, FrameStart, Path};
 use loom_units::Moment;
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
@@ -48,7 +48,7 @@ const LONGEST_SILENCE: u32 = 7;
 /// A connection that falls silent no later than this after it has opened has *stalled*.
 const STALL: Duration = loom_protocol::Timeouts::STANDARD.overdue();
 /// After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
-/// that has stalled and come back, and so is more likely slow to reach than failing, and only if a large frame may be crossing.
+/// that has stalled and come back, and so is more likely slow to reach than failing.
 const STALLS_BEFORE_GRACE: u32 = 3;
 
 pub(super) struct Nodes {
@@ -87,9 +87,6 @@ struct Node {
     caller: Option<Arc<str>>,
     /// Whether its present connection has been the primary.
     has_been_primary: bool,
-    /// Whether the node has said that it sends only small frames on that connection so far.
-    gets_small_frames: bool,
-    has_sent_large_frame: bool,
     frame: Vec<u8>,
     calls_in_frame: u32,
     /// The calls on this connection that have had no reply. A node answers each copy once.
@@ -362,8 +359,6 @@ impl Nodes {
         node.in_flight = 0;
         node.window = None;
         node.has_been_primary = false;
-        node.gets_small_frames = false;
-        node.has_sent_large_frame = false;
         self.unflushed.retain(|other| *other != index);
         self.choose_primary(now);
     }
@@ -414,10 +409,6 @@ impl Nodes {
         self.nodes[node].window = Some(calls);
     }
 
-    pub(super) fn handle_large_frames(&mut self, node: NodeIndex, may_follow: bool) {
-        self.nodes[node].gets_small_frames = !may_follow;
-    }
-
     pub(super) fn note_reply(&mut self, node: NodeIndex) {
         self.nodes[node].in_flight = self.nodes[node].in_flight.saturating_sub(1);
     }
@@ -460,7 +451,6 @@ impl Nodes {
             self.transport.settings.encoding.close_frame(FrameStart(0), &mut node.frame);
             room.send(Frame { bytes: node.frame.clone(), calls: node.calls_in_frame });
             node.used_at = now;
-            node.has_sent_large_frame |= node.frame.len() > SMALL_FRAME_BYTES;
         }
         node.frame.clear();
         node.calls_in_frame = 0;
@@ -516,7 +506,7 @@ impl Nodes {
             self.stalls = 0;
             return self.stalled.clear();
         }
-        if self.stalls <= STALLS_BEFORE_GRACE || self.may_be_slow(node) {
+        if self.stalls <= STALLS_BEFORE_GRACE || self.stalled.contains(&node) {
             self.stalls += 1;
         }
         self.stalled.retain(|&other| other != node);
@@ -529,14 +519,8 @@ impl Nodes {
         if self.stalls < STALLS_BEFORE_GRACE {
             return Moment(0);
         }
-        let doublings = if self.may_be_slow(node) { self.stalls } else { STALLS_BEFORE_GRACE };
+        let doublings = if self.stalled.contains(&self.whole_node(node)) { self.stalls } else { STALLS_BEFORE_GRACE };
         self.grace_from + self.transport.settings.silence * 2_u32.saturating_pow(doublings)
-    }
-
-    /// Whether the node has stalled before, and a large frame could explain the silence of this connection.
-    fn may_be_slow(&self, index: NodeIndex) -> bool {
-        let node = &self.nodes[index];
-        self.stalled.contains(&self.whole_node(index)) && (node.has_sent_large_frame || !node.gets_small_frames)
     }
 
     fn is_responsive(&self, now: Moment, node: NodeIndex) -> bool {

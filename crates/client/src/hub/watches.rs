@@ -110,10 +110,7 @@ impl Watches {
             NodeMessage::Subscribed { context, .. } | NodeMessage::Gap { context, .. } => context,
             NodeMessage::Error { context: Some(context), .. } | NodeMessage::Ended { context, .. } => context,
             NodeMessage::Error { error, .. } => return tracing::warn!(%error, "a node refused a frame"),
-            NodeMessage::Hello { .. }
-            | NodeMessage::Reply(_)
-            | NodeMessage::Window(_)
-            | NodeMessage::LargeFrames(_) => return,
+            NodeMessage::Hello { .. } | NodeMessage::Reply(_) | NodeMessage::Window(_) => return,
             NodeMessage::Update(_) | NodeMessage::MirrorError { .. } => return,
         };
         let Some(watch) = self.0.get_mut(context).filter(|watch| watch.state.node() == Some(node)) else { return };

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::io::Cursor;
 
-use loom_protocol::{Encoding, FrameStart, NodeMessage, SMALL_FRAME_BYTES};
+use loom_protocol::{Encoding, FrameStart, NodeMessage};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
 
@@ -144,19 +144,11 @@ fn unmask(payload: &mut [u8], mask: [u8; 4]) -> &[u8] {
 pub(crate) struct Writer {
     encoding: Encoding,
     open: Option<FrameStart>,
-    /// Whether the client must be told before it is sent a large frame.
-    owes_warning: bool,
 }
 
 impl Writer {
     pub(crate) fn new(encoding: Encoding) -> Self {
-        Self { encoding, open: None, owes_warning: false }
-    }
-
-    /// Tells the client that it will be warned of the first large frame, which it could else take for silence.
-    pub(crate) fn promise_small_frames(&mut self, out: &mut Vec<u8>) {
-        self.alone(&NodeMessage::LargeFrames(false), out);
-        self.owes_warning = true;
+        Self { encoding, open: None }
     }
 
     pub(crate) fn encoding(&self) -> Encoding {
@@ -179,11 +171,7 @@ impl Writer {
         let Some(start) = self.open.take() else { return };
         self.encoding.close_frame(start, out);
         let (header, length) = header(self.data(), out.len() - start.0);
-        let mut warning = Vec::new();
-        if out.len() - start.0 > SMALL_FRAME_BYTES && std::mem::take(&mut self.owes_warning) {
-            self.alone(&NodeMessage::LargeFrames(true), &mut warning);
-        }
-        out.splice(start.0 - USUAL_HEADER_BYTES..start.0, warning.iter().chain(&header[..length]).copied());
+        out.splice(start.0 - USUAL_HEADER_BYTES..start.0, header[..length].iter().copied());
     }
 
     /// A frame of one message, which in JSON is not an array.

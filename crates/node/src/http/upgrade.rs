@@ -17,7 +17,6 @@ pub(super) struct Upgrade {
     encoding: Encoding,
     /// The lane that the client has asked for.
     lane: Option<u8>,
-    wants_sizes: bool,
     /// Absent if the request had no token.
     pub(super) sender: Option<Sender>,
 }
@@ -42,17 +41,16 @@ impl Upgrade {
             response.headers_mut().insert(header::SEC_WEBSOCKET_PROTOCOL, chosen);
         }
 
-        let query = || form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes());
-        let wants_sizes = query().any(|(name, _)| name == "sizes");
         // It is only a hint, and may be from before a restart with fewer cores.
-        let lane = query().find(|(name, _)| name == "lane").and_then(|(_, lane)| lane.parse().ok());
+        let mut query = form_urlencoded::parse(request.uri().query().unwrap_or("").as_bytes());
+        let lane = query.find(|(name, _)| name == "lane").and_then(|(_, lane)| lane.parse().ok());
         let lane = lane.filter(|&lane| usize::from(lane) < node.lanes.len());
 
-        Ok((response, Self { pending: hyper::upgrade::on(request), encoding, lane, wants_sizes, sender: None }))
+        Ok((response, Self { pending: hyper::upgrade::on(request), encoding, lane, sender: None }))
     }
 
     pub(super) async fn finish(self, node: &Node, permit: Permit, by_address: Option<Permit>) {
-        let Self { pending, encoding, lane, wants_sizes, sender } = self;
+        let Self { pending, encoding, lane, sender } = self;
         // The client may have left meanwhile.
         let Ok(Ok(parts)) = pending.await.map(|upgraded| upgraded.downcast::<TokioIo<Stream>>()) else { return };
         let Ok(socket) = stream::into_socket(parts.io.into_inner()) else { return };
@@ -67,7 +65,6 @@ impl Upgrade {
             callers_permit,
             permit,
             is_pinned: lane.is_some(),
-            wants_sizes,
         };
         let inbox = lane.map_or_else(|| node.next_inbox(), |lane| &node.lanes[usize::from(lane)].inbox);
         inbox.push(Input::WebSocket(Box::new(websocket), errand));

@@ -91,8 +91,6 @@ impl Fields<'_> {
                 data: payload(self.data.unwrap_or("null")),
             })),
             "window" => NodeMessage::Window(window("calls", self.calls)?),
-            "small_frames" => NodeMessage::LargeFrames(false),
-            "large_frames" => NodeMessage::LargeFrames(true),
             "hello" => NodeMessage::Hello { node: string("node", self.node)?.into(), time: time("time", self.time)? },
             "subscribed" => NodeMessage::Subscribed {
                 context: context()?,

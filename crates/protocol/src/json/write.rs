@@ -66,8 +66,6 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             text.number(r#","time":"#, *time);
         }
         NodeMessage::Window(calls) => text.number(r#"{"op":"window","calls":"#, calls.get().into()),
-        NodeMessage::LargeFrames(false) => text.literal(r#"{"op":"small_frames""#),
-        NodeMessage::LargeFrames(true) => text.literal(r#"{"op":"large_frames""#),
         NodeMessage::Subscribed { context, next, incarnation, cluster } => {
             text.path(r#"{"op":"subscribed","context":"#, context);
             text.number(r#","next":"#, *next);

@@ -76,10 +76,7 @@ impl Subscriber {
                 self.uplink.hang_up(cluster);
                 true
             }
-            NodeMessage::Hello { .. }
-            | NodeMessage::Reply(_)
-            | NodeMessage::Window(_)
-            | NodeMessage::LargeFrames(_) => false,
+            NodeMessage::Hello { .. } | NodeMessage::Reply(_) | NodeMessage::Window(_) => false,
             NodeMessage::Update(_) | NodeMessage::MirrorError { .. } => false,
         };
         demand("outputs", is_in_turn, || format!("a subscriber awaited output {awaited}, and got {message:?}"))

@@ -154,27 +154,3 @@ fn the_board_and_the_alerts_use_only_metrics_that_exist() {
         assert!(page.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
     }
 }
-
-#[test]
-fn a_client_that_asks_is_warned_once_ahead_of_the_first_large_frame() {
-    let fixture = Fixture::insecure(1);
-    fixture.socket(0, "first").count();
-    for (query, expected) in [
-        ("?sizes", &["small_frames", "reply", "large_frames", "reply", "reply"][..]),
-        ("", &["reply", "reply", "reply"]),
-    ] {
-        let mut socket = fixture.try_socket_at(0, query, None).unwrap().of(&format!("c{}", query.len()));
-        let mut heard = Vec::new();
-        for bytes in [100, 100_000, 100_000] {
-            let call = socket.prepare("/", "answer", json!({"bytes": bytes}));
-            socket.send(&call);
-            loop {
-                heard.push(socket.next().unwrap()["op"].clone());
-                if heard.last().unwrap() == "reply" {
-                    break;
-                }
-            }
-        }
-        assert_eq!(heard, expected);
-    }
-}
