@@ -49,4 +49,12 @@ Time that it spends beyond its rate or its window does not count. Such a copy ha
 
 **Cost.** One reading of the clock for each message, which was not measured. After a lane has stood still for 5 s, the calls that were waiting to be read are declined, with a pause of a second.
 
-**What remains.** A call can be declined only once it has come whole, and its age counts from its last bytes. So gigabytes of very large calls that are still in the network, or at their senders, wait for as long as they take to read. That has no test.
+**What remains.** A call can be declined only once it has come whole, and its age counts from its last bytes. So calls that are still in a socket, in the network or at their senders wait for as long as they take to read.
+
+## A second opinion on slow admission
+No way was found to apply a declined call, or to overtake one. `a_call_that_is_declined_for_its_wait_to_be_read_is_neither_applied_nor_overtaken` counts what a real node applied, and sends a later call into each gap.
+By reading, a connection whose turn is cut short keeps its unserved input and goes to the back of the queue, so none starves or loses its wake-up. A late duplicate takes the same path as one beyond a connection's limit.
+
+What remains takes much less than very large calls. A connection's age starts anew with each read of its socket, which may be as short as 64 KiB. With 20 KB of padding in each of the same 300 calls, the last reply again came after 15.3 s.
+`long_calls_that_are_slow_to_read_are_answered_or_declined_within_10_s` shows that, and is expected to fail. Keeping the age until the socket is empty would also decline the fresh calls of a sound connection that always has more to read, so it was not built.
+The fix was not taken out to see its test fail. That test was an expected failure before it.

@@ -161,11 +161,65 @@ fn calls_that_are_slow_to_read_are_answered_or_declined_within_10_s() {
         });
         socket.send(&calls.collect());
     }
-    let replies = sockets
-        .iter_mut()
-        .flat_map(|socket| std::iter::from_fn(|| socket.next()).filter(|message| message["op"] == "reply").take(30));
+    let replies = sockets.iter_mut().flat_map(|socket| replies(socket).take(30));
     let (count, took) = (replies.count(), began.elapsed());
     assert!(count == 300 && took < Duration::from_secs(10), "known-11: {count} replies after {took:?}");
+}
+
+/// The same calls, but so long that the node reads a few at a time. The others age unseen, in the socket.
+#[test]
+#[should_panic(expected = "known-11")]
+fn long_calls_that_are_slow_to_read_are_answered_or_declined_within_10_s() {
+    let fixture = Fixture::secure(1, &[]);
+    let mut sockets = Vec::from_iter((0..10).map(|player| fixture.player(&format!("player{player}"))));
+    let began = Instant::now();
+    for client in 0..30 {
+        for socket in &mut sockets {
+            let mut call = socket.prepare("/", "drone", json!({"ms": 50}));
+            (call["client"], call["seq"]) = (client.to_string().into(), 1.into());
+            call["padding"] = "x".repeat(20_000).into();
+            socket.send(&call);
+        }
+    }
+    assert_eq!(sockets.iter_mut().flat_map(|socket| replies(socket).take(30)).count(), 300);
+    let took = began.elapsed();
+    assert!(took < Duration::from_secs(10), "known-11: the last reply came after {took:?}");
+}
+
+#[test]
+fn a_call_that_is_declined_for_its_wait_to_be_read_is_neither_applied_nor_overtaken() {
+    let fixture = Fixture::secure(1, &[]);
+    let mut sockets = Vec::from_iter((0..10).map(|player| fixture.player(&format!("player{player}"))));
+    let before = sockets[0].count();
+    let call = |socket: &Socket, client: &Value, seq: u64| {
+        let (at, (event, args)) =
+            (&socket.hello["time"], if seq == 1 { ("drone", json!({"ms": 50})) } else { ("count", json!({})) });
+        json!({"op": "call", "client": client, "seq": seq, "at": at, "to": "/", "event": event, "args": args})
+    };
+    for socket in &mut sockets {
+        let calls = (0..30).flat_map(|client| [1, 2].map(|seq| call(socket, &client.to_string().into(), seq)));
+        socket.send(&calls.collect());
+    }
+    let is_declined = |reply: &Value| reply["error"]["taken"] == false;
+    let answers = Vec::from_iter(sockets.iter_mut().map(|socket| Vec::from_iter(replies(socket).take(60))));
+    let counts = || answers.iter().flatten().filter(|reply| reply["seq"] == 2);
+    assert_eq!(counts().count(), 300);
+    assert!(counts().any(is_declined));
+    // The lane has time again, and only the gap holds these back.
+    for (socket, answers) in sockets.iter_mut().zip(&answers) {
+        for first in answers.iter().filter(|reply| reply["seq"] == 1 && is_declined(reply)) {
+            socket.send(&call(socket, &first["client"], 3));
+            assert_eq!(replies(socket).next().unwrap()["error"]["retry"], true);
+        }
+    }
+    let applied = (fixture.player("witness").count() - before - 1) as usize;
+    let (least, most) =
+        (counts().filter(|it| it["ok"].is_i64()).count(), counts().filter(|it| !is_declined(it)).count());
+    assert!((least..=most).contains(&applied), "{applied} were applied, and not {least} to {most}");
+}
+
+fn replies(socket: &mut Socket) -> impl Iterator<Item = Value> {
+    std::iter::from_fn(|| socket.next()).filter(|message| message["op"] == "reply")
 }
 
 /// Sends a call to a lone node, and again each time that it has ended and been started anew. False if it is answered.
