@@ -12,3 +12,6 @@ And a variant of a plain enum that a later build had added was read as `Unrecogn
 **Cost.** An exception is thrown and caught for each variant that begins alike and does not fit. Bindings must be generated again.
 
 **What remains.** The reader goes by C#'s types, which are wider than Rust's. So 300 is taken for a `u8` variant that comes before a `u32` one, and a list of any strings for a list of a plain enum, whose items are then `Unrecognized`. That has no test.
+
+## A second opinion
+The change to the generator was read, and no fault was found. The test of the bindings and those of the `loom` command pass. The fix was not taken out again.

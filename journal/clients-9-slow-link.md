@@ -62,3 +62,4 @@ The first column is of the same clients with a node of f931de4a, which gives no 
 
 Counting bytes would mend only the second row. Whatever size is called small, some link takes longer than a fixed grace to carry it. And a size so low that any link which can open a connection carries it in time is passed by nearly every connection.
 A call that never ends, and holds up all of its client's later ones, is worse than one wait of 16 s after five failures in a row. So the attempt was undone, and the clients' protocol is as it was.
+Both calls of the table and those three checks then passed again.

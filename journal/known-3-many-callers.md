@@ -68,6 +68,10 @@ A busy lane can lag behind the acceptor. So if all places are taken while a lane
 `websockets_without_a_token_of_many_addresses_keep_no_health_check_out` was an expected failure. `websockets_without_a_token_make_way_for_a_player_and_take_the_place_of_none` also demands that a socket stays once it has sent its token.
 Both fail without the fix. The cost is that a browser is dropped, and must dial again, if the list is filled by newer connections before its `auth` is read. That held for its handshake already.
 
+**A second opinion.** The three tests passed on a crowded machine. The rest is by reading, and nothing broke. A WebSocket is listed only if it has no grant. An insecure node grants every connection, so it lists none, and neither is one listed that had its token in a header.
+One whose `auth` is accepted before the lane gets word to drop it stays. Strangers can drop an honest socket only between its upgrade and its `auth`, which is a round trip and a turn of its lane, and only by filling the whole list in that time. It has had no call taken by then.
+A stranger is never handed to another lane, since it gets no reply from a shard.
+
 ## What can't be mended
 
 Until a call is acknowledged or its window has passed, a retry must get its original outcome. A result can be any bytes, such as random ones, and the state that gave it may have changed since. So a shard that has applied
