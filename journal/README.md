@@ -230,6 +230,7 @@ These have no id:
 - [Other users of the machine could read a data directory](data-directory-mode.md)
 - [A test took it for granted that a failover makes a clock miss a period](failover-within-a-period.md)
 - [Small faults in a newcomer's first steps](first-steps-with-the-command.md)
+- [A change of owner that was held up left a forwarding address that was old already](forwarding-of-a-late-event.md)
 - [A restore in place overwrote a follow-up's effect](follow-up-into-half-a-context.md)
 - [A server could call an internal method through an old gateway](internal-method-through-an-old-gateway.md)
 - [Legal states that could not be restored](legal-states-that-could-not-be-restored.md)

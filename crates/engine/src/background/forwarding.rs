@@ -152,17 +152,36 @@ pub(crate) fn displaced_forwarding(cells: &Cells) -> Option<(Key, Vec<u8>)> {
     Some((earlier_key(latest.1), encode(&vec![latest]).into_vec()))
 }
 
-/// The cells of an address's forwarding addresses, as if none had been left before `now_ms`.
-pub(crate) fn renewed_forwardings(cells: &Cells, now_ms: u64) -> Vec<(Key, Vec<u8>)> {
+/// Whether the cell with this key holds a forwarding address.
+#[inline]
+pub(super) fn is_cell(key: &[u8]) -> bool {
+    key == FORWARDING || key.starts_with(EARLIER_FORWARDINGS)
+}
+
+/// Such a cell, as if nothing in it had been left before `now_ms`. None if it can't be decoded.
+fn renewed(key: &[u8], cell: &[u8], now_ms: u64) -> Option<Vec<u8>> {
     let renew = |(Forwarding { to, since_ms }, journey): Departure| {
         (Forwarding { to, since_ms: since_ms.max(now_ms) }, journey)
     };
-    let latest = latest_departure(cells).map(|latest| (FORWARDING.into(), encode(&renew(latest)).into_vec()));
-    let earlier = cells.scan(EARLIER_FORWARDINGS).map(|(key, cell)| {
-        let departures: Vec<_> = departures_in(cell).into_iter().map(renew).collect();
-        (Key::from(key), encode(&departures).into_vec())
-    });
-    latest.into_iter().chain(earlier).collect()
+    Some(if key == FORWARDING {
+        encode(&renew(decode(cell).ok()?)).into_vec()
+    } else {
+        encode(&Vec::from_iter(departures_in(cell).into_iter().map(renew))).into_vec()
+    })
+}
+
+/// The cells of an address's forwarding addresses, as if none had been left before `now_ms`.
+pub(crate) fn renewed_forwardings(cells: &Cells, now_ms: u64) -> Vec<(Key, Vec<u8>)> {
+    let all = cells.get(FORWARDING).map(|cell| (FORWARDING, cell)).into_iter().chain(cells.scan(EARLIER_FORWARDINGS));
+    all.filter_map(|(key, cell)| Some((key.into(), renewed(key, cell, now_ms)?))).collect()
+}
+
+/// Logs such a cell that an event has written, if it is still there. It ages from now, since the event's own time may be long past.
+pub(super) fn log_renewed(state: &mut State, slot: Slot, key: &[u8], now_ms: u64) {
+    if let Some(cell) = state.pages[slot].cells.get(key) {
+        let cell = renewed(key, cell, now_ms).unwrap_or_else(|| cell.to_vec());
+        state.write(slot, Write::Put(key, &cell));
+    }
 }
 
 /// Drops an address's earlier forwarding addresses that were left before `cutoff`, as far as the batch has room.

@@ -326,3 +326,38 @@ fn one_whose_receiver_never_rests_ends_within_a_minute_of_the_default_window() {
     let rounds = shape.tuning.retry_window.as_millis() as usize / 200 + 300;
     assert_eq!(ends_behind(&shape, usize::MAX, rounds).unwrap(), (0, 1));
 }
+
+/// A rider's change of owner is held up by the packets that `is_late` picks. Letters to the old address follow it for a
+/// whole retry window from when it is complete.
+fn letters_follow_a_late_hop(is_late: fn(&Packet) -> bool, delay_ms: u64) -> Verdict {
+    let mut shape = Shape::of(7);
+    shape.tuning.retry_window = ms(4000);
+    let mut stage = stage_in(&shape)?;
+    stage.place(&OLD.path(), SPARE)?;
+    stage.cluster.hold(is_late);
+    let hop = stage.send(CaravanEvent::Hop(OLD, NEW));
+    stage.run_for(ms(delay_ms))?;
+    stage.release_all();
+    assert!(committed(&stage.reply(hop)?));
+    let (window_ends, mut letters) = (stage.cluster.time() + ms(3700), 0);
+    while stage.cluster.time() < window_ends {
+        write(&mut stage, OLD, letters, 1, Fallback::TakeBack)?;
+        letters += 1;
+        stage.run_for(ms(200))?;
+    }
+    stage.finish()?;
+    assert_eq!(received(&mut stage, NEW)?, Vec::from_iter(0..letters));
+    Ok(())
+}
+
+#[test]
+fn a_forwarding_address_lasts_a_retry_window_though_its_event_waited_for_another_shard() -> Verdict {
+    let is_late = |packet: &Packet| packet.to == NEW_CAMP && carries!(packet, BetweenShards::Prepare(_));
+    letters_follow_a_late_hop(is_late, 3000)
+}
+
+#[test]
+fn so_it_does_if_its_shard_hears_late_of_the_decision() -> Verdict {
+    let is_late = |packet: &Packet| packet.to == SPARE && carries!(packet, BetweenShards::Resolve(_));
+    letters_follow_a_late_hop(is_late, 6000)
+}
