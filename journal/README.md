@@ -260,5 +260,6 @@ These have no id:
 - [What was set aside did not count against the budget](set-aside-and-the-budget.md)
 - [The script of ticks called in the very moment in which all clocks went back](ticks-script-calls-as-the-clocks-go-back.md)
 - [A timer fired early when the one wrong clock of two jumped, and stayed behind](timer-early-after-half-a-jump.md)
+- [`loom upgrade` said that all contexts had the latest version though one did not](upgrade-missed-a-context.md)
 - [Are the tests as strict as at f884216?](are-the-tests-as-strict.md)
 - [What the fixes since f884216 cost together](what-the-fixes-cost.md)

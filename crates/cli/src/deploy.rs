@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Client, Encoding, Error, Path};
-use loom_protocol::schema::{Build, ROOT, Remembered, UPGRADE, explain};
+use loom_protocol::schema::{Build, Remembered, UPGRADE, explain};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::task::JoinSet;
@@ -76,28 +76,37 @@ struct Pass {
     failures: Vec<String>,
 }
 
-pub(crate) async fn upgrade(args: UpgradeArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+/// The build that all nodes run.
+async fn common_build(cluster: &Connection) -> Result<Build> {
     let Remembered { running, build, .. } = cluster.operator()?.get("stored-schema", &[]).await?;
     ensure!(
         running.values().collect::<BTreeSet<_>>().len() == 1,
         "the nodes run different schemas, and an old one can't read upgraded state. Finish the deploy first:\n{}",
         running.iter().map(|(node, id)| format!("  {node}  {id}")).collect::<Vec<_>>().join("\n")
     );
-    let has_versions =
-        |path: &Path| build.kind(path.last().map_or(ROOT, |(kind, _)| kind)).is_some_and(|kind| kind.version > 1);
+    Ok(build)
+}
+
+pub(crate) async fn upgrade(args: UpgradeArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    let mut build = common_build(cluster).await?;
     let client = cluster.client(Encoding::Binary).await?;
     let mut upgraded = 0;
-    // A context may have changed owner too long before its turn to be followed, so the last pass must find nothing to do.
+    // A visit can miss a context that changes owner, so only a listing can show that none is left.
     let (contexts, failures) = loop {
         let spinner = screen.spinner(format!("Listing the contexts in {}", args.context));
-        let contexts = list_contexts(&client, &args.context, has_versions).await?;
+        let version = |kind: &str| build.kind(kind).map_or(1, |kind| kind.version);
+        let (contexts, is_any_outdated) = list_contexts(&client, &args.context, version).await?;
         drop(spinner);
         let doing = if upgraded == 0 { "Upgrading" } else { "Checking" };
         let bar = screen.progress(Some(contexts.len() as u64), "{msg} {wide_bar} {human_pos} contexts ({eta} left)");
         let pass = visit_all(&client, &contexts, args.rate, &bar.with_message(doing)).await?;
         upgraded += pass.upgraded;
         if pass.upgraded == 0 {
-            break (contexts.len() as u64, pass.failures);
+            if !is_any_outdated || !pass.failures.is_empty() {
+                break (contexts.len() as u64, pass.failures);
+            }
+            // No visit would ever upgrade it if its node has been given an older build meanwhile.
+            build = common_build(cluster).await?;
         }
     };
     ensure!(

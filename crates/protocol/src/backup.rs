@@ -4,6 +4,8 @@
 //! [`CHECK`]s the cluster and [`VET`]s every part before it changes anything. It then [`IMPORT`]s every part, has each
 //! owner [`ADOPT`] the subtree, and only then [`WAKE`]s the timers and follow-ups, so that none runs in half a world.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -137,6 +139,9 @@ pub struct Chunk {
     pub next: Option<ByteBuf>,
     /// At the end: the roots of the pieces that hang from this one.
     pub beyond: Vec<Path>,
+    /// For each kind of which a context [exists](Part::exists) in these parts, the lowest version of their state.
+    #[serde(default)]
+    pub least_versions: BTreeMap<String, u32>,
 }
 
 /// Some of what is stored at one path. A path's parts must be imported in the order that they were read.

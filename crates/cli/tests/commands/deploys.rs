@@ -4,9 +4,11 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use loom_local::{LocalCluster, Options};
+use loom_protocol::schema::UPGRADE;
 use serde_json::json;
 
 use crate::APPLICATION;
+use crate::paused::Paused;
 use crate::shell::Shell;
 
 const HEROES: usize = 20;
@@ -133,6 +135,19 @@ pub(crate) fn a_backup_carries_its_schema_and_a_failing_upgrade_is_shown() {
     loom.ends_with(1, "upgrade", "upgraded 19 contexts, but 1 are left as they were:\n  /hero:3: the handler panicked");
     // The new cluster remembers the old one's builds too, and a lone node has only its own disk to tell it so.
     assert_says(&refusal(&mut botched, "guild-renamed", 0), &[DROPPED]);
+}
+
+pub(crate) fn an_upgrade_of_all_misses_no_context_that_has_left_its_address_to_a_namesake() {
+    let (mut cluster, loom) = start("inn-first", 1);
+    let lodge = r#"call / lodge {"room":"a","guest":"ada"}"#;
+    loom.says(lodge, "{}");
+    deploy(&mut cluster, "inn-second", 0..1);
+    let upgrade = Paused::start(&loom, "upgrade", |sent| sent.contains(UPGRADE));
+    loom.says(r#"call / rehouse {"guest":"ada","from":"a","to":"b"}"#, "{}");
+    loom.says(lodge, "{}");
+    let (code, said) = upgrade.finish();
+    assert_eq!(code, 0, "{said}");
+    assert_eq!(loom.json("inspect /room:b/guest:ada --stored")["fields"]["$version"], 2, "{said}");
 }
 
 pub(crate) fn a_restored_subtree_takes_its_unique_names_unless_one_is_taken() {

@@ -4,6 +4,7 @@ mod backups;
 mod dead_letters;
 mod deploys;
 mod everyday;
+mod inn;
 mod mint;
 mod old_backup;
 mod paused;
@@ -44,6 +45,8 @@ fn main() -> ExitCode {
             Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
             Ok("realm") => loom::main::<loom_test_apps::realm::Realm>(),
             Ok("harbor") => loom::main::<loom_test_apps::harbor::Harbor>(),
+            Ok("inn-first") => loom::main::<inn::first::Inn>(),
+            Ok("inn-second") => loom::main::<inn::second::Inn>(),
             Ok("mint") => loom::main::<mint::Mint>(),
             Ok("till") => loom::main::<till::Till>(),
             Ok("vault") => loom::main::<vault::Vault>(),
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         dead_letters::they_are_kept_through_failures_and_a_restore_and_retried_once,
         deploys::a_bad_build_is_refused_and_one_that_declares_its_change_is_rolled_out,
         deploys::a_backup_carries_its_schema_and_a_failing_upgrade_is_shown,
+        deploys::an_upgrade_of_all_misses_no_context_that_has_left_its_address_to_a_namesake,
         deploys::a_restored_subtree_takes_its_unique_names_unless_one_is_taken,
         everyday::a_cluster_is_founded_played_and_looked_into,
         everyday::a_caller_can_be_any_player,

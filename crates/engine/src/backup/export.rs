@@ -11,8 +11,8 @@ use serde_bytes::ByteBuf;
 use super::{Fragment, arguments, attempt_of, lists_outside, lost, malformed, result};
 use crate::records;
 use crate::state::layout::{
-    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, SHARD_FLOORS, TIMER, is_record_page, page_key,
-    parse_page_key,
+    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, SHARD_FLOORS, TIMER, VERSION_FIELD, is_record_page,
+    page_key, parse_page_key, read_counter,
 };
 use crate::state::{Listing, Snapshot, SomeKeys, State, Subtree};
 use crate::txn::{SnapshotReads, SnapshotStatus};
@@ -70,7 +70,13 @@ pub(crate) fn read_chunk(
                 continue;
             }
         }
-        chunk.parts.extend(read_page(state, index, &subtree, &extent, &mut cursor, &mut room));
+        if let Some((part, version)) = read_page(state, index, &subtree, &extent, &mut cursor, &mut room) {
+            if let Some((kind, _)) = part.context.last().filter(|_| part.exists) {
+                let least = chunk.least_versions.entry(kind.into()).or_insert(version);
+                *least = version.min(*least);
+            }
+            chunk.parts.push(part);
+        }
         if cursor.unfinished.is_some() {
             break;
         }
@@ -112,6 +118,7 @@ fn page_after(state: &mut State, snapshot: usize, root: &Path, after: &[u8]) -> 
     listing.keys.first().cloned()
 }
 
+/// Also returns the version of the state in that page.
 fn read_page(
     state: &mut State,
     snapshot: usize,
@@ -119,7 +126,7 @@ fn read_page(
     extent: &Extent,
     cursor: &mut Cursor,
     room: &mut usize,
-) -> Option<Part> {
+) -> Option<(Part, u32)> {
     let from = cursor.unfinished.take().unwrap_or_default();
     let (path, number) = parse_page_key(&cursor.page)
         .filter(|(path, number)| number.is_none_or(is_record_page) && subtree.covers(path.as_str()))?;
@@ -132,10 +139,12 @@ fn read_page(
     let attempt = state.snapshots[snapshot].attempt;
     *room = room.saturating_sub(cursor.page.len());
     let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
-    cursor.unfinished = copy_cells(state.cells_at_cut(attempt, slot), extent, from, room, &mut part);
+    let cells = state.cells_at_cut(attempt, slot);
+    let version = read_counter(cells.get(&VERSION_FIELD.prefix())).unwrap_or(0).clamp(1, u32::MAX.into()) as u32;
+    cursor.unfinished = copy_cells(cells, extent, from, room, &mut part);
     // A backup must not push the pages that are in use out of memory.
     state.end_look(slot, was_used, !was_used && cursor.unfinished.is_none());
-    Some(part).filter(|part| !part.cells.is_empty())
+    (!part.cells.is_empty()).then_some((part, version))
 }
 
 /// Fills `part` from a place in the page on. If the room runs out, returns the place where it did.

@@ -131,7 +131,7 @@ pub struct Views {
 
 impl Views {
     /// The field that holds the version of a context's state. It is absent for version 1.
-    pub const VERSION_FIELD: FieldId = FieldId::of("$version");
+    pub const VERSION_FIELD: FieldId = crate::state::layout::VERSION_FIELD;
 
     /// Adds the view of a kind, or with empty text the root's. One that marks nothing need not be added.
     pub fn add(&mut self, kind: &'static str, view: KindView) {

@@ -65,7 +65,7 @@ impl BackupTaker {
         let Outcome::Ok(_, result) = outcome else { return self.rest(cluster) };
         let (mut from, expect) = (None, "a node's answer can be read");
         if let Some((backup, subtrees)) = &mut self.current {
-            let Chunk { parts, next, beyond } = result.to_value().expect(expect);
+            let Chunk { parts, next, beyond, .. } = result.to_value().expect(expect);
             backup.chunks.push(parts);
             subtrees.pop_if(|_| next.is_none());
             subtrees.extend(beyond);
