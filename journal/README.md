@@ -194,6 +194,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [known-10: a declaration of `lost` could outlast the node's return](known-10-lost-outlasts-a-return.md)
 - [known-11: follow-ups kept a context's clients out](known-11-follow-ups-kept-clients-out.md)
 - [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)
+- [names-1: late news of a name's last holder can misdirect a follow-up to the next](names-1-a-late-round-trip.md)
 - [A hot room stalled when its lead was handed back, and once without a fault (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)
 - [paths-1, paths-2, P114: paths of over 700 bytes got the wrong answers](paths-1-paths-2-long-paths.md)
 - [promises-2, promises-8: a full lane in a warm cluster got no relief](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md)

@@ -62,6 +62,12 @@ impl Realm {
         self.regions.create(&region);
     }
 
+    /// Deletes a region, with its accounts.
+    #[event]
+    pub fn raze(&self, region: Name) {
+        self.regions.delete(&region);
+    }
+
     /// Creates an account, unless one has that name in any region.
     #[event(home = region, allow = caller.is(&name))]
     pub fn sign_up(cx: &Cx<Self>, region: Address<Region>, name: Name) -> Result<(), Refusal> {

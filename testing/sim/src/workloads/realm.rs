@@ -32,6 +32,8 @@ pub struct Realm {
 pub enum RealmEvent {
     /// Creates the region with this number.
     Found(u64),
+    /// Deletes it, with its accounts. The model does not know of that, so it is for scripts only.
+    Raze(u64),
     /// Creates an account.
     SignUp(u64, u64),
     /// Takes an account to the third number's region.
@@ -66,6 +68,7 @@ impl Workload for Realm {
     fn request(event: &RealmEvent) -> Request {
         let (to, event, args) = match *event {
             RealmEvent::Found(number) => (Path::root(), "found", json!({"region": number.to_string()})),
+            RealmEvent::Raze(number) => (Path::root(), "raze", json!({"region": number.to_string()})),
             RealmEvent::SignUp(name, at) => {
                 (Path::root(), "sign_up", json!({"name": name.to_string(), "region": region(at)}))
             }
