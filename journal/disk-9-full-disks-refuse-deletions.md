@@ -68,3 +68,5 @@ default of 25 GiB a core takes any event within the limits, but a disk of under 
 
 The fix was kept, because the old bug was worse. It let a few callers stop every shard on a disk, reads and deletions included, while this refuses one event and says so. No rule that a leader applies alone can avoid both,
 since it can't know whether another is admitting such an event at the same moment.
+
+When the scripts of large events were rewritten, the case of 25 KiB was dropped. It is back, and passes. Their other demands are stricter than they were.

@@ -95,3 +95,9 @@ but makes the nodes hash each timer, follow-up and rendered value from then on.
 
 The new form of `an_access_rule_that_overflows_its_stack_ends_its_node_only_once` is stricter than the old. Two tests could fail on a busy machine, where a view may first be `unavailable`, and the call that sets a timer may be
 `expired` when its node is back. They now allow that, and count the stops as before.
+
+## A third opinion, on those mends and on the two tests
+By reading, the mends hold. They only blame or ban less, and what they let through is among the known issues.
+
+Both tests had been eased by more than their reasons called for, and are strict again. `expired` was taken from any call at any time. Now it is taken only from one that sets a timer, and only once the retry window has really passed.
+The first mirror could get any retryable error, even the one for a value that has been poisoned. Now it may get only an `unavailable` that is not about the value, so the first mirror that reaches the value must stop the node, as before.

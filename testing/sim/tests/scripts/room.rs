@@ -404,7 +404,7 @@ fn large_events_that_come_one_after_another_leave_room_for_deletions() -> Verdic
 
 #[test]
 fn large_events_that_come_to_several_shards_at_once_leave_room_for_deletions() -> Verdict {
-    [50, 100, 200, 280].into_iter().try_for_each(|kib| commits_of_large_events(kib, 0).map(drop))
+    [25, 50, 100, 200, 280].into_iter().try_for_each(|kib| commits_of_large_events(kib, 0).map(drop))
 }
 
 #[test]

@@ -258,9 +258,11 @@ fn after_event(nodes: usize, event: &str, args: Value) -> Fixture {
 
 /// A timer may stop the node before the answer has left, and keep it away for longer than the window. So only its effect is sure.
 fn apply(fixture: &Fixture, event: &str, args: Value) {
+    let began = Instant::now();
     let call = fixture.socket(0, event).prepare("/", event, args);
     let reply = retry_everywhere(fixture, &call);
-    assert!(reply["ok"] == json!({}) || code(&reply) == "expired", "{reply}");
+    let may_expire = event.ends_with("_later") && began.elapsed() > WINDOW;
+    assert!(reply["ok"] == json!({}) || may_expire && code(&reply) == "expired", "{reply}");
 }
 
 /// Waits for so many stops, and sees that none follows for so long.
@@ -323,7 +325,9 @@ fn a_view_whose_code_overflows_its_stack_stops_only_one_node_and_is_shown_once_t
     let fixture = after_event(3, "put_up_sign", json!({"levels": ENDLESS}));
     let token = fixture.keys().token("watcher", Role::Server);
     let mirror = |node| answer_of(&fixture, node, &token, &json!({"op": "mirror", "id": 1, "context": "/"}));
-    eventually("the node to stop", || mirror(0).inspect(|it| assert_eq!(it["error"]["retry"], true)).is_none());
+    // A busy node may give up before it has the view. The first mirror that gets as far as the value must stop it.
+    let came_before = |it: &Value| code(it) == "unavailable" && !it.to_string().contains("can't read a value");
+    eventually("the node to stop", || mirror(0).inspect(|it| assert!(came_before(it), "{it}")).is_none());
     let check_all = || fixture.cluster.all().filter_map(mirror).for_each(|it| assert_eq!(code(&it), "unavailable"));
     check_stops(&fixture, OVERFLOW, 1, 3 * WINDOW, check_all);
 
