@@ -96,3 +96,5 @@ One more gap was found, which is not new. A schema does not describe the keys of
 and do nothing for a type without it. `it_is_refused_as_a_key_of_a_map_too` is expected to fail.
 
 The three tests that demand a refusal were seen to fail without the doubt.
+
+A third reading of the doubt found no new way to lose a variant. Another variant brings its own name, and a `Some` that holds a null is kept by the encoding itself, so neither rests on the words that are now passed over.

@@ -177,3 +177,5 @@ The marks are made only when a schema is, and no event of a cluster with one bui
 The new id has two more costs. Such an application's first start on this release counts as a deploy, and so waits for the root shard. And in a cluster that remembers a deploy which was turned back or forced, a build that changes
 nothing but an alias or a member's name in the source is now another build, and needs `--force-schema` like any other. `Build::ids` leaves out only the names, so the same holds once for an application whose
 [integer keys](narrowed-integer-keys.md) have given it a new id.
+
+A further reading of the last two mends, of a client's call and of a name in two options, found no fault. The first only makes an old node leave more calls to the new build. The second takes the first option that names a way of writing, and serde allows only one.

@@ -53,3 +53,6 @@ Until then they only make their callers meet a share sooner.
 
 Two more costs were found by reading. One other context, too, may have only 50,000 tasks at a context, and its further follow-ups there are rejected. And very many callers at one shared context can now fill a shard's whole room for tasks,
 where that context used to stop at half.
+
+A further reading found no fault in the clearing of counts. It takes a lock on all of them, so it waits for any open event across shards that starts a task there, and can't erase that task's count.
+The test of restores demands the count while there are tasks, and its absence afterwards.

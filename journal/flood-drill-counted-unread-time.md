@@ -29,3 +29,7 @@ In the outside check of 82a6175 no answer was late, and the longest wait was 7.2
 The flood turned away 368 calls of six other manners and none of theirs, and only one call was sent behind a refusal. Its 2.5 s of open work, sized from a short timing, stood in the queue for 2.3 s at p50, which is
 under the 3 s at which calls are declined. So whether a given manner is refused seems to be left to chance. The drill was not run again, and has not been mended.
 It was run once more at 52a101c, unchanged, and held in all 302,270 cases.
+
+## A third opinion
+By reading, the limit is still 5 s, and a connection within its window is timed from the sending, which is stricter than P42. The check asks for less than P42 only on a connection beyond its window: in the case named above, and by the time
+for which the ping's answer is under way. It has never timed pings. A node that leaves them unanswered for a second only loses its connection, which the floods count as a breach and other runs do not.

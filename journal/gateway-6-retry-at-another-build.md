@@ -117,3 +117,5 @@ To wait wherever a struct has two addresses would hold up the sessions of ordina
 
 A review, by reading, keeps this. Without names in the source, `to_member` picks the same member as before. Two addresses now give `unavailable` where the first one won, and no call is run that was not before.
 An earlier release's record of an event with swapped names still leads to the wrong address, and counts if the record with the names can't follow the call, as when that gives its `home` by an alias.
+
+A further reading of the check of an expression's start found no fault. A call, a reference, a path or a constant there gives no way, so such a call waits and is never denied.

@@ -118,3 +118,7 @@ Nothing that is stored or sent has changed its form. `lost` can still be needed 
 
 The argument above holds for rewound disks. Its three runs say nothing of clocks. For those it is enough that B and C, whose clocks have jumped, hold just what they would if N had returned and gone *before* the command.
 `one_declaration_is_enough_at_the_first_node_to_start_after_a_blackout` demands that the mark stand then. So neither can be mended. The test that was expected to fail demands more than it did, and no other became looser.
+
+## A sixth opinion, on those mends
+By reading, they hold. Only gossip from another node of the same cluster counts as heard, and it is noted before its records are merged, so a return is never dated before the news of it.
+A fellow that keeps going down and coming up costs one save each time. No test was run for this.

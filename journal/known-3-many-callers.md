@@ -78,3 +78,5 @@ Two things broke, and are mended. Both tests failed before.
 One sentence said too much. In a room that was used up, a player who acknowledges kept his place with results of 3,500 bytes, and lost it with results of 5,000, which are beyond his share. That is part of what remains, and the documents now say so.
 
 Both tests of the bounds on connections fail without their fix. By reading, a proxy meets the lower default only on a node with fewer than 6,144 open files, and connections that have shown a token never make way. The changelog now says so.
+
+A further reading of these mends found no fault. Counting an account as large sooner only makes more notes, and refuses nobody. That the two tests of connections fail without their fix was not checked again.

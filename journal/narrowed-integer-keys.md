@@ -67,3 +67,5 @@ The price is that `Few` may really narrow unseen, as it could before. To record 
 `the_keys_of_a_variant_may_not_narrow_though_another_variant_has_wider_ones` is expected to fail.
 
 Emberfall and the three examples have the same schema ids as at a5562a9. The three tests of keys by name were seen to fail there.
+
+A further reading of `widen_keys` found no fault. A name replaces a range only if it covers that range, or if there was none.

@@ -69,3 +69,6 @@ that machine, after a reboot. That changes what is stored.
 ## What remains
 A disk that fails every write still holds up a recovery election. `status` names it. Give it room, or stop its node and call `loom lost`.
 `a_disk_that_fails_every_write_holds_up_no_recovery_election` is expected to fail.
+
+## A review of the removal
+By reading, nothing is left of the vote from memory. A replica that can't write takes no message, every recovery vote waits for its flush, and the two messages were the last of their enum, so no other has a new number.

@@ -139,3 +139,7 @@ It changes `unfinished` and `continued` of `loom.restore.vet`, so a backup with 
 **A second opinion found that this could refuse a sound backup.** A context has a part for each of its pages, so one chunk may have the end of a long value and then a page of records. The vetting took the first cell of each such part for the rest of the
 long value, and read it with that one's first bytes. An unfinished value now goes on only in its context's next part. `a_sound_record_is_not_taken_for_the_rest_of_a_long_value_that_has_ended` failed before.
 By reading, the header of a record has under 80 bytes in every layout, and no release has split floors. The change is kept.
+
+## A review of the last two mends
+By reading, both hold. The vetting gives an unfinished value to the next part of its context and to no other. A restore that is resumed at `loading` has confirmed no name yet, so reserving again changes nothing for a name that it still holds,
+and it keeps its id, so `confirm` still ends its own reservations.

@@ -14,3 +14,6 @@ file is opened or removed, since the directory can be cleaned away and made agai
 ## A second opinion
 
 By reading, an upgrade in place keeps its marks. The directory, the files' names and their format are those of f884216, which made the directory as the node's own user. Another user's directory stops the start, so a mark is never silently passed over.
+
+The lines that `SECURITY.md` has gained since f884216 take no promise back. The guard's directory was trusted whoever owned it, and now is only if the node's user or root does. Only an operator can restore a backup, and operators were trusted already.
+`cx.random()` was [never for secrets](random-numbers-can-be-predicted.md).

@@ -35,3 +35,6 @@ The rest was by reading, and found only the lateness under Cost:
 - None spins. Each correction waits for all that is left, and both clocks run on with the monotonic one between readings.
 
 That lateness is the known issue timer-late. `a_timer_is_late_by_no_more_than_its_delay_if_the_later_clock_of_two_is_wrong_and_steps_back` is expected to fail.
+
+A further reading of the bound on missed periods found no fault. It can only lower the count, the next time is worked out from that same count, and so no period is counted twice. Where it does not apply, the wait by the later clock has not ended, and
+either the timer is corrected and does not fire, or that clock is no longer heard to be ahead.
