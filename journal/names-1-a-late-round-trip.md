@@ -10,7 +10,7 @@ the name at the same address. When the first change came in, a letter by name wa
 An entry of the directory is [a count for each path](finding-by-name.md), and a name is free when all counts are zero. The two changes of a round trip add up to nothing, so their absence can't be seen. One of them alone looks just like a change
 of the new holder's, so the name's alias follows it, and the follow-up goes after the old holder. The other change puts that right.
 
-A round trip is safe if the context's own owners have made all changes and the deletion, since each sender's follow-ups keep their order. So it takes an owner further up, and two follow-ups that are both later than the deletion, the new claim and the letter.
+A round trip is safe if the context's own owners have made all changes and the deletion, since each sender's follow-ups keep their order. So it takes an owner further up, and two follow-ups that both come after the new claim, with the letter between them.
 
 ## Test
 `so_it_does_if_the_directory_hears_late_of_a_round_trip_of_the_last_holder`, in the simulator's `names` scripts, is expected to fail. The test before it is its control.
