@@ -101,3 +101,7 @@ By reading, the mends hold. They only blame or ban less, and what they let throu
 
 Both tests had been eased by more than their reasons called for, and are strict again. `expired` was taken from any call at any time. Now it is taken only from one that sets a timer, and only once the retry window has really passed.
 The first mirror could get any retryable error, even the one for a value that has been poisoned. Now it may get only an `unavailable` that is not about the value, so the first mirror that reaches the value must stop the node, as before.
+
+## A second opinion on those two steps
+The five tests that use them passed once, on 32 cores with a load average of 100 to 200. The rest is by reading. The stopwatch starts before the call gets its date, so a true `expired` is always allowed, and an early one never.
+A slow node refuses a mirror with `unavailable`, and `overloaded` only comes for want of memory for views. So neither step was found to be lax, or to fail by chance.
