@@ -13,6 +13,9 @@ keep their order, and a journey's two ends are different senders, so changes rea
 | a set of paths, with "left" and "arrived" each sent by its own room | Right, but two follow-ups a journey, and the name is briefly nowhere. |
 | **a count for each path** | One follow-up: minus one here, plus one there. Sums commute, and some count is always positive. |
 
+Counts alone let a name pass on while a round trip of its last holder was still unheard of. Since [names-1](names-1-a-late-round-trip.md) a journey is two
+follow-ups after all, one from each room. The figures below are from before that.
+
 The directory's answer is a hint. The client confirms it with an event that does nothing, and follows `moved_to`.
 
 To see that the order matters and that the simulator would notice, negative counts were dropped on purpose. 8 of 100
@@ -20,8 +23,7 @@ harbor seeds then failed, and none of the first 10: swaps need a fault at just t
 
 **Guessed wrong.** At first the buckets were bare addresses that held cells, with no context there, since only the root
 can create its children. That worked, but nothing listed them, so a backup would have left the directory out and no
-operator could move one. Now a missing bucket passes its first change up to the root, which creates it. Because counts
-commute, the detour needs no care.
+operator could move one. Now a missing bucket applies a change, and asks the root to create it.
 
 ## Emberfall's players are not findable
 It is one word (`findable = true`), and was tried: `peak.toml` passed its checks for 20 s with it.

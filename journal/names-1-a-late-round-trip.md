@@ -1,25 +1,51 @@
 # names-1: late news of a name's last holder can misdirect a follow-up to the next
 
-This bug is open.
-
 ## How it showed
 By reading, and then in the simulator. An account went to another region and back, and the directory of names heard of neither change yet. The root then deleted the region, which the directory did hear of, and a new account took
-the name at the same address. When the first change came in, a letter by name was returned with `no_such_context`, though the new account existed. No letter is lost or applied twice.
+the name at the same address. When the first change came in, a letter by name was returned with `no_such_context`, though the new account existed. No letter was lost or applied twice.
+
+`loom.find` then named only a path of the last holder. A client's `find` would have got from there to the new account only while that path's forwarding address lasted.
 
 ## Cause
-An entry of the directory is [a count for each path](finding-by-name.md), and a name is free when all counts are zero. The two changes of a round trip add up to nothing, so their absence can't be seen. One of them alone looks just like a change
-of the new holder's, so the name's alias follows it, and the follow-up goes after the old holder. The other change puts that right.
+An entry of the directory is [a count for each path](finding-by-name.md), and a name is free when all counts are zero. The two changes of a round trip add up to nothing, so their absence could not be seen. One of them alone looks just like a change
+of the new holder's, so the name's alias followed it, and the follow-up went after the old holder. The other change put that right.
 
-A round trip is safe if the context's own owners have made all changes and the deletion, since each sender's follow-ups keep their order. So it takes an owner further up, and two follow-ups that both come after the new claim, with the letter between them.
+That takes a deletion, or a later change, which overtakes an earlier change from the same path. There were three ways to it.
+
+- An owner further up deleted or moved the context, and was another sender than its own owner.
+- A parcel was attached elsewhere than `detach` was told. The new owner took the count off a path that was not its own, and the context came there later.
+- A bucket that had not been created yet passed changes to the root and back, and later ones went straight in. This one was only seen by reading.
+
+## Fix
+All changes that take from one path's count now come from one sender, and so in order (`runtime/src/finding.rs`).
+
+- The direct owner of each findable context sends its change, also when an owner further up deletes or moves it.
+- `detach` lists a parcel under a path of its own, `/loom.parcel:N` followed by the address that it is bound for, and `attach` takes it from there. Aliases, `loom.find` and a restore's refusals use only that address.
+- A bucket that is missing applies a change at once, and only asks the root to create it.
+
+Follow a context from its creation to the earliest change that has not arrived. All its arrivals at that change's path up to then have been counted, and no departure from then on. So that path's count is above zero, and the name is still taken.
+
+## Other lookups by name
+`find` in all four clients and `loom find` go by `loom.find`, which reads the same entry, so they are mended with it. Clients have no other way to call by name. A dead letter that is retried asks the alias again, and a subtree's
+restore takes a name only if it has no entry, so that it now waits for such changes too. For a kind that is findable but not unique the directory remains a hint that may be behind, as the guide says.
 
 ## Test
-`so_it_does_if_the_directory_hears_late_of_a_round_trip_of_the_last_holder`, in the simulator's `names` scripts, is expected to fail. The test before it is its control.
+In the simulator's `names` scripts, `so_it_does_if_the_directory_hears_late_of_a_round_trip_of_the_last_holder` was the expected failure, and `so_it_does_if_the_last_holder_came_by_a_detour_to_where_it_was_said_to_go` is new.
+Both now also check what `loom.find` says, and that the name is freed. Both failed before the fix, with a returned letter and a wrong path.
 
-## Fixes that were weighed
-None of them was built.
+The missing bucket has no test of its own. It can't be moved before it exists, so its detour stays within the root's shard, where a script can hold nothing back.
 
-| fix | why not yet |
+## Cost
+- A change of owner sends two follow-ups for each findable context, and not one. They count against the event's limits, and the second against the new owner's pending follow-ups. Speed was not measured.
+  Contexts that are not findable, such as Emberfall's, pay nothing.
+- Deleting or moving a subtree makes one more call to each owner of findable contexts within it, which is one more round trip if that is on another shard.
+- A name stays taken for as long as one of its last holder's changes is held up. A subtree's restore waits for such follow-ups at its addresses, as it does for any others.
+- That call, `^loom.leave`, is new in version 11 of the peer protocol. Entries and pending changes have the form that they had, so older directories and backups are read as before. A change that an earlier build
+  has left pending keeps its old sender, and can still be overtaken until it has arrived.
+
+## Fixes that were weighed and not built
+
+| fix | why not |
 | --- | --- |
 | Let a follow-up by name take any context of that name that it meets | It would be applied to a successor after its receiver's deletion, which breaks another promise. Nor does it help if the new holder is elsewhere. |
-| Name the context's identity in each change, and ignore those of other holders | This would mend it. It changes stored entries and pending follow-ups, and an owner must ask every findable context beneath it for its identity. |
-| Have each change sent from the address that is left, so that those of one address keep their order | This would mend it, but for a parcel that is attached elsewhere than `detach` was told. It changes which follow-ups a subtree's backup holds, on which restores rely. |
+| Name the context's identity in each change, and ignore those of other holders | A restored context has the identity of the deleted one, and older changes have none. If one half of a round trip were ignored and the other not, the entry would be wrong for good. |

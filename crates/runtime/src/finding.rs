@@ -5,6 +5,10 @@
 //! senders arrive in any order, so an entry is not a path but a *count for each path*: a change of owner takes one from
 //! the old path and adds one to the new. Sums don't depend on order, and need neither clocks nor generations.
 //!
+//! An entry must not become empty while changes are on their way, though those of a round trip add up to nothing. So all
+//! that take from one path's count come from [one sender](relist_leaving), in order. The earliest change that is missing then leaves a
+//! count at its path which no other can take off. A parcel has a [path of its own](in_transit) for this, since anyone may attach it.
+//!
 //! What the directory says is a hint, a moment old. A client confirms it with [`HERE`], and follows `moved_to`.
 //!
 //! A [unique](crate::unique) name also has an *alias*: an address beneath its bucket, which forwards follow-ups to one of
@@ -12,7 +16,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_engine::{CallKind, FieldId, FindableKinds, Reach, Scope};
+use loom_engine::{CallKind, FieldId, FindableKinds, Parcel, Reach, Scope};
 pub(crate) use loom_protocol::backup::RELIST;
 use loom_protocol::backup::{DIRECTORY_KIND, DIRECTORY_PREFIX, Enlist, EnlistStep, Restore, UNSETTLED};
 use loom_protocol::{Path, Payload, Rejection};
@@ -32,6 +36,8 @@ pub(crate) const FIND: &str = "loom.find";
 pub(crate) const HERE: &str = "loom.here";
 /// Asks a context on another shard for [`findable_within`].
 pub(crate) const WITHIN: &str = "loom.within";
+/// Asks an owner on another shard for its part of [`relist_leaving`].
+pub(crate) const LEAVE: &str = "loom.leave";
 /// Asks a bucket on another shard for [`claim`].
 pub(crate) const CLAIM: &str = "loom.claim";
 /// Asks an address on another shard to become a context, for [`EnlistStep::Create`].
@@ -41,6 +47,8 @@ pub(crate) const POINT: &str = "loom.point";
 
 /// Part of the stored format. A bucket takes some 4,000 names for each million findable contexts.
 const BUCKETS: u64 = 256;
+/// Starts the paths that [`in_transit`] makes. Part of the stored format.
+const IN_TRANSIT: &str = "/loom.parcel:";
 const ENTRIES: FieldId = FieldId::of("entries");
 /// Where each unique name's alias forwards to.
 const ALIASES: FieldId = FieldId::of("aliases");
@@ -58,12 +66,19 @@ pub(crate) struct Wanted {
 
 #[derive(Serialize)]
 struct Found {
-    paths: Vec<Path>,
+    paths: BTreeSet<Path>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Relisting {
     from: Option<Path>,
+    to: Option<Path>,
+}
+
+/// The arguments of [`LEAVE`]: the contexts at these suffixes of the owner's path are now at those of `to`.
+#[derive(Serialize, Deserialize)]
+struct Leaving {
+    suffixes: Vec<String>,
     to: Option<Path>,
 }
 
@@ -120,6 +135,17 @@ pub(crate) fn is_in_directory(path: &Path) -> bool {
 /// The address that forwards follow-ups to the context with this unique name.
 pub(crate) fn alias(kind: &str, name: &str) -> Path {
     bucket(&key((kind, name))).child(kind, name).expect("kinds and names are checked when they are made")
+}
+
+/// Where a parcel is listed from when it is detached until it is attached.
+pub(crate) fn in_transit(parcel: &Parcel, bound_for: &Path) -> Path {
+    Path::try_from(format!("{IN_TRANSIT}{:x}{bound_for}", parcel.fingerprint())).expect("a number is a name")
+}
+
+/// Where to look for a context that is listed under this path.
+fn address_of(listed: &Path) -> Path {
+    let bound_for = listed.as_str().strip_prefix(IN_TRANSIT).and_then(|rest| rest[rest.find('/')?..].parse().ok());
+    bound_for.unwrap_or_else(|| listed.clone())
 }
 
 /// Lists `path` under its unique name, within an event of the root. False if the name is taken.
@@ -192,10 +218,14 @@ fn end_reservation(bucket: &Scope, key: &str) {
 /// No context is at `path`. So a count for it is one that a deletion or a change of owner has yet to take off, and a
 /// restore that took it for its own would lose the name then.
 fn why_listed(path: &Path, entry: &Entry) -> Rejection {
-    match entry.iter().find(|(other, count)| *other != path && **count > 0) {
-        Some((other, _)) => Rejection::new("name_taken", format!("{other} has its unique name")),
+    match hints(entry).find(|other| other != path) {
+        Some(other) => Rejection::new("name_taken", format!("{other} has its unique name")),
         None => Rejection::new(UNSETTLED, "its unique name has not been freed yet"),
     }
+}
+
+fn hints(entry: &Entry) -> impl Iterator<Item = Path> {
+    entry.iter().filter(|(_, count)| **count > 0).map(|(listed, _)| address_of(listed))
 }
 
 /// Runs [`CLAIM`].
@@ -213,12 +243,15 @@ fn claim_here(bucket: &Scope, path: &Path) -> bool {
     }
     cell.write(&Entry::from([(path.clone(), 1)]));
     point_alias(bucket, &key, Some(path));
-    if !bucket.exists(&bucket.path()) {
-        // This changes no count, and has the root create the bucket.
-        let relisting = Relisting { from: Some(path.clone()), to: Some(path.clone()) };
-        bucket.send(&Path::root(), RELIST, encode(&relisting), false);
-    }
+    create_if_missing(bucket, Some(path));
     true
+}
+
+/// Only the root can create a bucket. It is sent a change to one of the bucket's names that changes no count.
+fn create_if_missing(bucket: &Scope, path: Option<&Path>) {
+    if !bucket.exists(&bucket.path()) {
+        bucket.send(&Path::root(), RELIST, encode(&Relisting { from: path.cloned(), to: path.cloned() }), false);
+    }
 }
 
 fn point_alias(bucket: &Scope, key: &str, to: Option<&Path>) {
@@ -227,9 +260,10 @@ fn point_alias(bucket: &Scope, key: &str, to: Option<&Path>) {
         Some(to) => cell.write(to),
         None => drop(cell.take::<Path>()),
     }
+    let to = to.map(address_of);
     let (kind, name) = key.split_once(':').expect("a key is a kind and a name");
     match Link::new(bucket, bucket.reach_child(kind, name)) {
-        Link::Here(alias) => alias.call_here(CallKind::OneWay, || alias.alias(to)),
+        Link::Here(alias) => alias.call_here(CallKind::OneWay, || alias.alias(to.as_ref())),
         // The balancer may move any address that is busy.
         Link::Elsewhere(alias) => alias.call_one_way(POINT, encode(&About { path: to })),
     }
@@ -243,10 +277,45 @@ pub(crate) fn point_at_alias(alias: &Scope, args: &Payload) -> Invocation {
 
 /// Tells the directory that the contexts at these `suffixes` of one path are now at those of another.
 pub(crate) fn relist(scope: &Scope, suffixes: &[String], from: Option<&Path>, to: Option<&Path>) {
-    for suffix in suffixes.iter().filter(|_| from != to) {
-        let extend = |path: &Path| Path::try_from([path.as_str(), suffix].concat()).ok();
+    for suffix in suffixes {
+        let extend = |path| extended(path, suffix);
         let relisting = Relisting { from: from.and_then(extend), to: to.and_then(extend) };
         scope.send(&bucket(&relisting.key()), RELIST, encode(&relisting), false);
+    }
+}
+
+/// The same, when the child at `from` is detached or deleted. Each change is sent by the direct owner of its context.
+pub(crate) fn relist_leaving(scope: &Scope, suffixes: &[String], from: &Path, to: Option<&Path>) {
+    let mut by_owner = BTreeMap::<&str, Vec<String>>::new();
+    for suffix in suffixes {
+        match suffix.rfind('/').map(|slash| suffix.split_at(slash)) {
+            Some((owner, child)) => by_owner.entry(owner).or_default().push(child.into()),
+            None => relist(scope, &[String::new()], Some(from), to),
+        }
+    }
+    for (owner, suffixes) in by_owner {
+        let Some(path) = extended(from, owner) else { continue };
+        let leaving = Leaving { suffixes, to: to.and_then(|to| extended(to, owner)) };
+        match Link::new(scope, scope.reach(&path)) {
+            Link::Here(owner) => owner.call_here(CallKind::OneWay, || leaving.send(&owner)),
+            Link::Elsewhere(owner) => owner.call_one_way(LEAVE, encode(&leaving)),
+        }
+    }
+}
+
+/// Runs [`LEAVE`], at an address that its context may have left already.
+pub(crate) fn leave_at_owner(owner: &Scope, args: &Payload) -> Invocation {
+    decode_arguments::<Leaving>(args)?.send(owner);
+    Ok(Ok(encode(&())))
+}
+
+fn extended(path: &Path, suffix: &str) -> Option<Path> {
+    Path::try_from([path.as_str(), suffix].concat()).ok()
+}
+
+impl Leaving {
+    fn send(&self, owner: &Scope) {
+        relist(owner, &self.suffixes, Some(&owner.path()), self.to.as_ref());
     }
 }
 
@@ -278,14 +347,11 @@ impl Relisting {
     }
 }
 
-/// Runs [`RELIST`] at a bucket. Only the root can create one, so a bucket that is missing passes the change up.
+/// Runs [`RELIST`] at a bucket. One that is missing applies it too, since a later change could overtake it on a detour.
 pub(crate) fn relist_at_bucket(bucket: &Scope, args: &Payload) -> Invocation {
     let relisting: Relisting = decode_arguments(args)?;
-    if bucket.exists(&bucket.path()) {
-        relisting.apply(bucket);
-    } else {
-        bucket.send(&Path::root(), RELIST, encode(&relisting), false);
-    }
+    create_if_missing(bucket, relisting.from.as_ref().or(relisting.to.as_ref()));
+    relisting.apply(bucket);
     Ok(Ok(vec![EMPTY_MAP]))
 }
 
@@ -306,8 +372,7 @@ pub(crate) fn find(root: &Scope, args: &Payload) -> Invocation {
     root.begin(true);
     let Reach::Here(bucket) = root.reach(&wanted.bucket()) else { fail(root, "a search ran away from its home") };
     let entry: Entry = Cell::new(&bucket, ENTRIES, wanted.key().as_bytes()).read().unwrap_or_default();
-    let paths = entry.into_iter().filter(|(_, count)| *count > 0).map(|(path, _)| path).collect();
-    Ok(Ok(encode(&Found { paths })))
+    Ok(Ok(encode(&Found { paths: hints(&entry).collect() })))
 }
 
 /// The findable contexts in a child's subtree, as suffixes of the child's path. It is visited only if it may own some.

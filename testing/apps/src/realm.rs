@@ -81,6 +81,19 @@ impl Realm {
         cx.owned(&to).ok_or(Refusal::Missing)?.arrive(parcel)
     }
 
+    /// The same, though it says that the account is bound for the region `told`.
+    #[event(home = from)]
+    pub fn stray(
+        cx: &Cx<Self>,
+        name: Name,
+        from: Address<Region>,
+        told: Address<Region>,
+        to: Address<Region>,
+    ) -> Result<(), Refusal> {
+        let parcel = cx.owned(&from).ok_or(Refusal::Missing)?.leave(&name, &told)?;
+        cx.owned(&to).ok_or(Refusal::Missing)?.arrive(parcel)
+    }
+
     /// Reads every region's annals.
     #[event(read_only)]
     pub fn annals(&self) -> Vec<Annals> {

@@ -201,7 +201,8 @@ fn no_client_reaches_the_methods_of_the_directory() {
         sign_up(&world, "ada", "eu").unwrap();
         let args = json!({"from": "/region:eu/account:ada", "to": null, "path": "/region:eu/account:bob"});
         for to in ["/no:such/loom.names:1", "/region:eu/loom.names:1", "/no:such"] {
-            for event in ["loom.relist", "^loom.claim", "^loom.create_owner", "loom.returned", "$uproot"] {
+            for event in ["loom.relist", "^loom.claim", "^loom.leave", "^loom.create_owner", "loom.returned", "$uproot"]
+            {
                 assert_eq!(world.call(to, event, args.clone()).unwrap_err().code, "unknown_event", "{event} at {to}");
             }
         }

@@ -38,6 +38,10 @@ pub enum RealmEvent {
     SignUp(u64, u64),
     /// Takes an account to the third number's region.
     Emigrate(u64, u64, u64),
+    /// Takes it to the fourth number's, and says that it is bound for the third's. For scripts only.
+    Stray(u64, u64, u64, u64),
+    /// Asks the directory for an account. For scripts only.
+    Find(u64),
     /// Deletes an account.
     Close(u64, u64),
     /// Has the region send letters to the name, with ids from the third number on. The fourth says how many.
@@ -76,6 +80,11 @@ impl Workload for Realm {
             RealmEvent::Emigrate(name, from, to) => {
                 (Path::root(), "emigrate", json!({"name": name.to_string(), "from": region(from), "to": region(to)}))
             }
+            RealmEvent::Stray(name, from, told, to) => {
+                let [from, told, to] = [from, told, to].map(region);
+                (Path::root(), "stray", json!({"name": name.to_string(), "from": from, "told": told, "to": to}))
+            }
+            RealmEvent::Find(name) => (Path::root(), "loom.find", json!({"kind": "account", "name": name.to_string()})),
             RealmEvent::Close(name, at) => (region(at), "close", json!({"name": name.to_string()})),
             RealmEvent::Write(name, from, first, count) => {
                 (region(from), "write", json!({"to": name.to_string(), "first": first, "count": count}))

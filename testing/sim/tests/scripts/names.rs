@@ -4,6 +4,7 @@ use loom_protocol::Outcome;
 use loom_sim::workloads::{Realm, RealmEvent};
 use loom_sim::{Shape, Simulation, Violation};
 use loom_test_apps::realm::{Annals, bucket_of};
+use serde_json::{Value, json};
 
 use crate::stage::{FIRST, REGION, SECOND, SPARE, Script, Verdict, WORLD, carries, committed, ms, path, stamp};
 
@@ -31,57 +32,86 @@ fn what_a_follow_up_leads_to_is_stamped_after_its_sender_on_a_shard_whose_clock_
     stage.finish()
 }
 
-/// Whether a letter reaches the account that has a name by now. Its last holder went to another region and back, and that
-/// region was razed. With `is_late`, the directory hears of the two changes of owner only after the name has been taken again.
-fn reaches_the_next_holder(is_late: bool) -> Result<bool, Violation> {
-    let mut stage = Simulation::<Realm>::found(&Shape::of(7), 1)?;
+type Stage = Simulation<Realm>;
+
+/// A realm in which the name 4 has its first holder, in the region `at`.
+fn with_a_holder(at: u64) -> Result<Stage, Violation> {
+    let mut stage = Stage::found(&Shape::of(7), 1)?;
     stage.run_for(ms(1500))?;
-    assert!(committed(&stage.call(RealmEvent::Found(3))?));
-    assert!(committed(&stage.call(RealmEvent::SignUp(4, 3))?));
+    commit_all(&mut stage, &[RealmEvent::Found(3), RealmEvent::SignUp(4, at)])?;
     stage.run_for(ms(200))?;
     let places = [("/", WORLD), ("/region:3", FIRST), ("/region:1", SECOND), ("/region:2", REGION)];
     for (context, node) in places.into_iter().chain([(bucket_of("4").as_str(), SPARE)]) {
         stage.place(&path(context), node)?;
     }
-    let hold_from = |stage: &mut Simulation<Realm>, node| {
-        stage.cluster.hold_if_any(move |it| is_late && it.from == node && carries!(it, BetweenShards::FollowUp(_)));
-    };
-    hold_from(&mut stage, FIRST);
-    hold_from(&mut stage, SECOND);
-    for event in
-        [RealmEvent::Emigrate(4, 3, 1), RealmEvent::Emigrate(4, 1, 3), RealmEvent::Raze(3), RealmEvent::Found(3)]
-    {
-        assert!(committed(&stage.call(event)?));
+    Ok(stage)
+}
+
+fn commit_all(stage: &mut Stage, events: &[RealmEvent]) -> Verdict {
+    for &event in events {
+        assert!(committed(&stage.call(event)?), "{event:?}");
     }
-    // A directory that waits for those changes before it frees the name would be right too.
+    Ok(())
+}
+
+fn hold_follow_ups_from(stage: &mut Stage, nodes: &'static [usize]) {
+    stage.cluster.hold_if_any(move |it| nodes.contains(&it.from) && carries!(it, BetweenShards::FollowUp(_)));
+}
+
+/// The name 4 is taken again, in the region `at`. A letter and a search must lead there, though what is held comes only
+/// after that, and the follow-ups from the nodes `last` later still.
+fn check_the_next_holder(stage: &mut Stage, at: u64, last: &'static [usize]) -> Verdict {
+    // A directory may wait for those changes before it frees the name.
     let patience = stage.cluster.time() + ms(5000);
-    while !committed(&stage.call(RealmEvent::SignUp(4, 3))?) {
+    while !committed(&stage.call(RealmEvent::SignUp(4, at))?) {
         stage.run_for(ms(100))?;
         if stage.cluster.time() > patience {
             stage.release_all();
         }
+        assert!(stage.cluster.time() < patience + ms(5000), "the name has not been freed");
     }
     stage.cluster.stop_holding();
-    hold_from(&mut stage, SECOND);
+    hold_follow_ups_from(stage, last);
     stage.run_for(ms(3000))?;
-    assert!(committed(&stage.call(RealmEvent::Write(4, 2, 0, 1))?));
+    commit_all(stage, &[RealmEvent::Write(4, 2, 0, 1)])?;
     stage.run_for(ms(1000))?;
+    let Outcome::Ok(_, hints) = stage.call(RealmEvent::Find(4))? else { panic!("the directory can't be read") };
     stage.release_all();
     stage.run_for(ms(3000))?;
     let Outcome::Ok(_, annals) = stage.call(RealmEvent::Annals)? else { panic!("the annals can't be read") };
     let annals: Vec<Annals> = annals.to_value().unwrap();
-    let (received, returned) = (annals[3].open[0].letters.len(), annals[2].returned.len());
-    assert_eq!(received + returned, 1);
-    Ok(received == 1)
+    let inbox = annals[at as usize].open.iter().find(|inbox| &*inbox.name == "4").unwrap();
+    let (received, returned) = (inbox.letters.len(), annals[2].returned.len());
+    let found = json!({"paths": [format!("/region:{at}/account:4")]});
+    assert_eq!((received, returned, hints.to_value::<Value>().unwrap()), (1, 0, found));
+    Ok(())
+}
+
+const ROUND_TRIP: [RealmEvent; 2] = [RealmEvent::Emigrate(4, 3, 1), RealmEvent::Emigrate(4, 1, 3)];
+const RAZING: [RealmEvent; 2] = [RealmEvent::Raze(3), RealmEvent::Found(3)];
+
+#[test]
+fn a_follow_up_by_name_reaches_the_next_holder_of_that_name() -> Verdict {
+    let mut stage = with_a_holder(3)?;
+    commit_all(&mut stage, &[ROUND_TRIP, RAZING].concat())?;
+    check_the_next_holder(&mut stage, 3, &[])
 }
 
 #[test]
-fn a_follow_up_by_name_reaches_the_next_holder_of_that_name() {
-    assert!(reaches_the_next_holder(false).unwrap());
+fn so_it_does_if_the_directory_hears_late_of_a_round_trip_of_the_last_holder() -> Verdict {
+    let mut stage = with_a_holder(3)?;
+    hold_follow_ups_from(&mut stage, &[FIRST, SECOND]);
+    commit_all(&mut stage, &[ROUND_TRIP, RAZING].concat())?;
+    check_the_next_holder(&mut stage, 3, &[SECOND])
 }
 
 #[test]
-#[should_panic(expected = "names-1")]
-fn so_it_does_if_the_directory_hears_late_of_a_round_trip_of_the_last_holder() {
-    assert!(reaches_the_next_holder(true).unwrap(), "names-1: the letter was rejected though an account has the name");
+fn so_it_does_if_the_last_holder_came_by_a_detour_to_where_it_was_said_to_go() -> Verdict {
+    let mut stage = with_a_holder(2)?;
+    stage.place(&path("/region:0"), WORLD)?;
+    hold_follow_ups_from(&mut stage, &[FIRST, SECOND]);
+    let detour = [RealmEvent::Stray(4, 2, 0, 3), RealmEvent::Emigrate(4, 3, 1), RealmEvent::Emigrate(4, 1, 0)];
+    commit_all(&mut stage, &detour)?;
+    commit_all(&mut stage, &[RealmEvent::Close(4, 0)])?;
+    check_the_next_holder(&mut stage, 0, &[SECOND])
 }
