@@ -194,6 +194,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [known-10: a declaration of `lost` could outlast the node's return](known-10-lost-outlasts-a-return.md)
 - [known-11: follow-ups kept a context's clients out](known-11-follow-ups-kept-clients-out.md)
 - [lineage-1: one large entry, or one chunk, overruns a small disk](lineage-1-one-entry-overruns-a-small-disk.md)
+- [names-1: late news of a name's last holder can misdirect a follow-up to the next](names-1-a-late-round-trip.md)
 - [A hot room stalled when its lead was handed back, and once without a fault (outside-1, outside-2)](outside-1-outside-2-stalls-of-a-hot-room.md)
 - [paths-1, paths-2, P114: paths of over 700 bytes got the wrong answers](paths-1-paths-2-long-paths.md)
 - [promises-2, promises-8: a full lane in a warm cluster got no relief](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md)
@@ -230,6 +231,7 @@ These have no id:
 - [Other users of the machine could read a data directory](data-directory-mode.md)
 - [A test took it for granted that a failover makes a clock miss a period](failover-within-a-period.md)
 - [Small faults in a newcomer's first steps](first-steps-with-the-command.md)
+- [A change of owner that was held up left a forwarding address that was old already](forwarding-of-a-late-event.md)
 - [A restore in place overwrote a follow-up's effect](follow-up-into-half-a-context.md)
 - [Events and backups that met an unfinished restore](events-during-a-restore.md)
 - [A server could call an internal method through an old gateway](internal-method-through-an-old-gateway.md)
@@ -263,5 +265,6 @@ These have no id:
 - [What was set aside did not count against the budget](set-aside-and-the-budget.md)
 - [The script of ticks called in the very moment in which all clocks went back](ticks-script-calls-as-the-clocks-go-back.md)
 - [A timer fired early when the one wrong clock of two jumped, and stayed behind](timer-early-after-half-a-jump.md)
+- [`loom upgrade` said that all contexts had the latest version though one did not](upgrade-missed-a-context.md)
 - [Are the tests as strict as at f884216?](are-the-tests-as-strict.md)
 - [What the fixes since f884216 cost together](what-the-fixes-cost.md)

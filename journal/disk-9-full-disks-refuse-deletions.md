@@ -82,3 +82,5 @@ It was not attempted, to spare one event a refusal that says what to do.
 
 ## A second opinion on the factor
 That argument was read, and its sums were not checked against the code. Nothing was run, and the bug stays open.
+
+When the scripts of large events were rewritten, the case of 25 KiB was dropped. It is back, and passes. Their other demands are stricter than they were.

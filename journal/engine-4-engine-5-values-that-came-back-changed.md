@@ -105,3 +105,5 @@ The refusal was seen to be missing without the change. It costs two calls of `De
 **Without `Debug` it can't be mended.** `schemars` makes a key's schema and keeps only a pattern, a serializer gets the key by a reference that it can't look behind, and a deserializer sees only the variant that is read.
 So a map with the keys `Left(u8)` and `Right(u8)` looks in every way like one whose second variant holds a `bool`, which is sound. To refuse all untagged keys would stop such an application's writes.
 `it_is_refused_as_a_key_of_a_map_though_the_value_has_no_debug` is expected to fail.
+
+A third reading of the doubt found no new way to lose a variant. Another variant brings its own name, and a `Some` that holds a null is kept by the encoding itself, so neither rests on the words that are now passed over.

@@ -208,3 +208,5 @@ Each of these has a test in `renamed_members.rs` that is expected to fail.
 - **An alias that is only read, in a struct that is derived by hand and is buffered or has a flattened member.** Serde's code for it compares each key with its names, and lists them to nobody but its own buffer. To find one would be to guess it.
   To count every unknown key of a call would refuse calls that the protocol says are taken.
 - **An alias that is dropped by the first build that records names.** The earlier record is the same, byte for byte, as that of an application which never had it, so a refusal would hit every application.
+
+A further reading of the last two mends, of a client's call and of a name in two options, found no fault. The first only makes an old node leave more calls to the new build. The second takes the first option that names a way of writing, and serde allows only one.

@@ -38,3 +38,7 @@ that `a_home_is_drowned` is held to. The flood itself must still turn some call 
 
 Both drills were then run once, on a machine with twice as many busy threads as cores. Each surge turned away over 2,500 heedful calls. **Both floods broke the bound on waits,** with 12.3 and 10.03 s, before their surges began.
 They were served at half the rate by which they had been sized, so they had about 5 s of work open, and those runs say nothing of a quiet machine.
+
+## A third opinion
+By reading, the limit is still 5 s, and a connection within its window is timed from the sending, which is stricter than P42. The check asks for less than P42 only on a connection beyond its window: in the case named above, and by the time
+for which the ping's answer is under way. It has never timed pings. A node that leaves them unanswered for a second only loses its connection, which the floods count as a breach and other runs do not.

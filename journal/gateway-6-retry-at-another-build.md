@@ -140,3 +140,5 @@ A retry is also denied, by reading, where two builds have one schema and only on
 but changes the path of such calls in every application, and was not built. `so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments` is expected to fail.
 
 The wait was looked at again, and stays. Where the way is unknown, only a search of every shard beneath the target could show that no record exists. The other ways out are the three that are rejected above.
+
+A further reading of the check of an expression's start found no fault. A call, a reference, a path or a constant there gives no way, so such a call waits and is never denied.

@@ -115,3 +115,5 @@ Nothing broke. This was by reading, besides running the tests.
 
 A branch's refusal is retryable, so it reaches the event's home as a refusal, and takes the same way to being postponed as one that arose there. The run is undone, so the timer or follow-up stays in its cell, and holds no lock while it waits.
 `ends_task` is copied into every further branch. Results wait on no shard, so two full shards can't hold each other up, and only parked tasks keep a room full. Those now hold up other shards' timers too, until an operator acts.
+
+A further reading of these mends found no fault. Counting an account as large sooner only makes more notes, and refuses nobody. That the two tests of connections fail without their fix was not checked again.

@@ -78,3 +78,5 @@ and `nor_may_those_in_a_type_that_is_transparent_or_derived_by_hand_there` is ne
 
 A variant whose keys narrow beside wider ones stays open too. A second range in the record would mend it, and was not built: `an_unchanged_application_keeps_its_schema_though_an_earlier_checkout_recorded_too_wide_a_range` demands the very record
 that can't show it.
+
+A further reading of `widen_keys` found no fault. A name replaces a range only if it covers that range, or if there was none.

@@ -60,3 +60,6 @@ that clock's time, and kept no wait by the later one, since the two then count a
 
 The rest was by reading. A note is only ever taken after its wait began, so it understates the time waited. That also holds if its context moves away and back, is restored, or has its run undone.
 A new leader has no note, and so only waits longer.
+
+A further reading of the bound on missed periods found no fault. It can only lower the count, the next time is worked out from that same count, and so no period is counted twice. Where it does not apply, the wait by the later clock has not ended, and
+either the timer is corrected and does not fire, or that clock is no longer heard to be ahead.

@@ -62,6 +62,12 @@ impl Realm {
         self.regions.create(&region);
     }
 
+    /// Deletes a region, with its accounts.
+    #[event]
+    pub fn raze(&self, region: Name) {
+        self.regions.delete(&region);
+    }
+
     /// Creates an account, unless one has that name in any region.
     #[event(home = region, allow = caller.is(&name))]
     pub fn sign_up(cx: &Cx<Self>, region: Address<Region>, name: Name) -> Result<(), Refusal> {
@@ -72,6 +78,19 @@ impl Realm {
     #[event(home = from)]
     pub fn emigrate(cx: &Cx<Self>, name: Name, from: Address<Region>, to: Address<Region>) -> Result<(), Refusal> {
         let parcel = cx.owned(&from).ok_or(Refusal::Missing)?.leave(&name, &to)?;
+        cx.owned(&to).ok_or(Refusal::Missing)?.arrive(parcel)
+    }
+
+    /// The same, though it says that the account is bound for the region `told`.
+    #[event(home = from)]
+    pub fn stray(
+        cx: &Cx<Self>,
+        name: Name,
+        from: Address<Region>,
+        told: Address<Region>,
+        to: Address<Region>,
+    ) -> Result<(), Refusal> {
+        let parcel = cx.owned(&from).ok_or(Refusal::Missing)?.leave(&name, &told)?;
         cx.owned(&to).ok_or(Refusal::Missing)?.arrive(parcel)
     }
 

@@ -32,10 +32,16 @@ pub struct Realm {
 pub enum RealmEvent {
     /// Creates the region with this number.
     Found(u64),
+    /// Deletes it, with its accounts. The model does not know of that, so it is for scripts only.
+    Raze(u64),
     /// Creates an account.
     SignUp(u64, u64),
     /// Takes an account to the third number's region.
     Emigrate(u64, u64, u64),
+    /// Takes it to the fourth number's, and says that it is bound for the third's. For scripts only.
+    Stray(u64, u64, u64, u64),
+    /// Asks the directory for an account. For scripts only.
+    Find(u64),
     /// Deletes an account.
     Close(u64, u64),
     /// Has the region send letters to the name, with ids from the third number on. The fourth says how many.
@@ -66,6 +72,7 @@ impl Workload for Realm {
     fn request(event: &RealmEvent) -> Request {
         let (to, event, args) = match *event {
             RealmEvent::Found(number) => (Path::root(), "found", json!({"region": number.to_string()})),
+            RealmEvent::Raze(number) => (Path::root(), "raze", json!({"region": number.to_string()})),
             RealmEvent::SignUp(name, at) => {
                 (Path::root(), "sign_up", json!({"name": name.to_string(), "region": region(at)}))
             }
@@ -73,6 +80,11 @@ impl Workload for Realm {
             RealmEvent::Emigrate(name, from, to) => {
                 (Path::root(), "emigrate", json!({"name": name.to_string(), "from": region(from), "to": region(to)}))
             }
+            RealmEvent::Stray(name, from, told, to) => {
+                let [from, told, to] = [from, told, to].map(region);
+                (Path::root(), "stray", json!({"name": name.to_string(), "from": from, "told": told, "to": to}))
+            }
+            RealmEvent::Find(name) => (Path::root(), "loom.find", json!({"kind": "account", "name": name.to_string()})),
             RealmEvent::Close(name, at) => (region(at), "close", json!({"name": name.to_string()})),
             RealmEvent::Write(name, from, first, count) => {
                 (region(from), "write", json!({"to": name.to_string(), "first": first, "count": count}))

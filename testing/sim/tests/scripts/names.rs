@@ -1,10 +1,12 @@
 //! A unique name passes from one context to the next only in the order of stamps.
 
+use loom_protocol::Outcome;
 use loom_sim::workloads::{Realm, RealmEvent};
-use loom_sim::{Shape, Simulation};
-use loom_test_apps::realm::bucket_of;
+use loom_sim::{Shape, Simulation, Violation};
+use loom_test_apps::realm::{Annals, bucket_of};
+use serde_json::{Value, json};
 
-use crate::stage::{FIRST, SECOND, Verdict, WORLD, committed, ms, path, stamp};
+use crate::stage::{FIRST, REGION, SECOND, SPARE, Script, Verdict, WORLD, carries, committed, ms, path, stamp};
 
 #[test]
 fn what_a_follow_up_leads_to_is_stamped_after_its_sender_on_a_shard_whose_clock_lags() -> Verdict {
@@ -28,4 +30,88 @@ fn what_a_follow_up_leads_to_is_stamped_after_its_sender_on_a_shard_whose_clock_
     };
     assert!(stamp(&closed) < stamp(&signed_up), "the name was taken again before its context was deleted");
     stage.finish()
+}
+
+type Stage = Simulation<Realm>;
+
+/// A realm in which the name 4 has its first holder, in the region `at`.
+fn with_a_holder(at: u64) -> Result<Stage, Violation> {
+    let mut stage = Stage::found(&Shape::of(7), 1)?;
+    stage.run_for(ms(1500))?;
+    commit_all(&mut stage, &[RealmEvent::Found(3), RealmEvent::SignUp(4, at)])?;
+    stage.run_for(ms(200))?;
+    let places = [("/", WORLD), ("/region:3", FIRST), ("/region:1", SECOND), ("/region:2", REGION)];
+    for (context, node) in places.into_iter().chain([(bucket_of("4").as_str(), SPARE)]) {
+        stage.place(&path(context), node)?;
+    }
+    Ok(stage)
+}
+
+fn commit_all(stage: &mut Stage, events: &[RealmEvent]) -> Verdict {
+    for &event in events {
+        assert!(committed(&stage.call(event)?), "{event:?}");
+    }
+    Ok(())
+}
+
+fn hold_follow_ups_from(stage: &mut Stage, nodes: &'static [usize]) {
+    stage.cluster.hold_if_any(move |it| nodes.contains(&it.from) && carries!(it, BetweenShards::FollowUp(_)));
+}
+
+/// The name 4 is taken again, in the region `at`. A letter and a search must lead there, though what is held comes only
+/// after that, and the follow-ups from the nodes `last` later still.
+fn check_the_next_holder(stage: &mut Stage, at: u64, last: &'static [usize]) -> Verdict {
+    // A directory may wait for those changes before it frees the name.
+    let patience = stage.cluster.time() + ms(5000);
+    while !committed(&stage.call(RealmEvent::SignUp(4, at))?) {
+        stage.run_for(ms(100))?;
+        if stage.cluster.time() > patience {
+            stage.release_all();
+        }
+        assert!(stage.cluster.time() < patience + ms(5000), "the name has not been freed");
+    }
+    stage.cluster.stop_holding();
+    hold_follow_ups_from(stage, last);
+    stage.run_for(ms(3000))?;
+    commit_all(stage, &[RealmEvent::Write(4, 2, 0, 1)])?;
+    stage.run_for(ms(1000))?;
+    let Outcome::Ok(_, hints) = stage.call(RealmEvent::Find(4))? else { panic!("the directory can't be read") };
+    stage.release_all();
+    stage.run_for(ms(3000))?;
+    let Outcome::Ok(_, annals) = stage.call(RealmEvent::Annals)? else { panic!("the annals can't be read") };
+    let annals: Vec<Annals> = annals.to_value().unwrap();
+    let inbox = annals[at as usize].open.iter().find(|inbox| &*inbox.name == "4").unwrap();
+    let (received, returned) = (inbox.letters.len(), annals[2].returned.len());
+    let found = json!({"paths": [format!("/region:{at}/account:4")]});
+    assert_eq!((received, returned, hints.to_value::<Value>().unwrap()), (1, 0, found));
+    Ok(())
+}
+
+const ROUND_TRIP: [RealmEvent; 2] = [RealmEvent::Emigrate(4, 3, 1), RealmEvent::Emigrate(4, 1, 3)];
+const RAZING: [RealmEvent; 2] = [RealmEvent::Raze(3), RealmEvent::Found(3)];
+
+#[test]
+fn a_follow_up_by_name_reaches_the_next_holder_of_that_name() -> Verdict {
+    let mut stage = with_a_holder(3)?;
+    commit_all(&mut stage, &[ROUND_TRIP, RAZING].concat())?;
+    check_the_next_holder(&mut stage, 3, &[])
+}
+
+#[test]
+fn so_it_does_if_the_directory_hears_late_of_a_round_trip_of_the_last_holder() -> Verdict {
+    let mut stage = with_a_holder(3)?;
+    hold_follow_ups_from(&mut stage, &[FIRST, SECOND]);
+    commit_all(&mut stage, &[ROUND_TRIP, RAZING].concat())?;
+    check_the_next_holder(&mut stage, 3, &[SECOND])
+}
+
+#[test]
+fn so_it_does_if_the_last_holder_came_by_a_detour_to_where_it_was_said_to_go() -> Verdict {
+    let mut stage = with_a_holder(2)?;
+    stage.place(&path("/region:0"), WORLD)?;
+    hold_follow_ups_from(&mut stage, &[FIRST, SECOND]);
+    let detour = [RealmEvent::Stray(4, 2, 0, 3), RealmEvent::Emigrate(4, 3, 1), RealmEvent::Emigrate(4, 1, 0)];
+    commit_all(&mut stage, &detour)?;
+    commit_all(&mut stage, &[RealmEvent::Close(4, 0)])?;
+    check_the_next_holder(&mut stage, 0, &[SECOND])
 }
