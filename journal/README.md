@@ -254,7 +254,8 @@ These have no id:
 - [Another local user could tamper with the rollback guard](rollback-guard-of-another-user.md)
 - [A drill counted the time for which a connection was rightly left unread](flood-drill-counted-unread-time.md)
 - [Open bugs that had no test: ack-1, calls-1, nodes-1, slow-1, promises-8 and P114](open-bugs-that-had-no-test.md)
-- [Growth, starved networks and many nodes, looked for again: known-4, known-5 and known-6](known-4-known-5-known-6-looked-for-again.md)
+- [Addresses that the sweep had emptied stayed in memory (known-4)](known-4-emptied-addresses-stayed-in-memory.md)
+- [Starved networks and many nodes, looked for again (known-5, known-6)](known-5-known-6-looked-for-again.md)
 - [A large frame took sixteen budgets of a slow turn](a-large-frame-in-slow-turns.md)
 - [A salvage passed over the best replica if another survivor had missed its joining](salvage-across-a-change-of-members.md)
 - [Two tests of handlers sent a burst, and never retried it](a-burst-in-a-test-was-never-retried.md)

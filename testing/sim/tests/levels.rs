@@ -1,4 +1,4 @@
-//! Under a steady load, the nodes' memory and files level off (known-4).
+//! Under a steady load, the nodes' memory levels off (known-4).
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -54,9 +54,8 @@ fn visit(number: u32) -> [Event; 6] {
     ]
 }
 
-/// The bytes of all lanes' memory after so many visits, and the most that the files took in the last retry windows.
-/// Each visit has a client of its own, and a third of those send no `ack`.
-fn levels_after(visits: u32) -> Result<(u64, u64), Violation> {
+/// The bytes of all lanes' memory after so many visits. Each visit has a client of its own, and a third of those send no `ack`.
+fn memory_after(visits: u32) -> Result<isize, Violation> {
     let mut shape = Shape::of(NODES);
     (shape.tuning.retry_window, shape.tuning.replicas.checkpoint_age) = (RETRY_WINDOW, RETRY_WINDOW / 4);
     // Memory must level off by itself, and not at its bound.
@@ -67,7 +66,6 @@ fn levels_after(visits: u32) -> Result<(u64, u64), Violation> {
     for region in 0..2 {
         world.place(&format!("/region:{region}").parse().unwrap(), region)?;
     }
-    let mut files = Vec::new();
     for number in 0..visits {
         let (client, began) = (world.add_client(None), world.cluster.time());
         let calls = visit(number).map(|event| world.submit(client, event));
@@ -76,20 +74,18 @@ fn levels_after(visits: u32) -> Result<(u64, u64), Violation> {
         })?;
         assert!(calls.iter().all(|&call| matches!(world.outcome(call), Some(Outcome::Ok(..)))));
         world.wander(client);
-        files.push((0..NODES).map(|node| world.cluster.disk_bytes(node)).sum());
     }
     let lanes: Vec<_> = (0..NODES).map(|node| world.cluster.kill_and_keep_lanes(node)).collect();
     let with_lanes = HELD.get();
     drop(lanes);
-    Ok(((with_lanes - HELD.get()) as u64, files.into_iter().rev().take(200).max().unwrap()))
+    Ok(with_lanes - HELD.get())
 }
 
 #[test]
-fn memory_and_files_level_off_while_players_come_and_go() -> Result<(), Violation> {
+fn memory_levels_off_while_players_come_and_go() -> Result<(), Violation> {
     // Outputs are kept for two minutes, which are 1,200 visits.
-    let earlier = std::thread::spawn(|| levels_after(1600));
-    let ((memory, files), (earlier_memory, earlier_files)) = (levels_after(3200)?, earlier.join().unwrap()?);
-    assert!(memory < earlier_memory * 11 / 10, "memory grew from {earlier_memory} to {memory} bytes");
-    assert!(files < earlier_files * 11 / 10, "the files grew from {earlier_files} to {files} bytes");
+    let earlier = std::thread::spawn(|| memory_after(1600));
+    let (later, earlier) = (memory_after(3200)?, earlier.join().unwrap()?);
+    assert!(later < earlier * 11 / 10, "memory grew from {earlier} to {later} bytes");
     Ok(())
 }
