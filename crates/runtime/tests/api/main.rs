@@ -1,5 +1,6 @@
 //! The authoring API, each part through a small application of its own, on the real engine in memory.
 
+mod awkward_decoders;
 mod destructors;
 mod determinism;
 mod evolution;

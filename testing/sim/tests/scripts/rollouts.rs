@@ -1116,3 +1116,87 @@ fn an_old_nodes_mirror_does_not_show_a_member_as_missing_that_is_written_under_a
     assert_eq!(Vec::from_iter(codes), [Some(ErrorCode::Unavailable)]);
     Ok(())
 }
+
+#[test]
+fn nor_does_an_event_that_only_reads_get_it_as_missing_from_another_shard() -> Verdict {
+    macro_rules! build {
+        ($name:ident, $($gems:tt)*) => {
+            #[allow(dead_code)]
+            mod $name {
+                use loom::prelude::*;
+
+                towers!();
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Purse {
+                    coins: u32,
+                    #[serde(default, $($gems)*)]
+                    gems: u32,
+                }
+
+                #[loom::context(owner = Town)]
+                struct Mine {}
+
+                #[loom::events]
+                impl Mine {
+                    #[internal]
+                    fn dig(&self) -> Purse {
+                        Purse { coins: 0, gems: 5 }
+                    }
+
+                    #[internal]
+                    fn weigh(&self, purse: Purse) -> u32 {
+                        purse.gems
+                    }
+                }
+
+                #[loom::context(retired = ["plan"])]
+                pub(super) struct Town {
+                    purse: Value<Purse>,
+                    towers: Children<Tower>,
+                    mines: Children<Mine>,
+                }
+
+                #[loom::events]
+                impl Town {
+                    #[event]
+                    fn open(&self, mine: Name) {
+                        self.mines.create(&mine);
+                    }
+
+                    #[event(read_only)]
+                    fn dig(&self, mine: Name) -> Option<u32> {
+                        Some(self.mines.get(&mine)?.dig().gems)
+                    }
+
+                    #[event(read_only)]
+                    fn weigh(&self, mine: Name) -> Option<u32> {
+                        Some(self.mines.get(&mine)?.weigh(Purse { coins: 0, gems: 5 }))
+                    }
+                }
+            }
+        };
+    }
+    build!(old,);
+    build!(new, rename(serialize = "jewels"), alias = "jewels");
+
+    for (event, town, mine) in [("dig", 0, 2), ("weigh", 2, 0)] {
+        let mut stage = stage(1)?;
+        roll::<old::Town>(&mut stage, &[0, 1, 2])?;
+        roll::<new::Town>(&mut stage, &[2])?;
+        let open = call(&stage, "open", ("/", "open", json!({"mine": "a"})));
+        assert!(committed(&send(&mut stage, 1, &open)?));
+        stage.place(&path("/"), town)?;
+        stage.place(&path("/mine:a"), mine)?;
+        let count = call(&stage, "a", ("/", event, json!({"mine": "a"})));
+        let first = send(&mut stage, 1, &count)?;
+        assert!(
+            matches!(&first, Outcome::Error(error) if error.code.is_retryable()) || result(&first) == 5,
+            "{first:?}"
+        );
+        roll::<new::Town>(&mut stage, &[0, 1])?;
+        assert_eq!(result(&send(&mut stage, 1, &count)?), 5, "{event}");
+    }
+    Ok(())
+}
