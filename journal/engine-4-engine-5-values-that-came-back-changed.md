@@ -100,8 +100,12 @@ The three tests that demand a refusal were seen to fail without the doubt.
 ## The keys of maps
 `Debug` is now asked about every value that no comparison can judge. Where the schema gives no cause for doubt, only the capitalised words in the keys of maps are compared, and only one that is gained counts. So a skipped field is
 not refused, unless its default is a map with variants for keys. The case `key, shown` in `foreign_enums.rs` is refused with the later variant, and taken with the earlier one, beside skipped fields and text that looks like keys.
-The refusal was seen to be missing without the change. It costs two calls of `Debug` for each such value, which was not measured. No format changed. `engine_untagged` was not run again.
+The refusal was seen to be missing without the change. It costs two calls of `Debug` for each such value, which was not measured. No format changed.
 
 **Without `Debug` it can't be mended.** `schemars` makes a key's schema and keeps only a pattern, a serializer gets the key by a reference that it can't look behind, and a deserializer sees only the variant that is read.
 So a map with the keys `Left(u8)` and `Right(u8)` looks in every way like one whose second variant holds a `bool`, which is sound. To refuse all untagged keys would stop such an application's writes.
 `it_is_refused_as_a_key_of_a_map_though_the_value_has_no_debug` is expected to fail.
+
+## A second opinion on the keys of maps
+Keep it. `engine_untagged` passes, with programs that were not built for release. The rest is by reading: text in quotes is passed over, and the order of a hash map's entries does not count.
+A value without `==` now has its `Debug` called whenever it is stored, so one that panics fails the event.

@@ -191,7 +191,7 @@ A view takes a value with such a key to be unreadable, so its mirror gets `unava
 
 **Tests.** `the_aliases_of_a_struct_that_is_derived_by_hand_count_too` was expected to fail, and passes. New in `renamed_members.rs` are `the_alias_under_which_a_variant_or_a_member_of_any_struct_was_written_may_not_be_dropped`, the two
 `nor_may_…` after it, and `an_old_build_does_not_take_a_member_to_be_missing_that_the_new_one_writes_under_an_alias`. So are `nor_does_its_view`, and the simulator's `an_old_nodes_mirror_does_not_show_a_member_as_missing_that_is_written_under_an_alias`.
-All were seen to fail with the fix switched off. The check of what comes from another shard has no test. `features_new_member` was not run again.
+All were seen to fail with the fix switched off.
 
 **Cost.** A node describes its application a third time when it starts. An application with such names gets a new schema id. A variant without contents that has other names is a new sort of type in the record, which an earlier checkout
 can't read or let in, so the peer protocol is now 11. Earlier records are read as before. Within a buffered type, a build that keeps an unmarked alias and no longer writes under it is refused, though it is harmless, and needs a new `version`. So can be a change to a struct there that skips one member
@@ -208,3 +208,14 @@ Each of these has a test in `renamed_members.rs` that is expected to fail.
 - **An alias that is only read, in a struct that is derived by hand and is buffered or has a flattened member.** Serde's code for it compares each key with its names, and lists them to nobody but its own buffer. To find one would be to guess it.
   To count every unknown key of a call would refuse calls that the protocol says are taken.
 - **An alias that is dropped by the first build that records names.** The earlier record is the same, byte for byte, as that of an application which never had it, so a refusal would hit every application.
+
+## A second opinion on asking the decoders
+Keep it, with one mend. A name counted as respelled if any member of that name lacked it. So where `Pet::lives` was written as `souls` in both builds, a plain `Hero::lives` made an old node's view `unavailable` as soon as a later build
+added any member, and for good if that deploy was turned back. If this build reads the name in some struct, a namesake now counts only if the other build's struct has all the members of its own.
+The test is `a_name_that_the_old_build_reads_holds_up_no_view_though_its_member_has_a_namesake`. The fault was found by reading, and the test was not run without the mend.
+
+**What was run.** Three nodes of f931de4a wrote directories and backups, for Emberfall, `archive`, `guild`, and an application with aliases, integer keys and a member for a `home`, whose schema id changes. The last two were also tried after a deploy that was
+turned back. Each directory opened twice and each backup was restored, with no `--force-schema`, and a retry got its first stamp. `features_new_member` passes, with programs that were not built for release.
+`awkward_decoders.rs` describes recursive, panicking and forgiving types. `nor_does_an_event_that_only_reads_get_it_as_missing_from_another_shard` covers results and arguments, and was not run with the check switched off.
+
+**By reading.** The questioning of a decoder ends, since each step is used up and wrappers are counted. A decoder that panics is survived, but its message is printed when the node starts. One with side effects has them then too.

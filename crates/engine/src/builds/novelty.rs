@@ -110,9 +110,7 @@ impl Novelty {
                 defaults.entry(key).or_default().extend((!member.required).then_some(member.default.as_ref()));
             }
             written.extend(member.names.written.as_deref());
-            let is_missed =
-                |key: &&String| own.iter().any(|&(it, all)| it == name && !all[it].names.aliases.contains(*key));
-            respelled.extend(member.names.written.iter().filter(is_missed).cloned());
+            respelled.extend(member.names.written.iter().filter(|key| is_missed(own, (name, all), key)).cloned());
         }
         let agreed =
             |all: BTreeSet<Option<&String>>| serde_json::from_str((*all.first().filter(|_| all.len() == 1)?)?).ok();
@@ -283,6 +281,14 @@ impl Novelty {
     fn is_member(&self, key: &[u8]) -> bool {
         text_of(key).is_some_and(|name| self.members.contains_key(name))
     }
+}
+
+/// Whether one of this build's `own` members may be that of another build, and is not read by the `key` under which that is written.
+fn is_missed(own: &[MemberOf<'_>], (name, theirs): MemberOf<'_>, key: &str) -> bool {
+    let namesakes = own.iter().filter(|(it, _)| *it == name).map(|&(_, all)| all);
+    let (reading, missing): (Vec<_>, Vec<_>) = namesakes.partition(|all| all[name].names.aliases.contains(key));
+    // A later build's struct has all the members that it had here.
+    missing.iter().any(|all| reading.is_empty() || all.keys().all(|it| theirs.contains_key(it)))
 }
 
 /// Whether a map anywhere in `value` has one of these keys.

@@ -704,3 +704,60 @@ fn nor_does_its_view() {
     camp.call("/", "fill", json!({"lives": 9})).unwrap();
     assert_eq!(camp.force_upgrade::<unaware::Camp>().view("/").map_err(|why| why.code), Err("unavailable".into()));
 }
+
+/// Both builds write the pet's lives as `souls`, and the hero's as `lives`.
+#[test]
+fn a_name_that_the_old_build_reads_holds_up_no_view_though_its_member_has_a_namesake() {
+    macro_rules! build {
+        ($name:ident, [$($lives:tt)*], { $($members:tt)* }) => {
+            mod $name {
+                use loom::prelude::*;
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Pet {
+                    #[serde(rename(serialize = "souls"), alias = "souls")]
+                    lives: u8,
+                }
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Hero {
+                    #[serde(default, $($lives)*)]
+                    lives: u8,
+                    pet: Pet,
+                    $($members)*
+                }
+
+                #[loom::context]
+                pub(super) struct Camp {
+                    #[visible]
+                    hero: Value<Hero>,
+                }
+
+                #[loom::events]
+                impl Camp {
+                    #[event]
+                    fn revive(&self) {
+                        self.hero.update(|hero| hero.lives = 9);
+                    }
+                }
+            }
+        };
+    }
+    build!(old, [], {});
+    build!(new, [], {
+        #[serde(default)]
+        gems: u8
+    });
+    build!(respelling, [rename(serialize = "souls"), alias = "souls"], {});
+
+    let camp = Sandbox::<new::Camp>::new();
+    camp.call("/", "revive", json!({})).unwrap();
+    let camp = camp.force_upgrade::<old::Camp>();
+    assert_eq!(camp.view("/"), Ok(json!({"hero": {"lives": 9, "pet": {"souls": 0}}})));
+
+    let camp = Sandbox::<respelling::Camp>::new();
+    camp.call("/", "revive", json!({})).unwrap();
+    assert_eq!(camp.force_upgrade::<old::Camp>().view("/").map_err(|why| why.code), Err("unavailable".into()));
+}
