@@ -76,5 +76,14 @@ and `nor_may_those_in_a_type_that_is_transparent_or_derived_by_hand_there` is ne
 **What remains** lies in serde's own buffer, for untagged, internally tagged and flattened types. A decoder gets there only with a valid key above it, or valid members beside it, and those can't be guessed.
 `nor_may_wrapped_ones_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form` is expected to fail.
 
-A variant whose keys narrow beside wider ones stays open too. A second range in the record would mend it, and was not built: `an_unchanged_application_keeps_its_schema_though_an_earlier_checkout_recorded_too_wide_a_range` demands the very record
-that can't show it.
+## A second opinion, and a second range
+Keep the asking, which by reading only fills gaps. A variant's keys could still narrow beside wider ones, and its values were then read as the other variant, or not at all. A map's record now has the range by name beside the one that is found by trying
+(`Type::Map::named`). Each is compared only with its like, so an earlier record, which has none, refuses nothing. `the_keys_of_a_variant_may_not_narrow_though_another_variant_has_wider_ones` was expected to fail, and passes.
+
+`an_unchanged_application_keeps_its_schema_though_an_earlier_checkout_recorded_too_wide_a_range` demanded the very record that can't show the narrowing. It now demands that record apart from the new range, no difference as before,
+and also that the build is let in wherever the earlier record runs. A directory and a backup of f931de4a with such an enum opened without force, also after a deploy that was turned back.
+
+**Cost.** A map's record has one more optional entry, so an application with integer keys within a value gets a new schema id.
+
+**What remains.** Keys that no name shows can still narrow beside wider ones, since both variants are decoded from serde's buffer, and trying hears only that one of them took the key. `nor_may_they_if_they_are_wrapped` is expected to fail.
+The first deploy of this release is not checked for it either, since no earlier record has the range.

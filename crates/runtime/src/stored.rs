@@ -224,7 +224,7 @@ fn reduce_object(schema: &Value) -> Type {
     let is_required = |name: &str| schema["required"].as_array().is_some_and(|names| names.iter().any(|it| it == name));
     let members: BTreeMap<_, _> =
         entries("properties").map(|(name, value)| (name.clone(), reduce_member(value, is_required(name)))).collect();
-    let map = |keys, value| Type::Map { keys, value: Box::new(reduce(value)), integer: None };
+    let map = |keys, value| Type::Map { keys, value: Box::new(reduce(value)), integer: None, named: None };
     let mut parts = Vec::from_iter(entries("patternProperties").map(|(keys, value)| map(Some(keys.clone()), value)));
     parts.extend(schema.get("additionalProperties").filter(|value| **value != false).map(|value| map(None, value)));
     if parts.is_empty() || !members.is_empty() {

@@ -51,7 +51,7 @@ impl Kind {
         outline.each_type(|part| match part {
             Type::Struct(members) => members.values_mut().for_each(|member| member.names = OtherNames::default()),
             Type::Variant(name, _) => *part = Type::of_variant(name.clone(), OtherNames::default()),
-            Type::Map { integer, .. } => *integer = None,
+            Type::Map { integer, named, .. } => (*integer, *named) = (None, None),
             _ => {}
         });
         outline.methods.values_mut().for_each(|method| method.home_keys.clear());

@@ -66,6 +66,9 @@ pub enum Type {
         /// The type of its keys, if they are integers whose range is known.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         integer: Option<Box<Type>>,
+        /// The same by the name of its Rust type. That is narrower where another variant of an untagged enum takes wider keys.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        named: Option<Box<Type>>,
     },
     /// An enum or an option.
     OneOf(Vec<Type>),
@@ -268,12 +271,12 @@ impl<'a> Comparison<'a> {
                 min <= old_min && allows(*max, *old_max) && (*was_set || !is_set)
             }
             (
-                Type::Map { keys, value, integer },
-                Type::Map { keys: old_keys, value: old_value, integer: old_integer },
+                Type::Map { keys, value, integer, named },
+                Type::Map { keys: old_keys, value: old_value, integer: old_integer, named: old_named },
             ) => {
                 self.reads(value, old_value, &format!("{place}[]"))?;
-                let ranges = integer.as_ref().zip(old_integer.as_ref());
-                keys == old_keys && ranges.is_none_or(|(new, old)| self.reads(new, old, place).is_ok())
+                let ranges = [integer.as_ref().zip(old_integer.as_ref()), named.as_ref().zip(old_named.as_ref())];
+                keys == old_keys && ranges.into_iter().flatten().all(|(new, old)| self.reads(new, old, place).is_ok())
             }
             (Type::Tuple(parts), Type::Tuple(old_parts)) if parts.len() == old_parts.len() => {
                 for (number, (new, old)) in parts.iter().zip(old_parts).enumerate() {
@@ -414,7 +417,9 @@ impl fmt::Display for Type {
                 });
                 write!(f, "{{ {} }}", shown.collect::<Vec<_>>().join(", "))
             }
-            Self::Map { integer: Some(keys), value, .. } => write!(f, "a map from {keys} to {value}"),
+            Self::Map { named: Some(keys), value, .. } | Self::Map { integer: Some(keys), value, .. } => {
+                write!(f, "a map from {keys} to {value}")
+            }
             Self::Map { keys: Some(keys), value, .. } => write!(f, "a map from {keys} to {value}"),
             Self::Map { value, .. } => write!(f, "a map from text to {value}"),
             Self::OneOf(options) => write!(f, "{}", list(options, " or ")),

@@ -130,7 +130,7 @@ impl Search<'_> {
                 }
             }
             Type::Struct(members) => self.visit_members(members, way),
-            Type::Map { keys, value, integer } => {
+            Type::Map { keys, value, integer, .. } => {
                 let pattern = keys.as_ref().filter(|pattern| pattern.ends_with(r"\d+$"));
                 if let (Some(pattern), None) = (pattern, &integer) {
                     *integer = self.integer_key(way, pattern.contains('-'), value).map(Box::new);

@@ -65,7 +65,7 @@ impl<'a> Survey<'a> {
                 }
             }
             Type::List { item, .. } => self.visit_within(Step::Item(Vec::new()), item, contents_of(written)),
-            Type::Map { keys, value, integer } => {
+            Type::Map { keys, value, integer, .. } => {
                 if let (Some(_), None, Answer::Integer(name)) =
                     (keys, &integer, (self.ask)(&self.then(Step::MapKey), None))
                 {

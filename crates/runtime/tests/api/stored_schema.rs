@@ -636,15 +636,35 @@ fn an_unchanged_application_keeps_its_schema_though_an_earlier_checkout_recorded
         "audiences": {"f": "nobody"},
     });
     let recorded = [serde_json::from_value(recorded).unwrap()];
-    let build = loom::application::<Same>().stored_schema();
+    let mut build = loom::application::<Same>().stored_schema();
     assert_eq!(build.differences(&recorded), []);
+    assert!(follows::<Same>(&Build { kinds: recorded.to_vec() }, &[]));
+    // It has only gained the ranges by name.
+    build.kinds[0].each_type(|part| {
+        if let Type::Map { named, .. } = part {
+            *named = None;
+        }
+    });
     assert_eq!(build.kinds, recorded);
 }
 
 #[test]
-#[should_panic(expected = "narrowed-integer-keys")]
 fn the_keys_of_a_variant_may_not_narrow_though_another_variant_has_wider_ones() {
     let verdict = verdict!(Map<u32, Shelves<u16>> => Map<u32, Shelves<u8>>);
+    assert_refused(verdict, "a map from u16");
+    assert_refused(verdict!(Map<u32, Shelves<u64>> => Map<u32, Shelves<u32>>), "a map from u64");
+    assert_eq!(verdict!(Map<u32, Shelves<u8>> => Map<u32, Shelves<u16>>), Ok(()));
+}
+
+/// Neither range shows that `Few` has narrowed.
+#[test]
+#[should_panic(expected = "narrowed-integer-keys")]
+fn nor_may_they_if_they_are_wrapped() {
+    #[loom::data]
+    #[derive(Eq, PartialOrd, Ord)]
+    struct Slot<K>(K);
+
+    let verdict = verdict!(Map<u32, Shelves<Slot<u16>>> => Map<u32, Shelves<Slot<u8>>>);
     assert!(verdict.is_err(), "narrowed-integer-keys: the build is let in");
 }
 
@@ -695,8 +715,8 @@ fn an_application_follows_itself_though_an_earlier_checkout_recorded_less_of_it(
 
     let mut recorded = loom::application::<Same>().stored_schema();
     recorded.kinds[0].each_type(|part| {
-        if let Type::Map { integer, .. } = part {
-            *integer = None;
+        if let Type::Map { integer, named, .. } = part {
+            (*integer, *named) = (None, None);
         }
     });
     assert!(follows::<Same>(&recorded, &[]));
