@@ -127,7 +127,7 @@ Any other is still followed, so that a retry gets its result if the guess is rig
 **One more way to a denial** was found by reading. A build that has the event, but lacks an alias of a variant or of a required member, can't read the call, and looked for its record at the target. It now looks at the home.
 
 `nor_is_it_if_that_struct_is_derived_by_hand` was expected to fail, and passes. `nor_is_it_if_its_home_is_in_a_transparent_member_with_a_namesake` and `a_retry_is_not_denied_because_it_uses_an_alias_that_this_build_lacks` are new. All three fail without the fix, and
-`a_call_with_several_addresses_is_denied_if_its_home_is_certain_and_so_is_any_with_one` guards against needless waits. The two reproductions were not run again.
+`a_call_with_several_addresses_is_denied_if_its_home_is_certain_and_so_is_any_with_one` guards against needless waits.
 
 **Cost.** A method's record has one more optional entry, so an application with a member for a `home` gets a new schema id. The wait for an event that no node has any more now also comes with an uncertain way and several addresses.
 That includes every such event that an earlier checkout has recorded, since a cluster forgets no record.
@@ -136,7 +136,17 @@ That includes every such event that an earlier checkout has recorded, since a cl
 The first release recorded no events. If the next deploy removes one with a `home`, nothing in the cluster says that it ever existed, and its retry looks like any call of an unknown event. Not to deny those would hold up, for a retry window, every
 session that makes such a call with an address, and for good, since nothing records when that release last ran. `a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event` is expected to fail.
 
-A retry is also denied, by reading, where two builds have one schema and only one can read the arguments that the admission decodes. Every malformed call would have to be followed to its home, also in a cluster of one build. That is possible,
-but changes the path of such calls in every application, and was not built. `so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments` is expected to fail.
-
 The wait was looked at again, and stays. Where the way is unknown, only a search of every shard beneath the target could show that no record exists. The other ways out are the three that are rejected above.
+
+## A second opinion, and builds of one schema
+Keep the doubt about a guess. Both reproductions pass, with programs that were not built for release. A call of an event that no build ever had still gets `unknown_event`, also with several addresses, and in a directory of f931de4a.
+
+A retry was still denied where two builds have one schema and only one can read the arguments, as with a stricter `try_from`: the other looked for its record at the target. A call whose arguments can't be read is now followed to its home by
+this build's own record too. If no record is there it gets `bad_request` as before, and never waits on a doubt. `so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments` was expected to fail, and passes.
+`a_retry_is_not_denied_by_a_build_of_the_same_schema_that_is_stricter` shows it in a cluster, and that malformed calls are still denied.
+
+**Cost.** A malformed call of an event with a `home` is decoded once more wherever it is judged, and its denial needs the shard of that home in place of the target's. Any client can now reach that decoder, so it is written by hand:
+the untagged enum copied the arguments once for each level of their nesting. No format changed.
+
+**What remains** is a home that the schema does not show, or shows wrongly. Not to deny those calls would make every malformed one wait for a retry window, also in a cluster that has only ever had one build.
+`also_if_a_function_works_out_its_home` is expected to fail.

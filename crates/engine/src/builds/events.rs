@@ -11,9 +11,21 @@ use super::{Builds, kind_of};
 use crate::limits::PATH_BYTES;
 use crate::message::Purpose;
 
-/// The events that some other build admits otherwise than this one, by their names and then by their kinds.
 #[derive(Default)]
-pub(super) struct Events(BTreeMap<String, BTreeMap<String, ForeignEvent>>);
+pub(super) struct Events {
+    /// Those that some other build admits otherwise than this one.
+    foreign: ByEvent<ForeignEvent>,
+    /// The ways to the homes of this build's own. A build with the same schema may read arguments that this one can't.
+    own: ByEvent<Way>,
+}
+
+/// By the names of events, and then by their kinds.
+type ByEvent<T> = BTreeMap<String, BTreeMap<String, T>>;
+
+#[inline]
+fn of_call<'a, T>(all: &'a ByEvent<T>, call: &Call) -> Option<&'a T> {
+    all.get(call.event.as_str())?.get(kind_of(&call.to))
+}
 
 struct ForeignEvent {
     /// Whether this build has it at all.
@@ -62,9 +74,16 @@ impl Events {
                 if takes_more || event.is_none_or(|event| event.home != theirs.home) {
                     let home = theirs.home.as_ref().filter(|_| !other.runs_at_target(name, remembered));
                     let foreign = ForeignEvent { is_known: event.is_some(), ways: Vec::new() };
-                    let of_name = events.0.entry(name.clone()).or_default();
+                    let of_name = events.foreign.entry(name.clone()).or_default();
                     let ways = &mut of_name.entry(other.name.clone()).or_insert(foreign).ways;
                     ways.extend(home.map(|home| Way::of(other, name, home)));
+                }
+            }
+        }
+        for kind in &own.kinds {
+            for (name, method) in kind.methods.iter().filter(|(name, _)| !kind.runs_at_target(name, remembered)) {
+                if let Some(way) = method.home.as_ref().and_then(|home| Way::of(kind, name, home)) {
+                    events.own.entry(name.clone()).or_default().insert(kind.name.clone(), way);
                 }
             }
         }
@@ -93,7 +112,8 @@ impl Builds {
             // No shard can look there, and no build can have applied anything there.
             _ if call.to.as_str().len() > PATH_BYTES => verdict.map(|_| (Purpose::Event, None)),
             _ => {
-                let named = if let Some(Home::At(home)) = event.map(|it| it.home(call)) { Some(home) } else { None };
+                let named = event.and_then(|it| it.home(call).address());
+                let named = named.or_else(|| of_call(&self.events.own, call)?.follow(call).0.address());
                 let is_home =
                     |home: &Path| home.as_str().len() <= PATH_BYTES && *home != call.to && call.to.contains(home);
                 Ok((Purpose::Unadmitted, named.filter(is_home)))
@@ -132,7 +152,7 @@ impl Builds {
 
     #[inline]
     fn foreign_event(&self, call: &Call) -> Option<&ForeignEvent> {
-        self.events.0.get(call.event.as_str())?.get(kind_of(&call.to))
+        of_call(&self.events.foreign, call)
     }
 }
 

@@ -1,11 +1,12 @@
 //! Works out a call's home for another build, from the expression and the arguments' types in its stored schema.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use loom_protocol::schema::{Kind, Member, MemberOf, Type};
 use loom_protocol::{ARGUMENT_DEPTH, Call, Path};
 use serde::Deserialize;
-use serde::de::IgnoredAny;
+use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
 /// Where one build's event has its home among a call's arguments.
 pub(super) struct Way {
@@ -37,6 +38,12 @@ pub(super) enum Home {
     Absent,
     /// There is no telling.
     Hidden,
+}
+
+impl Home {
+    pub(super) fn address(self) -> Option<Path> {
+        if let Self::At(address) = self { Some(address) } else { None }
+    }
 }
 
 impl Way {
@@ -101,7 +108,7 @@ impl Way {
                     Some(member) => member,
                     None => return absent_if(required.is_missed_in(&members)),
                 },
-                (Step::Member { required, .. }, Argument::Address(_) | Argument::Scalar(_)) => {
+                (Step::Member { required, .. }, Argument::Address(_) | Argument::Scalar) => {
                     return absent_if(required.is_missed_in(&BTreeMap::new()));
                 }
                 // A struct's members can be given by their positions, which the schema does not have.
@@ -160,14 +167,12 @@ fn resolve<'a>(named: &'a Type, kind: &'a Kind) -> &'a Type {
     if let Type::Named(name) = named { kind.types.get(name).unwrap_or(&Type::Any) } else { named }
 }
 
-#[derive(Deserialize)]
-#[serde(untagged)]
 enum Argument {
     Address(Path),
     Struct(BTreeMap<String, Argument>),
     List(Vec<Argument>),
-    Scalar(#[expect(dead_code, reason = "only its form counts")] Option<Scalar>),
-    Other(IgnoredAny),
+    Scalar,
+    Other,
 }
 
 impl Argument {
@@ -176,18 +181,69 @@ impl Argument {
             Self::Address(address) => all.push(address.clone()),
             Self::Struct(members) => members.values().for_each(|member| member.list_addresses(all)),
             Self::List(items) => items.iter().for_each(|item| item.list_addresses(all)),
-            Self::Scalar(_) | Self::Other(_) => {}
+            Self::Scalar | Self::Other => {}
         }
+    }
+}
+
+/// Any client can have this run. An untagged enum would copy the arguments once for each level of their nesting.
+impl<'de> Deserialize<'de> for Argument {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(AnyArgument)
+    }
+}
+
+struct AnyArgument;
+
+macro_rules! visits {
+    ($($method:ident($($value:ty)?) => $form:ident),*) => {$(
+        fn $method<E>(self $(, _: $value)?) -> Result<Argument, E> {
+            Ok(Argument::$form)
+        }
+    )*};
+}
+
+impl<'de> Visitor<'de> for AnyArgument {
+    type Value = Argument;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an argument")
+    }
+
+    visits! {
+        visit_unit() => Scalar, visit_none() => Scalar, visit_bool(bool) => Scalar, visit_i64(i64) => Scalar,
+        visit_u64(u64) => Scalar, visit_f64(f64) => Scalar, visit_bytes(&[u8]) => Other
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<Argument, E> {
+        Ok(text.parse().map_or(Argument::Scalar, Argument::Address))
+    }
+
+    fn visit_newtype_struct<D: Deserializer<'de>>(self, extension: D) -> Result<Argument, D::Error> {
+        IgnoredAny::deserialize(extension).map(|_| Argument::Other)
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Argument, A::Error> {
+        std::iter::from_fn(|| items.next_element().transpose()).collect::<Result<_, _>>().map(Argument::List)
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Argument, A::Error> {
+        let (mut members, mut is_struct) = (BTreeMap::new(), true);
+        while let Some(entry) = entries.next_entry()? {
+            match entry {
+                (Key::Text(key), member) => drop(members.insert(key, member)),
+                (Key::Other(_), _) => is_struct = false,
+            }
+        }
+        Ok(if is_struct { Argument::Struct(members) } else { Argument::Other })
     }
 }
 
 #[derive(Deserialize)]
 #[serde(untagged)]
-#[expect(dead_code, reason = "only its form counts")]
-enum Scalar {
-    Bool(bool),
-    Number(f64),
+enum Key {
     Text(String),
+    Other(IgnoredAny),
 }
 
 fn arguments_of(call: &Call) -> Option<Argument> {

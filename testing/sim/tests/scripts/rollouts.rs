@@ -916,12 +916,21 @@ fn a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event
 
 /// As when a later build's `try_from` takes more, which no schema shows.
 #[test]
-#[should_panic(expected = "gateway-6")]
 fn so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments() {
     let build = loom::application::<second::Town>().stored_schema();
     let ring = call(&stage(1).unwrap(), "a", (NORTH, "ring", json!({ "bell": BELL })));
     let unread = || Err(loom_protocol::CallError::new(ErrorCode::BadRequest, "unreadable"));
     let (_, home) = loom_engine::Builds::new(&build, &build.kinds).admit(&ring, unread).unwrap();
+    assert!(home == Some(path(BELL)), "the record is looked for at the target, and the retry is denied");
+}
+
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn also_if_a_function_works_out_its_home() {
+    let build = loom::application::<second::Town>().stored_schema();
+    let knell = call(&stage(1).unwrap(), "a", (NORTH, "knell", json!({ "bells": [BELL] })));
+    let unread = || Err(loom_protocol::CallError::new(ErrorCode::BadRequest, "unreadable"));
+    let (_, home) = loom_engine::Builds::new(&build, &build.kinds).admit(&knell, unread).unwrap();
     assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry is denied");
 }
 
@@ -1197,6 +1206,82 @@ fn nor_does_an_event_that_only_reads_get_it_as_missing_from_another_shard() -> V
         );
         roll::<new::Town>(&mut stage, &[0, 1])?;
         assert_eq!(result(&send(&mut stage, 1, &count)?), 5, "{event}");
+    }
+    Ok(())
+}
+
+/// Its `try_from` takes less in the first build, which no schema shows.
+#[test]
+fn a_retry_is_not_denied_by_a_build_of_the_same_schema_that_is_stricter() -> Verdict {
+    macro_rules! build {
+        ($name:ident, $most:literal) => {
+            #[allow(dead_code)]
+            mod $name {
+                use loom::prelude::*;
+
+                towers!();
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Purse {
+                    coins: u32,
+                }
+
+                #[loom::data]
+                #[serde(try_from = "u8")]
+                struct Floor(u8);
+
+                impl TryFrom<u8> for Floor {
+                    type Error = &'static str;
+
+                    fn try_from(floor: u8) -> Result<Self, Self::Error> {
+                        if floor <= $most { Ok(Self(floor)) } else { Err("too high") }
+                    }
+                }
+
+                #[loom::context(retired = ["plan"])]
+                pub(super) struct Town {
+                    purse: Value<Purse>,
+                    towers: Children<Tower>,
+                }
+
+                #[loom::events]
+                impl Town {
+                    #[event(home = tower)]
+                    fn climb(cx: &Cx<Self>, tower: Address<Tower>, floor: Floor) -> Option<i64> {
+                        Some(cx.owned(&tower)?.add(floor.0.into()))
+                    }
+                }
+            }
+        };
+    }
+    build!(strict, 3);
+    build!(lenient, 9);
+
+    let mut stage = stage(1)?;
+    let build = call(&stage, "build", ("/", "build", json!({"tower": "north"})));
+    assert!(committed(&send(&mut stage, 1, &build)?));
+    roll::<lenient::Town>(&mut stage, &[0, 1, 2])?;
+    stage.place(&path(NORTH), 2)?;
+    let climb = call(&stage, "a", ("/", "climb", json!({"tower": NORTH, "floor": 5})));
+    let first = send(&mut stage, 2, &climb)?;
+    assert!(committed(&first), "{first:?}");
+    roll::<strict::Town>(&mut stage, &[0, 1, 2])?;
+    assert_eq!(send(&mut stage, 1, &climb)?, first);
+
+    // What no build has applied is still denied at once.
+    let denials = [
+        ("climb", json!({"tower": NORTH, "floor": 5}), ErrorCode::BadRequest),
+        ("climb", json!({"tower": "/tower:none", "floor": 5}), ErrorCode::BadRequest),
+        ("climb", json!({"tower": "/no:such/kind:here", "floor": 1}), ErrorCode::BadRequest),
+        ("climb", json!({"tower": 7, "floor": 1}), ErrorCode::BadRequest),
+        ("climb", json!([NORTH, 5]), ErrorCode::BadRequest),
+        ("fly", json!({"tower": NORTH, "to": BELL}), ErrorCode::UnknownEvent),
+    ];
+    for (client, (event, args, code)) in denials.into_iter().enumerate() {
+        let call = call(&stage, &client.to_string(), ("/", event, args));
+        let outcome = send(&mut stage, 1, &call)?;
+        assert!(matches!(&outcome, Outcome::Error(error) if error.code == code), "{client}: {outcome:?}");
     }
     Ok(())
 }
