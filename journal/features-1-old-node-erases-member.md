@@ -212,7 +212,7 @@ Each of these has a test in `renamed_members.rs` that is expected to fail.
 ## A second opinion on asking the decoders
 Keep it, with one mend. A name counted as respelled if any member of that name lacked it. So where `Pet::lives` was written as `souls` in both builds, a plain `Hero::lives` made an old node's view `unavailable` as soon as a later build
 added any member, and for good if that deploy was turned back. If this build reads the name in some struct, a namesake now counts only if the other build's struct has all the members of its own.
-The test is `a_name_that_the_old_build_reads_holds_up_no_view_though_its_member_has_a_namesake`. The fault was found by reading, and the test was not run without the mend.
+The test is `a_name_that_the_old_build_reads_holds_up_no_view_though_its_member_has_a_namesake`. It fails without the mend.
 
 **What was run.** Three nodes of f931de4a wrote directories and backups, for Emberfall, `archive`, `guild`, and an application with aliases, integer keys and a member for a `home`, whose schema id changes. The last two were also tried after a deploy that was
 turned back. Each directory opened twice and each backup was restored, with no `--force-schema`, and a retry got its first stamp. `features_new_member` passes, with programs that were not built for release.

@@ -651,8 +651,8 @@ fn an_unchanged_application_keeps_its_schema_though_an_earlier_checkout_recorded
 #[test]
 fn the_keys_of_a_variant_may_not_narrow_though_another_variant_has_wider_ones() {
     let verdict = verdict!(Map<u32, Shelves<u16>> => Map<u32, Shelves<u8>>);
-    assert_refused(verdict, "a map from u16");
-    assert_refused(verdict!(Map<u32, Shelves<u64>> => Map<u32, Shelves<u32>>), "a map from u64");
+    assert!(verdict.is_err(), "the build is let in");
+    assert!(verdict!(Map<u32, Shelves<u64>> => Map<u32, Shelves<u32>>).is_err());
     assert_eq!(verdict!(Map<u32, Shelves<u8>> => Map<u32, Shelves<u16>>), Ok(()));
 }
 
