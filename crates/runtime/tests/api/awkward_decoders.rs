@@ -70,7 +70,8 @@ struct Odds {
     only_read: u8,
     #[serde(skip_deserializing)]
     only_written: u8,
-    standard: (Duration, IpAddr, SocketAddr, Result<u8, String>, std::ops::Range<u8>, std::ops::Bound<u8>, [Term; 2]),
+    standard: (Duration, IpAddr, SocketAddr, [Term; 2]),
+    generic: (Result<u8, String>, std::ops::Range<u8>, std::ops::Bound<u8>),
     keyed: HashMap<NonZeroU16, HashMap<IpAddr, HashMap<bool, serde_json::Value>>>,
     #[serde(flatten)]
     rest: BTreeMap<String, Term>,
