@@ -916,12 +916,21 @@ fn a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event
 
 /// As when a later build's `try_from` takes more, which no schema shows.
 #[test]
-#[should_panic(expected = "gateway-6")]
 fn so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments() {
     let build = loom::application::<second::Town>().stored_schema();
     let ring = call(&stage(1).unwrap(), "a", (NORTH, "ring", json!({ "bell": BELL })));
     let unread = || Err(loom_protocol::CallError::new(ErrorCode::BadRequest, "unreadable"));
     let (_, home) = loom_engine::Builds::new(&build, &build.kinds).admit(&ring, unread).unwrap();
+    assert!(home == Some(path(BELL)), "the record is looked for at the target, and the retry is denied");
+}
+
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn also_if_a_function_works_out_its_home() {
+    let build = loom::application::<second::Town>().stored_schema();
+    let knell = call(&stage(1).unwrap(), "a", (NORTH, "knell", json!({ "bells": [BELL] })));
+    let unread = || Err(loom_protocol::CallError::new(ErrorCode::BadRequest, "unreadable"));
+    let (_, home) = loom_engine::Builds::new(&build, &build.kinds).admit(&knell, unread).unwrap();
     assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry is denied");
 }
 
@@ -1114,5 +1123,165 @@ fn an_old_nodes_mirror_does_not_show_a_member_as_missing_that_is_written_under_a
         _ => None,
     });
     assert_eq!(Vec::from_iter(codes), [Some(ErrorCode::Unavailable)]);
+    Ok(())
+}
+
+#[test]
+fn nor_does_an_event_that_only_reads_get_it_as_missing_from_another_shard() -> Verdict {
+    macro_rules! build {
+        ($name:ident, $($gems:tt)*) => {
+            #[allow(dead_code)]
+            mod $name {
+                use loom::prelude::*;
+
+                towers!();
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Purse {
+                    coins: u32,
+                    #[serde(default, $($gems)*)]
+                    gems: u32,
+                }
+
+                #[loom::context(owner = Town)]
+                struct Mine {}
+
+                #[loom::events]
+                impl Mine {
+                    #[internal]
+                    fn dig(&self) -> Purse {
+                        Purse { coins: 0, gems: 5 }
+                    }
+
+                    #[internal]
+                    fn weigh(&self, purse: Purse) -> u32 {
+                        purse.gems
+                    }
+                }
+
+                #[loom::context(retired = ["plan"])]
+                pub(super) struct Town {
+                    purse: Value<Purse>,
+                    towers: Children<Tower>,
+                    mines: Children<Mine>,
+                }
+
+                #[loom::events]
+                impl Town {
+                    #[event]
+                    fn open(&self, mine: Name) {
+                        self.mines.create(&mine);
+                    }
+
+                    #[event(read_only)]
+                    fn dig(&self, mine: Name) -> Option<u32> {
+                        Some(self.mines.get(&mine)?.dig().gems)
+                    }
+
+                    #[event(read_only)]
+                    fn weigh(&self, mine: Name) -> Option<u32> {
+                        Some(self.mines.get(&mine)?.weigh(Purse { coins: 0, gems: 5 }))
+                    }
+                }
+            }
+        };
+    }
+    build!(old,);
+    build!(new, rename(serialize = "jewels"), alias = "jewels");
+
+    for (event, town, mine) in [("dig", 0, 2), ("weigh", 2, 0)] {
+        let mut stage = stage(1)?;
+        roll::<old::Town>(&mut stage, &[0, 1, 2])?;
+        roll::<new::Town>(&mut stage, &[2])?;
+        let open = call(&stage, "open", ("/", "open", json!({"mine": "a"})));
+        assert!(committed(&send(&mut stage, 1, &open)?));
+        stage.place(&path("/"), town)?;
+        stage.place(&path("/mine:a"), mine)?;
+        let count = call(&stage, "a", ("/", event, json!({"mine": "a"})));
+        let first = send(&mut stage, 1, &count)?;
+        assert!(
+            matches!(&first, Outcome::Error(error) if error.code.is_retryable()) || result(&first) == 5,
+            "{first:?}"
+        );
+        roll::<new::Town>(&mut stage, &[0, 1])?;
+        assert_eq!(result(&send(&mut stage, 1, &count)?), 5, "{event}");
+    }
+    Ok(())
+}
+
+/// Its `try_from` takes less in the first build, which no schema shows.
+#[test]
+fn a_retry_is_not_denied_by_a_build_of_the_same_schema_that_is_stricter() -> Verdict {
+    macro_rules! build {
+        ($name:ident, $most:literal) => {
+            #[allow(dead_code)]
+            mod $name {
+                use loom::prelude::*;
+
+                towers!();
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Purse {
+                    coins: u32,
+                }
+
+                #[loom::data]
+                #[serde(try_from = "u8")]
+                struct Floor(u8);
+
+                impl TryFrom<u8> for Floor {
+                    type Error = &'static str;
+
+                    fn try_from(floor: u8) -> Result<Self, Self::Error> {
+                        if floor <= $most { Ok(Self(floor)) } else { Err("too high") }
+                    }
+                }
+
+                #[loom::context(retired = ["plan"])]
+                pub(super) struct Town {
+                    purse: Value<Purse>,
+                    towers: Children<Tower>,
+                }
+
+                #[loom::events]
+                impl Town {
+                    #[event(home = tower)]
+                    fn climb(cx: &Cx<Self>, tower: Address<Tower>, floor: Floor) -> Option<i64> {
+                        Some(cx.owned(&tower)?.add(floor.0.into()))
+                    }
+                }
+            }
+        };
+    }
+    build!(strict, 3);
+    build!(lenient, 9);
+
+    let mut stage = stage(1)?;
+    let build = call(&stage, "build", ("/", "build", json!({"tower": "north"})));
+    assert!(committed(&send(&mut stage, 1, &build)?));
+    roll::<lenient::Town>(&mut stage, &[0, 1, 2])?;
+    stage.place(&path(NORTH), 2)?;
+    let climb = call(&stage, "a", ("/", "climb", json!({"tower": NORTH, "floor": 5})));
+    let first = send(&mut stage, 2, &climb)?;
+    assert!(committed(&first), "{first:?}");
+    roll::<strict::Town>(&mut stage, &[0, 1, 2])?;
+    assert_eq!(send(&mut stage, 1, &climb)?, first);
+
+    // What no build has applied is still denied at once.
+    let denials = [
+        ("climb", json!({"tower": NORTH, "floor": 5}), ErrorCode::BadRequest),
+        ("climb", json!({"tower": "/tower:none", "floor": 5}), ErrorCode::BadRequest),
+        ("climb", json!({"tower": "/no:such/kind:here", "floor": 1}), ErrorCode::BadRequest),
+        ("climb", json!({"tower": 7, "floor": 1}), ErrorCode::BadRequest),
+        ("climb", json!([NORTH, 5]), ErrorCode::BadRequest),
+        ("fly", json!({"tower": NORTH, "to": BELL}), ErrorCode::UnknownEvent),
+    ];
+    for (client, (event, args, code)) in denials.into_iter().enumerate() {
+        let call = call(&stage, &client.to_string(), ("/", event, args));
+        let outcome = send(&mut stage, 1, &call)?;
+        assert!(matches!(&outcome, Outcome::Error(error) if error.code == code), "{client}: {outcome:?}");
+    }
     Ok(())
 }
