@@ -30,14 +30,12 @@ The flood turned away 368 calls of six other manners and none of theirs, and onl
 under the 3 s at which calls are declined. So whether a given manner is refused seems to be left to chance. The drill was not run again, and has not been mended.
 It was run once more at 52a101c, unchanged, and held in all 302,270 cases.
 
-## A surge after the flood
-At f931de4a the drill fell short in the same way again: 1,203 calls of seven other manners were turned away, and no heedful one. The drill was wrong, since nothing promises that a given client is refused.
+## A surge after the flood was tried, and undone
+At f931de4a the drill fell short in the same way again: 1,203 calls of seven other manners were turned away, and no heedful one. Nothing promises that a given client is refused, so that shows no breach, but the run has not passed.
 
-The flood, its kill and all its checks are unchanged. It is now followed by a *surge* of 5 s, in which heedful and pushy clients keep 8 s of work open, so that both are sure to be refused. The surge is held to all
-that `a_home_is_drowned` is held to. The flood itself must still turn some call away. What is no longer demanded is that a heedful client's refusal falls within the flood and not the surge.
-
-Both drills were then run once, on a machine with twice as many busy threads as cores. Each surge turned away over 2,500 heedful calls. **Both floods broke the bound on waits,** with 12.3 and 10.03 s, before their surges began.
-They were served at half the rate by which they had been sized, so they had about 5 s of work open, and those runs say nothing of a quiet machine.
+A deep flood of 5 s was added after the bearable one, with only heedful and pushy clients, so that both were sure to be refused. A second reader found that less strict: a pass no longer showed that a heedful client
+*which was refused* waits under 10 s. So the drill is as it was. Both floods were run once with the surge, on a machine with twice as many busy threads as cores, and broke the bound on waits before it began, with 12.3 and 10.03 s.
+They were served at half the rate by which they had been sized, so they had about 5 s of work open.
 
 ## A third opinion
 By reading, the limit is still 5 s, and a connection within its window is timed from the sending, which is stricter than P42. The check asks for less than P42 only on a connection beyond its window: in the case named above, and by the time

@@ -14,7 +14,7 @@ from .wire import BROKEN, http
 
 ROOMS = 3000  # In each flooded region, so that an audit is dear.
 BEARABLE, DEEP = 2.5, 8  # Seconds of open work: half of that at which the bound on waits ends, and well beyond it.
-KILL_AT, AWAY, SECONDS, SURGE = 15, 4, 30, 5
+KILL_AT, AWAY, SECONDS = 15, 4, 30
 LONGEST_PAUSE = 60
 GAIN = 2  # A manner that is served this many times as often as a heedful one has gained something.
 HTTP_CALLERS = 8
@@ -202,24 +202,10 @@ class Flood(Crowd):
             sharing.append(beside)
         plays += [self.share(Heedful, end, *sharing), self.expect_steady_leaders(), self.kill_the_leader(end)]
         await self.within(SECONDS + 10 * open_work + 20, *plays)
-        if open_work <= BEARABLE:
-            await self.surge(cost)
         reads = [self.walk(region) for region in self.calm + self.flooded]
         reads += [(f"/region:{region}", "grant", {"room": "1", "player": "r0", "gold": 0}) for region in self.flooded]
         await self.within(40, self.play("survey", reads))
-
-        def is_wait_bounded(event):
-            return event.client.startswith("other") or (open_work <= BEARABLE and not event.client.startswith("surge"))
-
-        self.judge_service(self.judge(is_wait_bounded), end)
-
-    async def surge(self, cost):
-        """A bearable flood is declined only around the kill, so chance decides whose calls are. This deep one
-        follows it, and has only the clients whose refusals must be seen."""
-        end, plays = time.time() + SURGE, []
-        for manner, _ in itertools.product([Heedful, Pushy], range(round(DEEP / cost / WINDOW / 2))):
-            plays.append(self.share(manner, end, (self.client(f"surge {manner.__name__.lower()}"), self.toil, WINDOW)))
-        await self.within(SURGE + 10 * DEEP + 20, *plays)
+        self.judge_service(self.judge(lambda event: open_work <= BEARABLE or event.client.startswith("other")), end)
 
     def judge_service(self, events, end):
         expect, served, turned_away = self.drill.expect, collections.Counter(), collections.Counter()
@@ -232,10 +218,7 @@ class Flood(Crowd):
                 # The shard of a node that takes the flood over shares its core from then on.
                 unexcused = [at for at in refusals if region not in self.burdened or at < self.killed]
                 expect(f"times at which {event} was turned away", [], unexcused)
-        in_flood = sum(count for name, count in turned_away.items() if not name.startswith("surge"))
-        expect("the flood reached overload", True, in_flood > 0)
-        heedful = turned_away["heedful"] + turned_away["surge heedful"]
-        expect("calls were turned away, and others sent behind them", True, heedful > 0 < self.pushes)
+        expect("calls were turned away, and others sent behind them", True, turned_away["heedful"] > 0 < self.pushes)
         for name in "hasty", "backdated", "postdated":
             expect(f"{name} clients gain nothing, in {dict(served)}", True, served[name] <= GAIN * served["heedful"])
         pace = sum(served[name] for name in served if not name.startswith("other")) / (SECONDS - KILL_AT / 3)
