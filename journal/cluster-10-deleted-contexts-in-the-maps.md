@@ -44,3 +44,20 @@ so only an entry that a shard has made itself is known to be later than its surv
 
 **What remains.** An entry stays if its shard has changed leader since it made it, and then so do those of the holders before it. One also stays for a context that went back to its owner's shard while it lived, or that had parts elsewhere.
 The script `nor_is_one_whose_earlier_holder_has_restarted` is expected to fail.
+
+## A second opinion
+
+A separate model was built around the real `Map`, `true_map` and `Routes`. It has a clock for each shard, moves that arrive late, messages that are late or repeated, restarts that undo an absorption after
+it was passed on, and salvages. It decides exactly whether the redirects lead from each shard to the owner. In 60,000 seeds without salvages and 15,000 with them, no path had two owners or none, and the maps had no circle.
+
+**A lane could go round in a circle all the same,** in 2 of 30,000 seeds, both before and after the word was passed on. It has a stale route to a former holder of the owner, which sends it to a former holder of the address. That one
+has absorbed its entry, and names the root of the siblings with the root's own epoch, which is old. So the lane kept the stale route, and took it again for ever. A gateway gets out by fetching a map, but events across shards and
+follow-ups fetch none. Now a lane that is turned back drops all its routes between the wrong one and the hint, whatever their epochs. That can cost a hop. The figures above are with this mend, and the longest walk took 66 redirects.
+The test is `a_lane_with_a_stale_route_to_the_owner_of_an_absorbed_address_finds_that`. A copy of it was seen to fail against the old `Routes`. The circle was not shown on a cluster.
+
+The runs with salvages assume that no `Relocated` outlives a salvage and its survey, and that no epoch is used twice. Without these the model finds circles and second owners, also if nothing is ever absorbed. Whether a cluster can break them was not examined.
+
+**The changed script.** `nor_is_one_that_had_moved_more_often` was wrong, since it did not outlast the balancer's hold, and its demand is the same. But it no longer deleted the context within the hold.
+`nor_is_one_that_was_deleted_while_the_balancer_still_left_it_alone` does.
+
+`cluster_memory_dead_contexts` was run before the mend of the lanes, and found no entry left of 8,000.

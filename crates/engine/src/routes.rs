@@ -112,8 +112,13 @@ impl Routes {
         // A route shorter than the hint may still be right for the rest of its subtree.
         let shortest = hint.as_ref().map_or(0, |hint| hint.prefix.as_str().len());
         let epoch = hint.as_ref().map_or(0, |hint| hint.epoch);
+        // The hint's epoch is an old one if `shard` has absorbed its entry. Whatever lay between the wrong route and the hint
+        // must go all the same, since it may be stale and teach the wrong route again.
+        let mut has_misled = false;
         for prefix in path.lineage().take_while(|prefix| prefix.len() >= shortest) {
-            if self.known.get(prefix).is_some_and(|known| known.0 == shard || known.1 < epoch) {
+            let Some(&(owner, since)) = self.known.get(prefix) else { continue };
+            has_misled |= owner == shard && hint.is_some();
+            if owner == shard || since < epoch || (has_misled && prefix.len() > shortest) {
                 self.known.remove(prefix);
             }
         }

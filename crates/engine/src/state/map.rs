@@ -376,6 +376,35 @@ pub(crate) mod tests {
         assert_eq!(entries_left_after_stays_at(&[1, 2, 3, 2, 1, 4]), 0);
     }
 
+    /// Only a gateway fetches maps. An event or a follow-up has nothing but redirects to go by.
+    #[test]
+    fn a_lane_with_a_stale_route_to_the_owner_of_an_absorbed_address_finds_that() {
+        let (mut maps, mut routes) = (founded(), Routes::default());
+        routes.root = Some(ShardId(0));
+        let [outer, inner] = [1, 2].map(|nth| PATHS[nth].parse::<Path>().unwrap());
+        for (epoch, (prefix, to)) in (1..).zip([(&outer, 1), (&inner, 2), (&outer, 0), (&inner, 3), (&inner, 0)]) {
+            let (from, route) = (owner(&maps, prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
+            let (subtree, mut under_way) = (maps[from].subtree(prefix), Vec::new());
+            maps[from].give(route.clone(), &mut Log::default());
+            take_and_tell(&mut maps[to], from, &subtree, epoch, &mut under_way);
+            while let Some(word) = under_way.pop() {
+                deliver(&mut maps, word, &mut under_way);
+            }
+            if epoch == 1 {
+                routes.learn(route);
+            } else if epoch == 4 {
+                // Word of the move goes to the shard that is thought to own the parent.
+                maps[1].shorten(&route, &mut Log::default());
+            }
+        }
+        let is_reached = (0..200).any(|draw| {
+            let map = &maps[routes.owner(&inner).unwrap().0 as usize];
+            routes.correct(map.me, &inner, map.redirect(&inner, draw).cloned());
+            map.owns(&inner)
+        });
+        assert!(is_reached, "the redirects go round in a circle");
+    }
+
     #[test]
     fn whatever_a_lane_learns_its_routes_pass_by_silent_shards() {
         let paths = PATHS.map(|path| path.parse::<Path>().unwrap());

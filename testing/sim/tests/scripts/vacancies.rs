@@ -124,6 +124,21 @@ fn nor_is_one_that_had_moved_more_often() {
 }
 
 #[test]
+fn nor_is_one_that_was_deleted_while_the_balancer_still_left_it_alone() -> Verdict {
+    let mut town = Town::found(&Shape::of(7), 1)?;
+    town.run_for(ms(2000))?;
+    let (tower, arguments) = (path("/tower:gone"), json!({"tower": "gone"}));
+    assert!(committed(&town.call(("/", "build", arguments.clone()))?));
+    town.run_for(ms(3000))?;
+    town.place(&tower, FIRST)?;
+    town.place(&tower, SECOND)?;
+    assert!(committed(&town.call(("/", "raze", arguments))?));
+    town.run_for(ms(600_000 + 300_000))?;
+    assert!(town.cluster.map_entries().iter().all(|route| route.prefix != tower));
+    Ok(())
+}
+
+#[test]
 fn nor_is_one_whose_owner_had_moved() {
     assert_eq!(entries_left_after(&[], true).unwrap(), 0, "cluster-10: its holder keeps its entry");
 }
