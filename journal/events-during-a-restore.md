@@ -31,3 +31,12 @@ While a restore is interrupted, those events wait, and backups that cover it fai
 ## Considered and not done
 To hold back every event that enters a closed context would also stop an owner's tick between the listing and the waking, for no gain. To leave an unfinished restore out of a backup would drop the dead letters at its addresses, and keep its reserved names.
 A whole world's restore still needs clients to be kept away, since its contexts have no such mark.
+
+## A second opinion
+- **A timer at `/` was not held back.** The upgrade of an empty root may set one. It ran during a restore without some kind, and what it wrote stayed beside the backup's state. It is now postponed like any event there.
+  `a_timer_of_the_empty_root_adds_nothing_to_what_is_restored` failed before. This costs two looks for a cell in each timer at `/`. By reading, a whole world's restore still has this gap between its first note and its first part.
+- A task's result waits at a closed context, and is applied once after the restore has loaded it again and ended: `a_tasks_result_waits_while_its_context_is_closed_and_arrives_afterwards`.
+- By reading, a mirror asks again for an upgrade that was refused, and postponed timers and follow-ups are tried again. They wait for as long as the restore is unfinished. Ending it by hand does not open its contexts, as `docs/operations.md` now says.
+- By reading, `one_that_is_loaded_again_after_a_deletion_takes_its_names_again` reaches the same state as before, and makes the same demands.
+
+The six `features_restore_*` checks and `features_soak_in_place` passed, before the mend of the timer.

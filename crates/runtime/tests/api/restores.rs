@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loom::prelude::*;
 use loom::testing::{Value as Json, json};
-use loom_engine::{Layout, Standalone, TaskRemedy, limits};
+use loom_engine::{Layout, Standalone, TaskRemedy, TryEnding, limits};
 use loom_protocol::backup::{self, Chunk, Opened, Part, Vet, Vetted};
 use loom_protocol::{Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role, Stamp};
 use serde::Serialize;
@@ -104,7 +104,9 @@ impl Town {
     }
 
     #[on_finished(errand)]
-    fn ran(&self, _is_done: bool) {}
+    fn ran(&self, _is_done: bool) {
+        self.rings.add(1);
+    }
 
     #[event]
     fn wind(&self, cx: &Cx<Self>, count: u32) {
@@ -707,6 +709,84 @@ fn no_owner_reaches_a_context_halfway_through_its_restore() {
             world.run("/", event, args);
         }
     }
+}
+
+#[test]
+fn a_tasks_result_waits_while_its_context_is_closed_and_arrives_afterwards() {
+    let mut old = World::with_towns(&["a"]);
+    old.run("/town:a", "run_errands", json!({"count": 1}));
+    let mut parts = old.back_up("/town:a");
+    parts.iter_mut().for_each(|part| part.sleeps = part.exists);
+    let mut world = World::new("restorer");
+    world.import("/town:a", &parts);
+    let task = world.shards.parked_tasks().remove(0).id;
+    world.shards.remedy_task(&task, TaskRemedy::Retry);
+    let succeed = |world: &mut World| {
+        for id in Vec::from_iter(world.shards.tries().iter().map(|it| it.id.clone())) {
+            world.shards.end_try(&id, TryEnding::Finished(rmp_serde::to_vec(&true).unwrap()));
+        }
+        world.shards.advance(HOUR / 60);
+    };
+    let rings = |world: &mut World| world.call::<i64>("/town:a", "ring", json!({}));
+    (0..3).for_each(|_| succeed(&mut world));
+    // A resumed restore loads all again.
+    world.import("/town:a", &parts[..1]);
+    world.run("/", backup::ADOPT, "/town:a");
+    world.run("/town:a", backup::WAKE, ["/town:a"]);
+    for task in world.shards.parked_tasks() {
+        world.shards.remedy_task(&task.id, TaskRemedy::Retry);
+    }
+    (0..3).for_each(|_| succeed(&mut world));
+    assert_eq!(rings(&mut world), Ok(2));
+    assert!(world.shards.parked_tasks().is_empty() && world.shards.tries().is_empty());
+}
+
+#[loom::context(version = 2)]
+struct Belfry {
+    has_rung: Value<bool>,
+    motto: Value<u32>,
+}
+
+#[loom::events]
+impl Belfry {
+    #[upgrade]
+    fn upgrade(&self, cx: &Cx<Self>, _from: u32) {
+        cx.timer("bell").after(Duration::from_secs(1)).ring();
+    }
+
+    #[event]
+    fn ring(&self) {
+        self.has_rung.set(true);
+    }
+
+    #[event]
+    fn hush(&self, cx: &Cx<Self>) {
+        cx.timer("bell").cancel();
+        self.motto.set(1);
+    }
+
+    #[event(read_only)]
+    fn has_rung(&self) -> bool {
+        self.has_rung.get()
+    }
+}
+
+#[test]
+fn a_timer_of_the_empty_root_adds_nothing_to_what_is_restored() {
+    let world = |operator| World { shards: Standalone::new(loom::application::<Belfry>(), START_MS), operator };
+    let (mut old, mut new) = (world("founder"), world("restorer"));
+    old.run("/", "hush", json!({}));
+    let parts = old.back_up("/");
+    assert_eq!(new.call("/", "has_rung", json!({})), Ok(false));
+
+    let restore = json!({"id": 7, "extent": {"root": "/", "without": ["town"]}});
+    new.run("/", backup::NOTE, json!({"backup": "b", "restore": restore, "stage": "loading"}));
+    new.shards.advance(Duration::from_secs(5));
+    new.run("/", backup::IMPORT, Import { restore, ..import_of("/", &parts) });
+    new.run("/", backup::NOTE, ());
+    new.run("/", backup::WAKE, ["/"]);
+    new.shards.advance(HOUR / 60);
+    assert_eq!(new.call("/", "has_rung", json!({})), Ok(false));
 }
 
 #[test]
