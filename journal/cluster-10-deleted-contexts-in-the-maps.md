@@ -55,7 +55,8 @@ has absorbed its entry, and names the root of the siblings with the root's own e
 follow-ups fetch none. Now a lane that is turned back drops all its routes between the wrong one and the hint, whatever their epochs. That can cost a hop. The figures above are with this mend, and the longest walk took 66 redirects.
 The test is `a_lane_with_a_stale_route_to_the_owner_of_an_absorbed_address_finds_that`. A copy of it was seen to fail against the old `Routes`. The circle was not shown on a cluster.
 
-The runs with salvages assume that no `Relocated` outlives a salvage and its survey, and that no epoch is used twice. Without these the model finds circles and second owners, also if nothing is ever absorbed. Whether a cluster can break them was not examined.
+The runs with salvages assume that no `Relocated` outlives a salvage and its survey, and that no epoch is used twice. Without these the model finds circles and second owners, also if nothing is ever absorbed. By reading, the first would take a message from a replica that is since lost, which stays unread through an operator's salvage and two rounds of its survey,
+while its receiver answers those rounds. No run has tried either on a cluster.
 
 **The changed script.** `nor_is_one_that_had_moved_more_often` was wrong, since it did not outlast the balancer's hold, and its demand is the same. But it no longer deleted the context within the hold.
 `nor_is_one_that_was_deleted_while_the_balancer_still_left_it_alone` does.
