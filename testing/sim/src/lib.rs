@@ -14,15 +14,16 @@ pub mod planted;
 mod restoration;
 mod seeds;
 mod simulation;
+mod strain;
 mod trace;
 mod violation;
 pub mod workloads;
 
-pub use cluster::{Cluster, Harm, Packet, Weather, node_name, stopwatch};
+pub use cluster::{Cluster, Harm, Packet, ReadFailures, Weather, node_name, stopwatch};
 pub use plan::Shape;
 pub use seeds::{
     FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, FIRST_PROGRAMS_SEED, Failure, MIRROR_SEEDS, OVERLOAD_SEEDS, REALM_SEEDS,
-    Summary, TASK_SEEDS, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
+    STRAINED_SEEDS, Summary, TASK_SEEDS, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
 };
 pub use simulation::{EventHandle, Simulation};
 pub use trace::print_trace;

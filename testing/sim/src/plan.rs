@@ -10,6 +10,7 @@ use loom_protocol::Timeouts;
 use loom_units::Random;
 
 use crate::dice::{Dice, micros, ms};
+use crate::strain::Strain;
 
 /// The machines that a run starts with.
 #[derive(Clone, Debug)]
@@ -20,8 +21,12 @@ pub struct Shape {
     pub latency: Duration,
     /// How many machines may be lost.
     pub tolerate: u8,
-    /// Every node's.
+    /// That of every node which has no other.
     pub tuning: Tuning,
+    /// Those of the first nodes, if they differ. A node that restarts may take any of them.
+    pub other_tunings: Vec<Tuning>,
+    /// The size of every disk, if they have one.
+    pub disk_bytes: Option<u64>,
 }
 
 impl Shape {
@@ -30,7 +35,14 @@ impl Shape {
         let mut tuning = Tuning { resident_bytes: 16 << 10, slow_call: Duration::ZERO, ..Tuning::default() };
         tuning.replicas.checkpoint_log_bytes = 1 << 10;
         tuning.replicas.retained_log_bytes = 2 << 10;
-        Self { lanes: vec![1; nodes], latency: micros(300), tolerate: 2, tuning }
+        Self {
+            lanes: vec![1; nodes],
+            latency: micros(300),
+            tolerate: 2,
+            tuning,
+            other_tunings: Vec::new(),
+            disk_bytes: None,
+        }
     }
 
     /// In most runs, retry records need several pages. In some, a client that sends no `ack` soon meets its bound.
@@ -68,7 +80,7 @@ impl Shape {
         // Half the runs explain every call. The others leave most calls on the direct path, which explains none. The choice
         // takes no draw of its own, so that the seeds which once found faults keep their plans.
         tuning.slow_call = if latency.as_micros().is_multiple_of(2) { Duration::ZERO } else { ms(50) };
-        Self { lanes, latency, tolerate: 2, tuning }
+        Self { lanes, latency, tolerate: 2, tuning, other_tunings: Vec::new(), disk_bytes: None }
     }
 }
 
@@ -99,6 +111,19 @@ pub(crate) enum Fault {
     Hang,
     /// A node can't run timers and follow-ups.
     OldBuild,
+    /// A node's next few handlers take up to almost their limit.
+    LongTurns,
+    FailingReads,
+    HangingReads,
+    HangingFlushes,
+    /// Another program takes most of what is free on one disk.
+    ShrinkingDisk,
+    /// The same on all of them.
+    ShrinkingDisks,
+    /// A restart that brings trimmed entries back.
+    Untrim,
+    /// A restart with other settings.
+    Retune,
 }
 
 /// The faults of one machine, after which no event may wait long.
@@ -136,6 +161,7 @@ pub(crate) struct Plan {
     pub(crate) absent: Option<usize>,
     /// Whether most clients give up the events that are declined.
     pub(crate) gives_up: bool,
+    pub(crate) strain: Option<Strain>,
 }
 
 impl Plan {
@@ -163,6 +189,7 @@ impl Plan {
             has_one_bad_clock: false,
             absent: None,
             gives_up: false,
+            strain: None,
         }
     }
 

@@ -15,7 +15,9 @@ use crate::plan::Plan;
 use crate::simulation::Simulation;
 use crate::trace::trace;
 use crate::violation::Violation;
-use crate::workloads::{Arcade, Caravan, Emberfall, Grove, Guild, Harbor, Programs, Realm, Skirmish, Workload};
+use crate::workloads::{
+    Arcade, Caravan, Emberfall, Grove, Guild, Harbor, Orchard, Programs, Realm, Skirmish, Workload,
+};
 
 /// What a run did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -86,6 +88,10 @@ pub const OVERLOAD_SEEDS: Range<u64> = 4_500_000_000..5_000_000_000;
 /// These seeds play the skirmish (mirrors).
 pub const MIRROR_SEEDS: Range<u64> = 6_700_000_000..6_800_000_000;
 
+/// In these seeds handlers and reads take time, links have a rate, disks have a size, and nodes differ in their settings.
+/// They play every workload in turn.
+pub const STRAINED_SEEDS: Range<u64> = 9_000_000_000..10_000_000_000;
+
 /// One run. Below [`FIRST_AUTHORING_SEED`], even seeds play Emberfall, and odd ones the grove.
 pub fn run_seed(seed: u64) -> Result<Summary, Failure> {
     run_guarded(seed, false)
@@ -98,6 +104,7 @@ pub fn run_seed_with_backups(seed: u64) -> Result<Summary, Failure> {
 
 fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
     let run = || match (seed < FIRST_AUTHORING_SEED, seed.is_multiple_of(2)) {
+        _ if STRAINED_SEEDS.contains(&seed) => run_strained(seed, backups),
         (_, true) if OVERLOAD_SEEDS.contains(&seed) => run::<Emberfall>(seed, backups),
         (_, false) if OVERLOAD_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
@@ -156,12 +163,46 @@ fn run<W: Workload>(seed: u64, backups: bool) -> Result<Summary, Violation> {
         Plan::draw(&mut random)
     };
     plan.shape.draw_record_limits(&mut Random(seed));
+    follow::<W>(&plan, random, backups)
+}
+
+fn run_strained(seed: u64, backups: bool) -> Result<Summary, Violation> {
+    let (mut random, kind) = (Random(loom_units::stable_hash(&seed.to_le_bytes())), seed % 16);
+    let mut plan = match kind {
+        4 | 5 => Plan::draw_for_timers(&mut random),
+        6 => Plan::draw_for_overload(&mut random),
+        _ => Plan::draw(&mut random),
+    };
+    plan.shape.draw_record_limits(&mut Random(seed));
+    match kind {
+        0 => plan.strain_disks(&mut random),
+        1 => plan.strain_leaders(&mut random),
+        _ => _ = plan.add_strain(&mut random),
+    }
+    let follow = match kind {
+        0 => follow::<Orchard<true>>,
+        1 => follow::<Orchard<false>>,
+        2..=4 | 6 => follow::<Grove>,
+        5 | 7 => follow::<Arcade>,
+        8 | 9 => follow::<Emberfall>,
+        10 => follow::<Harbor>,
+        11 => follow::<Guild>,
+        12 => follow::<Programs>,
+        13 => follow::<Realm>,
+        14 => follow::<Skirmish>,
+        _ => follow::<Caravan>,
+    };
+    follow(&plan, random, backups)
+}
+
+fn follow<W: Workload>(plan: &Plan, mut random: Random, backups: bool) -> Result<Summary, Violation> {
     trace!("{plan:?}");
     let mut simulation = Simulation::<W>::found(&plan.shape, random.next_u64())?;
+    plan.strain.iter().for_each(|strain| strain.apply(&mut simulation));
     if backups {
         simulation.start_backups(random.fork().0);
     }
-    Nemesis::new(&mut simulation, &plan).blow()?;
+    Nemesis::new(&mut simulation, plan).blow()?;
     simulation.finish()?;
     let outcomes = || simulation.exchanges.iter().flat_map(|exchange| &exchange.ending).map(|(_, outcome)| outcome);
     Ok(Summary {

@@ -47,6 +47,7 @@ pub struct Simulation<W: Workload> {
     mirrorers: Vec<Mirrorer>,
     /// The connections that a script opened to subscribe, and what came on each.
     listeners: BTreeMap<u64, Vec<NodeMessage>>,
+    /// The shortest that any node has.
     retry_window: Duration,
     /// Calls sent before this may be refused as expired, for the clocks of two machines have been wrong.
     pub(crate) clocks_right_since: Moment,
@@ -64,7 +65,13 @@ impl<W: Workload> Simulation<W> {
         let mut cluster = Cluster::new(W::application(), shape.tuning.clone(), shape.latency, random.fork());
         cluster.seeds = cluster.seeds.min(shape.lanes.len());
         cluster.commit_disks = usize::from(shape.tolerate) + 1;
-        shape.lanes.iter().for_each(|&lanes| _ = cluster.add_node(lanes));
+        cluster.disk_size = shape.disk_bytes;
+        for (node, &lanes) in shape.lanes.iter().enumerate() {
+            cluster.tuning = shape.other_tunings.get(node).unwrap_or(&shape.tuning).clone();
+            cluster.add_node(lanes);
+        }
+        let retry_window =
+            shape.other_tunings.iter().fold(shape.tuning.retry_window, |least, it| least.min(it.retry_window));
         let mut simulation = Self {
             cluster,
             workload: W::new(random.fork()),
@@ -76,7 +83,7 @@ impl<W: Workload> Simulation<W> {
             subscribers: Vec::new(),
             mirrorers: Vec::new(),
             listeners: BTreeMap::new(),
-            retry_window: shape.tuning.retry_window,
+            retry_window,
             clocks_right_since: Moment(0),
             destroyed: Vec::new(),
             has_faults: false,
@@ -108,6 +115,12 @@ impl<W: Workload> Simulation<W> {
     /// Has a client give up each event of which every copy is declined.
     pub fn give_up_when_declined(&mut self, client: usize) {
         self.clients[client].give_up_when_declined();
+    }
+
+    /// Has subscribers and mirrors often stay away for about a lease, while there are faults.
+    pub(crate) fn send_watchers_away(&mut self) {
+        self.subscribers.iter_mut().for_each(|subscriber| subscriber.stays_away = true);
+        self.mirrorers.iter_mut().for_each(|mirrorer| mirrorer.stays_away = true);
     }
 
     /// Sets how far ahead a client dates its calls.

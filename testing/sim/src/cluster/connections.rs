@@ -47,7 +47,8 @@ impl Cluster {
         let connection = self.connections.get(&id)?;
         let machine =
             Some(&self.machines[connection.node]).filter(|machine| machine.generation == connection.generation)?;
-        machine.process.as_ref().filter(|process| !process.is_paused).map(|process| process.running_since)
+        let process = machine.process.as_ref().filter(|process| !process.is_paused)?;
+        (process.stalled_until <= self.time()).then_some(process.running_since.max(process.stalled_until))
     }
 
     /// Sends a client's message on an open connection.

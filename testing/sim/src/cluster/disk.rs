@@ -1,18 +1,20 @@
 //! A machine's disk in memory, with the semantics of `loom-storage`, and the ways in which it can go wrong.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use loom_replica::audit::Audit;
 use loom_replica::{
-    Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, Reader, SavedReplica, SegmentId,
+    Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, Place, Reader, SavedReplica, SegmentId,
     SegmentPart, SideJob, Space,
 };
-use loom_units::{HashMap, LogIndex, Random, ShardId};
+use loom_units::{HashMap, LogIndex, Moment, Random, ShardId};
 
+use super::handlers::wait_for_disk;
 use crate::dice::Dice;
 
 const CACHED_READS: usize = 32;
@@ -51,6 +53,8 @@ struct Log {
     state: Option<Bytes>,
     entries: VecDeque<LogEntry>,
     rotten: BTreeSet<LogIndex>,
+    /// The last entry that has been trimmed since the log was last cleared.
+    trimmed: LogIndex,
 }
 
 #[derive(Clone, Default)]
@@ -67,6 +71,15 @@ struct SegmentFile {
     flushed: usize,
     /// The bytes at these offsets read wrong.
     rotten: BTreeSet<u64>,
+}
+
+/// Reads of entries and segments that fail, until the process ends.
+#[derive(Clone, Copy, Debug)]
+pub struct ReadFailures {
+    /// How many in a thousand.
+    pub chance: u64,
+    /// Whether the device reports them, so that they look like bad sectors.
+    pub is_device: bool,
 }
 
 enum Job {
@@ -92,6 +105,14 @@ pub(crate) struct Platter {
     pub(crate) wrong_checkpoint: Option<String>,
     pub(crate) is_full: bool,
     pub(crate) fails_reads: bool,
+    pub(crate) read_failures: Option<ReadFailures>,
+    /// How long a lane waits when it first reads a place. The system then has that at hand, until it is rebooted.
+    pub(crate) read_time: Duration,
+    read_before: BTreeSet<(ShardId, Option<SegmentId>, u64)>,
+    /// No read that may wait ends before this.
+    pub(crate) reads_hang_until: Moment,
+    /// Counts the reads that could fail, which decides which of them do.
+    reads: Cell<u64>,
     /// What the node is told that it may use. Nothing stops it from using more.
     pub(crate) budget_bytes: Option<u64>,
 }
@@ -194,10 +215,25 @@ impl Platter {
         self.waiting.clear();
         self.page_jobs.clear();
         self.side_jobs.clear();
+        self.mend_reads();
+    }
+
+    pub(crate) fn mend_reads(&mut self) {
+        (self.read_failures, self.reads_hang_until) = (None, Moment(0));
+    }
+
+    fn try_read(&self, place: Place) -> Result<(), DiskError> {
+        let mut random = Random(self.reads.replace(self.reads.get() + 1));
+        match self.read_failures.filter(|failures| random.permille(failures.chance)) {
+            Some(failures) if failures.is_device => Err(DiskError::Unreadable(place)),
+            Some(_) => Err(DiskError::Unavailable("too many files are open".to_owned())),
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn reboot(&mut self, random: &mut Random) {
         self.rollback_guard.clear();
+        self.read_before.clear();
         for file in self.image.stores.values_mut().flat_map(|store| store.segments.values_mut()) {
             if file.flushed < file.bytes.len() {
                 file.bytes[file.flushed..].fill(0);
@@ -281,8 +317,12 @@ impl Platter {
                     self.wrong_checkpoint = Some(format!("no saved manifest of {shard:?} covers trimmed entry {last}"));
                 }
                 while log.entries.pop_front_if(|entry| entry.index <= last).is_some() {}
+                log.trimmed = log.trimmed.max(last);
             }
-            LogJob::Clear => log.entries.clear(),
+            LogJob::Clear => {
+                log.entries.clear();
+                log.trimmed = LogIndex::NONE;
+            }
             LogJob::Remove => {
                 log.state = None;
                 self.rollback_guard.remove(&shard);
@@ -304,7 +344,7 @@ fn damaged(what: &str) -> DiskError {
 
 impl Log {
     fn bring_back_trimmed(&mut self, earlier: &Self) {
-        for entry in earlier.entries.iter().rev() {
+        for entry in earlier.entries.iter().rev().filter(|entry| entry.index <= self.trimmed) {
             if self.entries.front().is_none_or(|first| first.index == entry.index.next()) {
                 self.entries.push_front(entry.clone());
             }
@@ -367,6 +407,7 @@ impl Reader for Image {
 
 impl Reader for Platter {
     fn read_entries(&self, shard: ShardId, indexes: Range<LogIndex>, most: usize) -> Result<Vec<LogEntry>, DiskError> {
+        self.try_read(Place::Entry(indexes.start))?;
         let entries = self.image.read_entries(shard, indexes, most)?;
         if entries.iter().any(|entry| self.image.logs[&shard].rotten.contains(&entry.index)) {
             return Err(damaged("an entry fails its checksum"));
@@ -378,6 +419,7 @@ impl Reader for Platter {
         if self.fails_reads {
             return Err(DiskError::Unavailable("the disk does not answer".to_owned()));
         }
+        self.try_read(Place::Segment(segment, range.clone()))?;
         let cached = &mut *self.cached.borrow_mut();
         cached.truncate(CACHED_READS - 1);
         cached.push_front((shard, segment, range.start));
@@ -394,14 +436,27 @@ pub(crate) struct LaneDisk {
     pub(crate) platter: Rc<RefCell<Platter>>,
     pub(crate) lane: usize,
     pub(crate) lanes: usize,
+    /// Where the lane's clock began.
+    pub(crate) clock_origin: u64,
+}
+
+impl LaneDisk {
+    fn wait_for_read(&self, shard: ShardId, segment: Option<SegmentId>, offset: u64) {
+        let platter = &mut *self.platter.borrow_mut();
+        let is_first = !platter.read_time.is_zero() && platter.read_before.insert((shard, segment, offset));
+        let takes = if is_first { platter.read_time } else { Duration::ZERO };
+        wait_for_disk(takes, Moment(platter.reads_hang_until.0 + self.clock_origin));
+    }
 }
 
 impl Reader for LaneDisk {
     fn read_entries(&self, shard: ShardId, indexes: Range<LogIndex>, most: usize) -> Result<Vec<LogEntry>, DiskError> {
+        self.wait_for_read(shard, None, indexes.start.0);
         self.platter.borrow().read_entries(shard, indexes, most)
     }
 
     fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.wait_for_read(shard, Some(segment), range.start);
         self.platter.borrow().read_segment(shard, segment, range)
     }
 }
@@ -433,7 +488,7 @@ impl Disk for LaneDisk {
 
     fn read_cached(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Option<Vec<u8>>, DiskError> {
         let is_cached = self.platter.borrow().cached.borrow().contains(&(shard, segment, range.start));
-        if is_cached { self.read_segment(shard, segment, range).map(Some) } else { Ok(None) }
+        if is_cached { self.platter.borrow().read_segment(shard, segment, range).map(Some) } else { Ok(None) }
     }
 
     fn space(&self) -> Option<Space> {

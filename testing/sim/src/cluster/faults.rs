@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
+use loom_lane::Tuning;
+
 use super::Deployment;
 use super::filters::Purpose;
 use super::machine::Input;
-use super::{Cluster, Happening, Harm, Packet, Weather};
+use super::{Cluster, Happening, Harm, Packet, ReadFailures, Weather};
 use crate::dice::{micros, ms};
 use crate::trace::trace;
 
@@ -31,6 +33,12 @@ impl Cluster {
             trace!("n{node} will have {lanes} lanes");
             self.machines[node].settings.identity.lanes = lanes;
         }
+    }
+
+    /// Sets the tuning of the node's next process.
+    pub fn retune(&mut self, node: usize, tuning: Tuning) {
+        trace!("n{node} will have other settings: {tuning:?}");
+        self.machines[node].settings.tuning = tuning;
     }
 
     /// `kill -9`.
@@ -94,6 +102,7 @@ impl Cluster {
 
     /// Gives the node a budget for its disk, or with `None` takes that away.
     pub fn limit_disk(&mut self, node: usize, bytes: Option<u64>) {
+        trace!("n{node}'s disk has a budget of {bytes:?}, and holds {}", self.disk_bytes(node));
         self.machines[node].disk.borrow_mut().budget_bytes = bytes;
     }
 
@@ -101,6 +110,23 @@ impl Cluster {
     pub fn fail_reads(&mut self, node: usize, fails: bool) {
         trace!("n{node}'s reads {}", if fails { "fail" } else { "succeed" });
         self.machines[node].disk.borrow_mut().fails_reads = fails;
+    }
+
+    /// Makes some of a running process's reads fail, or none.
+    pub fn fail_some_reads(&mut self, node: usize, failures: Option<ReadFailures>) {
+        trace!("n{node}'s reads have {failures:?}");
+        self.machines[node].disk.borrow_mut().read_failures = failures.filter(|_| self.is_up(node));
+    }
+
+    /// Makes the node's lanes wait so long for each read that is not cached.
+    pub fn slow_reads(&mut self, node: usize, takes: Duration) {
+        self.machines[node].disk.borrow_mut().read_time = takes;
+    }
+
+    /// Makes those reads hang until so much time has passed.
+    pub fn hang_reads(&mut self, node: usize, lasts: Duration) {
+        trace!("n{node}'s reads hang for {lasts:?}");
+        self.machines[node].disk.borrow_mut().reads_hang_until = self.time() + lasts;
     }
 
     /// Sets how far the node's wall clock is ahead.
@@ -191,7 +217,9 @@ impl Cluster {
         for node in 0..self.size() {
             let machine = &mut self.machines[node];
             (machine.flush_time, machine.skew_ms, machine.disk.borrow_mut().is_full) = (USUAL_FLUSH_TIME, 0, false);
-            machine.disk.borrow_mut().budget_bytes = None;
+            machine.disk.borrow_mut().budget_bytes = self.disk_size;
+            machine.disk.borrow_mut().mend_reads();
+            self.delay_runs(node, Vec::new());
             self.set_paused(node, false);
             self.feign_old_build(node, false);
             self.hang_once(node, None);

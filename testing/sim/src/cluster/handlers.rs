@@ -8,12 +8,12 @@ use std::time::Duration;
 use loom_engine::{Application, Culprit, Failure, HandlerProbe, Placement, Quarantine, Scope, TaskSpec, Undelivered};
 use loom_lane::LinkNews;
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
-use loom_units::Moment;
+use loom_units::{Moment, Random};
 
 use super::Deployment;
 use super::machine::Input;
 use super::{Cluster, Happening};
-use crate::dice::ms;
+use crate::dice::{Dice, micros, ms};
 use crate::trace::trace;
 
 /// How long a watchdog takes to suspect a handler, and to find it poisoned.
@@ -24,8 +24,17 @@ const VOUCHES_AFTER: Duration = ms(200);
 const VOUCH_INTERVAL: Duration = ms(100);
 
 thread_local! {
-    /// The clock of the lane whose turn it is. Only a slow handler moves it on within the turn.
+    /// The clock of the lane whose turn it is. Only handlers and reads move it on within the turn.
     pub(super) static LANE_CLOCK: Cell<Moment> = const { Cell::new(Moment(0)) };
+    /// How much of the turn has gone on a read that hung. A watchdog vouches only for a thread that gets on.
+    pub(super) static HUNG: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Keeps the lane for so long, and at least until its clock shows `until`.
+pub(super) fn wait_for_disk(takes: Duration, until: Moment) {
+    let began = LANE_CLOCK.get() + takes;
+    LANE_CLOCK.set(until.max(began));
+    HUNG.set(HUNG.get().saturating_add(LANE_CLOCK.get() - began));
 }
 
 /// For the lanes of a run in which [handlers take time](Cluster::slow_down).
@@ -56,6 +65,10 @@ pub(crate) struct Conduct {
     /// How long each run of these methods takes.
     slow: Vec<(&'static str, Duration)>,
     slow_runs: usize,
+    /// The longest that any run takes besides, and what draws each one's time.
+    cost: Option<(Duration, Random)>,
+    /// How much longer the next runs take, the last first.
+    delays: Vec<Duration>,
 }
 
 #[derive(Clone, Default)]
@@ -64,6 +77,13 @@ pub(crate) struct SharedConduct(Arc<Mutex<Conduct>>);
 impl SharedConduct {
     fn get(&self) -> MutexGuard<'_, Conduct> {
         self.0.lock().expect("no handler runs under this lock")
+    }
+
+    /// For a new machine, whose handlers take as long as this one's.
+    pub(super) fn at_same_pace(&self) -> Self {
+        let conduct = self.get();
+        let cost = conduct.cost.as_ref().map(|(longest, random)| (*longest, Random(random.0)));
+        Self(Arc::new(Mutex::new(Conduct { slow: conduct.slow.clone(), cost, ..Conduct::default() })))
     }
 
     /// `application`, as a lane with this probe is to see it.
@@ -95,6 +115,8 @@ impl Governed {
             conduct.slow_runs += 1;
             LANE_CLOCK.set(LANE_CLOCK.get() + takes);
         }
+        let cost = conduct.cost.as_mut().map(|(longest, random)| random.between(micros(1), *longest));
+        LANE_CLOCK.set(LANE_CLOCK.get() + cost.unwrap_or_default() + conduct.delays.pop().unwrap_or_default());
         if is_unasked {
             conduct.runs.push(UnaskedRun { at: crate::trace::time(), method: method.into(), args: args.clone() });
         }
@@ -191,7 +213,20 @@ impl Cluster {
         self.machines.iter().for_each(|machine| machine.conduct.get().slow.push((method, takes)));
     }
 
-    /// How often those methods have run.
+    /// Makes every run of any handler take up to so long.
+    pub fn slow_down_all(&mut self, longest: Duration) {
+        for machine in &self.machines {
+            machine.conduct.get().cost = Some((longest, self.random.fork()));
+        }
+    }
+
+    /// Makes the node's next runs of any handler take so much longer.
+    pub fn delay_runs(&mut self, node: usize, delays: Vec<Duration>) {
+        delays.iter().for_each(|delay| trace!("a handler at n{node} will take {delay:?} longer"));
+        self.machines[node].conduct.get().delays = delays;
+    }
+
+    /// How often the methods of [`Self::slow_down`] have run.
     pub fn slow_runs(&self) -> usize {
         self.machines.iter().map(|machine| machine.conduct.get().slow_runs).sum()
     }

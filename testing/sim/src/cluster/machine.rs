@@ -15,7 +15,7 @@ use loom_replica::Completion;
 use loom_units::{GenerationId, HashMap, HashSet, LaneKey, Moment, NodeId, Now, ShardId};
 
 use super::disk::{LaneDisk, Platter};
-use super::handlers::SharedConduct;
+use super::handlers::{LANE_CLOCK, SharedConduct};
 use super::sockets::{FromClient, HandedOver, Sockets};
 use super::stages::StageCheck;
 
@@ -45,6 +45,8 @@ pub(crate) struct Process {
     pub(crate) is_paused: bool,
     /// When it last started or was woken.
     pub(crate) running_since: Moment,
+    /// When the last of its turns ends that are too long for a lane to keep its deadlines.
+    pub(crate) stalled_until: Moment,
     /// The nodes whose addresses it knows.
     pub(crate) can_dial: HashSet<NodeId>,
     pub(crate) is_writing_pages: bool,
@@ -82,7 +84,7 @@ pub(crate) enum Input {
 
 /// What a lane asked of its driver.
 pub(crate) enum Effect {
-    Packet(NodeId, LaneKey, Vec<u8>),
+    Packet(NodeId, LaneKey, PacketClass, Vec<u8>),
     Client(ConnectionId, NodeMessage),
     Close(ConnectionId),
     HandOver(Box<HandedOver>),
@@ -107,7 +109,9 @@ impl Machine {
         let clock_origin = seed >> 20;
         let now = Now { moment: Moment(time.0 + clock_origin), unix_ms: self.wall_clock(time) };
         let lanes = (0..settings.identity.lanes).map(|lane| {
-            let disk = Rc::new(LaneDisk { platter: self.disk.clone(), lane, lanes: settings.identity.lanes });
+            let disk =
+                Rc::new(LaneDisk { platter: self.disk.clone(), lane, lanes: settings.identity.lanes, clock_origin });
+            LANE_CLOCK.set(now.moment);
             let probe = Arc::<HandlerProbe>::default();
             let application = self.conduct.govern(application.clone(), probe.clone());
             let lane = Lane::new(now, settings.clone(), lane, application, probe, disk);
@@ -119,7 +123,7 @@ impl Machine {
                 wake_at: Moment::NEVER,
                 spins: 0,
                 is_in_long_turn: false,
-                stages: StageCheck::new(settings.tuning.slow_call),
+                stages: StageCheck::new(&settings.tuning),
             }
         });
         let (lanes, can_dial) = (lanes.collect(), HashSet::default());
@@ -127,6 +131,7 @@ impl Machine {
             lanes,
             is_paused: false,
             running_since: time,
+            stalled_until: Moment(0),
             can_dial,
             is_writing_pages: false,
             is_running_side_jobs: false,
@@ -246,8 +251,8 @@ pub(crate) fn viewer_name(player: u32) -> String {
 struct Recorder<'a>(&'a mut Vec<Effect>);
 
 impl Driver for Recorder<'_> {
-    fn send_packet(&mut self, to: NodeId, lane: LaneKey, _: PacketClass, packet: Vec<u8>) {
-        self.0.push(Effect::Packet(to, lane, packet));
+    fn send_packet(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, packet: Vec<u8>) {
+        self.0.push(Effect::Packet(to, lane, class, packet));
     }
 
     fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage) {

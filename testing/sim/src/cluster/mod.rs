@@ -25,9 +25,9 @@ use loom_units::{GenerationId, HashMap, Moment, NodeId, Random, ShardId, stable_
 
 use self::connections::Connection;
 pub(crate) use self::connections::Notice;
-pub use self::disk::Harm;
 use self::disk::Report;
-use self::handlers::LANE_CLOCK;
+pub use self::disk::{Harm, ReadFailures};
+use self::handlers::{HUNG, LANE_CLOCK};
 pub use self::handlers::{UnaskedRun, stopwatch};
 use self::inspection::Leadership;
 pub(crate) use self::machine::EPOCH_MS;
@@ -44,6 +44,8 @@ pub(crate) const MAX_NODES: usize = 12;
 /// A lane that asks for this many turns in a row, with no input and no sleep, would burn a real core.
 const MAX_SPINS: u32 = 5_000;
 const DISK_RETRY_INTERVAL: Duration = ms(250);
+/// A turn of this length holds answers up by more than a gateway allows for.
+const STALL: Duration = ms(200);
 const SEEDS: usize = 3;
 
 /// The machines, their disks and their network. Nodes are known by their index; the node at 0 is named `n0`.
@@ -67,7 +69,12 @@ pub struct Cluster {
     /// How the outside answers tasks.
     pub provider: Provider,
     outside_calls: Vec<OutsideCall>,
-    tuning: Tuning,
+    /// That of the next node to be added.
+    pub(crate) tuning: Tuning,
+    /// Whether a node counts as silent in a long turn, so that clients leave it, and it owes no answer in time.
+    pub(crate) excuses_stalls: bool,
+    /// The budget of each disk that no fault has shrunk.
+    pub(crate) disk_size: Option<u64>,
     /// How many of the first nodes every node is told of.
     pub(crate) seeds: usize,
     /// "Committed means flushed to disk on three machines", or on fewer if the cluster was founded to tolerate less.
@@ -92,6 +99,8 @@ enum Happening {
     News(usize, u32, LinkNews),
     /// With the node that is told.
     Vouch(usize, u32, usize, LinkNews),
+    /// A piece of a long packet from this lane reaches that node.
+    Piece(usize, u32, usize, usize),
     Flushed(usize, u32),
     PagesWritten(usize, u32),
     SideJobsRun(usize, u32),
@@ -118,6 +127,8 @@ impl Cluster {
             provider: Provider::default(),
             outside_calls: Vec::new(),
             tuning,
+            excuses_stalls: false,
+            disk_size: None,
             seeds: SEEDS,
             commit_disks: 3,
             random,
@@ -146,6 +157,7 @@ impl Cluster {
             name,
         };
         let settings = NodeSettings { identity, tuning: self.tuning.clone() };
+        let conduct = self.machines.first().map(|first| first.conduct.at_same_pace()).unwrap_or_default();
         self.machines.push(Machine {
             id: NodeId::of(&settings.identity.name),
             settings,
@@ -153,11 +165,12 @@ impl Cluster {
             flush_time: faults::USUAL_FLUSH_TIME,
             skew_ms: 0,
             has_power: true,
-            conduct: Default::default(),
+            conduct,
             refusal: None,
             generation: 0,
             process: None,
         });
+        self.machines[node].disk.borrow_mut().budget_bytes = self.disk_size;
         self.start(node);
         node
     }
@@ -212,6 +225,9 @@ impl Cluster {
             Happening::Vouch(node, generation, to, news) if is_current(node, generation) => {
                 self.tell_lanes(to, || Input::Link(news.clone()))
             }
+            Happening::Piece(node, generation, lane, to) if is_current(node, generation) => {
+                self.deliver_piece(node, lane, to)
+            }
             Happening::Flushed(node, generation) if is_current(node, generation) => self.end_flush(node),
             Happening::PagesWritten(node, generation) if is_current(node, generation) => self.write_pages(node),
             Happening::SideJobsRun(node, generation) if is_current(node, generation) => self.run_side_jobs(node),
@@ -263,6 +279,7 @@ impl Cluster {
             return;
         }
         LANE_CLOCK.set(now.moment);
+        HUNG.set(Duration::ZERO);
         crate::trace::set_lane(Some((node, lane)));
         let mut effects = Vec::new();
         let sleep = core.turn(now, &mut effects);
@@ -271,13 +288,17 @@ impl Cluster {
         }
         let takes = LANE_CLOCK.get() - now.moment;
         core.is_in_long_turn = !takes.is_zero();
+        if self.excuses_stalls && takes >= STALL {
+            crate::trace::trace!("this turn takes {takes:?}, of which a read hangs for {:?}", HUNG.get());
+            process.stalled_until = process.stalled_until.max(time + takes);
+        }
         if self.catch_hang(node) {
             crate::trace::set_lane(None);
         } else if takes.is_zero() {
             self.end_turn(node, lane, effects, sleep);
         } else {
             crate::trace::set_lane(None);
-            self.vouch(node, lane, takes);
+            self.vouch(node, lane, takes - HUNG.get());
             self.schedule.add(time + takes, Happening::TurnEnds(node, self.generation(node), lane, effects));
         }
     }
@@ -287,7 +308,7 @@ impl Cluster {
         let mut addressed = Vec::new();
         for effect in effects {
             match effect {
-                Effect::Packet(to, lane, bytes) => self.send_packet(node, to, lane, bytes),
+                Effect::Packet(to, key, class, bytes) => self.send_packet((node, lane), to, key, class, bytes),
                 Effect::Client(connection, message) => {
                     addressed.push(connection);
                     self.send_to_client(connection, message);
@@ -333,7 +354,7 @@ impl Cluster {
         }
         if disk.has_side_jobs() && !std::mem::replace(&mut process.is_running_side_jobs, true) {
             let takes = self.random.between(micros(50), machine.flush_time * 8);
-            self.schedule.add(now + takes, Happening::SideJobsRun(node, machine.generation));
+            self.schedule.add(disk.reads_hang_until.max(now + takes), Happening::SideJobsRun(node, machine.generation));
         }
     }
 

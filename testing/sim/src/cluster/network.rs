@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use loom_lane::{LinkNews, PeerMessage};
-use loom_units::{LaneKey, Moment, NodeId};
+use loom_lane::{LinkNews, PacketClass, PeerMessage};
+use loom_units::{HashMap, LaneKey, Moment, NodeId};
 
 use super::filters::Filters;
 use super::machine::Input;
@@ -12,6 +12,10 @@ use crate::dice::{Dice, micros, ms};
 
 /// A node's dials to a closed port are at least this far apart.
 const REDIAL_INTERVAL: Duration = ms(200);
+/// How often both ends are told of a long packet of replication that gets on.
+const PIECE_INTERVAL: Duration = ms(50);
+/// A packet is dropped if those before it will keep its link for this long.
+const LONGEST_QUEUE: Duration = ms(3000);
 const GREETING_TIMEOUT: Duration = ms(1000);
 
 /// What befalls packets between nodes, each in parts of a thousand.
@@ -63,6 +67,10 @@ pub(crate) struct Network {
     pub(super) bottleneck: Option<(u64, u64)>,
     /// The packets that found no room there.
     pub(super) overflows: u64,
+    /// How many bytes a second each link carries of each class of packets.
+    pub(super) rate: Option<u64>,
+    /// When each will have sent all that waits, by the sender, its lane, the receiver and the class.
+    pub(super) sent_at: HashMap<(usize, usize, usize, u8), Moment>,
     /// By sender, then receiver.
     pub(crate) routes: [[Route; MAX_NODES]; MAX_NODES],
     /// A script's choice of packets, and those that it has kept back or recorded.
@@ -93,7 +101,19 @@ impl Cluster {
         self.network.overflows
     }
 
-    pub(super) fn send_packet(&mut self, from: usize, to: NodeId, lane: LaneKey, bytes: Vec<u8>) {
+    /// Has all packets take time by their size. Each class keeps its order on a link, and does not wait for the others.
+    pub fn limit_rate(&mut self, bytes_per_second: u64) {
+        self.network.rate = Some(bytes_per_second);
+    }
+
+    pub(super) fn send_packet(
+        &mut self,
+        (from, from_lane): (usize, usize),
+        to: NodeId,
+        lane: LaneKey,
+        class: PacketClass,
+        bytes: Vec<u8>,
+    ) {
         let Some(to) = self.index_of(to) else { return };
         let packet = Packet { from, to, lane, bytes };
         self.note_packet(&packet);
@@ -122,6 +142,20 @@ impl Cluster {
             }
             route.drained_at = route.drained_at.max(now) + time_for(packet.bytes.len() as u64);
             arrival = arrival.max(route.drained_at + latency);
+        }
+        if let Some(rate) = self.network.rate {
+            let sent_at = self.network.sent_at.entry((from, from_lane, to, class as u8)).or_default();
+            let begins = now.max(*sent_at);
+            if begins - now > LONGEST_QUEUE {
+                return self.network.overflows += 1;
+            }
+            let takes = Duration::from_nanos(packet.bytes.len() as u64 * 1_000_000_000 / rate);
+            *sent_at = begins + takes;
+            arrival = arrival.max(*sent_at + latency * 2);
+            let ages = (1..).map(|nth| PIECE_INTERVAL * nth);
+            for age in ages.take_while(|&age| age < takes && class == PacketClass::Replication) {
+                self.schedule.add(begins + age, Happening::Piece(from, self.generation(from), from_lane, to));
+            }
         }
         if self.random.permille(weather.duplication) {
             self.schedule.add(
@@ -156,8 +190,18 @@ impl Cluster {
         self.post(to, lane, Input::Packet(self.machines[from].id, bytes));
     }
 
+    pub(super) fn deliver_piece(&mut self, from: usize, lane: usize, to: usize) {
+        if self.can_talk(from, to) && self.machines[from].is_running() && self.machines[to].is_running() {
+            let lanes = self.machines[from].settings.identity.lanes.try_into().expect("a node has a lane");
+            let node = self.machines[from].id;
+            self.tell_lanes(to, || Input::Link(LinkNews::Busy { node, lane, lanes }));
+            self.post(from, lane, Input::Link(LinkNews::Receiving(self.machines[to].id)));
+        }
+    }
+
     /// The node's process has ended. Its peers notice if its machine still runs.
     pub(super) fn break_links(&mut self, node: usize) {
+        self.network.sent_at.retain(|&(from, _, to, _), _| from != node && to != node);
         for peer in 0..self.machines.len() {
             if self.network.routes[peer][node].is_linked {
                 self.set_linked(peer, node, false);

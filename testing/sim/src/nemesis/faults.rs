@@ -1,5 +1,6 @@
 //! Each kind of fault, how it ends, and the count of lost machines that bounds them.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use loom_lane::OperatorRequestId;
@@ -7,7 +8,7 @@ use loom_units::Moment;
 use serde_json::json;
 
 use super::Nemesis;
-use crate::cluster::{Harm, MAX_NODES, Weather, node_name};
+use crate::cluster::{Harm, MAX_NODES, ReadFailures, Weather, node_name};
 use crate::dice::{Dice, ms};
 use crate::plan::Fault;
 use crate::trace::trace;
@@ -16,6 +17,8 @@ use crate::workloads::Workload;
 /// With more wrong clocks than these, the median of a shard's would be wrong too.
 const MAX_WRONG_CLOCKS: usize = 2;
 const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
+/// A read or a flush that hangs outlasts the healing, so it must end well within the patience of the checks.
+const LONGEST_HANG: Duration = ms(8000);
 const HARMS: [Harm; 8] =
     [Harm::Wipe, Harm::Wipe, Harm::Rewind, Harm::Rewind, Harm::TornLog, Harm::OldPages, Harm::BrokenStore, Harm::Rot];
 
@@ -27,6 +30,8 @@ pub(super) enum Sequel {
     Reconnect(Vec<(usize, usize)>),
     ClearWeather,
     MendDisk(usize),
+    MendReads(usize),
+    RegrowDisks(Range<usize>),
     MendClock(usize),
     Upgrade(usize),
     Cool(usize),
@@ -41,7 +46,9 @@ impl<W: Workload> Nemesis<'_, W> {
     pub(super) fn strike(&mut self, fault: Fault, node: usize, lasts: Duration) {
         let bad_clock = self.simulation.cluster.wrong_clocks.first().filter(|_| self.plan.has_one_bad_clock);
         let node = bad_clock.filter(|_| fault == Fault::ClockJump).map_or(node, |&(bad, _)| bad);
-        let loses_data = matches!(fault, Fault::Harm | Fault::Destroy);
+        // A replica gives up on a device that keeps failing its reads.
+        let is_device = fault == Fault::FailingReads && self.random.one_in(2);
+        let loses_data = is_device || matches!(fault, Fault::Harm | Fault::Destroy);
         let is_an_outage = !matches!(fault, Fault::Join | Fault::Heat | Fault::ClockJump | Fault::OldBuild);
         let counts = loses_data || (self.plan.is_gentle && is_an_outage);
         let is_gone = self.simulation.destroyed.contains(&node) || self.plan.absent == Some(node);
@@ -114,6 +121,39 @@ impl<W: Workload> Nemesis<'_, W> {
                 cluster.feign_old_build(node, true);
                 Sequel::Upgrade(node)
             }
+            Fault::LongTurns => {
+                let delays = (0..=self.random.below(3)).map(|_| self.random.between(ms(60), ms(1900)));
+                return cluster.delay_runs(node, delays.collect());
+            }
+            Fault::FailingReads => {
+                let chance = self.random.pick(&[30, 300, 1000]);
+                cluster.fail_some_reads(node, Some(ReadFailures { chance, is_device }));
+                Sequel::MendReads(node)
+            }
+            Fault::HangingReads => return cluster.hang_reads(node, lasts.min(LONGEST_HANG)),
+            Fault::HangingFlushes => {
+                cluster.slow_disk(node, Some(LONGEST_HANG / 4));
+                Sequel::MendDisk(node)
+            }
+            Fault::ShrinkingDisk | Fault::ShrinkingDisks => {
+                let nodes = if fault == Fault::ShrinkingDisk { node..node + 1 } else { 0..cluster.size() };
+                let percent = self.random.pick(&[100, 110, 130, 200, 500]);
+                for node in nodes.clone() {
+                    let bytes = cluster.disk_bytes(node) * percent / 100;
+                    cluster.limit_disk(node, Some(bytes.min(cluster.disk_size.unwrap_or(bytes))));
+                }
+                Sequel::RegrowDisks(nodes)
+            }
+            Fault::Untrim => {
+                cluster.harm(node, Harm::TrimmedEntriesReturn);
+                Sequel::Start(node)
+            }
+            Fault::Retune => {
+                let Some(tuning) = self.random.any(&self.plan.shape.other_tunings) else { return };
+                cluster.kill(node);
+                cluster.retune(node, tuning.clone());
+                Sequel::Start(node)
+            }
             Fault::Heat => {
                 cluster.claim_cpu_use(node, 0.95);
                 return self.later(lasts * 3, Sequel::Cool(node));
@@ -161,6 +201,8 @@ impl<W: Workload> Nemesis<'_, W> {
                 cluster.slow_disk(node, None);
                 cluster.fill_disk(node, false);
             }
+            Sequel::MendReads(node) => cluster.fail_some_reads(node, None),
+            Sequel::RegrowDisks(nodes) => nodes.for_each(|node| cluster.limit_disk(node, cluster.disk_size)),
             Sequel::MendClock(node) => {
                 cluster.skew_clock(node, 0);
                 self.wrong_clocks.retain(|&other| other != node);

@@ -49,6 +49,9 @@ pub(crate) struct Mirrorer {
     syncs: Vec<Moment>,
     is_congested: bool,
     retry_at: Moment,
+    /// Whether it often leaves for about a lease, amid the faults.
+    pub(crate) stays_away: bool,
+    away_until: Moment,
     random: Random,
 }
 
@@ -63,6 +66,8 @@ impl Mirrorer {
             syncs: Vec::new(),
             is_congested: false,
             retry_at: Moment(0),
+            stays_away: false,
+            away_until: Moment(0),
             random,
         }
     }
@@ -74,6 +79,15 @@ impl Mirrorer {
     pub(crate) fn poll(&mut self, cluster: &mut Cluster, is_restless: bool) {
         if is_restless && self.random.one_in(600) {
             self.uplink.hang_up(cluster);
+        }
+        if is_restless
+            && self.stays_away
+            && let Some(absence) = self.uplink.perhaps_leave(cluster, &mut self.random)
+        {
+            self.away_until = cluster.time() + absence;
+        }
+        if cluster.time() < self.away_until {
+            return;
         }
         if self.uplink.maintain(cluster, &mut self.random) {
             self.is_congested = false;

@@ -23,6 +23,8 @@ use crate::dice::{Dice, ms};
 
 /// "A client leaves a node that has been silent for a second."
 const SILENCE: Duration = ms(1000);
+/// A gateway's interest in a context lapses 3 to 5 s after its last subscriber has left.
+const SHORTEST_ABSENCE: Duration = ms(3000);
 
 /// What a client asks for.
 #[derive(Clone, Debug)]
@@ -98,6 +100,14 @@ impl Uplink {
         }
         self.connection = cluster.connect(self.pinned.unwrap_or_else(|| random.index(cluster.size())));
         self.connection.is_some()
+    }
+
+    /// Now and then hangs up, and returns for how long to stay away.
+    fn perhaps_leave(&mut self, cluster: &mut Cluster, random: &mut Random) -> Option<Duration> {
+        (self.connection.is_some() && random.one_in(150)).then(|| {
+            self.hang_up(cluster);
+            SHORTEST_ABSENCE + ms(random.below(2200))
+        })
     }
 
     fn hang_up(&mut self, cluster: &mut Cluster) {

@@ -21,13 +21,15 @@ pub(crate) struct Subscriber {
     uplink: Uplink,
     is_congested: bool,
     retry_at: Moment,
+    /// Whether it often leaves for about a lease, amid the faults.
+    pub(crate) stays_away: bool,
     random: Random,
 }
 
 impl Subscriber {
     pub(crate) fn new(context: Path, random: Random) -> Self {
         let feed = Feed { context, outputs: Vec::new(), ends: Vec::new(), has_lapsed: false };
-        Self { feed, uplink: Uplink::default(), is_congested: false, retry_at: Moment(0), random }
+        Self { feed, uplink: Uplink::default(), is_congested: false, retry_at: Moment(0), stays_away: false, random }
     }
 
     pub(crate) fn uses(&self, connection: ConnectionId) -> bool {
@@ -37,6 +39,12 @@ impl Subscriber {
     pub(crate) fn poll(&mut self, cluster: &mut Cluster, is_restless: bool) {
         if is_restless && self.random.one_in(600) {
             self.uplink.hang_up(cluster);
+        }
+        if is_restless
+            && self.stays_away
+            && let Some(absence) = self.uplink.perhaps_leave(cluster, &mut self.random)
+        {
+            self.retry_at = cluster.time() + absence;
         }
         if self.feed.has_lapsed || cluster.time() < self.retry_at {
             return;

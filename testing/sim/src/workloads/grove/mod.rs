@@ -4,6 +4,7 @@
 mod application;
 mod checks;
 mod model;
+mod orchard;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,8 @@ use loom_units::Random;
 use serde_json::json;
 
 use self::model::{Branch, child_path};
+pub(crate) use self::orchard::DENSE_ORCHARD_BYTES;
+pub use self::orchard::Orchard;
 use super::{Exchange, Feed, Request, UnaskedRun, Workload};
 use crate::dice::Dice;
 use crate::violation::Violation;
