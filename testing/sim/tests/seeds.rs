@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use loom_sim::{
-    FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, MIRROR_SEEDS, OVERLOAD_SEEDS, REALM_SEEDS, TASK_SEEDS, TIMER_SEEDS,
-    for_each_seed, run_seed, run_seed_with_backups,
+    FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, MIRROR_SEEDS, OVERLOAD_SEEDS, REALM_SEEDS, STRAINED_SEEDS, TASK_SEEDS,
+    TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
 };
 
 #[global_allocator]
@@ -144,6 +144,16 @@ fn an_event_that_was_declined_and_given_up_is_never_applied() {
 fn mirrors_are_exact_forward_fresh_and_private_through_any_faults() {
     let mut failures = Vec::new();
     for_each_seed(MIRROR_SEEDS.start..MIRROR_SEEDS.start + 100, cores(), run_seed, |result| {
+        failures.extend(result.err().map(|failure| failure.to_string()));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn every_promise_is_kept_while_work_takes_time_and_nothing_is_ample() {
+    let mut failures = Vec::new();
+    for_each_seed(STRAINED_SEEDS.start..STRAINED_SEEDS.start + 64, cores(), run_seed, |result| {
         failures.extend(result.err().map(|failure| failure.to_string()));
         ControlFlow::Continue(())
     });
