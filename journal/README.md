@@ -213,6 +213,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [raft-12: an idle shard writes once a second if it has a subscriber](raft-12-an-idle-shard-that-writes.md)
 - [raft-13: with one full follower, two reboots stopped a shard](raft-13-a-full-follower-blocks-rejoins.md)
 - [raft-14: on slow disks no recovery election succeeded](raft-14-recovery-elections-on-slow-disks.md)
+- [rejoins-1: two reboots during a long snapshot stopped a shard for good](rejoins-1-a-snapshot-foils-every-recovery-election.md)
 - [tasks-1: a context with 64 MiB of tasks could not be deleted](tasks-1-deleting-a-context-full-of-tasks.md)
 - [tasks-2: a client's long address in a task's input could abort a node](tasks-2-a-long-address-in-a-task.md)
 - [restore-1, restore-2, restore-3, restore-6: restores that have not ended](restore-1-restore-2-restore-3-unfinished-restores.md)

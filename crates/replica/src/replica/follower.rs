@@ -52,11 +52,16 @@ impl Following {
 impl Replica {
     /// Accepts the sender as the leader of `term`, which is at least this replica's.
     pub(super) fn follow(&mut self, now: Moment, leader: NodeId, term: Term) {
+        let is_still_blocked = term == self.term() && self.blocked_leader() == Some(leader);
         if term > self.term() || self.consensus.role() != Role::Follower {
             self.become_follower(now, term);
         }
         self.consensus.follow(leader);
         self.trust_leader(now);
+        // Only an append tells of the succession, so a chunk leaves this as it was.
+        if is_still_blocked {
+            self.note_succession(now, Succession::Recovery);
+        }
     }
 
     pub(super) fn may_acknowledge(&self) -> bool {

@@ -201,7 +201,17 @@ impl Replica {
         self.members.version == LogIndex::NONE && self.campaign.salvage.is_some()
     }
 
+    /// The leader that this replica follows, if that has said that it is about to hold a recovery election.
+    pub(super) fn blocked_leader(&self) -> Option<NodeId> {
+        self.leader().filter(|_| self.campaign.succession == Succession::Recovery)
+    }
+
     pub(super) fn handle_status(&mut self, now: Moment, from: NodeId, term: Term, status: &Status) {
+        // The leader's request may be on a slower way than the word of those who have granted it, as behind a snapshot.
+        // It could not be granted once this had raised the term, so this counts as lost.
+        if term == self.term().next() && self.blocked_leader().is_some_and(|leader| leader != from) {
+            return;
+        }
         if status.is_founded {
             self.handle_founding(true);
         }

@@ -54,3 +54,37 @@ fn a_snapshot_that_is_not_interrupted_is_sent_once() {
 fn a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived() {
     assert!(keeps_most_of_a_snapshot(true).unwrap(), "the snapshot has started over from nothing");
 }
+
+/// The leader's request for recovery votes waits behind the chunks, so the other voters' word of its new term comes first.
+#[test]
+fn a_shard_serves_when_two_replicas_reboot_while_a_third_takes_a_long_snapshot() -> Verdict {
+    let mut shape = Shape::of(5);
+    shape.tuning.replicas.checkpoint_log_bytes = 4 << 20;
+    shape.tuning.replicas.checkpoint_age = ms(500);
+    shape.tuning.replicas.message_bytes = 16 << 10;
+    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
+    grove.place(&branch, FIRST)?;
+    let shard = grove.shard_of(GroveEvent::Run(branch.clone(), Vec::new()))?;
+    let [_, behind, rebooted @ .., _] = &grove.cluster.voters(shard)[..] else { panic!("it has five voters") };
+    grove.cluster.kill(*behind);
+    let grow =
+        |leaf: usize| [Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(30_000 + leaf)])];
+    assert!(committed(&grove.call(GroveEvent::Run(branch.clone(), (0..100).flat_map(grow).collect()))?));
+    grove.run_for(ms(3000))?;
+
+    grove.cluster.limit_rate(1 << 20);
+    grove.cluster.record(|packet| packet.has_raft(|message| message.name() == "want-chunk"));
+    grove.cluster.start(*behind);
+    grove.run_for(ms(300))?;
+    assert!(!grove.cluster.take_recorded().is_empty(), "no snapshot is under way");
+    grove.cluster.stop_holding();
+    for &node in rebooted {
+        grove.cluster.power_off(node);
+        grove.cluster.start(node);
+    }
+    let began = grove.cluster.time();
+    assert!(committed(&grove.call(GroveEvent::Run(branch, vec![Step::Add(1)]))?));
+    let waited = grove.cluster.time() - began;
+    assert!(waited < ms(10_000), "the event waited for {waited:?}");
+    grove.finish()
+}
