@@ -114,7 +114,8 @@ fn draw_other_tuning(usual: &Tuning, windows_differ: bool, random: &mut Random) 
     vary(&mut tuning.memory.open_calls, &[16 << 10, 256 << 10]);
     vary(&mut tuning.memory.snapshot_reads, &[4 << 10, 256 << 10]);
     vary(&mut tuning.memory.views, &[16 << 10, 256 << 10]);
-    vary(&mut tuning.memory.tasks, &[64 << 10]);
+    // Parked tasks keep their room until an operator acts, so with less a call may rightly be refused for good.
+    vary(&mut tuning.memory.tasks, &[4 << 20]);
     tuning.is_balancing_off = random.one_in(4);
     if windows_differ {
         tuning.retry_window = usual.retry_window.min(ms(random.pick(&[4000, 15_000, 600_000])));

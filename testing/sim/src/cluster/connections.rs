@@ -120,9 +120,10 @@ impl Cluster {
         }
     }
 
-    pub(super) fn hand_over(&mut self, node: usize, connection: HandedOver) {
+    pub(super) fn hand_over(&mut self, node: usize, lane: usize, mut connection: HandedOver) {
         let (id, to) = (connection.id, connection.to);
         let Some(process) = &mut self.machines[node].process else { return };
+        process.lanes[lane].sockets.send_along(&mut connection);
         process.handed_to.insert(id, to);
         let state = process.lanes[to].sockets.take_over(connection);
         self.handovers += 1;

@@ -313,7 +313,7 @@ impl Cluster {
                     addressed.push(connection);
                     self.send_to_client(connection, message);
                 }
-                Effect::HandOver(connection) => self.hand_over(node, *connection),
+                Effect::HandOver(connection) => self.hand_over(node, lane, *connection),
                 Effect::Close(connection) => self.disconnect(connection),
                 Effect::Operator(id, response) => self.notices.push_back(Notice::Answer(id, response)),
                 Effect::TryTask(shard, task) => self.try_task(node, lane, shard, *task),

@@ -76,6 +76,11 @@ impl Sockets {
         self.leaving.values().map(|&(_, deadline)| deadline).min().unwrap_or(Moment::NEVER)
     }
 
+    /// What has come while the turn lasted that released the connection is in its socket, and so goes with it.
+    pub(super) fn send_along(&mut self, connection: &mut HandedOver) {
+        connection.unread.extend(self.unread.extract_if(.., |(from, _)| *from == connection.id));
+    }
+
     /// Returns what the lane must adopt before anything is read.
     pub(super) fn take_over(&mut self, connection: HandedOver) -> ConnectionState {
         self.affinities.insert(connection.id, connection.affinity);
