@@ -50,3 +50,36 @@ These ran at a5562a9, in a release build on a busy machine. No seed failed any c
 | 9100000000..9100000060 | faults | all 60 passed |
 | 9100000000..9100000040 | `--backups` | all 40 passed |
 | 9100000000..9100000100 | `--layouts` | all 100 passed |
+
+## Strained seeds
+
+The seeds from 9,000,000,000 now have [strains](../docs/simulator.md#strained-runs) that only scripts had. In the table above they still played the caravan. Six seeds from each of the nine other
+ranges gave the same numbers of commits, moves and packets as before. The fix of rejoins-1 then changed three of those sums, probably since it draws a random number.
+
+We took four fixes out by hand, one at a time, and ran the seeds that play the fitting orchard.
+
+| bug | what was taken out | seeds | result |
+| --- | --- | --- | --- |
+| [engine-2](engine-2-long-turns.md) | the watchdog's word | 24 | 2 failed `progress` |
+| [raft-2](raft-2-a-large-entry-on-a-slow-link.md) | the word of both ends that a long packet gets on | 24 | 5 failed `progress` |
+| [raft-3](disk-7-raft-3-checkpoint-does-not-fit.md) | the count of kept pages, and their bound | 24 | 9 failed `progress`, and 1 `leftovers` |
+| [gateway-1](gateway-1-an-output-under-anothers-number.md) | the fix and its assertion | 150 | **not caught** |
+
+The first two are sent by `crates/node`, so it was the simulator's model of them that was silenced. gateway-1 needs three outputs of one context, the lapse of a lease and a new subscriber, in a certain order within
+one batch of at most 5 ms. That takes thousands of events a second, and these runs have far fewer. Its test in the engine is still its only guard in CI.
+
+One of the seeds of that last hunt failed for another reason, which was [rejoins-1](rejoins-1-a-snapshot-foils-every-recovery-election.md). The other failures were put down to the model, which was changed:
+
+- A read that was repeated waited again, and no watchdog vouched for a lane that was reading. A real system caches the first, and a real watchdog sees the thread work.
+- Disks got their size only after the orchard had been planted, which left a log whose checkpoint could not fit. Whether a real shard gets on, if its budget shrinks like that for good, was not looked into.
+- Parked tasks filled a room of 64 KiB, and calls were then rightly refused.
+- What a client sent during a long turn stayed at the lane that had just released its connection.
+
+We meant to run 20,000 fresh seeds, and the machine did not allow it. These ran in a release build, and none failed.
+
+| seeds | commit | how many |
+| --- | --- | --- |
+| 9100000000..9100001200 | 61d9b890 | 1,200 |
+| 9200000000..9200004480 | 651b6925 | 4,480 |
+
+With `--backups`, only 160 strained seeds have run, at 639ad6c2. Two of them showed the last two faults of the model, and pass now.
