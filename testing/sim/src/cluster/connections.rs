@@ -47,7 +47,8 @@ impl Cluster {
         let connection = self.connections.get(&id)?;
         let machine =
             Some(&self.machines[connection.node]).filter(|machine| machine.generation == connection.generation)?;
-        machine.process.as_ref().filter(|process| !process.is_paused).map(|process| process.running_since)
+        let process = machine.process.as_ref().filter(|process| !process.is_paused)?;
+        (process.stalled_until <= self.time()).then_some(process.running_since.max(process.stalled_until))
     }
 
     /// Sends a client's message on an open connection.
@@ -119,9 +120,10 @@ impl Cluster {
         }
     }
 
-    pub(super) fn hand_over(&mut self, node: usize, connection: HandedOver) {
+    pub(super) fn hand_over(&mut self, node: usize, lane: usize, mut connection: HandedOver) {
         let (id, to) = (connection.id, connection.to);
         let Some(process) = &mut self.machines[node].process else { return };
+        process.lanes[lane].sockets.send_along(&mut connection);
         process.handed_to.insert(id, to);
         let state = process.lanes[to].sockets.take_over(connection);
         self.handovers += 1;
