@@ -132,6 +132,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [cluster-10: every deleted `Apart` context stayed in two shards' maps for good](cluster-10-deleted-contexts-in-the-maps.md)
 - [cluster-11: putting the right disks back did not help](cluster-11-the-right-disks-put-back.md)
 - [cluster-12, promises-3: a surge did not fold back after a failover, or in a busy cluster](cluster-12-promises-3-folding-back.md)
+- [slow-1: a room that is too hot to split stays on a slow machine](slow-1-a-hot-room-on-a-slow-machine.md)
 - [cluster-13: load from timers was never spread](cluster-13-load-from-timers.md)
 - [cluster-15: a zone that was gone for good left shards a replica short](cluster-15-a-zone-that-is-gone.md)
 - [cluster-16: a rule that was withdrawn stayed](cluster-16-a-withdrawn-rule-that-stays.md)

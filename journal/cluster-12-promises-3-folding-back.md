@@ -14,8 +14,7 @@ So did the present rule while it went by momentary events, which dip in a stall 
 
 **Cost.** After a failover, contexts that are still needed elsewhere may go back once, and be lent out again.
 
-**What remains.** An owner whose usual load is over both 55% and that limit does not get all its rooms back. That [has broken P57 on slow machines](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md#a-second-opinion), and `a_festival_folds_back_at_60_percent_in_an_idle_cluster` is expected to fail.
-Of rooms that only made way, and never cooled, the last few may stay away.
+**What that left.** An owner whose usual load was over both 55% and that limit did not get all its rooms back. That [broke P57 on slow machines](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md#a-second-opinion), and has [a fix of its own](#an-owner-takes-back-what-it-bore).
 
 These tests also found [balancer-1](balancer-1-stalls-taken-for-load.md).
 
@@ -25,3 +24,36 @@ The model was run on 2 to 8 shards at means of 20% to 80%, with five spreads of 
 
 A new leader does return contexts that are still hot, as the cost says. Without stalls that took no owner more than about 10 points over the mean, or over 55%. Stalls raise the mean that gossip shows, and with it the limit: an owner reached 73% at a mean of 50%.
 In the worst case, at 60%, the owner had to shed three times, since other new leaders filled the room that it had made. That ended after six minutes and 74 moves. It was left so, because a lower limit would keep a festival from folding back after a failover.
+
+## An owner takes back what it bore
+
+**How it showed.** `festival-kill` ended with its region on 3 to 6 nodes, at fad80671, cfa1d5d2 and f931de4a.
+
+**Cause.** In a log of the balancers' samples, the region's usual 12,500 events/s took 50 to 70% of the owner's core, while the cluster's mean fell to 25% as the others emptied. A steady shard bears 66 to 78% without shedding, but took rooms back only up to 55%.
+The model showed a second cause. A shard judged all that it had borrowed together, so another region's steady rooms hid that the festival's had cooled.
+
+**Fix.** Contexts that count as cooled now go back up to the share at which a steady owner would shed. What returns counts among the owner's usual events, since a rise would lower its limit to 62% and have it shed them again.
+And the contexts of each owner's shard are also judged by themselves. Contexts that have not cooled are offered only under the old limits, though the owner now admits any up to the new one. Moves still end, because whatever is shed again no longer counts as cooled. No format or message has changed.
+
+**Tests.** `a_festival_folds_back_at_60_percent_in_an_idle_cluster` was expected to fail, and passes. It fails without the higher limit, `a_festival_folds_back_for_good_on_slow_machines` without either of the first two points, and
+`a_festival_folds_back_from_shards_that_also_have_another_regions_rooms` without the third.
+
+**Real runs.** Each node had a core of its own and its files in memory, and the judge had four cores, or two beside eight nodes. The load was not scaled. The rest of the machine was very busy. The builds with the fix, on or off, were not optimised at link time,
+and also had [the try for slow-1](slow-1-a-hot-room-on-a-slow-machine.md), which acts only after 30 s of saturation. The run of `lose-two` without the fix had it switched off.
+
+| run | without | with |
+| --- | --- | --- |
+| `festival-kill` | never folded back, in two runs: on 3 nodes at f931de4a, and on 4 with the fix switched off | back on one node in four runs of four, 30 to 47 s after its end |
+| `festival` | not run here | on 1, 8 and 1 nodes, 31 s after its end |
+| `steady.toml`, cut to 150 s | 92 moves in the first 2 s, and none later | 109 moves in the first 2 s, 11 back to the owner between 37 and 76 s, and none later |
+| `lose-two`, at the scale 1.6, with the judge 70 ms late | 25,405 events given up | 22,015, and no move |
+
+**Cost.** A new leader counts all that it has borrowed as cooled, so after a failover more contexts that are still hot go back once, and an owner may be filled until it sheds. In 32 cases of the model under steady load, a change of every leader
+was followed by 1,018 moves within 90 s, against 457 before. In the next three minutes there were 18, against 48.
+The 11 late moves in `steady.toml` may be a cost too, since an owner's brief peaks hold returns up less than they did. That was one run each, and was not traced.
+
+**Attempts that failed.** To use the higher limit only until an owner's first relapse, or only if all of a borrower's rooms would fit, changed next to nothing in the model, and was left out.
+
+**What remains.** Rooms that were shed at their usual load never cool, so some stay away. That happens if they only made way, or if an owner takes a stall for load, and one such move makes its borrower forget that its other rooms had cooled.
+`a_festival_folds_back_after_a_change_of_leaders_where_lanes_stall` is expected to fail, probably for that reason. To return such rooms sent them to and fro, as the first attempt above shows.
+An owner whose usual load is over the share at which it sheds keeps some rooms elsewhere, as it should.

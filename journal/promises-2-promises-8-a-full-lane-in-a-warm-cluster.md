@@ -115,3 +115,29 @@ The expected failure for [what remains of cluster-12](cluster-12-promises-3-fold
 is enough to break P57, and the change's part in that is not established. `lose-two` held, at a load that was 5% lower than at fad80671.
 
 A next attempt could keep only the overrun of 4 s and the early handover, since the needless moves seem to come from the rule about new terms. It should have an owner send guests home before it refuses its own rooms.
+
+## Why bystanders wait, and three more attempts
+
+P57 has since had [a fix of its own](cluster-12-promises-3-folding-back.md#an-owner-takes-back-what-it-bore). P40 has not. These runs of `festival-kill` were cut at 38 s, and logged each balancer's samples. Each node had a core of its own and its files in memory,
+the judge had four cores, and the build was not optimised at link time. The rest of the machine was very busy.
+
+**The waits are a backlog that no lane has room for.** In a typical run:
+
+- Before the kill the events were nearly even: 26,000 a second at the owner, and 13,000 to 25,000 elsewhere. But the owner's include the main stage, which can't be split. It was at 100% of its core, and the others at 62 to 82%.
+- The successor had 13,000 of its own, so it was asked for 39,000. It was at 100%, and served 27,000 to 32,000. In its first second it served little of the region at all.
+- Back at the owner, the shard served at most 29,000, so the backlog shrank by only about 3,000 a second. Events waited until 6 s after the node's return.
+
+A context counts as back about 2 s after the kill. From then on, events that join that queue are bystanders. So by their timing most slow ones are the festival's own, though they were not told apart one by one.
+
+| rule | slowest bystander at full load, s | at the scale 0.8, s |
+| --- | --- | --- |
+| as it is | 3.1; in whole runs 0.2, 0.4, 1.1, 2.4, 2.6, 5.2 | 0.55, 1.0 |
+| 1. A shard with over 1.5 times the mean's events sheds from 78%, to any cooler lane with under half as many | 4.4 | |
+| 2. The overrun of 4 s and the early handover alone | 3.5 | 0.67, 0.99 |
+| 3. Those, and an overrun at once for a lane that has just come to lead a second shard | 3.6; 2.6 if only that shard sheds | 1.8, 1.3 |
+
+**None measured better, so none was kept.** The first assumed that the owner has far more events than the others, which it has not. The second can't act in time: the longest waits are of events that were sent within 3 s of the kill.
+The third moved only 17 to 49 rooms, since the other lanes were at 70 to 95% too. The runs are few, and the same rules gave 0.2 s and 5.2 s. Two of the runs at full load also broke P39, with waits of 10.1 and 10.7 s: one with the second rule, and one with none.
+
+P40 holds in this run when the machine is fast enough for one lane to run both shards. Otherwise a third of that lane's work would have to be elsewhere within about a second. What might do that, and was not tried, is to choose the idlest replica
+as the successor, and to weigh rooms by what their calls cost, so that a main stage has its lane to itself before anything fails.
