@@ -20,5 +20,5 @@ No format has changed, and speed was not measured.
 A forwarding address that moves to another shard goes by the time for which that shard has been led. This was seen by reading, and is as it was.
 
 ## A second opinion
-Both tests pass, as do the other `follow_ups` scripts. By reading, the log ends with what the page holds whichever way one event puts and removes such a cell, an alias still never grows old, and a latest forwarding address
+Both tests pass, as do all other scripts, and both fail with the new date turned off. By reading, the log ends with what the page holds whichever way one event puts and removes such a cell, an alias still never grows old, and a latest forwarding address
 of an older layout is logged as it is. Nothing was changed.

@@ -19,5 +19,5 @@ The result of `loom.backup.read` has one more member, `least_versions`, which an
 If clients' own events upgrade the last contexts, the command makes one more pass than before.
 
 ## A second opinion
-By reading, the version is taken from the snapshot's own cells, and a failing upgrade or a node with an older build ends the command. The root is not among the `least_versions`, but it never changes owner, so its visit can't miss it.
+The command's tests pass, and the new one fails if the listing's versions are ignored. By reading, the version is taken from the snapshot's own cells, and a failing upgrade or a node with an older build ends the command. The root is not among the `least_versions`, but it never changes owner, so its visit can't miss it.
 The command goes round for as long as an outdated context keeps ahead of its visits, which is better than a false report. Nothing was changed.
