@@ -57,3 +57,30 @@ The 11 late moves in `steady.toml` may be a cost too, since an owner's brief pea
 **What remains.** Rooms that were shed at their usual load never cool, so some stay away. That happens if they only made way, or if an owner takes a stall for load, and one such move makes its borrower forget that its other rooms had cooled.
 `a_festival_folds_back_after_a_change_of_leaders_where_lanes_stall` is expected to fail, probably for that reason. To return such rooms sent them to and fro, as the first attempt above shows.
 An owner whose usual load is over the share at which it sheds keeps some rooms elsewhere, as it should.
+
+## A second opinion on taking back
+
+Only the model was run, and no real processes. The records of the real runs above were read. With each of the fix's three parts switched off in turn, the tests failed as is said above.
+
+**A new bug, mended.** An owner must have been cool for 5 s, and the fix judged that by the new limit for all contexts. So those that had not cooled went back whenever a warm owner's load dipped under 55% for a moment, smallest first.
+They wait for 5 s under the old limit again. `rooms_that_have_not_cooled_do_not_trickle_back_to_a_warm_owner` fails without that. The 11 late moves of `steady.toml` look the same: small rooms, a few at a time, all to the owner,
+which shed none again. That run has no log of samples, and neither it nor `festival-kill` was repeated with the mend.
+
+**Under a steady load, moves end, but later.** A new leader never learns the peak of what it had borrowed, so it fills the owner up to the very share at which that sheds. The owner sheds, waits, and is filled again by borrowers that have had no move since.
+In 18 cases on 6 or 8 shards, at means of 35% to 65% with 5% of noise in each room, every leader was changed. The last shedding came within 20 minutes, against 5 without the fix, and the second half hour had one return in all, against two.
+
+**A further cost: a load that wanders causes about twice the moves.** Where each room's load wanders by 30% over some 10 s, moves go on with the fix or without it. In 30 cases with 0%, 15% or 30% of that, the 25 minutes from the fifth after a change of leaders
+had 534 moves, against 239. The worst case had 137, against 72, and two that had had none had 30 and 43. Three remedies were tried:
+
+| remedy | moves |
+| --- | --- |
+| An unknown peak earns the higher limit only in a term's first minute | 529 |
+| That, and a context that leaves takes its share of the peak along | 429 |
+| An owner that sheds after taking back has the old limit until its next rise; and with the share of the peak | 417; 353 |
+
+None was kept. None ends those moves, and each takes the higher limit away in some case in which a festival may need it.
+
+**The wait of 10.7 s was not the fix's doing.** By that run's samples, the cluster's mean was 69% or more from before the kill until the backlog had gone, and from 68% up the old and the new limits are the same. The owner's lane was at 92% or more, but for the seconds in which its leader changed.
+Nothing returns to an owner that is over 80%, or has not been cool for 5 s under one leader. Eight rooms did go to the node that had just come back, at 32 s, when it showed 40% and was about to be saturated.
+So that was shedding, which does not wait for a new leader's figures to settle. The fix did not change it, and it belongs to [promises-8](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md#why-bystanders-wait-and-three-more-attempts).
+The fix does let an owner run at up to 78% after a festival or a failover, where a cool cluster's stopped at 55%, so a later kill can find less room there. That was not measured.
