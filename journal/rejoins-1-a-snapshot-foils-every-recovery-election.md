@@ -22,4 +22,14 @@ drop one of the conditions on which the safety of a recovery election rests.
 ## Cost
 If a blocked leader falls silent, a follower that takes a snapshot now waits as long for it as the others do. No message or format has changed.
 
-If more than a second's worth of chunks waits on the link, the leader's word comes too late as well, and that try still fails. The window keeps far less waiting on any link that Loom is meant for.
+## A second opinion
+The fix left a way open. If more than a second's worth of chunks waits on the link, the leader's word that it is blocked comes too late as well. The test had chunks of 16 KiB. With the usual 256 KiB, the least window
+is 1 MiB. An event then waited for 7 s on links of 1 MiB a second, and at 200 KiB a second the shard had no leader after 30 s, in each of three seeds.
+
+So a follower now also ignores those statuses while it takes a snapshot from a leader whose lease has not ended. It is deaf to them for at most one election timeout after it has last had word of that leader.
+The waits became 2.7 s, and 8 to 15 s. On such a link a try can still fail, and a later one succeeds. `snapshots::a_shard_serves_when_two_replicas_reboot_while_a_third_takes_a_snapshot_over_a_slow_link` fails without this.
+
+Forty more runs stopped the leader, the follower with the snapshot or another voter once more, 0.7 to 1.6 s after the reboots, some with two snapshots at once. All passed every check, before and after the change, and no event waited for 5 s.
+
+Safety was otherwise only read. No rule of voting or committing depends on a status that arrives. A leader never ignores one, since taking the lead resets the succession and it takes no snapshot, so it still fences every replica that
+says it is recovering. A sender's new generation is noted before the status is dropped. Requests for votes, appends and chunks raise the term as before.

@@ -209,7 +209,10 @@ impl Replica {
     pub(super) fn handle_status(&mut self, now: Moment, from: NodeId, term: Term, status: &Status) {
         // The leader's request may be on a slower way than the word of those who have granted it, as behind a snapshot.
         // It could not be granted once this had raised the term, so this counts as lost.
-        if term == self.term().next() && self.blocked_leader().is_some_and(|leader| leader != from) {
+        // During a snapshot, even the leader's word that it is blocked may be waiting behind chunks.
+        let snapshot_sender = self.leader().filter(|_| self.incoming.is_some() && self.has_living_leader(now));
+        let awaited = self.blocked_leader().or(snapshot_sender);
+        if term == self.term().next() && awaited.is_some_and(|leader| leader != from) {
             return;
         }
         if status.is_founded {

@@ -55,13 +55,16 @@ fn a_snapshot_that_is_interrupted_keeps_the_segments_that_have_arrived() {
     assert!(keeps_most_of_a_snapshot(true).unwrap(), "the snapshot has started over from nothing");
 }
 
-/// The leader's request for recovery votes waits behind the chunks, so the other voters' word of its new term comes first.
-#[test]
-fn a_shard_serves_when_two_replicas_reboot_while_a_third_takes_a_long_snapshot() -> Verdict {
+/// Returns how long an event then waited. It fails if there is no answer.
+fn reboot_two_during_a_snapshot(
+    leaves: usize,
+    message_bytes: usize,
+    bytes_per_second: u64,
+) -> Result<(Simulation<Grove>, std::time::Duration), Violation> {
     let mut shape = Shape::of(5);
     shape.tuning.replicas.checkpoint_log_bytes = 4 << 20;
     shape.tuning.replicas.checkpoint_age = ms(500);
-    shape.tuning.replicas.message_bytes = 16 << 10;
+    shape.tuning.replicas.message_bytes = message_bytes;
     let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
     grove.place(&branch, FIRST)?;
     let shard = grove.shard_of(GroveEvent::Run(branch.clone(), Vec::new()))?;
@@ -69,10 +72,10 @@ fn a_shard_serves_when_two_replicas_reboot_while_a_third_takes_a_long_snapshot()
     grove.cluster.kill(*behind);
     let grow =
         |leaf: usize| [Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(30_000 + leaf)])];
-    assert!(committed(&grove.call(GroveEvent::Run(branch.clone(), (0..100).flat_map(grow).collect()))?));
+    assert!(committed(&grove.call(GroveEvent::Run(branch.clone(), (0..leaves).flat_map(grow).collect()))?));
     grove.run_for(ms(3000))?;
 
-    grove.cluster.limit_rate(1 << 20);
+    grove.cluster.limit_rate(bytes_per_second);
     grove.cluster.record(|packet| packet.has_raft(|message| message.name() == "want-chunk"));
     grove.cluster.start(*behind);
     grove.run_for(ms(300))?;
@@ -85,6 +88,21 @@ fn a_shard_serves_when_two_replicas_reboot_while_a_third_takes_a_long_snapshot()
     let began = grove.cluster.time();
     assert!(committed(&grove.call(GroveEvent::Run(branch, vec![Step::Add(1)]))?));
     let waited = grove.cluster.time() - began;
+    Ok((grove, waited))
+}
+
+/// The leader's request for recovery votes waits behind the chunks, so the other voters' word of its new term comes first.
+#[test]
+fn a_shard_serves_when_two_replicas_reboot_while_a_third_takes_a_long_snapshot() -> Verdict {
+    let (mut grove, waited) = reboot_two_during_a_snapshot(100, 16 << 10, 1 << 20)?;
     assert!(waited < ms(10_000), "the event waited for {waited:?}");
+    grove.finish()
+}
+
+/// One chunk of the usual size takes longer than a blocked leader waits, so even its word that it is blocked comes too late.
+#[test]
+fn a_shard_serves_when_two_replicas_reboot_while_a_third_takes_a_snapshot_over_a_slow_link() -> Verdict {
+    let (mut grove, _) = reboot_two_during_a_snapshot(400, 256 << 10, 200 << 10)?;
+    grove.cluster.limit_rate(1 << 30);
     grove.finish()
 }
