@@ -145,6 +145,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [disk-7, raft-3: a checkpoint that does not fit stops every shard](disk-7-raft-3-checkpoint-does-not-fit.md)
 - [disk-8: Large entries filled the disk with log that was never purged](disk-8-large-entries-dead-log.md)
 - [disk-9: disks that are full of pages refuse reads and deletions for good](disk-9-full-disks-refuse-deletions.md)
+- [shrink-1: a disk that shrinks below what a checkpoint owes stops its shard](shrink-1-a-disk-that-shrinks-below-a-checkpoint.md)
 - [disk-10, raft-7: An unreadable sector was never repaired, and at a leader it stopped the repair of others](disk-10-raft-7-bad-sector.md)
 - [engine-1: after a failover, a shard with a large context or a wide open event kept no leader](engine-1-large-pages-after-a-failover.md)
 - [engine-2: a long turn cost a lane its shard, and the next leader repeated the turn](engine-2-long-turns.md)

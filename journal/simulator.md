@@ -71,7 +71,7 @@ one batch of at most 5 ms. That takes thousands of events a second, and these ru
 One of the seeds of that last hunt failed for another reason, which was [rejoins-1](rejoins-1-a-snapshot-foils-every-recovery-election.md). The other failures were put down to the model, which was changed:
 
 - A read that was repeated waited again, and no watchdog vouched for a lane that was reading. A real system caches the first, and a real watchdog sees the thread work.
-- Disks got their size only after the orchard had been planted, which left a log whose checkpoint could not fit. Whether a real shard gets on, if its budget shrinks like that for good, was not looked into.
+- Disks got their size only after the orchard had been planted, which left a log whose checkpoint could not fit. That is a bug of Loom: [shrink-1](shrink-1-a-disk-that-shrinks-below-a-checkpoint.md). The seeds miss it, since healing undoes every shrinking.
 - Parked tasks filled a room of 64 KiB, and calls were then rightly refused.
 - What a client sent during a long turn stayed at the lane that had just released its connection.
 
@@ -83,3 +83,12 @@ We meant to run 20,000 fresh seeds, and the machine did not allow it. These ran 
 | 9200000000..9200004480 | 651b6925 | 4,480 |
 
 With `--backups`, only 160 strained seeds have run, at 639ad6c2. Two of them showed the last two faults of the model, and pass now.
+
+### A second opinion
+
+The second of those four failures was no fault of the model, as a script now shows. The others were judged only by reading.
+
+- The last was the model's. A real connection goes to its new lane with its socket and its buffers.
+- The third is as documented: parked tasks never expire, and keep their room until an operator acts.
+- The first was mostly the model's, but that is now kinder than a real node. A real watchdog vouches only if the thread has used another tick of the processor, and not for one that only waits for its disk.
+  So a turn of many slow reads with little work between them can cost a real leader its term, and never does here. Those reads are cached afterwards, so it should not repeat for good. That was not tried.

@@ -420,3 +420,38 @@ fn a_large_event_that_comes_alone_may_use_the_room_of_its_whole_lane() {
         "disk-9: an event is refused though the disks could take it"
     );
 }
+
+/// Whether a read and a deletion are answered within a minute each, once another program has left each disk twice as much
+/// free as it holds. Whatever comes of that, the shard must go on when there is room again, and have lost nothing.
+fn serves_after_the_disks_shrink(owes_every_page: bool) -> Result<bool, Violation> {
+    const LEAVES: usize = 160;
+    let mut orchard = Orchard::plant(1 << 30, None, LEAVES)?;
+    orchard.grove.run_for(ms(70_000))?;
+    orchard.run(touch(0..if owes_every_page { LEAVES } else { 1 }))?;
+    let held = (0..NODES).map(|node| orchard.grove.cluster.disk_bytes(node)).max().expect("there are nodes");
+    (0..NODES).for_each(|node| orchard.grove.cluster.limit_disk(node, Some(3 * held)));
+    orchard.grove.run_for(ms(5000))?;
+
+    let mut serves = true;
+    for step in [Step::Call("0".into(), vec![Step::Tally]), Step::Delete("1".into())] {
+        let client = orchard.grove.add_client(Some(SPARE));
+        let handle = orchard.grove.submit(client, GroveEvent::Run(orchard.branch.clone(), vec![step]));
+        orchard.grove.run_for(ms(60_000))?;
+        serves &= orchard.grove.outcome(handle).is_some_and(committed);
+    }
+    orchard.lift_limits();
+    orchard.run(touch(2..3))?;
+    orchard.grove.finish()?;
+    Ok(serves)
+}
+
+#[test]
+fn disks_that_shrink_while_little_is_owed_serve_reads_and_deletions() {
+    assert!(serves_after_the_disks_shrink(false).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "shrink-1")]
+fn disks_that_shrink_below_what_a_checkpoint_owes_serve_reads_and_deletions() {
+    assert!(serves_after_the_disks_shrink(true).unwrap(), "shrink-1: the shard served nothing until it was given room");
+}
