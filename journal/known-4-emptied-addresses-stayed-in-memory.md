@@ -23,7 +23,7 @@ RERUN
 Seven of the simulator's workloads ran for up to 800 s, and for four of them each block of memory was attributed to its type. That found only bounded histories, and buffers that follow the size of the state.
 It could not find this leak, because the simulator's usual bound on resident pages is 16 KiB.
 
-The test at first held the files to 10% too. They rose from 1.52 to 1.69 MB between those two points, and a longer run showed that they level off later, at 1.82 to 1.90 MB from visit 6,400 to 12,000.
+A draft of the test held the files to 10% too, and failed: they rose from 1.52 to 1.69 MB between those two points. A longer run showed that they level off later, at 1.82 to 1.90 MB from visit 6,400 to 12,000.
 That takes too long for a test, so the files are not in it.
 
 ## Cost
@@ -31,3 +31,7 @@ One more entry in a queue for each such address. No format has changed.
 
 ## What remains
 An address that is only looked at, and never written, has no stored page either. Its empty page is counted among the resident ones, and stays until those reach their bound. That is by reading.
+
+## A second opinion
+By reading, the page goes through the usual guard, which evicts none that is locked or not yet stored. An entry that is queued again waits for a later checkpoint, so none spins, and the queue gains at most one for each page swept.
+A page that is locked at its turn stays, as before.
