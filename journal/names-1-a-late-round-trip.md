@@ -14,7 +14,7 @@ That takes a deletion, or a later change, which overtakes an earlier change from
 
 - An owner further up deleted or moved the context, and was another sender than its own owner.
 - A parcel was attached elsewhere than `detach` was told. The new owner took the count off a path that was not its own, and the context came there later.
-- A bucket that had not been created yet passed changes to the root and back, and later ones went straight in. This one was only seen by reading.
+- A bucket that had not been created yet passed changes to the root and back, and later ones went straight in.
 
 ## Fix
 All changes that take from one path's count now come from one sender, and so in order (`runtime/src/finding.rs`).
@@ -35,12 +35,13 @@ Both now also check what `loom.find` says, and that the name is freed. Both fail
 
 With the fix, all scripts and seeds passed, as did the tests of the runtime's API and of the command, and `upheaval`'s `identity` and `finding` on real nodes. No data directory of an earlier build was opened.
 
-The missing bucket has no test of its own. It can't be moved before it exists, so its detour stays within the root's shard, where a script can hold nothing back.
+The missing bucket's detour stays within the root's shard, where a script can hold nothing back. So `no_change_is_overtaken_while_the_root_has_yet_to_create_its_bucket`, in the runtime's `late_changes` tests, postpones it.
+It fails without that part of the fix, with a wrong path.
 
 ## Cost
 - A change of owner sends two follow-ups for each findable context, and not one. They count against the event's limits, and the second against the new owner's pending follow-ups. Speed was not measured.
   Contexts that are not findable, such as Emberfall's, pay nothing.
-- Deleting or moving a subtree makes one more call to each owner of findable contexts within it, which is one more round trip if that is on another shard.
+- Deleting or moving a subtree makes one more call to each context in it that has findable ones beneath it, which is one more round trip wherever the way down changes shard.
 - A name stays taken for as long as one of its last holder's changes is held up. A subtree's restore waits for such follow-ups at its addresses, as it does for any others.
 - That call, `^loom.leave`, is new in version 11 of the peer protocol. Entries and pending changes have the form that they had, so older directories and backups are read as before. A change that an earlier build
   has left pending keeps its old sender, and can still be overtaken until it has arrived.
@@ -51,3 +52,22 @@ The missing bucket has no test of its own. It can't be moved before it exists, s
 | --- | --- |
 | Let a follow-up by name take any context of that name that it meets | It would be applied to a successor after its receiver's deletion, which breaks another promise. Nor does it help if the new holder is elsewhere. |
 | Name the context's identity in each change, and ignore those of other holders | A restored context has the identity of the deleted one, and older changes have none. If one half of a round trip were ignored and the other not, the entry would be wrong for good. |
+
+## A second opinion
+The fix stays, with one mend. The deleter called each owner in the subtree itself, and each call to another shard goes through all that the deletion has done there. With 8,000 owners on one other shard, in memory,
+a deletion took 4.6 s, and with 2,000 it took 0.3 s. The call is now passed down the tree, and the 8,000 take 0.8 s. `deleting_a_subtree_on_another_shard_takes_no_more_calls_for_more_owners_of_names` fails without that.
+
+These were run as well, and found nothing.
+
+- A new test moves, deletes and takes again a name that is three owners deep, in three layouts, while random senders are late. It guards the new senders, and passes before the fix too.
+- Such a world was backed up and restored as a whole in 128 cases, with changes pending at addresses whose contexts had left or were deleted. That test was not kept.
+- Before the mend, 150 of the realm's seeds and 300 of the harbor's and the guild's passed with `--backups`. Their random events move and delete no owner of a findable context.
+
+These costs remain.
+
+- One event moved 99,000 findable contexts with short paths before the fix. It now moves 90,000, and 99,000 are rejected with `EVENT_BYTES`.
+- If the subtree's root is on another shard, and its owners on others again, each of their calls names all of the deletion's intents. With 2,000 owners on as many shards, a deletion took 1.2 s and not 0.5 s. With 8,000 it took 10 s.
+- By reading, an owner of findable contexts that has `PENDING_FOLLOW_UPS` on their way can't be deleted or moved until some have arrived. Before, that was so for the deleter.
+- By reading, if an unfinished restore's subtree is deleted and its shard then changes leader, the names in it may stay taken until the restore is resumed.
+
+A data directory of an earlier build was not opened. By reading, its pending changes are applied once each, also those that are on their detour by the root.

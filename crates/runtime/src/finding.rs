@@ -285,20 +285,16 @@ pub(crate) fn relist(scope: &Scope, suffixes: &[String], from: Option<&Path>, to
 }
 
 /// The same, when the child at `from` is detached or deleted. Each change is sent by the direct owner of its context.
+///
+/// The call is passed down the tree, so that a subtree on another shard takes one call, however many owners it has.
 pub(crate) fn relist_leaving(scope: &Scope, suffixes: &[String], from: &Path, to: Option<&Path>) {
-    let mut by_owner = BTreeMap::<&str, Vec<String>>::new();
-    for suffix in suffixes {
-        match suffix.rfind('/').map(|slash| suffix.split_at(slash)) {
-            Some((owner, child)) => by_owner.entry(owner).or_default().push(child.into()),
-            None => relist(scope, &[String::new()], Some(from), to),
-        }
-    }
-    for (owner, suffixes) in by_owner {
-        let Some(path) = extended(from, owner) else { continue };
-        let leaving = Leaving { suffixes, to: to.and_then(|to| extended(to, owner)) };
-        match Link::new(scope, scope.reach(&path)) {
-            Link::Here(owner) => owner.call_here(CallKind::OneWay, || leaving.send(&owner)),
-            Link::Elsewhere(owner) => owner.call_one_way(LEAVE, encode(&leaving)),
+    let (own, beneath): (Vec<_>, Vec<_>) = suffixes.iter().cloned().partition(String::is_empty);
+    relist(scope, &own, Some(from), to);
+    if !beneath.is_empty() {
+        let leaving = Leaving { suffixes: beneath, to: to.cloned() };
+        match Link::new(scope, scope.reach(from)) {
+            Link::Here(child) => child.call_here(CallKind::OneWay, || leaving.send(&child)),
+            Link::Elsewhere(child) => child.call_one_way(LEAVE, encode(&leaving)),
         }
     }
 }
@@ -315,7 +311,15 @@ fn extended(path: &Path, suffix: &str) -> Option<Path> {
 
 impl Leaving {
     fn send(&self, owner: &Scope) {
-        relist(owner, &self.suffixes, Some(&owner.path()), self.to.as_ref());
+        let mut by_child = BTreeMap::<&str, Vec<String>>::new();
+        for suffix in &self.suffixes {
+            let end = suffix.match_indices('/').nth(1).map_or(suffix.len(), |(slash, _)| slash);
+            by_child.entry(&suffix[..end]).or_default().push(suffix[end..].into());
+        }
+        for (child, suffixes) in by_child {
+            let Some(from) = extended(&owner.path(), child) else { continue };
+            relist_leaving(owner, &suffixes, &from, self.to.as_ref().and_then(|to| extended(to, child)).as_ref());
+        }
     }
 }
 

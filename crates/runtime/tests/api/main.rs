@@ -9,6 +9,7 @@ mod forwarding;
 mod handlers;
 mod identity;
 mod large_intents;
+mod late_changes;
 mod later;
 mod limits;
 mod lossy;
