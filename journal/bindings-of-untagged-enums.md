@@ -11,7 +11,11 @@ And a variant of a plain enum that a later build had added was read as `Unrecogn
 
 **Cost.** An exception is thrown and caught for each variant that begins alike and does not fit. Bindings must be generated again.
 
-**What remains.** The reader goes by C#'s types, which are wider than Rust's. So 300 is taken for a `u8` variant that comes before a `u32` one, and a list of any strings for a list of a plain enum, whose items are then `Unrecognized`. That has no test.
+**Narrow types.** The reader went by C#'s types, which are wider than Rust's. So 300 was taken for a `u8` variant that comes before a `u32` one, and a list of any strings for a list of a plain enum, whose items were then `Unrecognized`.
+Now the test of an untagged variant also looks at the ranges of small integers and the names of plain enums, through lists, tuples, maps, members and options. `Narrow` in `awkward.rs` fails without that.
+The cost is that a variant which holds a name that a later build has added to a plain enum is now `Unrecognized` as a whole, or a later variant that takes any string.
+
+**What remains.** That test goes four levels deep. It looks neither at the keys of maps, nor into an enum with data.
 
 ## A second opinion
 The change to the generator was read, and no fault was found. The test of the bindings and those of the `loom` command pass. The fix was not taken out again.

@@ -82,6 +82,8 @@ We meant to run 20,000 fresh seeds, and the machine did not allow it. These ran 
 | 9100000000..9100001200 | 61d9b890 | 1,200 |
 | 9200000000..9200004480 | 651b6925 | 4,480 |
 
+FRESH
+
 With `--backups`, only 160 strained seeds have run, at 639ad6c2. Two of them showed the last two faults of the model, and pass now.
 
 ### A second opinion

@@ -18,6 +18,8 @@ static class RoundTrip
         Check(!full.External.Exists(it => it is External.Unrecognized) && !full.Adjacent.Exists(it => it is Adjacent.Unrecognized));
         Check(External.FromJson(Json.Parse("{\"added_later\":1}")) is External.Unrecognized);
         Check(full.Alike.ConvertAll(it => it.GetType()).FindAll(it => it != typeof(Alike.Unrecognized)).Count == 6);
+        Check(new System.Collections.Generic.HashSet<Type>(full.Narrow.ConvertAll(it => it.GetType())).Count == 6);
+        Check(!full.Narrow.Exists(it => it is Narrow.Unrecognized));
         // Null would be taken for `None`, and a string for a variant.
         Check(Class_Json.ToJson(Class.Unrecognized).Kind == JsonKind.Object);
         foreach (var text in new[] { "", "[1,]", "{\"a\"}", "\"a", "-", "1 2", "\"\\u12\"", new string('[', 100000) })

@@ -23,6 +23,7 @@ struct Everything {
     adjacent: Vec<Adjacent>,
     untagged: Vec<Untagged>,
     alike: Vec<Alike>,
+    narrow: Vec<Narrow>,
     flat: Flat,
     tree: Tree,
 }
@@ -109,6 +110,18 @@ enum Alike {
     ByName { id: String },
 }
 
+/// In C#, each odd variant has a type that would also read the next one.
+#[loom::data]
+#[serde(untagged)]
+enum Narrow {
+    Byte(u8),
+    Word(u32),
+    Classes(Vec<Class>),
+    Words(Vec<String>),
+    Near { at: Option<i16> },
+    Far { at: i64 },
+}
+
 #[loom::data]
 struct Flat {
     id: u32,
@@ -180,6 +193,14 @@ fn main() -> anyhow::Result<()> {
             Alike::Words(vec!["one".into()]),
             Alike::ByNumber { id: 1 },
             Alike::ByName { id: "one".into() },
+        ],
+        narrow: vec![
+            Narrow::Byte(255),
+            Narrow::Word(256),
+            Narrow::Classes(vec![Class::None]),
+            Narrow::Words(vec!["one".into()]),
+            Narrow::Near { at: None },
+            Narrow::Far { at: -40_000 },
         ],
         flat: Flat { id: 1, state: Internal::Working(task) },
         tree: Tree { branches: vec![Tree { branches: Vec::new() }] },

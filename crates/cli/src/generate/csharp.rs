@@ -377,7 +377,11 @@ impl<'a> Writer<'a> {
                 json = format!("json[{}]", quoted(&only.name));
                 body.write = object(&[(only, body.write)]);
             }
-            let read = format!("if ({}) return {};", self.test(choice), construction(&class, &body, &json));
+            let test = match self.narrower_test(choice, "json", 0).filter(|_| !is_tagged) {
+                Some(narrower) => format!("({}) && {narrower}", self.test(choice)),
+                None => self.test(choice),
+            };
+            let read = format!("if ({test}) return {};", construction(&class, &body, &json));
             // Variants without tags may differ only deep inside. Like serde, this takes the first that can be read.
             reads.push(if is_tagged { read } else { format!("try\n{}\n{NEXT_VARIANT}", block(&read)) });
             members.push(variant(&class, body));
@@ -452,6 +456,54 @@ impl<'a> Writer<'a> {
         }
     }
 
+    /// An expression that is false if `json` fits the C# type of `content`, but not its Rust type: C# reads a small integer as an
+    /// `int`, and any string as a plain enum. It throws if `json` has another shape. None if there is nothing to tell.
+    fn narrower_test(&self, content: &Type, json: &str, depth: usize) -> Option<String> {
+        if depth > DEEPEST_TEST {
+            return None;
+        }
+        let within = |content, json: &str| self.narrower_test(content, json, depth + 1);
+        let all = |tests: Vec<String>| (!tests.is_empty()).then(|| tests.join(" && "));
+        let item = format!("item{depth}");
+        match &self.application.resolve(content) {
+            Type::Integer(format) => {
+                let (least, most) = small_range(format)?;
+                Some(format!("{json}.AsInt64() >= {least} && {json}.AsInt64() <= {most}"))
+            }
+            Type::Constant(constant) => Some(format!("{json}.Equals({})", literal(constant))),
+            Type::List(content) => {
+                Some(format!("!{json}.AsList({item} => {}).Contains(false)", within(content, &item)?))
+            }
+            Type::Map(content) => {
+                Some(format!("!{json}.AsDictionary({item} => {}).ContainsValue(false)", within(content, &item)?))
+            }
+            Type::Tuple(parts) => {
+                all(parts.iter().enumerate().filter_map(|(at, part)| within(part, &format!("{json}[{at}]"))).collect())
+            }
+            Type::Object(fields) => {
+                let tests = fields.iter().filter_map(|Field { name, content, .. }| {
+                    let test = within(content, &format!("{json}[{}]", quoted(name)))?;
+                    Some(format!("({json}.Find({}) == null || {test})", quoted(name)))
+                });
+                all(tests.collect())
+            }
+            Type::Union(choices) => match &choices[..] {
+                [content, Type::Null] | [Type::Null, content] => {
+                    Some(format!("({json}.IsNull || {})", within(content, json)?))
+                }
+                [_, ..] if choices.iter().all(|choice| matches!(choice, Type::Constant(_) | Type::Null)) => {
+                    let tests = choices.iter().map(|choice| match choice {
+                        Type::Constant(constant) => format!("{json}.Equals({})", literal(constant)),
+                        _ => format!("{json}.IsNull"),
+                    });
+                    Some(format!("({})", Vec::from_iter(tests).join(" || ")))
+                }
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+
     /// A member with a type's name would otherwise hide that type.
     fn qualified(&self, name: &str) -> String {
         format!("global::{}.{name}", self.namespace)
@@ -460,6 +512,19 @@ impl<'a> Writer<'a> {
 
 const UNRECOGNIZED: &str = "What a later build of the application has added.";
 const NEXT_VARIANT: &str = "catch (global::System.SystemException) { }";
+/// Types may be recursive, so the test of a variant must stop somewhere.
+const DEEPEST_TEST: usize = 4;
+
+/// The range of an integer that has fewer than 32 bits.
+fn small_range(format: &str) -> Option<(i32, i32)> {
+    match format {
+        "int8" => Some((i8::MIN.into(), i8::MAX.into())),
+        "uint8" => Some((0, u8::MAX.into())),
+        "int16" => Some((i16::MIN.into(), i16::MAX.into())),
+        "uint16" => Some((0, u16::MAX.into())),
+        _ => None,
+    }
+}
 
 fn needs_declaration(content: &Type) -> bool {
     match content {
