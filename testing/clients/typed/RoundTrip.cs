@@ -20,6 +20,10 @@ static class RoundTrip
         Check(full.Alike.ConvertAll(it => it.GetType()).FindAll(it => it != typeof(Alike.Unrecognized)).Count == 6);
         Check(new System.Collections.Generic.HashSet<Type>(full.Narrow.ConvertAll(it => it.GetType())).Count == 6);
         Check(!full.Narrow.Exists(it => it is Narrow.Unrecognized));
+        Check(Guest.FromJson(Json.Parse("{\"name\":\"ada\",\"class\":\"Wizard\"}")).ToJson().Find("class") != null);
+        Check(!(Guest.FromJson(Json.Parse("[\"Knight\",\"Wizard\"]")) is Guest.Unrecognized));
+        // This is expected to fail: the value is of the second variant, and is taken for the first.
+        if (!(full.Keyed[0] is Keyed.Case1)) throw new InvalidOperationException("untagged-1 is fixed: demand `Keyed.Case2` here");
         // Null would be taken for `None`, and a string for a variant.
         Check(Class_Json.ToJson(Class.Unrecognized).Kind == JsonKind.Object);
         foreach (var text in new[] { "", "[1,]", "{\"a\"}", "\"a", "-", "1 2", "\"\\u12\"", new string('[', 100000) })

@@ -24,6 +24,8 @@ struct Everything {
     untagged: Vec<Untagged>,
     alike: Vec<Alike>,
     narrow: Vec<Narrow>,
+    guests: Vec<Guest>,
+    keyed: Vec<Keyed>,
     flat: Flat,
     tree: Tree,
 }
@@ -122,6 +124,22 @@ enum Narrow {
     Far { at: i64 },
 }
 
+/// A later build may add to `Class`.
+#[loom::data]
+#[serde(untagged)]
+enum Guest {
+    Player { name: String, class: Class },
+    Visitor { name: String },
+    Party(Vec<Class>),
+}
+
+#[loom::data]
+#[serde(untagged)]
+enum Keyed {
+    ByNumber(BTreeMap<u32, i32>),
+    ByName(BTreeMap<String, i64>),
+}
+
 #[loom::data]
 struct Flat {
     id: u32,
@@ -202,6 +220,8 @@ fn main() -> anyhow::Result<()> {
             Narrow::Near { at: None },
             Narrow::Far { at: -40_000 },
         ],
+        guests: vec![Guest::Visitor { name: "bo".into() }, Guest::Party(vec![Class::Knight])],
+        keyed: vec![Keyed::ByName([("one".into(), 1)].into())],
         flat: Flat { id: 1, state: Internal::Working(task) },
         tree: Tree { branches: vec![Tree { branches: Vec::new() }] },
     };

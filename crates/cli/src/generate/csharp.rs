@@ -356,6 +356,7 @@ impl<'a> Writer<'a> {
     fn declare_union(&mut self, name: &str, about: &str, choices: &[Type]) {
         let mut scope = Scope::new(&format!("{RESERVED} {name} Unrecognized"));
         let (mut members, mut reads) = (Vec::new(), Vec::new());
+        let (mut narrow_reads, mut is_narrow) = (vec!["var isPassedOver = false;".to_owned()], false);
         let variant = |class: &str, body: Body| {
             let members = [body.fields, vec![format!("public override Json ToJson() => {};", body.write)]].concat();
             format!("public sealed class {class} : {name}\n{}", block(&members.join("\n")))
@@ -377,14 +378,26 @@ impl<'a> Writer<'a> {
                 json = format!("json[{}]", quoted(&only.name));
                 body.write = object(&[(only, body.write)]);
             }
-            let test = match self.narrower_test(choice, "json", 0).filter(|_| !is_tagged) {
-                Some(narrower) => format!("({}) && {narrower}", self.test(choice)),
-                None => self.test(choice),
-            };
-            let read = format!("if ({test}) return {};", construction(&class, &body, &json));
+            let (test, made) = (self.test(choice), construction(&class, &body, &json));
+            let read = format!("if ({test}) return {made};");
             // Variants without tags may differ only deep inside. Like serde, this takes the first that can be read.
-            reads.push(if is_tagged { read } else { format!("try\n{}\n{NEXT_VARIANT}", block(&read)) });
+            let attempt = |read: &str| format!("try\n{}\n{NEXT_VARIANT}", block(read));
+            reads.push(if is_tagged { read } else { attempt(&read) });
+            if !is_tagged {
+                let mut steps = format!("var read = {made};\n{TAKE_IF_WHOLE}");
+                // A test that starts at a greater depth looks less deep.
+                let mut tests = (0..=DEEPEST_TEST).map_while(|depth| self.narrower_test(choice, "json", depth));
+                if let Some(narrower) = tests.find(|test| test.len() <= LONGEST_TEST) {
+                    steps = format!("if ({narrower})\n{}\nelse isPassedOver = true;", block(&steps));
+                    is_narrow = true;
+                }
+                narrow_reads.push(attempt(&format!("if ({test})\n{}", block(&steps))));
+            }
             members.push(variant(&class, body));
+        }
+        // What fits no Rust type of this build may be a later build's, so C#'s wider types get their turn afterwards.
+        if is_narrow {
+            reads = [narrow_reads, reads].concat();
         }
         reads.push("return new Unrecognized { Value = json };".into());
         members.push(comment(UNRECOGNIZED) + &variant("Unrecognized", value_body("Unrecognized", &Codec::json())));
@@ -512,8 +525,12 @@ impl<'a> Writer<'a> {
 
 const UNRECOGNIZED: &str = "What a later build of the application has added.";
 const NEXT_VARIANT: &str = "catch (global::System.SystemException) { }";
+/// A variant that was too narrow gives way only to one that keeps all of the value.
+const TAKE_IF_WHOLE: &str = "if (!isPassedOver || read.ToJson().Equals(json)) return read;";
 /// Types may be recursive, so the test of a variant must stop somewhere.
 const DEEPEST_TEST: usize = 4;
+/// In bytes. A test grows with the product of the numbers of members at each level.
+const LONGEST_TEST: usize = 64 << 10;
 
 /// The range of an integer that has fewer than 32 bits.
 fn small_range(format: &str) -> Option<(i32, i32)> {
