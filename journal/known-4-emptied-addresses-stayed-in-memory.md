@@ -17,14 +17,14 @@ The sweep notes a page that it leaves empty as *vacated*, as a deletion does. Su
 `memory_levels_off_while_players_come_and_go`, in the simulator's `levels.rs`, has a new player and client every 100 ms, who plays, changes shards and is deleted. It weighs the lanes with an allocator that counts.
 From 1,600 such visits to 3,200 their memory went from 2.30 to 3.42 MB without the fix, and from 1.95 to 1.89 MB with it. The test allows 10%, so it would miss a leak of under 120 bytes a visit.
 
-RERUN
+The run on real nodes was repeated with the fix, at d4520ec1, for 30 minutes. From the 7th minute on the nodes took between 548 and 585 MB.
 
 ## What was tried first
 Seven of the simulator's workloads ran for up to 800 s, and for four of them each block of memory was attributed to its type. That found only bounded histories, and buffers that follow the size of the state.
 It could not find this leak, because the simulator's usual bound on resident pages is 16 KiB.
 
 A draft of the test held the files to 10% too, and failed: they rose from 1.52 to 1.69 MB between those two points. A longer run showed that they level off later, at 1.82 to 1.90 MB from visit 6,400 to 12,000.
-That takes too long for a test, so the files are not in it.
+So the draft measured them while they were still warming up. `files_level_off_while_players_come_and_go` holds them to the same 10% from visit 6,400 to 12,800, as a second reader proposed. It does not depend on the fix.
 
 ## Cost
 One more entry in a queue for each such address. No format has changed.

@@ -82,7 +82,11 @@ We meant to run 20,000 fresh seeds, and the machine did not allow it. These ran 
 | 9100000000..9100001200 | 61d9b890 | 1,200 |
 | 9200000000..9200004480 | 651b6925 | 4,480 |
 
-FRESH
+Another 20,000 then ran at d676f8e2: 2,000 each from 30000000, 1000300000, 2000300000, 3000300000, 4500300000, 6000300000, 6500300000, 6700300000, 7000300000 and 9300000000. Three failed, all strained ones.
+
+- 9300001547 failed `waits`, which is [stall-1](stall-1-a-leader-that-cannot-read-its-log.md).
+- 9300000254 and 9300000622 failed `live`. A viewer kept getting `overloaded` from a lane that had no room for its view. In the first, a node had 16 KiB for all its views. That refusal is [as documented](../docs/budgets.md),
+  and the simulator's viewer never tries another node. The check has not been changed.
 
 With `--backups`, only 160 strained seeds have run, at 639ad6c2. Two of them showed the last two faults of the model, and pass now.
 

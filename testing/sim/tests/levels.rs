@@ -1,4 +1,4 @@
-//! Under a steady load, the nodes' memory levels off (known-4).
+//! Under a steady load, the nodes' memory and files level off (known-4).
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
@@ -54,8 +54,9 @@ fn visit(number: u32) -> [Event; 6] {
     ]
 }
 
-/// The bytes of all lanes' memory after so many visits. Each visit has a client of its own, and a third of those send no `ack`.
-fn memory_after(visits: u32) -> Result<isize, Violation> {
+/// A world after so many visits, and what its files took after each. Each visit has a client of its own, and a third of those
+/// send no `ack`.
+fn play(visits: u32) -> Result<(Simulation<Emberfall>, Vec<u64>), Violation> {
     let mut shape = Shape::of(NODES);
     (shape.tuning.retry_window, shape.tuning.replicas.checkpoint_age) = (RETRY_WINDOW, RETRY_WINDOW / 4);
     // Memory must level off by itself, and not at its bound.
@@ -66,6 +67,7 @@ fn memory_after(visits: u32) -> Result<isize, Violation> {
     for region in 0..2 {
         world.place(&format!("/region:{region}").parse().unwrap(), region)?;
     }
+    let mut files = Vec::new();
     for number in 0..visits {
         let (client, began) = (world.add_client(None), world.cluster.time());
         let calls = visit(number).map(|event| world.submit(client, event));
@@ -74,7 +76,14 @@ fn memory_after(visits: u32) -> Result<isize, Violation> {
         })?;
         assert!(calls.iter().all(|&call| matches!(world.outcome(call), Some(Outcome::Ok(..)))));
         world.wander(client);
+        files.push((0..NODES).map(|node| world.cluster.disk_bytes(node)).sum());
     }
+    Ok((world, files))
+}
+
+/// The bytes of all lanes' memory.
+fn memory_after(visits: u32) -> Result<isize, Violation> {
+    let (mut world, _) = play(visits)?;
     let lanes: Vec<_> = (0..NODES).map(|node| world.cluster.kill_and_keep_lanes(node)).collect();
     let with_lanes = HELD.get();
     drop(lanes);
@@ -87,5 +96,14 @@ fn memory_levels_off_while_players_come_and_go() -> Result<(), Violation> {
     let earlier = std::thread::spawn(|| memory_after(1600));
     let (later, earlier) = (memory_after(3200)?, earlier.join().unwrap()?);
     assert!(later < earlier * 11 / 10, "memory grew from {earlier} to {later} bytes");
+    Ok(())
+}
+
+/// They keep rising for about ten minutes, which are 6,000 visits.
+#[test]
+fn files_level_off_while_players_come_and_go() -> Result<(), Violation> {
+    let (_, files) = play(12_800)?;
+    let [earlier, later] = [6400, 12_800].map(|visits| *files[visits - 200..visits].iter().max().unwrap());
+    assert!(later < earlier * 11 / 10, "the files grew from {earlier} to {later} bytes");
     Ok(())
 }
