@@ -38,8 +38,6 @@ pub struct Simulation<W: Workload> {
     pub cluster: Cluster,
     pub(crate) workload: W,
     pub(crate) clients: Vec<Client>,
-    /// The clients below this have been polled since their last call ended. A long run has thousands.
-    first_busy: usize,
     pub(crate) operator: Operator,
     backup_taker: Option<BackupTaker>,
     /// What was asked for, in step with `exchanges`.
@@ -78,7 +76,6 @@ impl<W: Workload> Simulation<W> {
             cluster,
             workload: W::new(random.fork()),
             clients: Vec::new(),
-            first_busy: 0,
             operator: Operator::default(),
             backup_taker: None,
             events: Vec::new(),
@@ -140,7 +137,6 @@ impl<W: Workload> Simulation<W> {
     /// Has a client send an event, behind its earlier ones.
     pub fn submit(&mut self, client: usize, event: W::Event) -> EventHandle {
         self.clients[client].submit(W::request(&event), &mut self.exchanges);
-        self.first_busy = self.first_busy.min(client);
         self.events.push(event);
         EventHandle(self.events.len() - 1)
     }
@@ -439,10 +435,9 @@ impl<W: Workload> Simulation<W> {
 
     /// Runs to `limit`, or until a script's filter first holds a packet.
     fn advance(&mut self, limit: Moment) -> Result<(), Violation> {
-        for client in &mut self.clients[self.first_busy..] {
+        for client in &mut self.clients {
             client.poll(&mut self.cluster, &mut self.exchanges)?;
         }
-        self.first_busy += self.clients[self.first_busy..].iter().take_while(|it| it.open_calls() == 0).count();
         self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.has_faults));
         for mirrorer in &mut self.mirrorers {
             mirrorer.poll(&mut self.cluster, self.has_faults);
