@@ -123,7 +123,7 @@ impl Machine {
                 wake_at: Moment::NEVER,
                 spins: 0,
                 is_in_long_turn: false,
-                stages: StageCheck::new(&settings.tuning),
+                stages: StageCheck::new(settings.tuning.slow_call),
             }
         });
         let (lanes, can_dial) = (lanes.collect(), HashSet::default());

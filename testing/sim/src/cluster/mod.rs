@@ -322,6 +322,8 @@ impl Cluster {
                 Effect::TryTask(shard, task) => self.try_task(node, lane, shard, *task),
                 Effect::LearnAddress(peer) => self.learn_address(node, peer),
                 Effect::Greet(address) => self.greet(node, address),
+                // That check takes a turn for a moment, so it can't judge a strained run whose every turn takes time.
+                Effect::WrongStages(_) if self.excuses_stalls && self.tuning.stopwatch.is_some() => {}
                 Effect::WrongStages(how) => self.notices.push_back(Notice::Broken("stages", how)),
                 Effect::Halt(reason) if self.deployment == Deployment::Checked && reason.contains("--force-schema") => {
                     self.machines[node].refusal = Some(reason);

@@ -1,6 +1,8 @@
 //! Checks that a reply's stages add up to the time for which its lane had the call.
 
-use loom_lane::{ConnectionId, Tuning};
+use std::time::Duration;
+
+use loom_lane::ConnectionId;
 use loom_protocol::timing::Stages;
 use loom_protocol::{Call, Caller, Outcome, Reply};
 use loom_units::{HashMap, Moment};
@@ -8,18 +10,12 @@ use loom_units::{HashMap, Moment};
 /// When one lane was given each call, by the simulator's own account. A client may send a call many times.
 pub(crate) struct StageCheck {
     slow_micros: u64,
-    /// The check takes a turn for a moment, so it can't judge a lane whose turns take time.
-    is_off: bool,
     arrivals: HashMap<(ConnectionId, Box<str>, u64), Vec<Moment>>,
 }
 
 impl StageCheck {
-    pub(super) fn new(tuning: &Tuning) -> Self {
-        Self {
-            slow_micros: tuning.slow_call.as_micros() as u64,
-            is_off: tuning.stopwatch.is_some(),
-            arrivals: HashMap::default(),
-        }
+    pub(super) fn new(slow_call: Duration) -> Self {
+        Self { slow_micros: slow_call.as_micros() as u64, arrivals: HashMap::default() }
     }
 
     /// The reads of a backup are an operator's business, and are not explained.
@@ -41,10 +37,6 @@ impl StageCheck {
                 matches!(reply.outcome, Outcome::Error(_)) || arrivals.len() != 1 || latencies[0] < self.slow_micros
             }
         };
-        if adds_up || self.is_off {
-            Ok(())
-        } else {
-            Err(format!("the call was open for one of {latencies:?} µs, but got {reply:?}"))
-        }
+        if adds_up { Ok(()) } else { Err(format!("the call was open for one of {latencies:?} µs, but got {reply:?}")) }
     }
 }
