@@ -173,7 +173,7 @@ impl Replica {
         match entries.and_then(|entries| entries.iter().try_for_each(|entry| self.apply(now, entry))) {
             Ok(()) if may_apply(self) => now,
             Ok(()) => Moment::NEVER,
-            Err(error) => self.note_failed_read(now, &error),
+            Err(error) => self.note_failed_log_read(now, &error),
         }
     }
 

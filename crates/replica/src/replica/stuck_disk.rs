@@ -2,12 +2,15 @@
 //!
 //! Such a leader goes on sending heartbeats, so nobody would depose it. It hands over, and never just resigns: if all disks
 //! are that slow, the next leader would only have to begin the same work again.
+//!
+//! A leader that can't read its own log is different. It must resign, since a handover ends only when all is sent and applied.
 
 use std::time::Duration;
 
-use loom_units::Moment;
+use loom_units::{LogIndex, Moment};
 
 use super::Replica;
+use crate::DiskError;
 
 /// A disk is stuck once one read or write has taken this many election timeouts.
 const STUCK_TIMEOUTS: u32 = 6;
@@ -21,6 +24,14 @@ pub(super) struct DiskWait {
     /// How often this replica has given the lead away for that since its last checkpoint. Each time doubles its patience, so
     /// that some leader ends a checkpoint even if every disk has such waits.
     pub(super) handovers: u32,
+}
+
+/// The first and the last time that a leader failed to read its log while it had applied up to one index, and had more to apply.
+#[derive(Clone, Copy)]
+pub(super) struct FailedLogReads {
+    applied: LogIndex,
+    first: Moment,
+    last: Moment,
 }
 
 impl Replica {
@@ -40,6 +51,22 @@ impl Replica {
     pub(super) fn is_log_stuck(&self, now: Moment) -> bool {
         self.committed() > self.writer.flushed
             && self.writer.busy_since().is_some_and(|since| self.is_stuck(now - since))
+    }
+
+    /// An entry could not be read, to apply it or to send it. Returns when to try again.
+    pub(super) fn note_failed_log_read(&mut self, now: Moment, error: &DiskError) -> Moment {
+        let (applied, last_index) = (self.applied(), self.log().last().index);
+        if let Some(lead) = self.lead.as_mut().filter(|_| applied < last_index) {
+            let first = lead.failed_log_reads.filter(|it| it.applied == applied).map_or(now, |it| it.first);
+            lead.failed_log_reads = Some(FailedLogReads { applied, first, last: now });
+        }
+        self.note_failed_read(now, error)
+    }
+
+    /// Whether a leader has applied nothing, and has failed to read its log, for as long as a disk may hang.
+    pub(super) fn is_log_unreadable(&self) -> bool {
+        let failed = self.lead.as_ref().and_then(|lead| lead.failed_log_reads);
+        failed.is_some_and(|it| it.applied == self.applied() && self.is_stuck(it.last - it.first))
     }
 
     /// Whether a leader has run out of patience with its reads or its page store.

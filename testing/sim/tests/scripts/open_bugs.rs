@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use emberfall_check::{Event, Scope};
 use loom_sim::workloads::{Grove, GroveEvent, Step};
-use loom_sim::{ReadFailures, Shape, Simulation, Violation, node_name};
+use loom_sim::{Shape, Simulation, Violation, node_name};
 use loom_units::Random;
 use serde_json::json;
 
@@ -234,35 +234,4 @@ fn a_context_is_created_at_a_path_of_689_bytes() {
 #[should_panic(expected = "P114")]
 fn a_context_is_created_at_a_path_of_757_bytes() {
     assert!(creates_nested_branches(11).unwrap(), "P114: the path has legal segments, but is too long");
-}
-
-/// Whether an event is answered within 10 s whose entry has left its leader's memory by the time that it commits.
-fn answers_a_large_event(leader_fails_reads: bool) -> Result<bool, Violation> {
-    let mut shape = Shape::of(7);
-    (shape.tuning.resident_bytes, shape.tuning.replicas.memory_bytes) = (1 << 30, 20 << 10);
-    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
-    grove.place(&path("/branch:a"), FIRST)?;
-    assert!(committed(&grove.call(GroveEvent::Run(path("/branch:a"), vec![Step::Add(1)]))?));
-    grove.run_for(ms(2000))?;
-    (0..7).filter(|&node| node != FIRST).for_each(|node| grove.cluster.slow_disk(node, Some(ms(20))));
-    let failures = ReadFailures { chance: 1000, is_device: false };
-    grove.cluster.fail_some_reads(FIRST, leader_fails_reads.then_some(failures));
-    let call = grove.send(GroveEvent::Run(path("/branch:a"), vec![Step::Noise(20_000)]));
-    grove.run_for(ms(10_000))?;
-    let is_answered = grove.outcome(call).is_some();
-    grove.cluster.fail_some_reads(FIRST, None);
-    assert!(committed(&grove.reply(call)?));
-    grove.finish()?;
-    Ok(is_answered)
-}
-
-#[test]
-fn a_leader_reads_back_an_entry_that_has_left_its_memory() {
-    assert!(answers_a_large_event(false).unwrap());
-}
-
-#[test]
-#[should_panic(expected = "stall-1")]
-fn a_leader_that_cannot_read_it_back_hands_over() {
-    assert!(answers_a_large_event(true).unwrap(), "stall-1: the shard answered nothing until its leader could read");
 }
