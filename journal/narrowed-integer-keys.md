@@ -89,3 +89,25 @@ and also that the build is let in wherever the earlier record runs. A directory 
 The first deploy of this release is not checked for it either, since no earlier record has the range.
 
 A further reading of `widen_keys` found no fault. A name replaces a range only if it covers that range, or if there was none.
+
+## Overhearing the variants
+An untagged enum drops its variants' errors, but it makes them with the error type of Loom's decoder, so they can be overheard (`runtime/src/stored/heard_keys.rs`). Each map that has no range by name is given a fraction for a key,
+which no variant takes. Every variant that gets there says which integer it expected, through any wrapper and without any macro of Loom's. The map comes first among its struct's members, so those need not be valid.
+The complaints come in the order of the variants, and the schema says which maps the value leads to, so each map gets its own range. If their numbers differ, it gets them all, as a tuple, and any change but a widening is refused.
+Up to serde's buffer the way is taken by the decoder that only asks, so a key above the buffer need not be valid either. A flattened map now gets the members beside it, without which it was never reached.
+
+The range is recorded as the one by name, and like that it may only widen the one that is found by trying. So an unchanged application is let in.
+As with plain integers, a variant may narrow if another one reads all of its values whole.
+
+`nor_may_wrapped_ones_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form` and `nor_may_they_if_they_are_wrapped` were expected to fail, and pass. `nor_may_they_in_any_type_that_serde_buffers` is new,
+and `an_untagged_enum_may_gain_a_variant_with_narrower_keys_that_no_name_shows` guards against needless refusals. All four fail without the change.
+
+**Cost.** An application with such keys gets a new schema id. No format has changed. A node decodes a few more values when it starts, and each error of the decoder looks at a thread's variable.
+
+### What no decoder can be brought to
+Within the buffer, serde decodes a map's key before its value, a tuple's items in order, and a struct's own members before what is flattened into it. It stops at the first that is refused. So the map is never reached without a value
+that the application's own code takes, and that code may take just one text of all. If the types are derived by hand, the two builds then have the same schema, and their decoders do the same on all that can be tried.
+To refuse the one is to refuse the unchanged one, at every start. `nor_may_they_beneath_a_key_that_cannot_be_guessed_there` is expected to fail.
+
+For `#[loom::data]` one thing has not been tried. The macro could derive a second decoder without the buffer, or have a wrapper put its range in its schema's `pattern`, which `schemars` hands on to the map.
+Keys that an earlier checkout recorded too widely can't be compared, since the record is all that is left of that build.

@@ -12,7 +12,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use serde::de::{self, DeserializeOwned, DeserializeSeed, Deserializer, Visitor};
 use serde_json::Value;
 
-use crate::encoding::{Complain, complaint};
+use crate::encoding::{Complain, complaint, decode_with};
 
 /// Ends the way through a type that holds itself in an option or a newtype.
 const MAX_WRAPPERS: u8 = 32;
@@ -41,6 +41,8 @@ pub(crate) enum Step {
     },
     MapKey,
     MapValue,
+    /// No step: the item, member or value that the last one leads to is decoded from these bytes.
+    Given(Vec<u8>),
 }
 
 /// What a decoder has asked for at the end of the steps.
@@ -94,7 +96,7 @@ fn meaning<T>(identifier: &T) -> Answer {
     Answer::Meaning(BuildHasherDefault::<DefaultHasher>::default().hash_one(std::mem::discriminant(identifier)))
 }
 
-impl Probe<'_> {
+impl<'de> Probe<'de> {
     fn next(self) -> Self {
         Self { steps: &self.steps[1..], wrappers: 0, ..self }
     }
@@ -112,7 +114,7 @@ impl Probe<'_> {
     }
 
     /// Takes the next step into a collection. At the end, `answer` is given.
-    fn enter<'de, V: Visitor<'de>>(self, visitor: V, answer: Answer) -> Asked<V::Value> {
+    fn enter<V: Visitor<'de>>(self, visitor: V, answer: Answer) -> Asked<V::Value> {
         match self.steps.first() {
             None => Err(answer),
             Some(Step::Item(_)) => visitor.visit_seq(Within::new(self)),
@@ -121,7 +123,11 @@ impl Probe<'_> {
     }
 
     /// Decodes what the next step leads to. Only a tag is ever decoded to its end.
-    fn arrive<'de, S: DeserializeSeed<'de>, T>(self, seed: S) -> Asked<T> {
+    fn arrive<S: DeserializeSeed<'de>, T>(self, seed: S) -> Asked<T> {
+        if let [_, Step::Given(bytes)] = self.steps {
+            drop(decode_with(seed, bytes));
+            return Err(Answer::Nothing);
+        }
         let value = seed.deserialize(self.next())?;
         self.next().end(if self.name.is_some() { meaning(&value) } else { Answer::Other })
     }
@@ -135,7 +141,7 @@ macro_rules! answers {
     )*};
 }
 
-impl<'de> Deserializer<'de> for Probe<'_> {
+impl<'de> Deserializer<'de> for Probe<'de> {
     type Error = Answer;
 
     serde::forward_to_deserialize_any! {
@@ -230,7 +236,7 @@ fn give<'de, S: DeserializeSeed<'de>>(seed: S, value: impl Into<Value>) -> Asked
     seed.deserialize(value.into()).map_err(|_| Answer::Nothing)
 }
 
-impl<'de> de::SeqAccess<'de> for Within<'_> {
+impl<'de> de::SeqAccess<'de> for Within<'de> {
     type Error = Answer;
 
     fn next_element_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Asked<Option<S::Value>> {
@@ -242,7 +248,7 @@ impl<'de> de::SeqAccess<'de> for Within<'_> {
     }
 }
 
-impl<'de> de::MapAccess<'de> for Within<'_> {
+impl<'de> de::MapAccess<'de> for Within<'de> {
     type Error = Answer;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Asked<Option<S::Value>> {
@@ -277,7 +283,7 @@ impl<'de> de::MapAccess<'de> for Within<'_> {
     }
 }
 
-impl<'de> de::EnumAccess<'de> for Probe<'_> {
+impl<'de> de::EnumAccess<'de> for Probe<'de> {
     type Error = Answer;
     type Variant = Self;
 
@@ -290,7 +296,7 @@ impl<'de> de::EnumAccess<'de> for Probe<'_> {
     }
 }
 
-impl<'de> de::VariantAccess<'de> for Probe<'_> {
+impl<'de> de::VariantAccess<'de> for Probe<'de> {
     type Error = Answer;
 
     fn unit_variant(self) -> Asked<()> {

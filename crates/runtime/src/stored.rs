@@ -3,6 +3,7 @@
 //! Types describe themselves in JSON Schema. That is reduced to [`Type`], which has only what decides whether a value can be
 //! read, so that neither a doc comment nor another release of `schemars` makes a new schema.
 
+mod heard_keys;
 mod integer_keys;
 mod key_names;
 mod survey;
@@ -16,6 +17,7 @@ use schemars::{JsonSchema, SchemaGenerator};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 
+use self::heard_keys::{Heard, hear_keys, note_heard};
 use self::integer_keys::{Texts, note_integer_keys};
 use self::key_names::{name_keys, widen_keys};
 use self::survey::survey;
@@ -39,7 +41,8 @@ pub(crate) fn describe<R: Root>() -> Build {
     let texts = Texts::new(kinds.values().map(|(kind, _)| kind));
     let merge = |(name, (kind, decoders)): (&str, (Kind, Decoders))| {
         let (tried, mut named) = (with_integer_keys(kind, &decoders, &texts), named[name].0.clone());
-        surveyed(widen_keys(with_names(tried, &mut named), named), &written[name].0, &decoders, &texts)
+        let kind = surveyed(widen_keys(with_names(tried, &mut named), named), &written[name].0, &decoders, &texts);
+        with_heard_keys(kind, &decoders, &texts)
     };
     Build { kinds: kinds.into_iter().map(merge).collect() }
 }
@@ -114,6 +117,18 @@ fn surveyed(mut kind: Kind, written: &Kind, decoders: &Decoders, texts: &Texts) 
         let written = (&written.methods[name].arguments, &written.types);
         survey(&mut method.arguments, &mut kind.types, written, texts, decoder.ask);
     }
+    kind
+}
+
+fn with_heard_keys(mut kind: Kind, decoders: &Decoders, texts: &Texts) -> Kind {
+    let mut heard = Heard::new();
+    for (name, decoder) in &decoders.fields {
+        hear_keys(&kind.fields[*name].value, &kind.types, texts, decoder, &mut heard);
+    }
+    for (name, decoder) in &decoders.methods {
+        hear_keys(&kind.methods[name].arguments, &kind.types, texts, decoder, &mut heard);
+    }
+    kind.each_type(|part| note_heard(part, &heard));
     kind
 }
 

@@ -1,5 +1,6 @@
 //! The decoder of MessagePack. It sets no bound on its own recursion, and so is used only inside a `Guard`.
 
+use std::cell::RefCell;
 use std::fmt::Display;
 
 use loom_protocol::message_pack::{SOME, Token, Tokens};
@@ -17,8 +18,22 @@ pub(crate) struct ReadError(Box<Box<str>>);
 impl de::Error for ReadError {
     #[cold]
     fn custom<T: Display>(reason: T) -> Self {
-        Self(Box::new(reason.to_string().into()))
+        let reason = reason.to_string();
+        // It may be gone as a thread ends.
+        let _ = OVERHEARD.try_with(|all| all.borrow_mut().iter_mut().for_each(|all| all.push(reason.clone())));
+        Self(Box::new(reason.into()))
     }
+}
+
+thread_local! {
+    static OVERHEARD: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
+}
+
+/// All the errors that are made during `decode`, also those that an untagged enum drops. That must not panic.
+pub(crate) fn overhear(decode: impl FnOnce()) -> Vec<String> {
+    OVERHEARD.set(Some(Vec::new()));
+    decode();
+    OVERHEARD.take().unwrap_or_default()
 }
 
 type Read<T> = Result<T, ReadError>;

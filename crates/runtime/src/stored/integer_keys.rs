@@ -2,7 +2,7 @@
 //!
 //! For each such map, the field's type is given a value that leads there and has a key that is no number. Serde then complains that it
 //! "expected u16". Where it says anything else, as within an untagged enum, it is given ever smaller keys until it takes one.
-//! If it takes none, the range is not compared, unless it is known [by name](super::key_names).
+//! If it takes none, the range is not compared, unless it is known [by name](super::key_names) or is [overheard](super::heard_keys).
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +20,7 @@ const NO_NUMBER: &str = "no number";
 /// Ends the search for a value of a recursive type.
 const EXAMPLE_DEPTH: u8 = 8;
 /// Serde has no longer arrays.
-const ARRAY_ITEMS: u64 = 32;
+pub(super) const ARRAY_ITEMS: u64 = 32;
 
 /// A text of each form that `schemars` has a name for.
 const USUAL_TEXTS: [(&str, &str); 10] = [
@@ -64,6 +64,10 @@ impl Texts {
         Self(texts)
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = &str> {
+        ["a"].into_iter().chain(self.0.values().map(String::as_str))
+    }
+
     fn of(&self, form: &str) -> &str {
         // Only a root is of a kind that nothing owns.
         self.0.get(form).map_or(if form.ends_with("-address") { "/" } else { "a" }, String::as_str)
@@ -99,11 +103,11 @@ impl Way {
     }
 }
 
-fn map_header(entries: usize) -> Vec<u8> {
+pub(super) fn map_header(entries: usize) -> Vec<u8> {
     [&[Marker::Map32.to_u8()][..], &(entries as u32).to_be_bytes()].concat()
 }
 
-fn array_header(items: usize) -> Vec<u8> {
+pub(super) fn array_header(items: usize) -> Vec<u8> {
     [&[Marker::Array32.to_u8()][..], &(items as u32).to_be_bytes()].concat()
 }
 
@@ -145,9 +149,11 @@ impl Search<'_> {
     /// Leads into a map whose keys are text. The schema does not say of which form, so each is tried.
     fn through_text(&self, way: &Way, value: &Type) -> Way {
         let value = self.example(value);
-        let texts = ["a"].into_iter().chain(self.texts.0.values().map(String::as_str));
-        let taken =
-            texts.map(|text| way.through_entry(&text)).find(|way| (self.complain)(&way.filled(&value)).is_none());
+        let taken = self
+            .texts
+            .all()
+            .map(|text| way.through_entry(&text))
+            .find(|way| (self.complain)(&way.filled(&value)).is_none());
         taken.unwrap_or_else(|| way.through_entry(&"a"))
     }
 

@@ -35,17 +35,23 @@ pub(super) fn widen_keys(mut tried: Kind, mut marked: Kind) -> Kind {
     tried.each_type(|part| {
         let Type::Map { integer, named, .. } = part else { return };
         *named = all.next().flatten();
-        let is_wider = match (named.as_deref(), integer.as_deref()) {
-            (Some(Type::Integer { min, max }), Some(Type::Integer { min: least, max: greatest })) => {
-                min <= least && max >= greatest
-            }
-            (_, tried) => tried.is_none(),
-        };
-        if is_wider {
-            integer.clone_from(named);
-        }
+        widen(integer, named.as_deref());
     });
     tried
+}
+
+/// Puts the `named` range in the place of the one that was `tried`, if it covers that or there is none.
+pub(super) fn widen(tried: &mut Option<Box<Type>>, named: Option<&Type>) {
+    let is_wider = match (named, tried.as_deref()) {
+        (Some(Type::Integer { min, max }), Some(Type::Integer { min: least, max: greatest })) => {
+            min <= least && max >= greatest
+        }
+        (Some(Type::Tuple(_)), _) => false,
+        (_, tried) => tried.is_none(),
+    };
+    if is_wider {
+        *tried = named.cloned().map(Box::new);
+    }
 }
 
 /// Finds the type of the keys of each map.

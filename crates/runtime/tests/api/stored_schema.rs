@@ -511,7 +511,6 @@ fn nor_may_those_in_a_type_that_is_transparent_or_derived_by_hand_there() {
 }
 
 #[test]
-#[should_panic(expected = "narrowed-integer-keys")]
 fn nor_may_wrapped_ones_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form() {
     #[loom::data]
     #[derive(Eq, PartialOrd, Ord)]
@@ -524,10 +523,7 @@ fn nor_may_wrapped_ones_in_an_untagged_variant_that_also_needs_text_of_the_appli
         None,
     }
 
-    assert!(
-        verdict!(Map<u32, Slots<u64>> => Map<u32, Slots<u8>>).is_err(),
-        "narrowed-integer-keys: the build is let in"
-    );
+    assert!(verdict!(Map<u32, Slots<u64>> => Map<u32, Slots<u8>>).is_err(), "the build is let in");
 }
 
 #[test]
@@ -656,16 +652,126 @@ fn the_keys_of_a_variant_may_not_narrow_though_another_variant_has_wider_ones() 
     assert_eq!(verdict!(Map<u32, Shelves<u8>> => Map<u32, Shelves<u16>>), Ok(()));
 }
 
-/// Neither range shows that `Few` has narrowed.
 #[test]
-#[should_panic(expected = "narrowed-integer-keys")]
 fn nor_may_they_if_they_are_wrapped() {
     #[loom::data]
     #[derive(Eq, PartialOrd, Ord)]
     struct Slot<K>(K);
 
     let verdict = verdict!(Map<u32, Shelves<Slot<u16>>> => Map<u32, Shelves<Slot<u8>>>);
+    assert!(verdict.is_err(), "the build is let in");
+}
+
+/// No macro of Loom's sees these types.
+macro_rules! by_hand {
+    ($($item:item)*) => {$(
+        #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+        $item
+    )*};
+}
+
+/// Checks that the keys `K` of this type may widen or stay, and not narrow.
+macro_rules! assert_keys_are_compared {
+    ($value:ty) => {{
+        type Of<K> = $value;
+
+        let name = stringify!($value);
+        assert!(verdict!(Map<u32, Of<u32>> => Map<u32, Of<u16>>).is_err(), "the keys of {name} may narrow");
+        assert_eq!(verdict!(Map<u32, Of<u16>> => Map<u32, Of<u32>>), Ok(()), "{name}");
+        assert_eq!(verdict!(Map<u32, Of<u16>> => Map<u32, Of<u16>>), Ok(()), "{name}");
+    }};
+}
+
+by_hand! {
+    #[serde(transparent)]
+    struct Peg<K>(K);
+}
+
+#[test]
+fn nor_may_they_in_any_type_that_serde_buffers() {
+    by_hand! {
+        #[serde(untagged)]
+        enum Rivals<K: Ord> {
+            Names(BTreeMap<String, u8>),
+            Least(BTreeMap<u8, bool>),
+            Few(BTreeMap<Peg<K>, u32>),
+            Many(BTreeMap<u64, u8>),
+        }
+
+        #[serde(untagged)]
+        enum Beside<K: Ord> {
+            Wide { colour: Colour, slots: Vec<BTreeMap<u64, bool>> },
+            Some { colour: Colour, slots: Vec<BTreeMap<K, u8>> },
+        }
+
+        #[serde(untagged)]
+        enum Hosts<K: Ord> {
+            ByHost(BTreeMap<std::net::IpAddr, BTreeMap<K, u8>>),
+            ByName(BTreeMap<String, BTreeMap<u64, bool>>),
+        }
+
+        #[serde(tag = "sort")]
+        enum Tagged<K: Ord> {
+            Wide { slots: Rivals<u64> },
+            Some { colour: Colour, slots: Rivals<K> },
+        }
+
+        struct Flat<K: Ord> {
+            size: u8,
+            #[serde(flatten)]
+            slots: BTreeMap<K, u8>,
+        }
+
+        struct Spread<K: Ord> {
+            size: u8,
+            #[serde(flatten)]
+            slots: Beside<K>,
+        }
+    }
+
+    assert_keys_are_compared!(Rivals<K>);
+    assert_keys_are_compared!(Beside<K>);
+    assert_keys_are_compared!(Hosts<K>);
+    assert_keys_are_compared!(Tagged<K>);
+    assert_keys_are_compared!(Flat<K>);
+    assert_keys_are_compared!(Spread<K>);
+    assert_keys_are_compared!(BTreeMap<Colour, Rivals<K>>);
+}
+
+#[test]
+#[should_panic(expected = "narrowed-integer-keys")]
+fn nor_may_they_beneath_a_key_that_cannot_be_guessed_there() {
+    by_hand! {
+        #[serde(untagged)]
+        enum Slots<K: Ord> {
+            Some(BTreeMap<Colour, BTreeMap<K, u8>>),
+            None,
+        }
+    }
+
+    let verdict = verdict!(Map<u32, Slots<u64>> => Map<u32, Slots<u8>>);
     assert!(verdict.is_err(), "narrowed-integer-keys: the build is let in");
+}
+
+#[test]
+fn an_untagged_enum_may_gain_a_variant_with_narrower_keys_that_no_name_shows() {
+    by_hand! {
+        #[serde(untagged)]
+        enum Before {
+            ByHost(BTreeMap<std::net::IpAddr, BTreeMap<Peg<u64>, u8>>),
+            Many(BTreeMap<Peg<u32>, u8>),
+        }
+
+        #[serde(untagged)]
+        enum After {
+            Few(BTreeMap<Peg<u8>, bool>),
+            ByHost(BTreeMap<std::net::IpAddr, BTreeMap<Peg<u64>, u8>>),
+            Many(BTreeMap<Peg<u32>, u8>),
+            ByName(BTreeMap<String, BTreeMap<Peg<u8>, u8>>),
+        }
+    }
+
+    assert_eq!(verdict!(Map<u32, Before> => Map<u32, After>), Ok(()));
 }
 
 #[test]
