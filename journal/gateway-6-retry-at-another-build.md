@@ -152,3 +152,28 @@ the untagged enum copied the arguments once for each level of their nesting. No 
 `also_if_a_function_works_out_its_home` is expected to fail.
 
 A further reading of the check of an expression's start found no fault. A call, a reference, a path or a constant there gives no way, so such a call waits and is never denied.
+
+## No denial while the home is in doubt
+Two denials were left, and both are now `unavailable`.
+
+**Arguments that only another build of the same schema reads.** A node now lists the places where such a build may have kept the record (`OwnHome`). That is the home if the way to it is certain, any address in the call if the home is one of them
+under an uncertain key, and anywhere if a function, a default or a type of the application's yields it. It denies the call only if it has looked at all of them, or if a required argument is missing. So nothing changes for a `home`
+that is an `Address` argument, or a plain member or item of one.
+
+**An event that only the first release had.** That release can't share a cluster with this one, so it stopped before any present leader began, and it took no call that was dated more than a retry window ahead. An unknown event
+is therefore denied only if it is dated later than that, or if the first release's record of its kind has no children, and so no other home. This trusts the clocks as far as `expired` does.
+
+Where the schema does not show the home and the call has just one address, the record is now looked for there. So the retry gets its first result, also from a build that lacks the event.
+
+`also_if_a_function_works_out_its_home` was expected to fail, and passes. `a_retry_gets_its_first_result_if_a_function_finds_its_home_in_its_only_address`, `a_call_that_a_build_of_the_same_schema_may_have_applied_elsewhere_is_not_denied` and
+`nor_is_one_that_the_first_release_may_have_applied` are new. All four fail with the change switched off. The last two ask `Builds` directly, and no cluster. The two reproductions were not run again.
+
+**Cost.** Availability. A call with such a home that no build can read now waits until it expires, with its session's later calls, also in a cluster that has only had one build. In a cluster that has run the first release, so does an unknown
+event that is dated within a retry window of when its shard's leader, or the root's, began. No format has changed. Beside a node of the checkout before, a call whose home is guessed gets `unavailable` until the rollout has ended.
+
+### What no node can tell
+A decoder of the application's may turn the address at a `home` into another one. Its schema is that of a decoder which does not, and a build that can't read the call can't run it. Only to deny no call whose home passes through a type of the
+application's would mend that, and ordinary mistakes would then hold up the sessions of ordinary applications. That was not built.
+
+The waits remain, and `a_call_whose_home_a_function_works_out_is_denied_once_no_node_has_its_event` and `a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event` show them. The first release's event may as well have had no home,
+so its record is looked for at the target. To end them takes a search of several homes for one call, or a record in the root shard's log of when each program last ran. Both need new messages between nodes, and neither has been tried.

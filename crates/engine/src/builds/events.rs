@@ -1,12 +1,12 @@
 //! Finds a call's retry record, whichever build took its first copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use loom_protocol::schema::{Build, Kind};
 use loom_protocol::{Call, CallError, ErrorCode, Path};
 
-use super::homes::{Home, Way};
+use super::homes::{Home, OwnHome, Way, is_home_of, only_home_in};
 use super::{Builds, kind_of};
 use crate::limits::PATH_BYTES;
 use crate::message::Purpose;
@@ -15,8 +15,10 @@ use crate::message::Purpose;
 pub(super) struct Events {
     /// Those that some other build admits otherwise than this one.
     foreign: ByEvent<ForeignEvent>,
-    /// The ways to the homes of this build's own. A build with the same schema may read arguments that this one can't.
-    own: ByEvent<Way>,
+    /// The homes of this build's own.
+    own: ByEvent<OwnHome>,
+    /// The kinds with children that the first release has run. It recorded no events, so it may have had any, with any home.
+    unrecorded: BTreeSet<String>,
 }
 
 /// By the names of events, and then by their kinds.
@@ -65,6 +67,9 @@ impl Events {
     pub(super) fn new(own: &Build, remembered: &[Kind]) -> Self {
         let mut events = Self::default();
         for other in remembered {
+            if other.methods.is_empty() && other.audiences.is_empty() && !other.owns.is_empty() {
+                events.unrecorded.insert(other.name.clone());
+            }
             let kind = own.kind(&other.name);
             for (name, theirs) in other.methods.iter().filter(|(_, method)| method.is_event) {
                 let event = kind.and_then(|kind| kind.event(name));
@@ -82,8 +87,8 @@ impl Events {
         }
         for kind in &own.kinds {
             for (name, method) in kind.methods.iter().filter(|(name, _)| !kind.runs_at_target(name, remembered)) {
-                if let Some(way) = method.home.as_ref().and_then(|home| Way::of(kind, name, home)) {
-                    events.own.entry(name.clone()).or_default().insert(kind.name.clone(), way);
+                if let Some(home) = method.home.as_ref().map(|home| OwnHome::of(kind, name, home)) {
+                    events.own.entry(name.clone()).or_default().insert(kind.name.clone(), home);
                 }
             }
         }
@@ -112,24 +117,34 @@ impl Builds {
             // No shard can look there, and no build can have applied anything there.
             _ if call.to.as_str().len() > PATH_BYTES => verdict.map(|_| (Purpose::Event, None)),
             _ => {
-                let named = event.and_then(|it| it.home(call).address());
-                let named = named.or_else(|| of_call(&self.events.own, call)?.follow(call).0.address());
-                let is_home =
-                    |home: &Path| home.as_str().len() <= PATH_BYTES && *home != call.to && call.to.contains(home);
-                Ok((Purpose::Unadmitted, named.filter(is_home)))
+                let named = match (event.map_or(Home::Absent, |it| it.home(call)), of_call(&self.events.own, call)) {
+                    (Home::At(home), _) => Some(home),
+                    (_, Some(own)) => own.likeliest(call),
+                    (Home::Hidden, None) => only_home_in(call),
+                    (Home::Absent, None) => None,
+                };
+                Ok((Purpose::Unadmitted, named.filter(|home| is_home_of(call, home))))
             }
         }
     }
 
-    /// Why a call that has come [unadmitted](Purpose::Unadmitted) to `home` may not be run there, if it may not.
-    pub(crate) fn refusal(
+    /// Why a call that has come [unadmitted](Purpose::Unadmitted) to `home` may not be run there, if it may not. The first release
+    /// has applied no call that is dated after `unrecorded_until`.
+    pub fn refusal(
         &self,
         call: &Call,
         home: Option<&Path>,
+        unrecorded_until: u64,
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Option<CallError> {
         let verdict = guarded(admit);
-        let is_home_unknown = || self.foreign_event(call).is_some_and(|event| event.is_home_in_doubt(call));
+        let is_home_unknown = || {
+            let is_unrecorded = verdict.as_ref().is_err_and(|error| error.code == ErrorCode::UnknownEvent)
+                && call.at <= unrecorded_until
+                && self.events.unrecorded.contains(kind_of(&call.to));
+            self.foreign_event(call).map_or(is_unrecorded, |event| event.is_home_in_doubt(call))
+                || of_call(&self.events.own, call).is_some_and(|own| own.may_be_elsewhere(call, home))
+        };
         match self.admit(call, || verdict.clone()) {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
             Ok((_, wanted)) if wanted.as_ref() != home || is_home_unknown() => {
@@ -144,10 +159,13 @@ impl Builds {
         &self,
         call: &Call,
         home: Option<&Path>,
+        unrecorded_until: u64,
         denial: &CallError,
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> CallError {
-        self.refusal(call, home, admit).filter(|error| !is_denial(error)).unwrap_or_else(|| denial.clone())
+        self.refusal(call, home, unrecorded_until, admit)
+            .filter(|error| !is_denial(error))
+            .unwrap_or_else(|| denial.clone())
     }
 
     #[inline]

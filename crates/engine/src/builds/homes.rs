@@ -8,11 +8,15 @@ use loom_protocol::{ARGUMENT_DEPTH, Call, Path};
 use serde::Deserialize;
 use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
+use crate::limits::PATH_BYTES;
+
 /// Where one build's event has its home among a call's arguments.
 pub(super) struct Way {
     steps: Vec<Step>,
     /// Whether the schema shows an address there, so that the build reads nothing else.
     ends_at_address: bool,
+    /// Whether the home is an address in the call, under whatever key. A default or a type of the application's may make one up.
+    is_spelled_out: bool,
     /// How many of the steps are certain, if not all. The next is to a member whose key is guessed from its name in the source.
     certain_steps: Option<usize>,
 }
@@ -38,12 +42,6 @@ pub(super) enum Home {
     Absent,
     /// There is no telling.
     Hidden,
-}
-
-impl Home {
-    pub(super) fn address(self) -> Option<Path> {
-        if let Self::At(address) = self { Some(address) } else { None }
-    }
 }
 
 impl Way {
@@ -87,7 +85,10 @@ impl Way {
         });
         let (places, keys): (Vec<_>, Vec<_>) = members.unzip();
         let certain_steps = places.first().copied().filter(|_| !keys.into_iter().eq(&method.home_keys));
-        Some(Self { steps, ends_at_address: form.is_some_and(|form| form.ends_with("-address")), certain_steps })
+        let ends_at_address = form.is_some_and(|form| form.ends_with("-address"));
+        let is_optional = |step: &Step| matches!(step, Step::Member { required: Required::Perhaps, .. });
+        let is_spelled_out = !matches!(value, Type::Named(_) | Type::Any) && !steps.iter().any(is_optional);
+        Some(Self { steps, ends_at_address, is_spelled_out, certain_steps })
     }
 
     /// Where the call's home is, or most likely is. The second part has every address that it may be, if that is a guess.
@@ -119,6 +120,64 @@ impl Way {
         }
         if let Argument::Address(address) = value { Home::At(address) } else { absent_if(true) }
     }
+}
+
+/// What this build knows of the home of an event of its own, if it can't read a call's arguments. A build with the same schema may.
+pub(super) struct OwnHome {
+    way: Option<Way>,
+    /// The arguments without which no such build applies a call.
+    required: Vec<String>,
+}
+
+impl OwnHome {
+    pub(super) fn of(kind: &Kind, event: &str, expression: &str) -> Self {
+        let mut required = Vec::new();
+        if let Some(Type::Struct(all)) = kind.methods.get(event).map(|method| &method.arguments) {
+            required.extend(all.iter().filter(|(_, argument)| argument.required).map(|(name, _)| name.clone()));
+        }
+        Self { way: Way::of(kind, event, expression), required }
+    }
+
+    /// Where the call's home is, or most likely is.
+    pub(super) fn likeliest(&self, call: &Call) -> Option<Path> {
+        match self.way.as_ref().map(|way| way.follow(call)) {
+            Some((Home::At(home), _)) => Some(home),
+            Some((Home::Absent, candidates)) if candidates.is_empty() => None,
+            _ => only_home_in(call),
+        }
+    }
+
+    /// Whether the call may have been applied with its record elsewhere than at `home`.
+    pub(super) fn may_be_elsewhere(&self, call: &Call, home: Option<&Path>) -> bool {
+        let arguments = match arguments_of(call) {
+            Some(Argument::Struct(all)) if self.required.iter().all(|name| all.contains_key(name)) => {
+                Argument::Struct(all)
+            }
+            Some(all @ Argument::Map(_)) => all,
+            _ => return false,
+        };
+        let Some(way) = &self.way else { return true };
+        let (found, mut candidates) = way.follow(call);
+        match found {
+            Home::At(address) => candidates.push(address),
+            Home::Absent => {}
+            Home::Hidden if way.is_spelled_out => arguments.list_addresses(&mut candidates),
+            Home::Hidden => return true,
+        }
+        candidates.iter().any(|other| Some(other).filter(|other| is_home_of(call, other)) != home)
+    }
+}
+
+/// Whether a call that has this for its `home` runs there, and not at its target.
+pub(super) fn is_home_of(call: &Call, home: &Path) -> bool {
+    home.as_str().len() <= PATH_BYTES && *home != call.to && call.to.contains(home)
+}
+
+/// The address in a call's arguments, if they have just one. That is the best guess at a home which the schema does not show.
+pub(super) fn only_home_in(call: &Call) -> Option<Path> {
+    let mut all = Vec::new();
+    arguments_of(call)?.list_addresses(&mut all);
+    all.pop().filter(|last| all.iter().all(|other| other == last))
 }
 
 impl Step {
@@ -170,6 +229,8 @@ fn resolve<'a>(named: &'a Type, kind: &'a Kind) -> &'a Type {
 enum Argument {
     Address(Path),
     Struct(BTreeMap<String, Argument>),
+    /// The values of one whose keys are not all text. Serde takes a number for the member at that position.
+    Map(Vec<Argument>),
     List(Vec<Argument>),
     Scalar,
     Other,
@@ -180,7 +241,7 @@ impl Argument {
         match self {
             Self::Address(address) => all.push(address.clone()),
             Self::Struct(members) => members.values().for_each(|member| member.list_addresses(all)),
-            Self::List(items) => items.iter().for_each(|item| item.list_addresses(all)),
+            Self::Map(items) | Self::List(items) => items.iter().for_each(|item| item.list_addresses(all)),
             Self::Scalar | Self::Other => {}
         }
     }
@@ -228,14 +289,18 @@ impl<'de> Visitor<'de> for AnyArgument {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Argument, A::Error> {
-        let (mut members, mut is_struct) = (BTreeMap::new(), true);
+        let (mut members, mut others) = (BTreeMap::new(), Vec::new());
         while let Some(entry) = entries.next_entry()? {
             match entry {
                 (Key::Text(key), member) => drop(members.insert(key, member)),
-                (Key::Other(_), _) => is_struct = false,
+                (Key::Other(_), member) => others.push(member),
             }
         }
-        Ok(if is_struct { Argument::Struct(members) } else { Argument::Other })
+        if others.is_empty() {
+            return Ok(Argument::Struct(members));
+        }
+        others.extend(members.into_values());
+        Ok(Argument::Map(others))
     }
 }
 

@@ -911,7 +911,7 @@ fn a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event
     let ring = call(&stage(1).unwrap(), "a", (NORTH, "ring", json!({ "bell": BELL })));
     let (_, home) =
         builds.admit(&ring, || Err(loom_protocol::CallError::new(ErrorCode::UnknownEvent, "none"))).unwrap();
-    assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry is denied");
+    assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry waits");
 }
 
 /// As when a later build's `try_from` takes more, which no schema shows.
@@ -925,13 +925,75 @@ fn so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments() {
 }
 
 #[test]
-#[should_panic(expected = "gateway-6")]
 fn also_if_a_function_works_out_its_home() {
     let build = loom::application::<second::Town>().stored_schema();
     let knell = call(&stage(1).unwrap(), "a", (NORTH, "knell", json!({ "bells": [BELL] })));
     let unread = || Err(loom_protocol::CallError::new(ErrorCode::BadRequest, "unreadable"));
     let (_, home) = loom_engine::Builds::new(&build, &build.kinds).admit(&knell, unread).unwrap();
-    assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry is denied");
+    assert!(home == Some(path(BELL)), "the record is looked for at the target, and the retry is denied");
+}
+
+#[test]
+fn a_retry_gets_its_first_result_if_a_function_finds_its_home_in_its_only_address() -> Verdict {
+    let [first, retry] = retried_after_turning_back("knell", json!({ "bells": [BELL] }))?;
+    assert_eq!(retry, first);
+    Ok(())
+}
+
+/// What a node of this build says to a call that it can't admit, and of which it finds no record where it looks.
+fn without_a_record(builds: &loom_engine::Builds, call: &Call, code: ErrorCode, unrecorded_until: u64) -> ErrorCode {
+    let verdict = || Err(loom_protocol::CallError::new(code, "not in this build"));
+    let (_, home) = builds.admit(call, verdict).unwrap();
+    builds.refusal(call, home.as_ref(), unrecorded_until, verdict).unwrap().code
+}
+
+#[test]
+fn a_call_that_a_build_of_the_same_schema_may_have_applied_elsewhere_is_not_denied() -> Verdict {
+    let (stage, build) = (stage(1)?, loom::application::<second::Town>().stored_schema());
+    let (builds, small) = (loom_engine::Builds::new(&build, &build.kinds), format!("{NORTH}/bell:small"));
+    let code =
+        |event, args| without_a_record(&builds, &call(&stage, "a", (NORTH, event, args)), ErrorCode::BadRequest, 0);
+    for (event, args) in [
+        ("knell", json!({ "bells": [small, BELL] })),
+        ("knell", json!({ "bells": [BELL] })),
+        ("resound", json!({"echo": {"to": BELL, "from": small}})),
+        ("echo", json!({ "echo": [BELL, small] })),
+        ("chime", json!({ "bells": [[small, 1], [BELL, 2]] })),
+    ] {
+        assert_eq!(code(event, args), ErrorCode::Unavailable, "{event}");
+    }
+    // Each of these has one place for its record, or none.
+    for (event, args) in [
+        ("knell", json!({})),
+        ("knell", json!([[BELL]])),
+        ("ring", json!({"bell": BELL, "other": small})),
+        ("ring", json!({"bell": 5, "other": small})),
+        ("ring", json!({"bell": "/", "other": small})),
+        ("peal", json!({ "bells": [small, BELL] })),
+        ("echo", json!({"echo": {"to": BELL, "from": small}})),
+        ("echo", json!({ "echo": [BELL, 5] })),
+        ("resound", json!({"echo": {"to": BELL, "from": 5}})),
+        ("hang", json!({ "bell": [small, BELL] })),
+    ] {
+        assert_eq!(code(event, args.clone()), ErrorCode::BadRequest, "{event} with {args}");
+    }
+    Ok(())
+}
+
+#[test]
+fn nor_is_one_that_the_first_release_may_have_applied() -> Verdict {
+    let (stage, own) = (stage(1)?, loom::application::<first::Town>().stored_schema());
+    let mut recorded = loom::application::<second::Town>().stored_schema().kinds;
+    recorded.iter_mut().for_each(|kind| (kind.methods, kind.audiences) = Default::default());
+    let [ring, childless] = [NORTH, BELL].map(|to| call(&stage, "a", (to, "ring", json!({ "bell": BELL }))));
+    let code = |kinds, call, until| {
+        without_a_record(&loom_engine::Builds::new(&own, kinds), call, ErrorCode::UnknownEvent, until)
+    };
+    assert_eq!(code(&recorded, &ring, ring.at), ErrorCode::Unavailable);
+    assert_eq!(code(&recorded, &ring, ring.at - 1), ErrorCode::UnknownEvent);
+    assert_eq!(code(&recorded, &childless, ring.at), ErrorCode::UnknownEvent);
+    assert_eq!(code(&own.kinds, &ring, ring.at), ErrorCode::UnknownEvent);
+    Ok(())
 }
 
 #[test]
