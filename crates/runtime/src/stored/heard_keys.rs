@@ -152,7 +152,7 @@ impl<'a> Hearing<'a> {
                 0 => drop((self.decoder.complain)(&value)),
                 _ => {
                     let steps = turns[..probed].iter().map(Turn::step).chain([Step::Given(value)]);
-                    drop((self.decoder.ask)(&Vec::from_iter(steps), None));
+                    (self.decoder.ask)(&Vec::from_iter(steps), None);
                 }
             });
             said.retain(|said| said.contains(&FRACTION.to_string()));
