@@ -30,13 +30,28 @@ While a restore is interrupted, those events wait, and backups that cover it fai
 
 ## Considered and not done
 To hold back every event that enters a closed context would also stop an owner's tick between the listing and the waking, for no gain. To leave an unfinished restore out of a backup would drop the dead letters at its addresses, and keep its reserved names.
-A whole world's restore still needs clients to be kept away, since its contexts have no such mark.
+A whole world's contexts got such a mark [only later](#a-whole-world).
 
 ## A second opinion
 - **A timer at `/` was not held back.** The upgrade of an empty root may set one. It ran during a restore without some kind, and what it wrote stayed beside the backup's state. It is now postponed like any event there.
-  `a_timer_of_the_empty_root_adds_nothing_to_what_is_restored` failed before. This costs two looks for a cell in each timer at `/`. By reading, a whole world's restore still has this gap between its first note and its first part.
+  `a_timer_of_the_empty_root_adds_nothing_to_what_is_restored` failed before. This costs two looks for a cell in each timer at `/`. A whole world's restore [had this gap too](#a-whole-world).
 - A task's result waits at a closed context, and is applied once after the restore has loaded it again and ended: `a_tasks_result_waits_while_its_context_is_closed_and_arrives_afterwards`.
 - By reading, a mirror asks again for an upgrade that was refused, and postponed timers and follow-ups are tried again. They wait for as long as the restore is unfinished. Ending it by hand does not open its contexts, as `docs/operations.md` now says.
 - By reading, `one_that_is_loaded_again_after_a_deletion_takes_its_names_again` reaches the same state as before, and makes the same demands.
 
 The six `features_restore_*` checks and `features_soak_in_place` passed, before the mend of the timer.
+
+## A whole world
+**How it showed.** By reading, and then in the tests below. A timer that the empty root's upgrade had set ran after the restore's first note, and what it wrote stayed beside the backup's state. An event at `/` was confirmed
+and then overwritten. Calls ran in contexts while the world was still being loaded.
+
+**Cause.** A whole world's restore closed nothing, since it relied on clients being kept away. A timer needs no client, and an operator can be mistaken.
+
+**Fix.** It closes what any other restore closes: `/` from its first note until all is loaded, and each context from its first part until it is woken. Restored timers and follow-ups slept already, and restored tasks are parked.
+
+**Tests.** `nor_does_it_if_the_whole_world_is_restored` in `restores.rs`, and `nor_does_that_of_the_whole_world` and `no_call_meets_a_context_of_a_whole_world_that_is_being_loaded` in `subtrees.rs`. Each failed before the fix.
+
+**Cost.** One more event for each 128 contexts, or for each 256 KiB of them if they are larger. It was not timed. A restored follow-up that meets a receiver which has yet to be woken is postponed, for 250 ms at first.
+A restore that stops after its first note leaves `/` closed. Nothing new is stored or sent.
+
+**What remains.** Clients must still be kept away. A context that has not been loaded yet is missing, just as it was before the restore began, and a mirror of `/` shows what is there so far.

@@ -125,7 +125,7 @@ async fn where_to_begin(session: &Session, header: &Header, resumes: bool) -> Re
     Ok(anew)
 }
 
-/// A whole world's contexts are open to calls, whose effects a second import would overwrite.
+/// An earlier build left a whole world's contexts open to calls, whose effects a second import would overwrite.
 fn check_resumable(earlier: &Progress) -> Result<()> {
     ensure!(
         earlier.stage == Stage::Checking || !earlier.restore.extent.is_whole(),
@@ -353,8 +353,8 @@ impl Loader<'_> {
                     part.sleeps = true;
                 } else if part.sleeps {
                     sleepers.push(part.context.clone());
-                } else if part.exists && !self.restore.extent.is_whole() {
-                    // Follow-ups from the rest of the cluster must wait until it is whole.
+                } else if part.exists {
+                    // Calls, and follow-ups from the rest of the cluster, must wait until it is whole.
                     part.sleeps = true;
                     closed.push(part.context.clone());
                 }

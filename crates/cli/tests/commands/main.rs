@@ -93,6 +93,8 @@ fn main() -> ExitCode {
         subtrees::no_owner_frees_the_names_of_a_subtree_that_is_being_loaded,
         subtrees::no_backup_has_half_of_a_restore,
         subtrees::a_restore_of_the_root_alone_overwrites_no_event_there,
+        subtrees::nor_does_that_of_the_whole_world,
+        subtrees::no_call_meets_a_context_of_a_whole_world_that_is_being_loaded,
         subtrees::an_owner_that_a_restore_creates_has_its_unique_name_and_its_version,
         subtrees::a_dead_letter_that_was_sent_by_name_is_retried_by_name,
         old_backup::it_is_restored_with_all_that_it_held,

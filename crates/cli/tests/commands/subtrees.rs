@@ -581,11 +581,37 @@ pub(crate) fn no_backup_has_half_of_a_restore() {
     backups.iter().for_each(|backup| loom.says(backup, "contexts"));
 }
 
+pub(crate) fn no_call_meets_a_context_of_a_whole_world_that_is_being_loaded() {
+    let (cluster, loom) = with_payments_on_their_way();
+    let file = file(&cluster, "whole");
+    loom.says(&format!("backup {file}"), "contexts");
+
+    let (_restored, loom) = start();
+    let paused = paused_before_the_listing(&loom, &file);
+    // Ada has follow-ups, and Bob has none. No node can know yet that their last parts have come.
+    let said = [ADA, BOB].map(|account| loom.run(&format!("call {account} coins --timeout 500ms")).1);
+    assert_eq!(paused.finish().0, 0);
+    assert!(said.iter().all(|said| said.contains("no outcome in time")), "{said:?}");
+    for receiver in [BOB, EVE] {
+        gate(&loom, receiver, false);
+        await_coins(&loom, receiver, 2);
+    }
+    loom.ends_with(3, &sign_up("us", "ada"), "taken");
+}
+
 pub(crate) fn a_restore_of_the_root_alone_overwrites_no_event_there() {
+    check_that_no_event_at_the_root_is_overwritten(" --without region");
+}
+
+pub(crate) fn nor_does_that_of_the_whole_world() {
+    check_that_no_event_at_the_root_is_overwritten("");
+}
+
+fn check_that_no_event_at_the_root_is_overwritten(flags: &str) {
     let (cluster, loom) = start();
     let file = file(&cluster, "rest");
     loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
-    loom.says(&format!("backup {file} --without region"), "contexts");
+    loom.says(&format!("backup {file}{flags}"), "contexts");
 
     let (_restored, loom) = start();
     let paused = paused_at(&loom, &file, IMPORT);

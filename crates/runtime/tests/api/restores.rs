@@ -773,13 +773,22 @@ impl Belfry {
 
 #[test]
 fn a_timer_of_the_empty_root_adds_nothing_to_what_is_restored() {
+    check_that_no_bell_rings_in_a_restore_without(&["town"]);
+}
+
+#[test]
+fn nor_does_it_if_the_whole_world_is_restored() {
+    check_that_no_bell_rings_in_a_restore_without(&[]);
+}
+
+fn check_that_no_bell_rings_in_a_restore_without(kinds: &[&str]) {
     let world = |operator| World { shards: Standalone::new(loom::application::<Belfry>(), START_MS), operator };
     let (mut old, mut new) = (world("founder"), world("restorer"));
     old.run("/", "hush", json!({}));
     let parts = old.back_up("/");
     assert_eq!(new.call("/", "has_rung", json!({})), Ok(false));
 
-    let restore = json!({"id": 7, "extent": {"root": "/", "without": ["town"]}});
+    let restore = json!({"id": 7, "extent": {"root": "/", "without": kinds}});
     new.run("/", backup::NOTE, json!({"backup": "b", "restore": restore, "stage": "loading"}));
     new.shards.advance(Duration::from_secs(5));
     new.run("/", backup::IMPORT, Import { restore, ..import_of("/", &parts) });
