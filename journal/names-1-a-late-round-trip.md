@@ -68,6 +68,18 @@ These costs remain.
 - One event moved 99,000 findable contexts with short paths before the fix. It now moves 90,000, and 99,000 are rejected with `EVENT_BYTES`.
 - If the subtree's root is on another shard, and its owners on others again, each of their calls names all of the deletion's intents. With 2,000 owners on as many shards, a deletion took 1.2 s and not 0.5 s. With 8,000 it took 10 s.
 - By reading, an owner of findable contexts that has `PENDING_FOLLOW_UPS` on their way can't be deleted or moved until some have arrived. Before, that was so for the deleter.
-- By reading, if an unfinished restore's subtree is deleted and its shard then changes leader, the names in it may stay taken until the restore is resumed.
 
 A data directory of an earlier build was not opened. By reading, its pending changes are applied once each, also those that are on their detour by the root.
+
+## Names in an unfinished restore
+**How it showed.** By reading, and then in the simulator. A subtree that a restore had listed but not yet woken was deleted, and its shard changed leader. Its names stayed taken until the restore was resumed.
+
+**Cause.** Their changes are sent from the subtree's own addresses. A new leader passed over all follow-ups of an address that still slept, and one that had restored follow-ups was not even in the index of senders.
+
+**Fix.** At such an address only the queues that have nothing but restored follow-ups sleep, as was so until a change of leader. A new follow-up always puts it in the index.
+To wake a context when it is deleted would have missed an owner that stays, and whose child is deleted.
+
+**Test.** `a_deletion_frees_the_names_in_an_unfinished_restore_though_their_shard_changes_leader`, in the `names` scripts, failed before the fix.
+It is the first to send a restore's event to a simulated cluster. The check of a reply's stages did not note such calls, and now judges them like any other.
+
+**Cost.** One more look for a cell when a follow-up joins others, and the decoding of a sleeping address's follow-ups when it is searched. Nothing new is stored or sent.

@@ -249,7 +249,9 @@ impl FollowUps {
     /// Puts a follow-up at the end of its queue. The clock only rises for an address, so it serves as the `seq`.
     pub(super) fn enqueue(&mut self, core: &mut Core, slot: Slot, queue: &[u8], follow_up: &[u8]) {
         let id = QueueId { sender: core.state.pages[slot].path.clone(), key: queue.into() };
-        if core.state.pages[slot].cells.scan(FOLLOW_UP).next().is_none() {
+        let cells = &core.state.pages[slot].cells;
+        // Those that a restore has loaded are not in the index until they are woken.
+        if cells.scan(FOLLOW_UP).next().is_none() || cells.get(DORMANT).is_some() {
             TimerEntry::of_sender(&id.sender).store(&mut core.state.log);
         }
         let key = id.cell(core.state.tick().clock);
@@ -355,8 +357,12 @@ impl FollowUps {
             return self.unexamined.push(sender);
         }
         let cells = state.open(&sender).map(|slot| &state.pages[slot].cells);
-        let cells = cells.filter(|cells| cells.get(DORMANT).is_none()).map(|cells| cells.scan(FOLLOW_UP));
-        let mut keys: Vec<Key> = cells.into_iter().flatten().map(|(key, _)| split_key(key).0.into()).collect();
+        // Only what a restore has loaded sleeps. An owner that lists the sender can make it send more, as by deleting it.
+        let is_dormant = cells.is_some_and(|cells| cells.get(DORMANT).is_some());
+        let is_awake =
+            |cell: &[u8]| !is_dormant || Pending::decode(cell).is_ok_and(|pending| pending.restored.is_none());
+        let awake = cells.into_iter().flat_map(|cells| cells.scan(FOLLOW_UP)).filter(|&(_, cell)| is_awake(cell));
+        let mut keys: Vec<Key> = awake.map(|(key, _)| split_key(key).0.into()).collect();
         keys.dedup();
         if keys.is_empty() {
             TimerEntry::of_sender(&sender).erase(&mut state.log);

@@ -1,6 +1,7 @@
 //! Checks that a reply's stages add up to the time for which its lane had the call.
 
 use loom_lane::{ConnectionId, Tuning};
+use loom_protocol::backup::RESTORE;
 use loom_protocol::timing::Stages;
 use loom_protocol::{Call, Caller, Outcome, Reply};
 use loom_units::{HashMap, Moment};
@@ -24,7 +25,7 @@ impl StageCheck {
 
     /// The reads of a backup are an operator's business, and are not explained.
     pub(super) fn note_call(&mut self, now: Moment, connection: ConnectionId, caller: &Caller, call: &Call) {
-        if loom_engine::admit_backup_event(caller, &call.event).is_some() {
+        if loom_engine::admit_backup_event(caller, &call.event).is_some() && !call.event.starts_with(RESTORE) {
             return;
         }
         self.arrivals.entry((connection, call.client.as_str().into(), call.seq)).or_default().push(now);

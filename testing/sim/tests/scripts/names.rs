@@ -1,6 +1,7 @@
 //! A unique name passes from one context to the next only in the order of stamps.
 
-use loom_protocol::Outcome;
+use loom_protocol::backup::{IMPORT, Import, Part, Restore};
+use loom_protocol::{Call, ClientMessage, Encoding, NodeMessage, Outcome, Payload, Stamp};
 use loom_sim::workloads::{Realm, RealmEvent};
 use loom_sim::{Shape, Simulation, Violation};
 use loom_test_apps::realm::{Annals, bucket_of};
@@ -114,4 +115,36 @@ fn so_it_does_if_the_last_holder_came_by_a_detour_to_where_it_was_said_to_go() -
     commit_all(&mut stage, &detour)?;
     commit_all(&mut stage, &[RealmEvent::Close(4, 0)])?;
     check_the_next_holder(&mut stage, 0, &[SECOND])
+}
+
+/// Marks the region 3 as a restore does until it has woken it, and gives it these cells.
+fn put_to_sleep(stage: &mut Stage, cells: Vec<u8>) -> Verdict {
+    let (to, at) = (path("/region:3"), stage.cluster.unix_ms());
+    let part = Part { context: to.clone(), exists: false, sleeps: true, cells: cells.into() };
+    let import = Import { stamp: Stamp::default(), parts: vec![part], restore: Restore::default() };
+    let args = Payload::from_value(Encoding::Binary, &import).unwrap();
+    let call = Call { client: "restorer".into(), seq: 1, at, ack: 0, to, event: IMPORT.into(), args };
+    let connection = stage.send_once(WORLD, ClientMessage::Call(call));
+    let is_done = |message: &NodeMessage| matches!(message, NodeMessage::Reply(reply) if committed(&reply.outcome));
+    stage.run_until("the import", |stage| stage.received(connection).iter().any(is_done))
+}
+
+#[test]
+fn a_deletion_frees_the_names_in_an_unfinished_restore_though_their_shard_changes_leader() -> Verdict {
+    // It can't be read, so it would become a dead letter if it were woken.
+    let restored_follow_up = [&[17, 0x15][..], &[0; 16], &[1, 0xff, 1]].concat();
+    for cells in [Vec::new(), restored_follow_up] {
+        let mut stage = with_a_holder(3)?;
+        put_to_sleep(&mut stage, cells)?;
+        hold_follow_ups_from(&mut stage, &[FIRST]);
+        commit_all(&mut stage, &[RealmEvent::Raze(3)])?;
+        stage.await_held()?;
+        stage.cluster.kill(FIRST);
+        stage.cluster.stop_holding();
+        stage.run_for(ms(10_000))?;
+        assert!(committed(&stage.call(RealmEvent::SignUp(4, 1))?), "the name has not been freed");
+        stage.cluster.start(FIRST);
+        assert!(stage.dead_letters()?.is_empty(), "a restored follow-up has been woken");
+    }
+    Ok(())
 }
