@@ -56,9 +56,24 @@ follow-ups fetch none. Now a lane that is turned back drops all its routes betwe
 The test is `a_lane_with_a_stale_route_to_the_owner_of_an_absorbed_address_finds_that`. A copy of it was seen to fail against the old `Routes`. The circle was not shown on a cluster.
 
 The runs with salvages assume that no `Relocated` outlives a salvage and its survey, and that no epoch is used twice. Without these the model finds circles and second owners, also if nothing is ever absorbed. By reading, the first would take a message from a replica that is since lost, which stays unread through an operator's salvage and two rounds of its survey,
-while its receiver answers those rounds. No run has tried either on a cluster.
+while its receiver answers those rounds. No run has tried either on a cluster. The first has [since been guarded against](#word-of-a-move-that-a-salvage-has-undone).
 
 **The changed script.** `nor_is_one_that_had_moved_more_often` was wrong, since it did not outlast the balancer's hold, and its demand is the same. But it no longer deleted the context within the hold.
 `nor_is_one_that_was_deleted_while_the_balancer_still_left_it_alone` does.
 
 `cluster_memory_dead_contexts` was run before the mend of the lanes, and found no entry left of 8,000.
+
+## Word of a move that a salvage has undone
+**How it showed.** In that model, and then in two tests of the maps. Both shards of a move are salvaged and forget it, and the target's `Relocated` reaches the shard of the subtree's owner only after their surveys. That shard's entry then names the target,
+which has none, so calls go round in a circle. If the owner later moves to the target, the entry goes along as a hole, and the target owns the subtree too.
+
+**Fix.** A leader takes no `Relocated` into its map from a shard that has surveyed it. An epoch could not decide that, since the clocks that were lost may have been ahead of all others.
+And a hole that names the target of a move, which has no entry there, is now stored as naming the source. The source owned the hole's parent, so the target can't have owned the hole without an entry.
+`shorten` never changes what its shard owns, and a move now gives only what its source gave up. So no `Relocated`, however late, can make a second owner.
+
+**Tests.** `late_word_of_a_move_that_a_salvage_has_undone_leads_nobody_astray` and `nor_does_it_make_a_second_owner_if_it_comes_to_a_leader_that_saw_no_survey`, in `survey.rs`. Without the fix one found a circle, and the other two owners.
+Neither was shown on a cluster.
+
+**Cost.** Until its term ends, such a leader does not shorten its entries for what moves to a salvaged shard, which can cost a hop. Nothing new is stored or sent.
+
+**What remains.** The circle is still possible if the message also outlives the receiving shard's leader, and reaches one of a later term. To rule that out, the salvage would have to be stored at every shard.

@@ -283,6 +283,7 @@ mod tests {
 
     use super::*;
     use crate::state::map_tests::{PATHS, assert_all_in_reach, deliver, founded, move_and_tell, owner};
+    use crate::state::{Log, Subtree};
 
     fn routes_of(map: &Map) -> Vec<Route> {
         map.routes().cloned().collect()
@@ -296,6 +297,47 @@ mod tests {
     #[test]
     fn that_also_holds_if_entries_are_absorbed_before_or_after_a_salvage() {
         check_salvages(true);
+    }
+
+    /// The shard 0 has `/`, and gave `/a:1` to 1, which moved it to 2. Both have been salvaged, and have forgotten that move.
+    /// Returns the maps after their surveys, and what 2 had said of the move, which has yet to arrive.
+    fn after_a_forgotten_move(tells: bool) -> (Vec<Map>, Route) {
+        let (mut maps, log) = (founded(), &mut Log::default());
+        let route = |shard, epoch| Route { prefix: PATHS[1].parse().unwrap(), shard: ShardId(shard), epoch };
+        maps[0].give(route(1, 1), log);
+        maps[1].take_from(ShardId(0), &Subtree::whole(route(1, 1).prefix), 1, log);
+        for me in [1, 2] {
+            let report = |shard: usize| MapReport {
+                is_salvaged: me == 1 && shard == 2,
+                since: Term::NONE,
+                map: routes_of(&maps[shard]),
+            };
+            let others = (0..maps.len()).filter(|&shard| shard != me);
+            let reports = others.map(|shard| (ShardId(shard as u64), report(shard))).collect();
+            maps[me] = true_map(&maps[me], ShardId(me as u64), &reports, 1 + me as u64);
+            if tells {
+                maps[0].note_salvage(ShardId(me as u64));
+            }
+        }
+        // The clocks that were lost may have been ahead of all others.
+        (maps, route(2, 100))
+    }
+
+    #[test]
+    fn late_word_of_a_move_that_a_salvage_has_undone_leads_nobody_astray() {
+        let (mut maps, late) = after_a_forgotten_move(true);
+        maps[0].note_relocation(&late, &mut Log::default());
+        assert_all_in_reach(&maps, &[late.prefix], 0, &mut Random(0));
+    }
+
+    #[test]
+    fn nor_does_it_make_a_second_owner_if_it_comes_to_a_leader_that_saw_no_survey() {
+        let ((mut maps, late), log) = (after_a_forgotten_move(false), &mut Log::default());
+        maps[0].note_relocation(&late, log);
+        let subtree = maps[0].subtree(&Path::root());
+        maps[0].give(Route { prefix: Path::root(), shard: ShardId(2), epoch: 101 }, log);
+        maps[2].take_from(ShardId(0), &subtree, 101, log);
+        assert_eq!(owner(&maps, &late.prefix), 1);
     }
 
     fn check_salvages(absorbs: bool) {

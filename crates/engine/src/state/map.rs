@@ -4,7 +4,7 @@
 //! to which the path was last known to go. Entries of the second kind are never dropped while they matter, so
 //! following them from any shard that ever owned a path leads to the one that owns it now.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
 use loom_pages::Write;
@@ -28,6 +28,8 @@ pub(crate) struct Map {
     changes: u64,
     /// No entry up to this epoch is [absorbed](Self::absorb).
     kept_up_to: u64,
+    /// The shards that have surveyed this leader, and so have been salvaged.
+    salvaged: BTreeSet<ShardId>,
     /// For some entries, the shards from which the subtree has come here, each with the epoch of its last such move.
     /// It is not stored, since no entry of an earlier term is absorbed.
     sources: BTreeMap<Path, BTreeMap<ShardId, u64>>,
@@ -46,7 +48,7 @@ impl Map {
     /// The map of the shard `me` that has these entries.
     pub(crate) fn of(me: ShardId, routes: &[Route]) -> Self {
         let routes = routes.iter().map(|route| (route.prefix.clone(), route.clone())).collect();
-        Self { me, routes, version: 0, changes: 0, kept_up_to: 0, sources: BTreeMap::new() }
+        Self { me, routes, version: 0, changes: 0, kept_up_to: 0, salvaged: BTreeSet::new(), sources: BTreeMap::new() }
     }
 
     /// Takes the entries of `other` in place of its own, after a salvage.
@@ -143,6 +145,12 @@ impl Map {
     pub(crate) fn take_from(&mut self, source: ShardId, subtree: &Subtree, epoch: u64, log: &mut Log) -> Givers {
         let mut sources = self.sources.remove(&subtree.prefix).unwrap_or_default();
         sources.insert(source, epoch);
+        // A hole is only a hint, and may name this shard for a move that a salvage has undone. It must give no ownership.
+        for hole in &subtree.holes {
+            if hole.shard == self.me && !self.routes.contains_key(&hole.prefix) {
+                self.set(Route { shard: source, ..hole.clone() }, log);
+            }
+        }
         self.take(subtree, epoch, log);
         if !self.routes.contains_key(&subtree.prefix) {
             return self.givers(&subtree.prefix, sources);
@@ -156,8 +164,20 @@ impl Map {
         sources.into_iter().map(|(source, epoch)| (source, entry(epoch))).collect()
     }
 
+    /// Takes in a shard's word that it has got a subtree. One that has been salvaged may have said so before that, and
+    /// have forgotten the move. It would then not know the way on, if its survey has found no entry that names it.
+    pub(crate) fn note_relocation(&mut self, route: &Route, log: &mut Log) {
+        if !self.salvaged.contains(&route.shard) {
+            self.shorten(route, log);
+        }
+    }
+
+    pub(crate) fn note_salvage(&mut self, shard: ShardId) {
+        self.salvaged.insert(shard);
+    }
+
     /// Points an entry for a subtree that is elsewhere at a later owner of it.
-    pub(crate) fn shorten(&mut self, route: &Route, log: &mut Log) {
+    fn shorten(&mut self, route: &Route, log: &mut Log) {
         let known = self.routes.get(&route.prefix);
         if route.shard != self.me && known.is_some_and(|known| known.shard != self.me && known.epoch < route.epoch) {
             self.set(route.clone(), log);
