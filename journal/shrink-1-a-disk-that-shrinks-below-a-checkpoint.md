@@ -1,6 +1,6 @@
 # shrink-1: a disk that shrinks below what a checkpoint owes stops its shard
 
-This bug is open.
+It is fixed for the pages that small writes have changed. [A part remains](#what-remains).
 
 ## How it showed
 An early [strained seed](simulator.md#strained-seeds) stalled when its disks got their size only after its contexts had been written. That was put down to the model, but another program that fills the disks does the same.
@@ -13,9 +13,27 @@ Events are admitted by [what the next checkpoint owes](../docs/budgets.md#what-a
 until credit ends, and only its manifest would free anything. It is the stall of [raft-3](disk-7-raft-3-checkpoint-does-not-fit.md) by another way. It needs the leader's disk and enough others to shrink within one period of checkpoints,
 or while one is running. A replica may owe up to a third of its room, so the disks must lose most of what they had free.
 
-## Why it is open
-No fix was tried. The store has not been given the writes to the pages that the engine keeps, so a running leader can't write deltas in place of their images. A new leader can. So a leader might end its term as soon as it
-owes more than fits. But the images that are in the log by then would still take their room, and a disk whose free space swings would cause elections. That needs a design, and long runs of the seeds.
+## Fix
+A small write owes a whole page only because the engine keeps that page, and the store was not given the write. A new leader has all writes from the log, and can write deltas.
+
+- A leader proposes no more images once the kept pages that it has yet to image exceed its room, and ends its term at its next tick (`should_leave_checkpoint`). So the room is not spent on a checkpoint that can't end.
+- It does so only if those pages are over twice what was logged, so the next leader always has less to write. It does not if there is no room at all, since no new leader could commit.
+- Pages that the store keeps were written whole by the room at the checkpoint's start. They now get at most a third of the room that is left, and beyond that a delta.
+
+A disk whose free space swings causes few elections. Pages are kept only up to a sixth of the room, so the room must fall to a sixth each time.
 
 ## Test
-`room::disks_that_shrink_below_what_a_checkpoint_owes_serve_reads_and_deletions`, in the simulator's scripts, is expected to fail. Its control has the same disks and owes one page. Both demand that the shard goes on once there is room.
+In the simulator's scripts, `room::disks_that_shrink_below_what_a_checkpoint_owes_serve_reads_and_deletions` was the expected failure. It now also leaves the disks from a quarter to three times of what they hold.
+`room::disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions` shrinks them once images are being written. Both fail without the fix, and the second also without its last part alone. It was not run on real nodes.
+
+## Cost
+One election for each such shard, in which its open calls are repeated. No format or message has changed.
+
+## What remains
+New data is in the log, and must be written twice more before the log can be trimmed: as images, and to segments. No delta makes it smaller. In a script, 64 KiB of it is checkpointed with 400 KiB free, but not with 160 KiB.
+The same holds for many writes to few pages if the kept pages are under twice what was logged, and for the segments that a running checkpoint has begun to clean. Those two are by reading.
+
+The shard could put its checkpoint off and spend the room on reads and deletions. But each of those is logged too, so that would only delay the stop, and it would never recover by itself. With no free space at all
+nothing can commit. A fix needs room that is allocated beforehand, which no other program can take, and that is a change to how the log and the page store get their files. It was not tried.
+
+`room::disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions` is expected to fail. It also demands that the shard goes on once there is room, and has lost nothing.

@@ -62,6 +62,11 @@ impl Orchard {
         Ok(())
     }
 
+    /// What the fullest disk holds.
+    fn most_held(&self) -> u64 {
+        (0..NODES).map(|node| self.grove.cluster.disk_bytes(node)).max().expect("there are nodes")
+    }
+
     fn lift_limits(&mut self) {
         (0..NODES).for_each(|node| self.grove.cluster.limit_disk(node, None));
     }
@@ -80,9 +85,13 @@ impl Orchard {
     }
 }
 
-/// Noise of one length is always the same, so neighbours differ in length.
 fn grow(leaf: usize) -> Vec<Step> {
-    vec![Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(LEAF_BYTES + leaf % 32)])]
+    grow_to(leaf, LEAF_BYTES)
+}
+
+/// Noise of one length is always the same, so neighbours differ in length.
+fn grow_to(leaf: usize, bytes: usize) -> Vec<Step> {
+    vec![Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(bytes + leaf % 32)])]
 }
 
 fn touch(leaves: impl Iterator<Item = usize>) -> Vec<Step> {
@@ -421,15 +430,11 @@ fn a_large_event_that_comes_alone_may_use_the_room_of_its_whole_lane() {
     );
 }
 
-/// Whether a read and a deletion are answered within a minute each, once another program has left each disk twice as much
-/// free as it holds. Whatever comes of that, the shard must go on when there is room again, and have lost nothing.
-fn serves_after_the_disks_shrink(owes_every_page: bool) -> Result<bool, Violation> {
-    const LEAVES: usize = 160;
-    let mut orchard = Orchard::plant(1 << 30, None, LEAVES)?;
-    orchard.grove.run_for(ms(70_000))?;
-    orchard.run(touch(0..if owes_every_page { LEAVES } else { 1 }))?;
-    let held = (0..NODES).map(|node| orchard.grove.cluster.disk_bytes(node)).max().expect("there are nodes");
-    (0..NODES).for_each(|node| orchard.grove.cluster.limit_disk(node, Some(3 * held)));
+/// Whether a read and a deletion are answered within a minute each, once another program has left each disk `free` bytes.
+/// Whatever comes of that, the shard must go on when there is room again, and have lost nothing.
+fn serves_with_only(mut orchard: Orchard, free: u64) -> Result<bool, Violation> {
+    let held = orchard.most_held();
+    (0..NODES).for_each(|node| orchard.grove.cluster.limit_disk(node, Some(held + free)));
     orchard.grove.run_for(ms(5000))?;
 
     let mut serves = true;
@@ -445,13 +450,64 @@ fn serves_after_the_disks_shrink(owes_every_page: bool) -> Result<bool, Violatio
     Ok(serves)
 }
 
-#[test]
-fn disks_that_shrink_while_little_is_owed_serve_reads_and_deletions() {
-    assert!(serves_after_the_disks_shrink(false).unwrap());
+const SETTLED_LEAVES: usize = 160;
+
+/// An orchard that has been checkpointed, and then had so many of its pages changed by one small event.
+fn orchard_that_owes(pages: usize, leaf_bytes: usize, resident_bytes: usize) -> Result<Orchard, Violation> {
+    let mut orchard = Orchard::plant(resident_bytes, None, 0)?;
+    for leaf in 0..SETTLED_LEAVES {
+        orchard.run(grow_to(leaf, leaf_bytes))?;
+    }
+    orchard.grove.run_for(ms(70_000))?;
+    orchard.run(touch(0..pages))?;
+    Ok(orchard)
 }
 
 #[test]
+fn disks_that_shrink_while_little_is_owed_serve_reads_and_deletions() -> Verdict {
+    let orchard = orchard_that_owes(1, LEAF_BYTES, 1 << 30)?;
+    let held = orchard.most_held();
+    assert!(serves_with_only(orchard, 2 * held)?);
+    Ok(())
+}
+
+#[test]
+fn disks_that_shrink_below_what_a_checkpoint_owes_serve_reads_and_deletions() -> Verdict {
+    for percent in [200, 300, 100, 50, 25] {
+        let orchard = orchard_that_owes(SETTLED_LEAVES, LEAF_BYTES, 1 << 30)?;
+        let held = orchard.most_held();
+        assert!(serves_with_only(orchard, held * percent / 100)?, "nothing is served with {percent}% as much free");
+    }
+    Ok(())
+}
+
+/// With little memory, the store keeps the writes, and has planned to write the pages whole because they are small.
+#[test]
+fn disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions() -> Verdict {
+    for resident_bytes in [1 << 30, 16 << 10] {
+        let mut orchard = orchard_that_owes(SETTLED_LEAVES, LEAF_BYTES / 2, resident_bytes)?;
+        let held = orchard.most_held();
+        (0..NODES).for_each(|node| orchard.grove.cluster.slow_disk(node, Some(ms(20))));
+        let has_begun = (0..10_000).find_map(|_| match orchard.grove.run_for(ms(10)) {
+            Ok(()) if orchard.most_held() < held + held / 20 => None,
+            verdict => Some(verdict),
+        });
+        has_begun.expect("a checkpoint begins")?;
+        assert!(orchard.most_held() < held + held / 2, "most of the checkpoint is still to come");
+        assert!(serves_with_only(orchard, held)?, "nothing is served with {resident_bytes} bytes of memory");
+    }
+    Ok(())
+}
+
+/// The log holds 64 KB of new data, which no delta makes smaller.
+#[test]
 #[should_panic(expected = "shrink-1")]
-fn disks_that_shrink_below_what_a_checkpoint_owes_serve_reads_and_deletions() {
-    assert!(serves_after_the_disks_shrink(true).unwrap(), "shrink-1: the shard served nothing until it was given room");
+fn disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions() {
+    let serves = |free: u64| {
+        let mut orchard = orchard_that_owes(1, LEAF_BYTES, 1 << 30).unwrap();
+        orchard.run(vec![Step::Noise(64 << 10)]).unwrap();
+        serves_with_only(orchard, free).unwrap()
+    };
+    assert!(serves(400 << 10));
+    assert!(serves(160 << 10), "shrink-1: the shard served nothing until it was given room");
 }
