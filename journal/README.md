@@ -217,6 +217,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [raft-13: with one full follower, two reboots stopped a shard](raft-13-a-full-follower-blocks-rejoins.md)
 - [raft-14: on slow disks no recovery election succeeded](raft-14-recovery-elections-on-slow-disks.md)
 - [rejoins-1: two reboots during a long snapshot stopped a shard for good](rejoins-1-a-snapshot-foils-every-recovery-election.md)
+- [views-1: a mirror stayed at a node that had no room for its view](views-1-a-mirror-stayed-at-a-full-node.md)
 - [stall-1: a leader that can't read its own log keeps the lead](stall-1-a-leader-that-cannot-read-its-log.md)
 - [tasks-1: a context with 64 MiB of tasks could not be deleted](tasks-1-deleting-a-context-full-of-tasks.md)
 - [tasks-2: a client's long address in a task's input could abort a node](tasks-2-a-long-address-in-a-task.md)

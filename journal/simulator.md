@@ -86,7 +86,7 @@ Another 20,000 then ran at d676f8e2: 2,000 each from 30000000, 1000300000, 20003
 
 - 9300001547 failed `waits`, which is [stall-1](stall-1-a-leader-that-cannot-read-its-log.md).
 - 9300000254 and 9300000622 failed `live`. A viewer kept getting `overloaded` from a lane that had no room for its view. In the first, a node had 16 KiB for all its views. That refusal is [as documented](../docs/budgets.md),
-  and the simulator's viewer never tries another node. The check has not been changed.
+  but the viewer never tried another node, and nor did two of Loom's clients: see [views-1](views-1-a-mirror-stayed-at-a-full-node.md).
 
 With `--backups`, only 160 strained seeds have run, at 639ad6c2. Two of them showed the last two faults of the model, and pass now.
 

@@ -181,7 +181,7 @@ namespace Loom
             var now = Clock.Now;
             waitUntil = now + Pool.Backoff(setbacks++, error);
             failingSince = Math.Min(failingSince, now);
-            if (now - failingSince <= Pool.PatienceWithErrors || error["code"].TextOrNull == "overloaded") return;
+            if (now - failingSince <= Pool.PatienceWithErrors) return;
             failingSince = now;
             pool.Suspect(link);
         }

@@ -254,7 +254,7 @@ class Feed:
         self._wait_until = now + backoff(self._setbacks, error)
         self._setbacks += 1
         self._failing_since = min(self._failing_since, now)
-        if now - self._failing_since > PATIENCE and error.get("code") != "overloaded":
+        if now - self._failing_since > PATIENCE:
             self._failing_since = now
             self._pool.suspect(link)
 

@@ -150,6 +150,14 @@ fn mirrors_are_exact_forward_fresh_and_private_through_any_faults() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+/// In each, a lane has no room for the view of the root.
+#[test]
+fn a_viewer_that_is_turned_away_gets_its_view_from_another_node() {
+    for seed in [300_000_254, 300_000_622] {
+        run_seed(STRAINED_SEEDS.start + seed).unwrap_or_else(|failure| panic!("{failure}"));
+    }
+}
+
 #[test]
 fn every_promise_is_kept_while_work_takes_time_and_nothing_is_ample() {
     let mut failures = Vec::new();

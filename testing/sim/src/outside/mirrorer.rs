@@ -49,6 +49,8 @@ pub(crate) struct Mirrorer {
     syncs: Vec<Moment>,
     is_congested: bool,
     retry_at: Moment,
+    /// Whether its lane has had no room for its view. Like Loom's clients, it then tries another node.
+    is_turned_away: bool,
     /// Whether it often leaves for about a lease, amid the faults.
     pub(crate) stays_away: bool,
     away_until: Moment,
@@ -66,6 +68,7 @@ impl Mirrorer {
             syncs: Vec::new(),
             is_congested: false,
             retry_at: Moment(0),
+            is_turned_away: false,
             stays_away: false,
             away_until: Moment(0),
             random,
@@ -77,7 +80,7 @@ impl Mirrorer {
     }
 
     pub(crate) fn poll(&mut self, cluster: &mut Cluster, is_restless: bool) {
-        if is_restless && self.random.one_in(600) {
+        if std::mem::take(&mut self.is_turned_away) || is_restless && self.random.one_in(600) {
             self.uplink.hang_up(cluster);
         }
         if is_restless
@@ -130,6 +133,7 @@ impl Mirrorer {
             NodeMessage::MirrorError { id, error } if Some(id) == open => {
                 self.open = None;
                 self.retry_at = cluster.time() + RETRY_WAIT;
+                self.is_turned_away = error.code == ErrorCode::Overloaded;
                 self.sights.refusal = Some(error.code).filter(|code| !code.is_retryable());
             }
             _ => {}
