@@ -370,6 +370,17 @@ fn one_declaration_is_enough_if_those_who_knew_better_had_started_before_it() {
     assert!(is_lost_in_the_end(network));
 }
 
+/// It is still open: what they know might be a return.
+#[test]
+#[should_panic(expected = "known-10")]
+fn one_declaration_is_enough_if_those_who_knew_better_start_after_it() {
+    let mut network = with_a_restart_known_only_from_disks();
+    network.nodes[0].lanes[0].declare_lost(network.now, id(4));
+    network.run(5.0);
+    (1..4).for_each(|node| network.restart(node));
+    assert!(is_lost_in_the_end(network), "known-10: `lost` has to be said again");
+}
+
 #[test]
 fn one_declaration_is_enough_at_the_first_node_to_start_after_a_blackout() {
     let mut network = with_a_restart_known_only_from_disks();
