@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use loom::prelude::*;
 use loom::testing::{START_MS, Value as Json, json};
-use loom_engine::{Application, Failure, Layout, Placement, Scope, Standalone};
+use loom_engine::{Application, Failure, Layout, Placement, Scope, Standalone, limits};
 use loom_protocol::backup::RELIST;
 use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload, Role};
 use loom_units::Random;
@@ -79,6 +79,14 @@ impl Folder {
         self.folders.delete(&folder);
     }
 
+    #[event]
+    fn nag(&self, cx: &Cx, to: Address<Self>, times: u32) {
+        (0..times).for_each(|_| cx.send(&to).bear());
+    }
+
+    #[internal]
+    fn bear(&self) {}
+
     #[internal]
     fn give(&self, folder: &Name, to: &Address<Self>) -> Parcel<Self> {
         self.folders.detach(folder, to).unwrap()
@@ -127,7 +135,9 @@ impl Application for Delayed {
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {
         let mut delays = self.1.lock().unwrap();
         let at_root = delays.at_root.filter(|_| scope.path().is_root());
-        if method != RELIST {
+        if method.ends_with("bear") {
+            return Err(Failure::Unable("not yet".into()));
+        } else if method != RELIST {
             delays.calls += usize::from(scope.path().as_str().starts_with("/folder:"));
         } else if at_root == Some(0) || delays.senders.contains(&*scope.caller().subject) {
             return Err(Failure::Unable("not yet".into()));
@@ -164,9 +174,13 @@ impl World {
         Self(Standalone::with_layout(application, START_MS, layout), delays)
     }
 
-    fn call(&mut self, to: &str, event: &str, args: &Json) -> Json {
+    fn outcome(&mut self, to: &str, event: &str, args: &Json) -> Outcome {
         let server = Caller { subject: "server".into(), role: Role::Server };
-        match self.0.call(&server, &to.parse().unwrap(), event, Payload::from_value(Encoding::Binary, args).unwrap()) {
+        self.0.call(&server, &to.parse().unwrap(), event, Payload::from_value(Encoding::Binary, args).unwrap())
+    }
+
+    fn call(&mut self, to: &str, event: &str, args: &Json) -> Json {
+        match self.outcome(to, event, args) {
             Outcome::Ok(_, result) => result.to_value().unwrap(),
             other => panic!("{event} {args}: {other:?}"),
         }
@@ -284,4 +298,28 @@ fn deleting_a_subtree_on_another_shard_takes_no_more_calls_for_more_owners_of_na
         world.1.lock().unwrap().calls
     });
     assert_eq!(calls[0], calls[1]);
+}
+
+/// Whether a folder can be deleted that owns a file, and has sent so many follow-ups that have yet to be applied.
+fn deletes_an_owner_of_a_name(pending: i128) -> bool {
+    let mut world = World::new(Layout::Together);
+    assert!(world.create("/folder:a/file:x"));
+    world.call("/", "make", &json!({"folder": "b"}));
+    world.call("/folder:a", "nag", &json!({"to": "/folder:b", "times": pending}));
+    match world.outcome("/", "remove", &json!({"folder": "a"})) {
+        Outcome::Ok(..) => true,
+        Outcome::Rejected(_, rejection) if rejection.message.contains("PENDING_FOLLOW_UPS") => false,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn an_owner_of_a_name_is_deleted_while_it_has_room_for_one_more_follow_up() {
+    assert!(deletes_an_owner_of_a_name(limits::PENDING_FOLLOW_UPS - 1));
+}
+
+#[test]
+#[should_panic(expected = "names-1")]
+fn an_owner_of_a_name_is_deleted_though_it_has_no_room_for_a_follow_up() {
+    assert!(deletes_an_owner_of_a_name(limits::PENDING_FOLLOW_UPS), "names-1: it must tell the directory itself");
 }
