@@ -101,3 +101,24 @@ fn a_lead_that_goes_back_comes_with_a_short_tail() -> Result<(), Violation> {
     assert!(tail < Some(100), "the new leader has {tail:?} entries to replay");
     Ok(())
 }
+
+/// The same holds when the leader is asked to stop, as in a rolling restart.
+#[test]
+#[should_panic(expected = "outside-1")]
+fn a_leader_that_stops_leaves_a_short_tail() {
+    let mut shape = Shape::of(7);
+    shape.tuning.resident_bytes = 64 << 20;
+    shape.tuning.replicas.checkpoint_log_bytes = 512 << 10;
+    shape.tuning.replicas.retained_log_bytes = 1 << 20;
+    let mut stage = stage_in(&shape).unwrap();
+    let (shard, client) = (stage.shard_of(walk(0, 0)).unwrap(), stage.add_client(Some(GATEWAY)));
+    for _ in 0..600 {
+        let handle = stage.submit(client, walk(0, 0));
+        stage.reply(handle).unwrap();
+    }
+    assert!(stage.cluster.tail_entries(shard) >= Some(600), "the tail is not long");
+    stage.cluster.ask_to_stop(FIRST);
+    stage.run_until("a successor", |this| this.cluster.leader(shard).is_some_and(|leader| leader != FIRST)).unwrap();
+    let tail = stage.cluster.tail_entries(shard).unwrap();
+    assert!(tail < 100, "outside-1: the new leader has {tail} entries to replay");
+}
