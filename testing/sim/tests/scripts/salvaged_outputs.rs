@@ -227,7 +227,7 @@ fn rewind_and_salvage_all(stage: &mut Stage) -> Verdict {
 
 /// It is still open: nothing tells the second salvage from a first.
 #[test]
-#[should_panic(expected = "outputs are skipped")]
+#[should_panic(expected = "clients-7: outputs are skipped")]
 fn a_subscription_ends_though_all_nodes_have_forgotten_the_earlier_salvage_and_the_clocks_have_gone_back() {
     salvage_again_after_all_have_forgotten(-3_600_000).unwrap();
 }
@@ -260,7 +260,7 @@ fn salvage_again_after_all_have_forgotten(skew_ms: i64) -> Verdict {
     assert!(after.from < before.from, "no output was given up");
     emit(&mut stage, 5)?;
     let heard = subscribe(&mut stage, GATEWAY, before)?;
-    assert!(has_ended(&heard), "outputs are skipped: {heard:?}");
+    assert!(has_ended(&heard), "clients-7: outputs are skipped: {heard:?}");
     Ok(())
 }
 
