@@ -257,7 +257,7 @@ These have no id:
 - [A retried dead letter went to the path that its name once had](retry-by-name.md)
 - [Another local user could tamper with the rollback guard](rollback-guard-of-another-user.md)
 - [A drill counted the time for which a connection was rightly left unread](flood-drill-counted-unread-time.md)
-- [Open bugs that had no test: ack-1, calls-1, nodes-1, slow-1, promises-8 and P114](open-bugs-that-had-no-test.md)
+- [Open bugs that had no test, and what still has none](open-bugs-that-had-no-test.md)
 - [Addresses that the sweep had emptied stayed in memory (known-4)](known-4-emptied-addresses-stayed-in-memory.md)
 - [Starved networks and many nodes, looked for again (known-5, known-6)](known-5-known-6-looked-for-again.md)
 - [A large frame took sixteen budgets of a slow turn](a-large-frame-in-slow-turns.md)

@@ -14,10 +14,10 @@ While a third or more of all packets are dropped no bound can hold. What must ho
 | 10,000 and 2,000 | 70% | 31.7 s | 6.2 s | 0 |
 
 The benchmark reports only every 5 s. In the first two runs every call that had been made during the starvation was answered within about 3 s of its end,
-and in the third within 8 s. The other three clients were not measured. This has no test in CI, since it needs root, `tc` and 3,000 sockets, and judges time.
+and in the third within 8 s. The other three clients were not measured. This has no test in CI, since it needs root, `tc` and 3,000 sockets, and judges time. The gap that a starved subscriber can get [has a test](open-bugs-that-had-no-test.md#those-that-were-seen-in-long-or-large-runs).
 
 ## known-6: bystanders wait among hundreds of nodes
 **Tests.** The scripts in `many_nodes.rs` have 100 nodes, of which 94 have a room that is called through yet another. The nodes of the world, its regions and three more lose their power in turn, one every 6 s, and
 return after 3 s or after 11 s. No call may wait 300 ms, and none waited 20. With one of the called rooms put on a node that dies, both fail as they should.
 
-That is one seed, with balancing off, and the second script does not assert that replicas were replaced. The simulator charges nothing for computing or for sockets, so this does not explain the 12 events of 3.2 million that waited on separate machines. That part stays open, with no test.
+That is one seed, with balancing off, and the second script does not assert that replicas were replaced. The simulator charges nothing for computing or for sockets, so this does not explain the 12 events of 3.2 million that waited on separate machines. That part stays open, and [a script](open-bugs-that-had-no-test.md#those-that-were-seen-in-long-or-large-runs) shows one way to such waits.

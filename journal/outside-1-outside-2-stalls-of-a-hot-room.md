@@ -94,6 +94,7 @@ fails without the second. Two more tests beside it check the limit of 2 s, and t
 
 **What remains.** A leader that has failed or is stopping makes no checkpoint, so its successor still replays the tail. That took up to 716 ms here. Nor is the tail short if the checkpoint takes over 2 s, or the transferee over 0.5 s more to save it.
 To end those stalls too, the side job that sorts the tail could also fold each page's runs, so that the lane reads pages and not their history.
+The stall after a leader is stopped has [two tests that are expected to fail](open-bugs-that-had-no-test.md#those-that-were-seen-in-long-or-large-runs).
 
 ## The review of the fix
 
