@@ -46,5 +46,21 @@ meanwhile. It also has the owner delete each lost context and create it again, w
 - **Broke, and mended since: a shard that had lost all its disks held up every salvaged shard for good.** `salvage` did nothing for such a shard, so it never answered a survey. Without the survey the others served again.
   `a_shard_that_has_lost_every_disk_does_not_keep_other_salvaged_shards_from_serving` showed it. To skip that shard would be unsafe, since its disks may be put back. It can
   [now be salvaged](salvage-of-a-shard-with-nothing-left.md), and the test passes.
-- **By reading:** a descendant of a lost context that lives on another shard survives, but its owner no longer lists it. Deleting the owner leaves it, and creating it again finds its old state.
+- **By reading, and [mended since](#descendants-that-survive):** a descendant of a lost context that lives on another shard survives, but its owner no longer lists it. Deleting the owner left it, and creating it again found its old state.
 - The simulator's `succession` check excused any new era. It now excuses one only at a shard that an operator has asked to have salvaged.
+
+## Descendants that survive
+**How it showed.** A branch's shard went on empty, while its owner and its child lived on two others. The owner deleted the branch, and the child still answered.
+
+**Cause.** A deletion follows each context's list of children, and the salvage had given up that list.
+
+**Fix.** When a deletion reaches a context that is listed but missing, it goes on to each subtree beneath it that the shard's map places elsewhere (`delete_survivors`). The survey has put all of those in the map.
+
+**Test.** `salvaged_moves::deleting_a_lost_context_deletes_its_descendants_on_other_shards` failed before the fix. It also creates both again, and finds them new.
+
+**Cost.** One more look at a resident cell for each context that is deleted. No format or message has changed.
+
+**What remains.** An owner that is *not* missing can have forgotten a child too, as `/` has when its shard goes on empty. That child goes on answering, and creating it again finds its old state. This is an event
+that the salvage has left half done, as `docs/operator-api.md` warns. Having the creation delete whatever it finds was considered, and is worse: after the loss of the root's shard, opening the regions again would
+delete the whole surviving world, and making a part of the directory again would free names that are in use. To refuse the creation would leave the name unusable for good, since nothing lists the child to delete it.
+Loom can't know whether the survivor is wanted, so it keeps the confirmed state.

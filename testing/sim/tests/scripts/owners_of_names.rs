@@ -167,7 +167,6 @@ fn deleting_a_finished_restore_frees_its_names_though_its_leader_changes() {
 }
 
 #[test]
-#[should_panic(expected = "names-1")]
 fn deleting_an_unfinished_restore_frees_its_names_though_its_leader_changes() {
-    assert!(frees_a_restored_name(false, true).unwrap(), "names-1: the name of a deleted context is still taken");
+    assert!(frees_a_restored_name(false, true).unwrap(), "the name of a deleted context is still taken");
 }

@@ -276,6 +276,52 @@ fn a_root_shard_that_goes_on_empty_takes_nothing_from_the_others() -> Verdict {
     Ok(())
 }
 
+const LOST: &str = "/branch:a/branch:c";
+const SURVIVOR: &str = "/branch:a/branch:c/branch:a";
+
+/// The shard of `LOST` goes on empty. Those of its owner and of its child, whose tally is 7, keep all that they had.
+fn lose_a_branch_between_two_others() -> Result<Simulation<Grove>, Violation> {
+    let mut grove = Simulation::<Grove>::found(&shape_of(12), 1)?;
+    for (context, node) in [("/branch:a", 0), (SURVIVOR, 0), (LOST, 6), (SURVIVOR, 1)] {
+        grove.place(&path(context), node)?;
+    }
+    assert!(committed(&grove.call(GroveEvent::Run(path(SURVIVOR), vec![Step::Add(7)]))?));
+    let shard = stamp(&grove.call(GroveEvent::Run(path(LOST), Vec::new()))?).shard;
+    grove.run_for(ms(500))?;
+    let voters = grove.cluster.voters(ShardId(shard));
+    voters.iter().for_each(|&node| grove.cluster.kill(node));
+    voters.iter().for_each(|&node| grove.cluster.harm(node, Harm::Wipe));
+    voters.iter().for_each(|&node| grove.cluster.start(node));
+    grove.run_for(ms(3000))?;
+    let status = grove.insist("status", json!({}), |answer| answer.status == 200)?;
+    for shard in status["shards"].as_array().unwrap() {
+        grove.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
+    }
+    grove.insist("status", json!({}), |answer| answer.body["tolerates"] == 2)?;
+    assert!(exists(&mut grove, "/branch:a")? && !exists(&mut grove, LOST)? && exists(&mut grove, SURVIVOR)?);
+    Ok(grove)
+}
+
+fn exists(grove: &mut Simulation<Grove>, context: &str) -> Result<bool, Violation> {
+    Ok(committed(&grove.call(GroveEvent::Run(path(context), Vec::new()))?))
+}
+
+#[test]
+fn deleting_a_lost_context_deletes_its_descendants_on_other_shards() -> Verdict {
+    let mut grove = lose_a_branch_between_two_others()?;
+    assert!(committed(&grove.call(GroveEvent::Run(path("/branch:a"), vec![Step::Delete("c".into())]))?));
+    assert!(!exists(&mut grove, SURVIVOR)?, "it has outlived the deletion of its owner");
+    let again = vec![Step::Create("c".into()), Step::Call("c".into(), vec![Step::Create("a".into())])];
+    assert!(committed(&grove.call(GroveEvent::Run(path("/branch:a"), again))?));
+    let mut tally = |context| match grove.call(GroveEvent::Run(path(context), vec![Step::Tally])) {
+        Ok(Outcome::Ok(_, seen)) => seen,
+        outcome => panic!("{outcome:?}"),
+    };
+    assert_eq!(tally(SURVIVOR), tally(LOST), "both are new");
+    assert_eq!(grove.cluster.wrong_account(), None);
+    Ok(())
+}
+
 /// One survivor has missed that a member was replaced, and its directory does not show that the shard has stopped. The only
 /// other disk that may be left is the new member's. Returns whether the salvage keeps an event from after the change.
 fn salvage_with_a_survivor_that_is_behind(is_new_member_wiped: bool) -> Result<bool, Violation> {
