@@ -26,10 +26,10 @@ pub(super) struct DiskWait {
     pub(super) handovers: u32,
 }
 
-/// The first and the last time that a leader failed to read its log while it had applied up to one index, and had more to apply.
+/// The first and the last time that a leader failed to read its log while it had more to apply, and made no progress.
 #[derive(Clone, Copy)]
 pub(super) struct FailedLogReads {
-    applied: LogIndex,
+    progress: (LogIndex, u64),
     first: Moment,
     last: Moment,
 }
@@ -55,18 +55,25 @@ impl Replica {
 
     /// An entry could not be read, to apply it or to send it. Returns when to try again.
     pub(super) fn note_failed_log_read(&mut self, now: Moment, error: &DiskError) -> Moment {
-        let (applied, last_index) = (self.applied(), self.log().last().index);
-        if let Some(lead) = self.lead.as_mut().filter(|_| applied < last_index) {
-            let first = lead.failed_log_reads.filter(|it| it.applied == applied).map_or(now, |it| it.first);
-            lead.failed_log_reads = Some(FailedLogReads { applied, first, last: now });
+        let (progress, has_more_to_apply) = (self.read_progress(), self.applied() < self.log().last().index);
+        if let Some(lead) = self.lead.as_mut().filter(|_| has_more_to_apply) {
+            let first = lead.failed_log_reads.filter(|it| it.progress == progress).map_or(now, |it| it.first);
+            lead.failed_log_reads = Some(FailedLogReads { progress, first, last: now });
         }
         self.note_failed_read(now, error)
     }
 
-    /// Whether a leader has applied nothing, and has failed to read its log, for as long as a disk may hang.
+    /// What it has applied, and how much it has read for followers. The next commit may need a long snapshot, which would
+    /// start over in each term, so a leader that gets on with one must keep the lead though some reads fail. But that is
+    /// no excuse for leaving committed entries unapplied.
+    fn read_progress(&self) -> (LogIndex, u64) {
+        (self.applied(), if self.applied() < self.committed() { 0 } else { self.counters.repair_bytes_read })
+    }
+
+    /// Whether a leader has made no progress, and has failed to read its log, for as long as a disk may hang.
     pub(super) fn is_log_unreadable(&self) -> bool {
         let failed = self.lead.as_ref().and_then(|lead| lead.failed_log_reads);
-        failed.is_some_and(|it| it.applied == self.applied() && self.is_stuck(it.last - it.first))
+        failed.is_some_and(|it| it.progress == self.read_progress() && self.is_stuck(it.last - it.first))
     }
 
     /// Whether a leader has run out of patience with its reads or its page store.

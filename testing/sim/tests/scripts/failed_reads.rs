@@ -1,4 +1,4 @@
-//! A leader whose reads all fail, as for want of open files, must not keep its shard from answering.
+//! A leader whose reads fail, as for want of open files, must not keep its shard from answering.
 
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{ReadFailures, Shape, Simulation, Violation};
@@ -50,4 +50,37 @@ fn a_leader_that_cannot_read_an_entry_to_apply_it_makes_way() {
 #[test]
 fn a_leader_that_cannot_read_an_entry_to_send_it_makes_way() {
     assert!(answers_a_large_event(ReadBack::ToSend, true).unwrap(), "nothing was answered until it could read");
+}
+
+/// The next commit needs a snapshot that takes about 6 s, and would start over in a new term. Nobody else can be elected.
+#[test]
+fn a_leader_that_fails_only_some_reads_finishes_the_snapshot_that_its_commits_need() -> Verdict {
+    let mut shape = Shape::of(5);
+    shape.tuning.resident_bytes = 1 << 30;
+    shape.tuning.replicas.checkpoint_log_bytes = 4 << 20;
+    shape.tuning.replicas.checkpoint_age = ms(500);
+    shape.tuning.replicas.message_bytes = 4 << 10;
+    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
+    grove.place(&branch, FIRST)?;
+    let followers: Vec<_> = (0..5).filter(|&node| node != FIRST).collect();
+    let (behind, current) = followers.split_at(2);
+    behind.iter().for_each(|&node| grove.cluster.kill(node));
+    let grow =
+        |leaf: usize| [Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(30_000 + leaf)])];
+    assert!(committed(&grove.call(GroveEvent::Run(branch.clone(), (0..40).flat_map(grow).collect()))?));
+    grove.run_for(ms(3000))?;
+
+    grove.cluster.limit_rate(200 << 10);
+    grove.cluster.fail_some_reads(FIRST, Some(ReadFailures { chance: 30, is_device: false }));
+    behind.iter().for_each(|&node| grove.cluster.start(node));
+    grove.run_for(ms(300))?;
+    current.iter().for_each(|&node| grove.cluster.kill(node));
+    let client = grove.add_client(Some(FIRST));
+    let call = grove.submit(client, GroveEvent::Run(branch, vec![Step::Add(1)]));
+    grove.run_for(ms(4000))?;
+    assert!(grove.outcome(call).is_none(), "the snapshot is too short to show anything");
+    grove.run_for(ms(6000))?;
+    assert!(grove.outcome(call).is_some_and(committed), "the snapshot keeps starting over");
+    current.iter().for_each(|&node| grove.cluster.start(node));
+    grove.finish()
 }
