@@ -25,3 +25,20 @@ Checkpoints don't have this flaw, since one that fails to read starts over witho
 
 ## Cost
 The shard waits for 3 s and an election. No format or message has changed, and nothing is done unless a read fails.
+
+## A second opinion
+**It broke.** A leader also resigned if only a few of its reads failed, while its next commit waited for a snapshot that took more than 3 s. Nobody else could be elected, and the segment that was being sent started over in each term.
+With 3 reads in 100 failing, a shard that had answered after 6.3 s before the fix gave no answer in 90 s. Now whatever a leader reads for a follower starts its 3 s afresh, unless committed entries wait to be applied.
+`a_leader_that_fails_only_some_reads_finishes_the_snapshot_that_its_commits_need` fails without that. By reading, it has a cost: a leader that can read its segments but not an entry that it must send resigns only once its snapshots have been sent.
+
+At d676f8e2, seed 9,300,001,547 still fails `waits`. With only the mended fix applied there, the leader resigns 3.3 s after its reads begin to fail, and the seed passes.
+
+These ran in the simulator for 40 s each, with one large event after another, both kinds of read, and both passing and device errors. Every run passed the checks at its end.
+
+| whose reads all fail | longest wait |
+| --- | --- |
+| the leader's, of three or five voters; or of five, with a follower's too, or with a follower dead | 3.5 s |
+| the leader's, with two of five voters dead | 3.4 s, or until it can read if only it has the entry |
+| those of all voters, or of a sole one | until they can read, as before the fix, and at most 0.8 s more |
+
+By reading, a follower that no commit needs can't catch up from such a leader, until a commit needs it or the leader fails to load a new checkpoint, and resigns.
