@@ -218,6 +218,7 @@ opinion. [The README](../README.md#known-issues) says which are still open, in w
 - [raft-14: on slow disks no recovery election succeeded](raft-14-recovery-elections-on-slow-disks.md)
 - [rejoins-1: two reboots during a long snapshot stopped a shard for good](rejoins-1-a-snapshot-foils-every-recovery-election.md)
 - [stall-1: a leader that can't read its own log keeps the lead](stall-1-a-leader-that-cannot-read-its-log.md)
+- [outside-3: one connection fell silent for over three seconds](outside-3-one-connection-fell-silent.md)
 - [tasks-1: a context with 64 MiB of tasks could not be deleted](tasks-1-deleting-a-context-full-of-tasks.md)
 - [tasks-2: a client's long address in a task's input could abort a node](tasks-2-a-long-address-in-a-task.md)
 - [restore-1, restore-2, restore-3, restore-6: restores that have not ended](restore-1-restore-2-restore-3-unfinished-restores.md)

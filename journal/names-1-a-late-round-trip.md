@@ -70,4 +70,4 @@ These costs remain.
 - By reading, an owner of findable contexts that has `PENDING_FOLLOW_UPS` on their way can't be deleted or moved until some have arrived. Before, that was so for the deleter.
 - By reading, if an unfinished restore's subtree is deleted and its shard then changes leader, the names in it may stay taken until the restore is resumed.
 
-A data directory of an earlier build was not opened. By reading, its pending changes are applied once each, also those that are on their detour by the root.
+Data directories of f884216 and f931de4a [have since been opened](../docs/promises.md#upgrades-of-real-directories), and their names were right. By reading, an earlier build's pending changes are applied once each, also those that are on their detour by the root.
