@@ -69,7 +69,7 @@ These costs remain.
 - If the subtree's root is on another shard, and its owners on others again, each of their calls names all of the deletion's intents. With 2,000 owners on as many shards, a deletion took 1.2 s and not 0.5 s. With 8,000 it took 10 s.
 - By reading, an owner of findable contexts that has `PENDING_FOLLOW_UPS` on their way can't be deleted or moved until some have arrived. Before, that was so for the deleter.
 
-A data directory of an earlier build was not opened. By reading, its pending changes are applied once each, also those that are on their detour by the root.
+Data directories of f884216 and f931de4a [have since been opened](../docs/promises.md#upgrades-of-real-directories), and their names were right. By reading, an earlier build's pending changes are applied once each, also those that are on their detour by the root.
 
 ## Names in an unfinished restore
 **How it showed.** By reading, and then in the simulator. A subtree that a restore had listed but not yet woken was deleted, and its shard changed leader. Its names stayed taken until the restore was resumed.
