@@ -15,8 +15,8 @@ And a variant of a plain enum that a later build had added was read as `Unrecogn
 Now the test of an untagged variant also looks at the ranges of small integers and the names of plain enums, through lists, tuples, maps, members and options. `Narrow` in `awkward.rs` fails without that.
 The cost is that a variant which holds a name that a later build has added to a plain enum is now taken for a later variant that keeps all of the value, such as one that takes any string, if there is one.
 
-**What remains.** That test goes four levels deep, or fewer if it would be longer than 64 KiB. It looks neither at the keys of maps, nor into an enum with data.
-This is untagged-1. The check of `Keyed` in `RoundTrip.cs` shows it for the keys of a map, and fails once that is fixed.
+**What remained** was untagged-1. That test went four levels deep, or fewer if it would be longer than 64 KiB. It looked neither at the keys of maps, nor into an enum with data.
+It has been [replaced](#untagged-1-the-variant-is-chosen-by-its-schema).
 
 ## A second opinion
 The change to the generator was read, and no fault was found. The test of the bindings and those of the `loom` command pass. The fix was not taken out again.
@@ -27,3 +27,27 @@ The later fix for narrow types had two faults, which are mended.
 - Four levels of twelve members each made 3.6 MB of C#, which did compile. The length of a variant's test now has a bound. That was tried by hand, and has no test.
 
 The names of lambdas and the precedence of the tests were only read.
+
+## untagged-1: the variant is chosen by its schema
+**How it showed.** By reading, and in a check of `Keyed` that was expected to fail. The same mistake had more forms than were known. A value was also taken for an earlier variant with a `Name`, a `Text`, a `Bounded`,
+a `char`, an address, an array, `deny_unknown_fields` or `try_from`. And a variant of an internally tagged enum that holds a map took the values of all later variants.
+
+**Cause.** The generator wrote its tests from a model that keeps only what C#'s types need.
+
+**Fix.** Unless tags alone tell the variants apart, the bindings carry an outline of each variant's schema (`cli/src/generate/outline.rs`), and the client's `VariantChooser` compares the value with those, at any depth.
+It takes the first that fits. One that would fit only in a later build gives way to one that this build could have written, as before. If several could be a later build's, the value is `Unrecognized`.
+
+A schema does not show all that a type refuses, as with `try_from` or `SocketAddr`, and JSON does not show whether a key was an integer. So a fit can be *doubtful*. If another variant could have written the value too, the reader throws, and names the enum.
+Nodes tell where a schema may hide a check, with `x-loom-doubtful` (`runtime/src/hidden_checks.rs`). They trust only known standard types, Loom's own, and `#[loom::data]` types that serde's own code reads, so an unforeseen type gives an error and not a wrong variant.
+
+**The other clients** were read, and choose no variant. TypeScript and Python hand over the JSON as it came, and their bindings only describe it. Rust uses serde. What is generated for the first two from the awkward application is the same as before, byte for byte.
+
+**Test.** `CheckVariants` in `RoundTrip.cs`. With the former generator, 24 of its values were read wrongly. The values of `Subtle` are also read by serde, in `awkward.rs`. There is no reproduction in `testing/repro`.
+
+**Cost.**
+- Some values that used to be read rightly by luck now throw: those that fit a doubtful variant and another one, such as `{"1":1}` for a map with integer keys and one with any.
+- A later build's value that is out of a variant's range is now `Unrecognized`, though C#'s wider type could hold it.
+- A value is walked once more for each variant, and for each untagged enum that it lies within. That was not measured.
+- Bindings must be generated again, from a node of this release, and need its client. An older node's schema has no marks, so hidden checks are not seen there.
+
+`GET /v1/schema` gains one keyword. Nothing that is stored or sent between nodes changes.

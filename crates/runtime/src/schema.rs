@@ -6,19 +6,21 @@ use serde::de::DeserializeOwned;
 use serde_json::{Map, Value, json};
 
 use crate::context::{EventSchemas, FieldVisitor};
+use crate::hidden_checks::with_doubts;
 use crate::view::ViewBuilder;
 use crate::{Context, Root};
 
 /// The answer to `GET /v1/schema`.
 pub(crate) fn describe<R: Root>() -> String {
-    let (mut generator, mut contexts) = (SchemaGenerator::default(), Map::new());
-    describe_context::<R>(&mut generator, &mut contexts);
-    let document = json!({
-        "$schema": "https://json-schema.org/draft/2020-12/schema",
-        "title": std::any::type_name::<R>().split("::").next(),
-        "root": R::KIND,
-        "contexts": contexts,
-        "$defs": generator.take_definitions(true),
+    let document = with_doubts(|generator| {
+        let mut contexts = Map::new();
+        describe_context::<R>(generator, &mut contexts);
+        json!({
+            "$schema": "https://json-schema.org/draft/2020-12/schema",
+            "title": std::any::type_name::<R>().split("::").next(),
+            "root": R::KIND,
+            "contexts": contexts,
+        })
     });
     document.to_string()
 }

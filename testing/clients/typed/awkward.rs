@@ -1,6 +1,8 @@
 //! An application whose types and names are hard on a generator. This prints its schema, and values as serde writes them.
 
 use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::num::NonZeroI32;
 
 use loom::prelude::*;
 use loom::serde::{Deserialize, Deserializer};
@@ -26,6 +28,13 @@ struct Everything {
     narrow: Vec<Narrow>,
     guests: Vec<Guest>,
     keyed: Vec<Keyed>,
+    subtle: Vec<Subtle>,
+    hidden: Vec<Hidden>,
+    foreign: Vec<Foreign>,
+    sums: Vec<Sum>,
+    loads: Vec<Load>,
+    sized: Vec<Measured>,
+    orders: Vec<Order>,
     flat: Flat,
     tree: Tree,
 }
@@ -140,6 +149,132 @@ enum Keyed {
     ByName(BTreeMap<String, i64>),
 }
 
+/// Only the last of each pair of variants takes that one's sample, and the schema shows why.
+#[loom::data]
+#[serde(untagged)]
+enum Subtle {
+    DeepByte(Deep<u8>),
+    DeepWord(Deep<u32>),
+    Tagged { within: Adjacent },
+    Untagged { within: Level },
+    Named { name: Name },
+    Said { name: String, more: Option<bool> },
+    Short { text: Text<2> },
+    Long { text: String, more: Option<bool> },
+    Letter { letter: char },
+    Letters { letter: String, more: Option<bool> },
+    Host { at: Ipv4Addr },
+    Place { at: String, more: Option<bool> },
+    Root { of: Address<World> },
+    Path { of: String, more: Option<bool> },
+    Few { count: Bounded<1, 3>, odd: NonZeroI32 },
+    Many { count: i32, odd: i32 },
+    Pair { items: [u32; 2] },
+    List { items: Vec<u64> },
+    Strict(Strict),
+    Loose { only: u32, more: bool },
+    Names { by: BTreeMap<Name, u32> },
+    Texts { by: BTreeMap<String, u64> },
+    Other(serde_json::Value),
+}
+
+type Deep<T> = Vec<Vec<Vec<Vec<Vec<Vec<T>>>>>>;
+
+#[loom::data]
+struct Level {
+    t: String,
+    c: u32,
+}
+
+#[loom::data]
+#[serde(deny_unknown_fields)]
+struct Strict {
+    only: u32,
+}
+
+/// The first of each pair of variants refuses values, and the schema does not show which.
+#[loom::data]
+#[serde(untagged)]
+enum Hidden {
+    Even(Even),
+    Odd(i64),
+    Socket { at: SocketAddr },
+    Place { at: String, more: Option<bool> },
+    Grid { by: BTreeMap<(u8, u8), u32> },
+    Texts { by: BTreeMap<String, u64> },
+    Real { real: f64 },
+    Word { real: String },
+}
+
+#[loom::data]
+#[serde(try_from = "u32")]
+struct Even(u32);
+
+impl TryFrom<u32> for Even {
+    type Error = &'static str;
+
+    fn try_from(number: u32) -> Result<Self, Self::Error> {
+        if number.is_multiple_of(2) { Ok(Self(number)) } else { Err("it is odd") }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, loom::serde::Serialize, Deserialize, loom::schemars::JsonSchema)]
+#[serde(crate = "loom::serde", untagged)]
+#[schemars(crate = "loom::schemars")]
+enum Foreign {
+    Socket { at: SocketAddr },
+    Place { at: String, more: Option<bool> },
+    Count(u32),
+    Any(serde_json::Value),
+}
+
+/// Its variants are told apart only after all that they hold has been looked at.
+#[loom::data]
+#[serde(untagged)]
+enum Sum {
+    Small { of: Vec<Sum>, plus: u8 },
+    Large { of: Vec<Sum>, plus: u32 },
+}
+
+#[loom::data]
+#[serde(tag = "type")]
+enum Load {
+    Bag(BTreeMap<String, String>),
+    Crate { weight: u32 },
+}
+
+#[loom::data]
+struct Measured {
+    id: u32,
+    #[serde(flatten)]
+    size: Size,
+}
+
+#[loom::data]
+#[serde(untagged)]
+enum Size {
+    Small { size: u8 },
+    Large { size: u32 },
+}
+
+#[loom::data]
+struct Shift {
+    id: u32,
+    #[serde(flatten)]
+    state: Option<Internal>,
+}
+
+#[loom::data]
+struct Order {
+    id: u32,
+    mark: Mark,
+    #[serde(flatten)]
+    what: External,
+}
+
+#[loom::data]
+struct Mark;
+
 #[loom::data]
 struct Flat {
     id: u32,
@@ -173,6 +308,11 @@ impl World {
     #[event]
     fn patch(&self, #[args] patch: Patch) -> Patch {
         patch
+    }
+
+    #[event]
+    fn shift(&self) -> Shift {
+        Shift { id: 1, state: None }
     }
 
     #[event]
@@ -222,12 +362,43 @@ fn main() -> anyhow::Result<()> {
         ],
         guests: vec![Guest::Visitor { name: "bo".into() }, Guest::Party(vec![Class::Knight])],
         keyed: vec![Keyed::ByName([("one".into(), 1)].into())],
+        subtle: Vec::new(),
+        hidden: vec![Hidden::Odd(-1), Hidden::Real { real: 0.5 }, Hidden::Word { real: "one".into() }],
+        foreign: vec![Foreign::Any(true.into())],
+        sums: vec![
+            (0..50).fold(Sum::Small { of: Vec::new(), plus: 1 }, |sum, _| Sum::Large { of: vec![sum], plus: 256 }),
+        ],
+        loads: vec![Load::Crate { weight: 1 }],
+        sized: vec![Measured { id: 1, size: Size::Large { size: 256 } }],
+        orders: [External::Unit, External::Pair(1, "two".into())].map(|what| Order { id: 1, mark: Mark, what }).into(),
         flat: Flat { id: 1, state: Internal::Working(task) },
         tree: Tree { branches: vec![Tree { branches: Vec::new() }] },
     };
     let flat = Flat { id: 2, state: Internal::Idle };
     let sparse = Everything { class: None, odd_name: None, limit: None, flat, ..full.clone() };
     let schema: serde_json::Value = serde_json::from_str(&loom::application::<World>().schema())?;
-    println!("{}", json!({"schema": schema, "samples": [full, sparse]}));
+    println!("{}", json!({"schema": schema, "samples": [full, sparse], "subtle": subtle()?}));
     Ok(())
+}
+
+/// A value for each variant of `Subtle`, in order, which serde takes for that variant.
+fn subtle() -> anyhow::Result<Vec<serde_json::Value>> {
+    let values = json!([
+        [[[[[[255]]]]]], [[[[[[256]]]]]],
+        {"within": {"t": "Level", "c": 255}}, {"within": {"t": "Level", "c": 256}},
+        {"name": "ada"}, {"name": "ada\n"},
+        {"text": "é"}, {"text": "éa"},
+        {"letter": "😀"}, {"letter": "ab"},
+        {"at": "10.0.0.255"}, {"at": "10.0.0.256"},
+        {"of": "/"}, {"of": "/room:1"},
+        {"count": 3, "odd": -1}, {"count": 3, "odd": 0},
+        {"items": [1, 2]}, {"items": [1, 2, 3]},
+        {"only": 1}, {"only": 1, "more": true},
+        {"by": {"ada": 1}}, {"by": {"a b": 1}},
+        {"by": {"ada": -1}},
+    ]);
+    let read = Vec::<Subtle>::deserialize(&values)?;
+    let variants = std::collections::HashSet::<_>::from_iter(read.iter().map(std::mem::discriminant));
+    anyhow::ensure!(variants.len() == read.len(), "serde takes two values for one variant: {read:?}");
+    Ok(serde_json::from_value(values)?)
 }

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use super::model::{Application, Context, Event, Field, Type};
+use super::model::{Application, Choices, Context, Event, Field, Type};
 use super::names::{Scope, indented, pascal_case, quoted};
+use super::outline::Outlines;
 
 /// A variant's member may hide the class of another variant, and does no harm by it.
 const PREAMBLE: &str = "#pragma warning disable 108
@@ -80,8 +81,8 @@ struct Body {
     write: String,
 }
 
-pub(super) fn write(application: &Application, namespace: &str) -> String {
-    let mut writer = Writer::new(application, namespace);
+pub(super) fn write(application: &Application, schema: &Value, namespace: &str) -> String {
+    let mut writer = Writer::new(application, schema, namespace);
     for name in application.definitions.keys() {
         writer.defined(name);
     }
@@ -89,6 +90,7 @@ pub(super) fn write(application: &Application, namespace: &str) -> String {
         writer.context(context);
     }
     writer.rejections();
+    writer.definitions();
     format!("{PREAMBLE}\n\nnamespace {namespace}\n{}", block(&writer.declarations.join("\n\n")))
 }
 
@@ -102,12 +104,15 @@ struct Writer<'a> {
     classes: HashMap<String, String>,
     views: HashMap<String, String>,
     declarations: Vec<String>,
+    outlines: Outlines<'a>,
+    /// The class that has the outlines of definitions.
+    outlines_class: Option<String>,
     /// How many lambdas enclose the expression that is being written. Each needs a parameter of its own.
     depth: usize,
 }
 
 impl<'a> Writer<'a> {
-    fn new(application: &'a Application, namespace: &'a str) -> Self {
+    fn new(application: &'a Application, schema: &'a Value, namespace: &'a str) -> Self {
         let mut scope = Scope::new(RESERVED);
         let names = application.definitions.keys().map(|name| (name.clone(), scope.take(&pascal_case(name)))).collect();
         let mut by_kind = |suffix| {
@@ -116,7 +121,20 @@ impl<'a> Writer<'a> {
         };
         let (classes, views) = (by_kind("Context"), by_kind("View"));
         let (codecs, declarations) = (HashMap::new(), Vec::new());
-        Self { application, namespace, scope, names, codecs, classes, views, declarations, depth: 0 }
+        let outlines = Outlines::new(&schema["$defs"], schema["root"].as_str().unwrap_or_default());
+        Self {
+            application,
+            namespace,
+            scope,
+            names,
+            codecs,
+            classes,
+            views,
+            declarations,
+            outlines,
+            outlines_class: None,
+            depth: 0,
+        }
     }
 
     fn context(&mut self, context: &Context) {
@@ -214,6 +232,12 @@ impl<'a> Writer<'a> {
         }
         let about = comment("The codes with which events are rejected.");
         self.declarations.push(format!("{about}public static class Rejections\n{}", block(&constants.join("\n"))));
+    }
+
+    fn definitions(&mut self) {
+        let Some(class) = &self.outlines_class else { return };
+        let all = format!("public static readonly Json All = {};", literal(&json!(self.outlines.definitions)));
+        self.declarations.push(format!("static class {class}\n{}", block(&all)));
     }
 
     /// C# has no aliases, so a definition that needs no declaration is replaced by what it stands for.
@@ -353,17 +377,15 @@ impl<'a> Writer<'a> {
     }
 
     /// An abstract class, with a class inside it for each variant.
-    fn declare_union(&mut self, name: &str, about: &str, choices: &[Type]) {
+    fn declare_union(&mut self, name: &str, about: &str, union: &Choices) {
         let mut scope = Scope::new(&format!("{RESERVED} {name} Unrecognized"));
         let (mut members, mut reads) = (Vec::new(), Vec::new());
-        let (mut narrow_reads, mut is_narrow) = (vec!["var isPassedOver = false;".to_owned()], false);
         let variant = |class: &str, body: Body| {
             let members = [body.fields, vec![format!("public override Json ToJson() => {};", body.write)]].concat();
             format!("public sealed class {class} : {name}\n{}", block(&members.join("\n")))
         };
-        let choices = Vec::from_iter(choices.iter().map(|choice| self.application.without_intersection(choice)));
-        let tags = choices.iter().filter(|choice| !matches!(choice, Type::Defined(_))).filter_map(Type::label);
-        let is_tagged = tags.collect::<BTreeSet<_>>().len() == choices.len();
+        let choices = Vec::from_iter(union.iter().map(|choice| self.application.without_intersection(choice)));
+        let tests = tag_tests(&choices);
         for (index, choice) in choices.iter().enumerate() {
             let class = scope.take(&choice.label().map_or(format!("Case{}", index + 1), pascal_case));
             let hint = format!("{name}{class}");
@@ -378,26 +400,15 @@ impl<'a> Writer<'a> {
                 json = format!("json[{}]", quoted(&only.name));
                 body.write = object(&[(only, body.write)]);
             }
-            let (test, made) = (self.test(choice), construction(&class, &body, &json));
-            let read = format!("if ({test}) return {made};");
-            // Variants without tags may differ only deep inside. Like serde, this takes the first that can be read.
-            let attempt = |read: &str| format!("try\n{}\n{NEXT_VARIANT}", block(read));
-            reads.push(if is_tagged { read } else { attempt(&read) });
-            if !is_tagged {
-                let mut steps = format!("var read = {made};\n{TAKE_IF_WHOLE}");
-                // A test that starts at a greater depth looks less deep.
-                let mut tests = (0..=DEEPEST_TEST).map_while(|depth| self.narrower_test(choice, "json", depth));
-                if let Some(narrower) = tests.find(|test| test.len() <= LONGEST_TEST) {
-                    steps = format!("if ({narrower})\n{}\nelse isPassedOver = true;", block(&steps));
-                    is_narrow = true;
-                }
-                narrow_reads.push(attempt(&format!("if ({test})\n{}", block(&steps))));
-            }
+            let test = tests.as_ref().map_or(format!("_class == {index}"), |tests| tests[index].clone());
+            reads.push(format!("if ({test}) return {};", construction(&class, &body, &json)));
             members.push(variant(&class, body));
         }
-        // What fits no Rust type of this build may be a later build's, so C#'s wider types get their turn afterwards.
-        if is_narrow {
-            reads = [narrow_reads, reads].concat();
+        if tests.is_none() {
+            let field = scope.take("_variants");
+            members
+                .push(format!("static readonly global::Loom.VariantChooser {field} = {};", self.variants(name, union)));
+            reads.insert(0, format!("var _class = {field}.ClassOf(json);"));
         }
         reads.push("return new Unrecognized { Value = json };".into());
         members.push(comment(UNRECOGNIZED) + &variant("Unrecognized", value_body("Unrecognized", &Codec::json())));
@@ -435,86 +446,13 @@ impl<'a> Writer<'a> {
         Body { write: object(&members), ..body }
     }
 
-    /// An expression that tells whether `json` is this choice of a union.
-    fn test(&self, choice: &Type) -> String {
-        let of_kind = |kind| format!("json.Kind == JsonKind.{kind}");
-        match self.application.resolve(choice) {
-            Type::Null => of_kind("Null"),
-            Type::Boolean => of_kind("Boolean"),
-            Type::Integer(_) => "json.IsInteger".into(),
-            Type::Float => of_kind("Number"),
-            Type::String => of_kind("String"),
-            Type::Constant(constant) => format!("json.Equals({})", literal(&constant)),
-            Type::List(_) => of_kind("Array"),
-            Type::Tuple(items) => format!("{} && json.Items.Count == {}", of_kind("Array"), items.len()),
-            Type::Map(_) => of_kind("Object"),
-            Type::Object(fields) => {
-                let mut tests = vec![of_kind("Object")];
-                for field in fields.iter().filter(|field| field.is_required) {
-                    tests.push(match &field.content {
-                        Type::Constant(constant) => {
-                            format!("json[{}].Equals({})", quoted(&field.name), literal(constant))
-                        }
-                        _ => format!("json.Find({}) != null", quoted(&field.name)),
-                    });
-                }
-                tests.join(" && ")
-            }
-            Type::Union(choices) if !choices.is_empty() => {
-                // A union that leads to a further one is not followed there, since it may lead back.
-                let inner = choices.iter().filter(|inner| !matches!(self.application.resolve(inner), Type::Union(_)));
-                inner.map(|inner| self.test(inner) + " || ").collect::<String>() + "false"
-            }
-            _ => "json != null".into(),
-        }
-    }
-
-    /// An expression that is false if `json` fits the C# type of `content`, but not its Rust type: C# reads a small integer as an
-    /// `int`, and any string as a plain enum. It throws if `json` has another shape. None if there is nothing to tell.
-    fn narrower_test(&self, content: &Type, json: &str, depth: usize) -> Option<String> {
-        if depth > DEEPEST_TEST {
-            return None;
-        }
-        let within = |content, json: &str| self.narrower_test(content, json, depth + 1);
-        let all = |tests: Vec<String>| (!tests.is_empty()).then(|| tests.join(" && "));
-        let item = format!("item{depth}");
-        match &self.application.resolve(content) {
-            Type::Integer(format) => {
-                let (least, most) = small_range(format)?;
-                Some(format!("{json}.AsInt64() >= {least} && {json}.AsInt64() <= {most}"))
-            }
-            Type::Constant(constant) => Some(format!("{json}.Equals({})", literal(constant))),
-            Type::List(content) => {
-                Some(format!("!{json}.AsList({item} => {}).Contains(false)", within(content, &item)?))
-            }
-            Type::Map(content) => {
-                Some(format!("!{json}.AsDictionary({item} => {}).ContainsValue(false)", within(content, &item)?))
-            }
-            Type::Tuple(parts) => {
-                all(parts.iter().enumerate().filter_map(|(at, part)| within(part, &format!("{json}[{at}]"))).collect())
-            }
-            Type::Object(fields) => {
-                let tests = fields.iter().filter_map(|Field { name, content, .. }| {
-                    let test = within(content, &format!("{json}[{}]", quoted(name)))?;
-                    Some(format!("({json}.Find({}) == null || {test})", quoted(name)))
-                });
-                all(tests.collect())
-            }
-            Type::Union(choices) => match &choices[..] {
-                [content, Type::Null] | [Type::Null, content] => {
-                    Some(format!("({json}.IsNull || {})", within(content, json)?))
-                }
-                [_, ..] if choices.iter().all(|choice| matches!(choice, Type::Constant(_) | Type::Null)) => {
-                    let tests = choices.iter().map(|choice| match choice {
-                        Type::Constant(constant) => format!("{json}.Equals({})", literal(constant)),
-                        _ => format!("{json}.IsNull"),
-                    });
-                    Some(format!("({})", Vec::from_iter(tests).join(" || ")))
-                }
-                _ => None,
-            },
-            _ => None,
-        }
+    /// An expression for what tells the variants of a union apart by their schemas.
+    fn variants(&mut self, name: &str, union: &Choices) -> String {
+        let variants =
+            Value::from_iter(union.variants.iter().map(|(schema, place)| json!([place, self.outlines.of(schema)])));
+        let class = self.outlines_class.get_or_insert_with(|| self.scope.take("_Definitions")).clone();
+        let (name, variants) = (quoted(name), quoted(&variants.to_string()));
+        format!("new global::Loom.VariantChooser({name}, {variants}, {}.All)", self.qualified(&class))
     }
 
     /// A member with a type's name would otherwise hide that type.
@@ -524,23 +462,33 @@ impl<'a> Writer<'a> {
 }
 
 const UNRECOGNIZED: &str = "What a later build of the application has added.";
-const NEXT_VARIANT: &str = "catch (global::System.SystemException) { }";
-/// A variant that was too narrow gives way only to one that keeps all of the value.
-const TAKE_IF_WHOLE: &str = "if (!isPassedOver || read.ToJson().Equals(json)) return read;";
-/// Types may be recursive, so the test of a variant must stop somewhere.
-const DEEPEST_TEST: usize = 4;
-/// In bytes. A test grows with the product of the numbers of members at each level.
-const LONGEST_TEST: usize = 64 << 10;
 
-/// The range of an integer that has fewer than 32 bits.
-fn small_range(format: &str) -> Option<(i32, i32)> {
-    match format {
-        "int8" => Some((i8::MIN.into(), i8::MAX.into())),
-        "uint8" => Some((0, u8::MAX.into())),
-        "int16" => Some((i16::MIN.into(), i16::MAX.into())),
-        "uint16" => Some((0, u16::MAX.into())),
-        _ => None,
+/// For each choice of a union, an expression that tells whether `json` is that one. None unless their tags alone can tell.
+fn tag_tests(choices: &[Type]) -> Option<Vec<String>> {
+    let (mut tests, mut places) = (Vec::new(), BTreeSet::new());
+    for choice in choices {
+        tests.push(match (choice, choice.wrapped()) {
+            (Type::Constant(constant), _) => format!("json.Equals({})", literal(constant)),
+            (_, Some(only)) => {
+                places.insert(None);
+                format!("json.Find({}) != null", quoted(&only.name))
+            }
+            (Type::Object(fields), _) => {
+                let mut tags =
+                    fields.iter().filter(|field| field.is_required && matches!(field.content, Type::Constant(_)));
+                let (Some(Field { name, content: Type::Constant(tag), .. }), None) = (tags.next(), tags.next()) else {
+                    return None;
+                };
+                places.insert(Some(name));
+                let members = fields.iter().filter(|field| field.is_required && field.name != *name);
+                let members = members.map(|field| format!(" && json.Find({}) != null", quoted(&field.name)));
+                format!("json[{}].Equals({}){}", quoted(name), literal(tag), String::from_iter(members))
+            }
+            _ => return None,
+        });
     }
+    let labels = BTreeSet::from_iter(choices.iter().filter_map(Type::label));
+    (places.len() <= 1 && labels.len() == choices.len()).then_some(tests)
 }
 
 fn needs_declaration(content: &Type) -> bool {
@@ -553,7 +501,8 @@ fn needs_declaration(content: &Type) -> bool {
 
 fn without_null(content: &Type) -> Type {
     let Type::Union(choices) = content else { return content.clone() };
-    Type::union(choices.iter().filter(|choice| !matches!(choice, Type::Null | Type::Constant(Value::Null))).cloned())
+    let variants = choices.variants.iter().map(|(schema, place)| (schema.clone(), choices[*place].clone()));
+    Type::union_of(variants.filter(|(_, choice)| !matches!(choice, Type::Null | Type::Constant(Value::Null))))
 }
 
 /// The variants of an enum in which none has contents.

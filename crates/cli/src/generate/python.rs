@@ -189,7 +189,7 @@ impl<'a> Writer<'a> {
             Type::Union(choices) if choices.is_empty() => "Never".into(),
             Type::Union(choices) => {
                 let mut names = Vec::new();
-                for choice in choices {
+                for choice in choices.iter() {
                     let choice = &self.application.without_intersection(choice);
                     let label = choice.label().map(pascal_case).unwrap_or_default();
                     match choice.wrapped() {
