@@ -547,6 +547,28 @@ fn a_call_does_not_overtake_one_whose_refusal_is_lost_in_a_deploy() -> Verdict {
     Ok(())
 }
 
+/// This client reads no reply, and sends its overdue calls again. A node can't tell it from one that has read the refusal and repeats it.
+#[test]
+fn nor_does_it_if_both_are_sent_again_and_again_meanwhile() -> Verdict {
+    for node in [0, 1] {
+        let mut stage = stage(1)?;
+        let first = call(&stage, "a", ("/", "buy", json!({"gems": 1})));
+        let second = Call { seq: 2, ..call(&stage, "a", ("/", "swap", json!({"tower": "north"}))) };
+        let connection = stage.send_once(node, ClientMessage::Unsubscribe(path("/")));
+        for _ in 0..10 {
+            for call in [&first, &second] {
+                stage.cluster.send(connection, ClientMessage::Call(call.clone()));
+            }
+            stage.run_for(ms(500))?;
+        }
+        restart::<second::Town>(&mut stage, &[0, 1, 2]);
+        stage.run_for(ms(8000))?;
+        let stamps = (stamp(&send(&mut stage, node, &first)?), stamp(&send(&mut stage, node, &second)?));
+        assert!(stamps.0 < stamps.1, "at n{node}, the second call has taken effect first");
+    }
+    Ok(())
+}
+
 /// The client sends all its unanswered calls again, with no `ack`, after a second. Where good and bad ones are mixed, a round deals
 /// with a window of them.
 #[test]
