@@ -27,7 +27,7 @@ These got their tests later, and no fix was tried either. Each test stages one w
 | flood-1 (P39) | `no_wait_passes_10_s_when_hasty_clients_keep_five_seconds_of_work_open`, a script | Among clients that ignore `after_ms`, as in [the drill](flood-drill-counted-unread-time.md#runs), a call waits for over 10 s. One did with 3.5 s of work open too, and with 2.5 s the longest wait was 5 s. |
 | raft-9 (P39) | `a_change_of_owner_ends_within_10_s_while_checkpoints_are_behind`, a script | The nodes have the least memory of any seed, and both shards are sent [more than their checkpoints can take](raft-9-events-wait-for-a-slow-page-store.md#what-remains). With 40 MiB for replicas, like runs took under 0.5 s. |
 | names-1 | `deleting_owners_of_names_on_as_many_shards_takes_linear_work`, a script | Each call names the intents on all shards, so twice the owners have over three times as many named. |
-| names-1 (P98) | `deleting_an_unfinished_restore_frees_its_names_though_its_leader_changes`, a script | The name is still taken 30 s later. It is freed if the leader stays, or if the restore had ended. |
+| names-1 (P98) | `deleting_an_unfinished_restore_frees_its_names_though_its_leader_changes`, a script | The name was still taken 30 s later. That has [since been fixed](names-1-a-late-round-trip.md#names-in-an-unfinished-restore), and this is now an ordinary test. |
 | names-1 | `an_owner_of_a_name_is_deleted_though_it_has_no_room_for_a_follow_up`, in the runtime | The deletion is rejected with `PENDING_FOLLOW_UPS`. With one follow-up fewer it commits. |
 | cluster-12 (P58) | `no_room_goes_to_and_fro_under_a_load_that_wanders`, in the cluster | Each room's load wanders by 50%, and rooms go back to shards that they have left. Not every draw of the loads shows that, so it tries up to eight fixed ones. |
 | known-10 (P104) | `one_declaration_is_enough_if_those_who_knew_better_start_after_it`, in the cluster | The node is not lost in the end, so `lost` must be said again. |
