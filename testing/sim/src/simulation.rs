@@ -444,6 +444,7 @@ impl<W: Workload> Simulation<W> {
         }
         self.first_busy += self.clients[self.first_busy..].iter().take_while(|it| it.open_calls() == 0).count();
         self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.has_faults));
+        Mirrorer::leave_crowded_nodes(&mut self.mirrorers, &mut self.cluster);
         for mirrorer in &mut self.mirrorers {
             mirrorer.poll(&mut self.cluster, self.has_faults);
         }

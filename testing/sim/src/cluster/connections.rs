@@ -51,6 +51,16 @@ impl Cluster {
         (process.stalled_until <= self.time()).then_some(process.running_since.max(process.stalled_until))
     }
 
+    /// The node at the other end.
+    pub(crate) fn node_of(&self, id: ConnectionId) -> Option<usize> {
+        self.connections.get(&id).map(|connection| connection.node)
+    }
+
+    /// How much each of the node's lanes has for views.
+    pub(crate) fn view_bytes(&self, node: usize) -> usize {
+        self.machines[node].settings.tuning.memory.views
+    }
+
     /// Sends a client's message on an open connection.
     pub fn send(&mut self, id: ConnectionId, message: ClientMessage) {
         self.send_input(id, FromClient::Message(Box::new(message)));

@@ -11,6 +11,7 @@ use serde_json::Value;
 use super::Uplink;
 use crate::cluster::{Cluster, VIEWERS};
 use crate::dice::{Dice, ms};
+use crate::strain::LEAST_VIEW_BYTES;
 use crate::violation::{Violation, demand};
 
 /// How long it waits after its mirror was refused or ended.
@@ -49,7 +50,7 @@ pub(crate) struct Mirrorer {
     syncs: Vec<Moment>,
     is_congested: bool,
     retry_at: Moment,
-    /// Whether its lane has had no room for its view. Like Loom's clients, it then tries another node.
+    /// Whether its lane has just had no room for its view.
     is_turned_away: bool,
     /// Whether it often leaves for about a lease, amid the faults.
     pub(crate) stays_away: bool,
@@ -79,8 +80,27 @@ impl Mirrorer {
         self.uplink.connection == Some(connection)
     }
 
+    /// Like Loom's clients, those that were turned away try another node. But each stays, and so fails `live` if that goes on,
+    /// unless its node has the least room that any is given, and is also asked for another view. Any one view must fit.
+    pub(crate) fn leave_crowded_nodes(all: &mut [Self], cluster: &mut Cluster) {
+        for at in 0..all.len() {
+            if !std::mem::take(&mut all[at].is_turned_away) {
+                continue;
+            }
+            let Some(node) = all[at].node(cluster) else { continue };
+            let is_rival = |it: &Self| it.node(cluster) == Some(node) && it.sights.context != all[at].sights.context;
+            if cluster.view_bytes(node) <= LEAST_VIEW_BYTES && all.iter().any(is_rival) {
+                all[at].uplink.hang_up(cluster);
+            }
+        }
+    }
+
+    fn node(&self, cluster: &Cluster) -> Option<usize> {
+        cluster.node_of(self.uplink.connection?)
+    }
+
     pub(crate) fn poll(&mut self, cluster: &mut Cluster, is_restless: bool) {
-        if std::mem::take(&mut self.is_turned_away) || is_restless && self.random.one_in(600) {
+        if is_restless && self.random.one_in(600) {
             self.uplink.hang_up(cluster);
         }
         if is_restless

@@ -42,6 +42,7 @@ impl Mirrors {
         if !self.room.is_over(self.room.bound) {
             return;
         }
+        debug_assert_eq!(self.room.used, self.topics.values().map(|topic| topic.bytes).sum::<usize>());
         let target = self.room.bound - self.room.bound / 8;
         for history_bytes in [self.room.bound / 2 / self.topics.len(), 0] {
             // A picking that lost its steps would go on as a snapshot, of which the beginning is missing.
