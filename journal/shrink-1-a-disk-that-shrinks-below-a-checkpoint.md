@@ -27,7 +27,7 @@ In the simulator's scripts, `room::disks_that_shrink_below_what_a_checkpoint_owe
 `room::disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions` shrinks them once images are being written. Both fail without the fix, and the second also without its last part alone. It was not run on real nodes.
 
 ## Cost
-One election for each such shard, in which its open calls are repeated. No format or message has changed.
+One election for each such shard, in which its open calls are repeated. It may cut short a handover from a full disk that takes longer than a heartbeat. No format or message has changed.
 
 ## What remains
 New data is in the log, and must be written twice more before the log can be trimmed: as images, and to segments. No delta makes it smaller. In a script, 64 KiB of it is checkpointed with 400 KiB free, but not with 160 KiB.
@@ -37,3 +37,15 @@ The shard could put its checkpoint off and spend the room on reads and deletions
 nothing can commit. A fix needs room that is allocated beforehand, which no other program can take, and that is a change to how the log and the page store get their files. It was not tried.
 
 `room::disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions` is expected to fail. It also demands that the shard goes on once there is room, and has lost nothing.
+
+## A second opinion
+No way was found to make it cause needless or endless elections.
+
+- On real nodes, `disk_full_of_pages`, `disk_full_checkpoint`, `disk_full_of_dead_log`, `disk_restart_leaks_log`, `disk_errors_in_log`, `raft_checkpoint_room` and `raft_large_event` passed. The first two and `raft_checkpoint_room`
+  ran again with their logs searched, the last also on half the disk. Disks were often full, and no leader left a checkpoint. No real disk was shrunk.
+- These seeds passed: 7000050000..7000051500, 9300000000..9300001200 and 40000000..40000800. So did 200 dense orchards, every sixteenth seed from 9500000000. In 12 of those a leader left a checkpoint, at most three times in a run,
+  and only in runs whose disks had been shrunk.
+- In scripts that were not kept, 1, 3 and 5 nodes with disks of 2 MiB and up to 540 leaves answered every one of 40 events that changed up to 450 pages. Shards of one and of three replicas served after their disks, or only the leader's, had shrunk.
+- `room::the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks` now holds a sole replica to one election.
+
+The author's tests were not run again without the fix.

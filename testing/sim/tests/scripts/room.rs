@@ -511,3 +511,32 @@ fn disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions() {
     assert!(serves(400 << 10));
     assert!(serves(160 << 10), "shrink-1: the shard served nothing until it was given room");
 }
+
+/// A leader that leaves its checkpoint must not make the next one do the same, even if it is its own successor.
+#[test]
+fn the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks() -> Verdict {
+    let mut shape = Shape { tolerate: 0, ..Shape::of(1) };
+    shape.tuning.resident_bytes = 1 << 30;
+    shape.tuning.replicas.checkpoint_log_bytes = 256 << 10;
+    shape.tuning.replicas.message_bytes = 4 << 10;
+    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
+    grove.place(&branch, 0)?;
+    let shard = grove.shard_of(GroveEvent::Run(branch.clone(), Vec::new()))?;
+    let client = grove.add_client(Some(0));
+    let mut orchard = Orchard { grove, branch, client };
+    (0..SETTLED_LEAVES).try_for_each(|leaf| orchard.run(grow(leaf)))?;
+    orchard.grove.run_for(ms(70_000))?;
+    orchard.run(touch(0..SETTLED_LEAVES))?;
+    let held = orchard.grove.cluster.disk_bytes(0);
+    orchard.grove.cluster.limit_disk(0, Some(2 * held));
+
+    let mut leaders = vec![Some(0)];
+    for _ in 0..2000 {
+        orchard.grove.run_for(ms(10))?;
+        leaders.push(orchard.grove.cluster.leader(shard));
+    }
+    leaders.dedup();
+    assert_eq!(leaders, [Some(0), None, Some(0)]);
+    orchard.run(vec![Step::Delete("1".into())])?;
+    orchard.grove.finish()
+}
