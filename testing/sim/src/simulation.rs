@@ -439,6 +439,7 @@ impl<W: Workload> Simulation<W> {
             client.poll(&mut self.cluster, &mut self.exchanges)?;
         }
         self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.has_faults));
+        Mirrorer::leave_crowded_nodes(&mut self.mirrorers, &mut self.cluster);
         for mirrorer in &mut self.mirrorers {
             mirrorer.poll(&mut self.cluster, self.has_faults);
         }
