@@ -77,3 +77,10 @@ Neither was shown on a cluster.
 **Cost.** Until its term ends, such a leader does not shorten its entries for what moves to a salvaged shard, which can cost a hop. Nothing new is stored or sent.
 
 **What remains.** The circle is still possible if the message also outlives the receiving shard's leader, and reaches one of a later term. To rule that out, the salvage would have to be stored at every shard.
+
+### A second opinion on that
+The circle is relocated-1, and `nor_does_it_then_make_a_circle` is expected to fail. It was not mended. The message has no term or era, and a new leader knows of no survey, so it looks just like a true one. A mend would change what is sent
+or stored, and a leader that ignored every `Relocated` would keep its calls going by earlier holders, which may be down. By reading, a lane drops a message for a shard that it does not host, so the message must wait in a link or a queue for all that time.
+
+By reading, a `Relocated` that a surveying shard has held back meets the guard when it is let in, and a shard that truly owns a hole has an entry for it, so no sound move is changed.
+The tests of the maps and surveys passed, and so did the scripts with salvages. The fix was not taken out again.

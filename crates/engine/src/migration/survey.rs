@@ -340,6 +340,16 @@ mod tests {
         assert_eq!(owner(&maps, &late.prefix), 1);
     }
 
+    #[test]
+    #[should_panic(expected = "relocated-1")]
+    fn nor_does_it_then_make_a_circle() {
+        let (mut maps, late) = after_a_forgotten_move(false);
+        assert_all_in_reach(&maps, std::slice::from_ref(&late.prefix), 0, &mut Random(0));
+        maps[0].note_relocation(&late, &mut Log::default());
+        let reached = std::panic::catch_unwind(|| assert_all_in_reach(&maps, &[late.prefix], 0, &mut Random(0)));
+        assert!(reached.is_ok(), "relocated-1: calls go round in a circle");
+    }
+
     fn check_salvages(absorbs: bool) {
         let paths = PATHS.map(|path| path.parse::<Path>().unwrap());
         for seed in 0..5000 {
