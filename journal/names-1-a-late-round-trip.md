@@ -83,3 +83,10 @@ To wake a context when it is deleted would have missed an owner that stays, and 
 It is the first to send a restore's event to a simulated cluster. The check of a reply's stages did not note such calls, and now judges them like any other.
 
 **Cost.** One more look for a cell when a follow-up joins others, and the decoding of a sleeping address's follow-ups when it is searched. Nothing new is stored or sent.
+
+### A second opinion on that
+By reading, every follow-up that a restore loads is marked as restored, also a whole world's, or else can't be read. So none wakes by itself when its sleeping sender moves or changes leader, and the waking puts the sender in the index again.
+One that shares its queue with a new follow-up is still sent early, as before.
+
+The changed check of stages is stricter than it was. A restore's call is an ordinary event, whose reply may have stages. The old check refused every such reply, and passed every one without stages however slow it was.
+Other calls are judged as before. The `names` scripts passed. The fix was not taken out again.
