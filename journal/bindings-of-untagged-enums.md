@@ -51,3 +51,15 @@ Nodes tell where a schema may hide a check, with `x-loom-doubtful` (`runtime/src
 - Bindings must be generated again, from a node of this release, and need its client. An older node's schema has no marks, so hidden checks are not seen there.
 
 `GET /v1/schema` gains one keyword. Nothing that is stored or sent between nodes changes.
+
+### A second opinion
+Three faults were found by running new cases, and are mended. Each case is in `awkward.rs` and `RoundTrip.cs`, and was seen to fail first.
+- **A bound that serde ignores ruled a variant out.** With `#[schemars(length(max = 2))]`, the valid text `éé` was `Unrecognized`, since it was measured in bytes like a `Text`. With `range`, a value silently became a later variant.
+  Within a doubtful schema, only the ranges of integer types and fixed lengths now count. The cost is that a `Text` or a `Bounded` there no longer tells variants apart, so that the reader may throw.
+- **Every integer threw** if a doubtful variant took it and a later one was a float, as in any such enum that is not `#[loom::data]`. No node writes a float as an integer, so that variant no longer competes.
+- **Exponential time.** An enum with several variants that box the enum itself was searched as many levels deep as the bindings have definitions. With four such variants the test took half a minute. A definition is now entered once on each way.
+
+The time is linear in the size of a value, but the factor is large: about 50 µs for each value within a recursive untagged enum, under Mono on a busy machine.
+
+The runtime's tests (with `mistakes` and the doctests) and the test of `loom new` pass. Types with lifetimes, constants and defaults as parameters compile.
+That the stored schema is unchanged was only read: the marks are made only while clients' schema is described. No bindings or schemas are checked in that could be stale.

@@ -22,7 +22,7 @@ namespace Loom
             Exact = 0,
             /// <summary>The schema can't tell whether the Rust type takes the value.</summary>
             Doubtful = 1,
-            /// <summary>The value has members that the type would ignore.</summary>
+            /// <summary>The type would take the value, but not write it: it has further members, or an integer for a float.</summary>
             Extra = 2,
             /// <summary>Only a later build's type could take the value.</summary>
             Later = 4,
@@ -71,6 +71,13 @@ namespace Loom
 
         static bool Has(Fit fit, Fit any) => (fit & any) != 0;
 
+        /// <summary>The definitions that have been entered since the last step into the value.</summary>
+        sealed class Followed
+        {
+            public string Name;
+            public Followed Before;
+        }
+
         /// <summary>Compares one value with schemas.</summary>
         sealed class Search : IEqualityComparer<KeyValuePair<Json, Json>>
         {
@@ -82,19 +89,19 @@ namespace Loom
 
             public Fit Whole(Json schema, Json json)
             {
-                if (json.Kind != JsonKind.Object && json.Kind != JsonKind.Array) return Part(schema, json, null, 0);
+                if (json.Kind != JsonKind.Object && json.Kind != JsonKind.Array) return Part(schema, json, null, null);
                 RuntimeHelpers.EnsureSufficientExecutionStack();
                 known = known ?? new Dictionary<KeyValuePair<Json, Json>, Fit>(this);
                 var key = new KeyValuePair<Json, Json>(schema, json);
                 Fit fit;
                 if (known.TryGetValue(key, out fit)) return fit;
                 var left = json.Kind == JsonKind.Object ? new HashSet<string>(json.Members.Keys) : null;
-                fit = Part(schema, json, left, 0);
+                fit = Part(schema, json, left, null);
                 return known[key] = left?.Count > 0 ? fit | Fit.Extra : fit;
             }
 
             /// <summary>Flattened types share an object. Each takes its own members out of those that are <paramref name="left"/>.</summary>
-            Fit Part(Json schema, Json json, HashSet<string> left, int references)
+            Fit Part(Json schema, Json json, HashSet<string> left, Followed references)
             {
                 if (schema.IsFalse) return Fit.No;
                 if (schema.IsTrue)
@@ -107,16 +114,18 @@ namespace Loom
                 if (Has(fit, Fit.No)) return Fit.No;
                 if (schema.Find("$ref") != null)
                 {
-                    // More references in a row than there are definitions go round in a circle.
-                    if (references > Definitions.Members.Count) return Fit.No;
-                    fit |= Part(Definitions.Find(schema["$ref"].AsString()) ?? true, json, left, references + 1);
+                    var name = schema["$ref"].AsString();
+                    // A circle leads to nothing new.
+                    for (var followed = references; followed != null; followed = followed.Before)
+                        if (followed.Name == name) return Fit.No;
+                    fit |= Part(Definitions.Find(name) ?? true, json, left, new Followed { Name = name, Before = references });
                 }
                 foreach (var part in All(schema, "allOf")) fit |= Part(part, json, left, references);
                 if (schema.Find("anyOf") != null && !Has(fit, Fit.No)) fit |= Best(schema, json, left, references);
                 return left == null || Has(fit, Fit.No) ? fit : fit | Others(schema, json, left);
             }
 
-            Fit Best(Json schema, Json json, HashSet<string> left, int references)
+            Fit Best(Json schema, Json json, HashSet<string> left, Followed references)
             {
                 var best = Fit.No;
                 var leftByBest = left;
@@ -144,6 +153,7 @@ namespace Loom
                 if (schema.Find("const")?.Equals(json) == false || schema.Find("not")?.Equals(json) == true) return Fit.No;
                 if (json.IsInteger)
                 {
+                    if (schema["float"].IsTrue) fit |= Fit.Extra;
                     if (Math.Abs(json.AsDouble()) > ulong.MaxValue) return schema.Find("minimum") == null ? fit : Fit.No;
                     return IsWithin(Exactly(json), schema, "minimum", "maximum") ? fit : Fit.No;
                 }

@@ -67,6 +67,12 @@ static class RoundTrip
             expect(text, Hidden.FromJson, "an error");
         expect("{'at':'here','more':null}", Foreign.FromJson, "an error");
         expect("{'at':'here'}", Foreign.FromJson, "an error");
+        expect("{'text':'\u00e9\u00e9'}", Advised.FromJson, "Text");
+        expect("{'level':10}", Advised.FromJson, "an error");
+        expect("{'level':256}", Advised.FromJson, "Case3");
+        expect("1", Advised.FromJson, "Case4");
+        expect("1.0", Advised.FromJson, "Case5");
+        expect("{'id':1,'Line':'\u00e9\u00e9'}", Note.FromJson, "Case1");
         expect("{'type':'Crate','weight':1}", Load.FromJson, "Crate");
         expect("{'type':'Bag','a':'b'}", Load.FromJson, "Case1");
         expect("{'id':1,'size':255}", Measured.FromJson, "an error");

@@ -31,7 +31,10 @@ struct Everything {
     subtle: Vec<Subtle>,
     hidden: Vec<Hidden>,
     foreign: Vec<Foreign>,
+    advised: Vec<Advised>,
+    notes: Vec<Note>,
     sums: Vec<Sum>,
+    circles: Vec<Circle>,
     loads: Vec<Load>,
     sized: Vec<Measured>,
     orders: Vec<Order>,
@@ -228,12 +231,60 @@ enum Foreign {
     Any(serde_json::Value),
 }
 
+/// Serde goes by none of these bounds. And no float is written as an integer.
+#[loom::data]
+#[serde(untagged)]
+enum Advised {
+    Short {
+        #[schemars(length(max = 2))]
+        text: String,
+    },
+    Low {
+        #[schemars(range(max = 9))]
+        level: u8,
+    },
+    High {
+        level: u32,
+        more: Option<bool>,
+    },
+    Whole(i64),
+    Real(f64),
+}
+
+#[loom::data]
+struct Note {
+    id: u32,
+    #[serde(flatten)]
+    body: Body,
+}
+
+#[loom::data]
+enum Body {
+    Line(#[schemars(length(max = 2))] String),
+    Count(u32),
+}
+
 /// Its variants are told apart only after all that they hold has been looked at.
 #[loom::data]
 #[serde(untagged)]
 enum Sum {
     Small { of: Vec<Sum>, plus: u8 },
     Large { of: Vec<Sum>, plus: u32 },
+}
+
+/// It leads back to itself in many ways, without any nesting in its values.
+#[loom::data]
+#[serde(untagged)]
+enum Circle {
+    End(i64),
+    North(Box<Circle>),
+    East(Box<Circle>),
+    South(Box<Circle>),
+    West(Box<Circle>),
+    Up(Box<Circle>),
+    Down(Box<Circle>),
+    In(Box<Circle>),
+    Out(Box<Circle>),
 }
 
 #[loom::data]
@@ -365,9 +416,12 @@ fn main() -> anyhow::Result<()> {
         subtle: Vec::new(),
         hidden: vec![Hidden::Odd(-1), Hidden::Real { real: 0.5 }, Hidden::Word { real: "one".into() }],
         foreign: vec![Foreign::Any(true.into())],
+        advised: Vec::new(),
+        notes: Vec::new(),
         sums: vec![
             (0..50).fold(Sum::Small { of: Vec::new(), plus: 1 }, |sum, _| Sum::Large { of: vec![sum], plus: 256 }),
         ],
+        circles: vec![Circle::End(1)],
         loads: vec![Load::Crate { weight: 1 }],
         sized: vec![Measured { id: 1, size: Size::Large { size: 256 } }],
         orders: [External::Unit, External::Pair(1, "two".into())].map(|what| Order { id: 1, mark: Mark, what }).into(),

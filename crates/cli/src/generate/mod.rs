@@ -40,13 +40,14 @@ enum Language {
 }
 
 pub(crate) async fn generate(args: GenerateArgs, cluster: &Connection, screen: Screen) -> Result<()> {
-    let schema = match &args.schema {
+    let mut schema = match &args.schema {
         Some(file) => {
             let text = fs::read(file).with_context(|| format!("can't read {}", file.display()))?;
             serde_json::from_slice(&text).with_context(|| format!("{} is not JSON", file.display()))?
         }
         None => cluster.operator()?.get("schema", &[]).await?,
     };
+    outline::drop_doubtful_bounds(&mut schema, false);
     let application = Application::read(&schema)?;
     let is_dotted_name = args.name.split('.').all(names::is_identifier);
     let is_allowed = matches!(args.language, Language::Csharp) || !args.name.contains('.');

@@ -2,6 +2,7 @@
 //!
 //! An outline says what the Rust type takes, in the form in which JSON clients get it. Most keywords are JSON Schema's. The others are:
 //! - `doubtful`: the type may refuse a value that fits, or the value may have been another before it became JSON.
+//! - `float`: the type takes an integer too, but never writes one.
 //! - `grows`: a later build may add to this `anyOf`.
 //! - `entries`: pairs of outlines, for the keys and the values of all members that are not named.
 //! - `minBytes` and `maxBytes`, for text. And `not` has the one value that is refused.
@@ -61,6 +62,9 @@ impl<'a> Outlines<'a> {
                 |keyword, or| Some(&schema[keyword]).filter(|it| it.is_i64() || it.is_u64()).cloned().unwrap_or(or);
             set("minimum", bound("minimum", least.into()));
             set("maximum", bound("maximum", most.into()));
+        }
+        if matches!(format, "float" | "double") {
+            set("float", true.into());
         }
         if is("string") {
             parts.extend(self.text(schema, format));
@@ -139,6 +143,24 @@ impl<'a> Outlines<'a> {
     }
 }
 
+/// Within a doubtful schema a bound may be mere advice, as that of `#[schemars(length(max = 9))]` is, so it rules out no value.
+pub(super) fn drop_doubtful_bounds(schema: &mut Value, is_within: bool) {
+    let is_within = is_within || schema["x-loom-doubtful"] == true;
+    match schema {
+        Value::Array(parts) => parts.iter_mut().for_each(|part| drop_doubtful_bounds(part, is_within)),
+        Value::Object(parts) => {
+            for [least, most] in [["minimum", "maximum"], ["minLength", "maxLength"], ["minItems", "maxItems"]] {
+                // Equal ones are those of a tuple, an array or a `char`.
+                if is_within && parts.get(least) != parts.get(most) {
+                    parts.retain(|keyword, part| !part.is_number() || (keyword != least && keyword != most));
+                }
+            }
+            parts.values_mut().for_each(|part| drop_doubtful_bounds(part, is_within));
+        }
+        _ => {}
+    }
+}
+
 /// Serde does not go by patterns, so only those are trusted whose types are known.
 fn of_pattern(pattern: &str) -> Value {
     match pattern {
@@ -160,12 +182,16 @@ fn or_written_as(read: Value, mut written: Value) -> Value {
     json!({"anyOf": [read, written]})
 }
 
-/// The schemas of smaller integers have their own bounds.
 fn range_of(format: &str) -> (i64, u64) {
     match format {
+        "int8" => (i8::MIN.into(), i8::MAX as u64),
+        "uint8" => (0, u8::MAX.into()),
+        "int16" => (i16::MIN.into(), i16::MAX as u64),
+        "uint16" => (0, u16::MAX.into()),
         "int32" => (i32::MIN.into(), i32::MAX as u64),
         "uint32" => (0, u32::MAX.into()),
         "int" | "int64" => (i64::MIN, i64::MAX as u64),
+        "uint" | "uint64" => (0, u64::MAX),
         _ => (i64::MIN, u64::MAX),
     }
 }
