@@ -111,3 +111,13 @@ To refuse the one is to refuse the unchanged one, at every start. `nor_may_they_
 
 For `#[loom::data]` one thing has not been tried. The macro could derive a second decoder without the buffer, or have a wrapper put its range in its schema's `pattern`, which `schemars` hands on to the map.
 Keys that an earlier checkout recorded too widely can't be compared, since the record is all that is left of that build.
+
+## A second opinion
+Keep the overhearing, with one mend. An unchanged application is let in: a range that is heard only widens the one that is tried, and no earlier record has a range by name where one is heard.
+An application with 23 awkward fields (recursive, flattened, tagged in each way, with arrays of arrays, and with a `from` that panics) was described by the runtime as it was before that change, and by this one.
+Neither finds a difference from the other, the new build follows the old, and describing it takes 5 ms. Records of f931de4a and f884216 say less still, which is by reading only.
+
+A harmless new variant could be refused, which had been let in before. If fewer maps complained than the value led to, a lone complaint was taken for every one of them, and several became a tuple, which no integer reads.
+Now every range that can't be told apart is a tuple, with a gap for each silent map, and two ranges are compared only if they have the same gaps.
+`an_untagged_enum_may_gain_a_tuple_whose_complaint_cannot_be_told_from_the_others` and `an_untagged_enum_may_gain_a_variant_whose_text_keys_are_of_another_form` fail without that.
+The price is that a deploy which both adds such a variant and narrows such keys is checked only by trying, as it was before. Nothing says which complaint is the new variant's.

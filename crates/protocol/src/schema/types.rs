@@ -275,7 +275,8 @@ impl<'a> Comparison<'a> {
                 Type::Map { keys: old_keys, value: old_value, integer: old_integer, named: old_named },
             ) => {
                 self.reads(value, old_value, &format!("{place}[]"))?;
-                let ranges = [integer.as_ref().zip(old_integer.as_ref()), named.as_ref().zip(old_named.as_ref())];
+                let named = named.as_ref().zip(old_named.as_ref()).filter(|(new, old)| rivals(new) == rivals(old));
+                let ranges = [integer.as_ref().zip(old_integer.as_ref()), named];
                 keys == old_keys && ranges.into_iter().flatten().all(|(new, old)| self.reads(new, old, place).is_ok())
             }
             (Type::Tuple(parts), Type::Tuple(old_parts)) if parts.len() == old_parts.len() => {
@@ -354,6 +355,13 @@ impl<'a> Comparison<'a> {
         }
         Ok(())
     }
+}
+
+/// Where a map's keys can't be told from those of other variants, they are a tuple of them all. This says which of its parts are
+/// known. If that has changed, so have the variants, and the parts can't be paired.
+fn rivals(keys: &Type) -> Option<Vec<bool>> {
+    let Type::Tuple(all) = keys else { return None };
+    Some(all.iter().map(|keys| *keys != Type::Any).collect())
 }
 
 /// Whether two structs have different tags, or no member in common.

@@ -113,7 +113,7 @@ impl<'a> Hearing<'a> {
     }
 
     /// The type of the keys of the `map` that is being visited. If it can't be told which of several that is, a tuple of them all,
-    /// so that none may narrow.
+    /// so that none may narrow. That has [`Type::Any`] for each map that was silent.
     fn keys_of(&self, map: &Type, beside: &[(String, Value)]) -> Option<Type> {
         let mut turns = self.with_texts_that_are_taken();
         let mut maps = Vec::new();
@@ -124,8 +124,11 @@ impl<'a> Hearing<'a> {
         let mut all = Vec::from_iter(expected.map(|name| reduce_integer(name, &Value::Null)));
         match maps.iter().position(|other| ptr::eq(*other, map)) {
             Some(at) if maps.len() == all.len() => Some(all.swap_remove(at)),
-            _ if all.len() > 1 => Some(Type::Tuple(all)),
-            _ => all.pop(),
+            _ if all.is_empty() => None,
+            _ => {
+                all.resize(all.len().max(maps.len()), Type::Any);
+                Some(Type::Tuple(all))
+            }
         }
     }
 

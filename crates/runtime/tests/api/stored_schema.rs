@@ -775,6 +775,46 @@ fn an_untagged_enum_may_gain_a_variant_with_narrower_keys_that_no_name_shows() {
 }
 
 #[test]
+fn an_untagged_enum_may_gain_a_tuple_whose_complaint_cannot_be_told_from_the_others() {
+    by_hand! {
+        #[serde(untagged)]
+        enum Before {
+            Small(u8, BTreeMap<u32, u8>),
+            Large(u16, BTreeMap<u32, u8>),
+        }
+
+        #[serde(untagged)]
+        enum After<K: Ord> {
+            Small(u8, BTreeMap<K, u8>),
+            Large(u16, BTreeMap<u32, i8>),
+            Named(String, BTreeMap<u32, u8>),
+            Larger(u16, BTreeMap<u32, u8>),
+        }
+    }
+
+    assert_eq!(verdict!(Map<u32, Before> => Map<u32, After<u32>>), Ok(()));
+    assert_keys_are_compared!(After<K>);
+}
+
+#[test]
+fn an_untagged_enum_may_gain_a_variant_whose_text_keys_are_of_another_form() {
+    by_hand! {
+        #[serde(untagged)]
+        enum Before {
+            Four(BTreeMap<std::net::Ipv4Addr, BTreeMap<u64, u8>>),
+        }
+
+        #[serde(untagged)]
+        enum After {
+            Four(BTreeMap<std::net::Ipv4Addr, BTreeMap<u64, u8>>),
+            Six(BTreeMap<std::net::Ipv6Addr, BTreeMap<u8, u8>>),
+        }
+    }
+
+    assert_eq!(verdict!(Map<u32, Before> => Map<u32, After>), Ok(()));
+}
+
+#[test]
 fn fields_with_any_attributes_can_be_marked_with_their_keys() {
     #[loom::data]
     enum Odd<const N: usize> {
