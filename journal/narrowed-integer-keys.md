@@ -109,15 +109,29 @@ Within the buffer, serde decodes a map's key before its value, a tuple's items i
 that the application's own code takes, and that code may take just one text of all. If the types are derived by hand, the two builds then have the same schema, and their decoders do the same on all that can be tried.
 To refuse the one is to refuse the unchanged one, at every start. `nor_may_they_beneath_a_key_that_cannot_be_guessed_there` is expected to fail.
 
-For `#[loom::data]` one thing has not been tried. The macro could derive a second decoder without the buffer, or have a wrapper put its range in its schema's `pattern`, which `schemars` hands on to the map.
 Keys that an earlier checkout recorded too widely can't be compared, since the record is all that is left of that build.
 
 ## A second opinion
 Keep the overhearing, with one mend. An unchanged application is let in: a range that is heard only widens the one that is tried, and no earlier record has a range by name where one is heard.
 An application with 23 awkward fields (recursive, flattened, tagged in each way, with arrays of arrays, and with a `from` that panics) was described by the runtime as it was before that change, and by this one.
-Neither finds a difference from the other, the new build follows the old, and describing it takes 5 ms. Records of f931de4a and f884216 say less still, which is by reading only.
+Neither finds a difference from the other, the new build follows the old, and describing it takes 5 ms. Emberfall and the three examples have the same schema ids with both. Records of f931de4a and f884216 say less still, which is by reading only.
 
 A harmless new variant could be refused, which had been let in before. If fewer maps complained than the value led to, a lone complaint was taken for every one of them, and several became a tuple, which no integer reads.
 Now every range that can't be told apart is a tuple, with a gap for each silent map, and two ranges are compared only if they have the same gaps.
 `an_untagged_enum_may_gain_a_tuple_whose_complaint_cannot_be_told_from_the_others` and `an_untagged_enum_may_gain_a_variant_whose_text_keys_are_of_another_form` fail without that.
 The price is that a deploy which both adds such a variant and narrows such keys is checked only by trying, as it was before. Nothing says which complaint is the new variant's.
+
+## Wrapped and flattened keys by the macro
+`#[loom::data]` now does three more things, only while the stored schema is described, and none needs a value to be guessed (`runtime/src/marks.rs`).
+- For each map that a field spells out, it asks the key's own schema which integer that is, so the name of any wrapper counts as that integer's.
+- A flattened map's mark goes on the struct or variant around it, since `schemars` drops those of a flattened field.
+- A struct around one integer gives itself a second pattern, which `schemars` hands on to every map with such keys, also in a type that is derived by hand.
+
+`the_keys_in_a_type_of_looms_may_not_narrow_though_no_decoder_can_be_brought_to_them` fails without that. The ranges are recorded as those by name, so they too only widen what is tried.
+
+**Cost.** An application with such keys gets a new schema id. No format has changed. The schema of each key and of each newtype is made once more when a node starts.
+
+**What failed.** A transparent type can't be marked. With a mark on its field, `schemars` gives it a definition of its own, which changes the schema that clients' bindings are made from.
+With a `with` on the whole, to a type that marks, the field's own bounds are lost: `length(max = 3)` was gone. Both were tried on `schemars` alone, and both would change sound applications.
+The rest is by reading. A plain integer can't be given a pattern, since its schema is not Loom's. A field with `with` has a type that says nothing of what is stored.
+A variant that is tagged from outside has its mark around the tag, not on the flattened map. A second decoder would need bounds that generic types do not declare, and sound ones would no longer compile.

@@ -23,7 +23,7 @@ use self::key_names::{name_keys, widen_keys};
 use self::survey::survey;
 use crate::context::{FieldVisitor, MethodSchemas};
 use crate::keywords::{definition_name, reduce_integer};
-use crate::marks::{KEYS, NAMES, schema_with_keys, with_marks};
+use crate::marks::{KEYS, NAMES, schema_with_keys, with_all_marks};
 use crate::probe::Decoder;
 use crate::view::ViewBuilder;
 use crate::{Context, Root};
@@ -36,7 +36,7 @@ pub(crate) fn describe<R: Root>() -> Build {
         kinds
     };
     let kinds = describe(SchemaSettings::default());
-    let named = with_marks(|| describe(SchemaSettings::default()));
+    let named = with_all_marks(|| describe(SchemaSettings::default()));
     let written = describe(SchemaSettings::default().for_serialize());
     let texts = Texts::new(kinds.values().map(|(kind, _)| kind));
     let merge = |(name, (kind, decoders)): (&str, (Kind, Decoders))| {
@@ -239,8 +239,14 @@ fn reduce_object(schema: &Value) -> Type {
     let is_required = |name: &str| schema["required"].as_array().is_some_and(|names| names.iter().any(|it| it == name));
     let members: BTreeMap<_, _> =
         entries("properties").map(|(name, value)| (name.clone(), reduce_member(value, is_required(name)))).collect();
-    let map = |keys, value| Type::Map { keys, value: Box::new(reduce(value)), integer: None, named: None };
-    let mut parts = Vec::from_iter(entries("patternProperties").map(|(keys, value)| map(Some(keys.clone()), value)));
+    let wrapped = entries("patternProperties").find_map(|(keys, _)| keys.strip_prefix(KEYS));
+    let map = |keys: Option<String>, value| {
+        let integer = wrapped.filter(|_| keys.as_ref().is_some_and(|keys| keys.ends_with(r"\d+$")));
+        let integer = integer.map(|name| Box::new(reduce_integer(name, &Value::Null)));
+        Type::Map { keys, value: Box::new(reduce(value)), integer, named: None }
+    };
+    let patterns = entries("patternProperties").filter(|(keys, _)| !keys.starts_with(KEYS));
+    let mut parts = Vec::from_iter(patterns.map(|(keys, value)| map(Some(keys.clone()), value)));
     parts.extend(schema.get("additionalProperties").filter(|value| **value != false).map(|value| map(None, value)));
     if parts.is_empty() || !members.is_empty() {
         parts.push(Type::Struct(members));

@@ -815,6 +815,65 @@ fn an_untagged_enum_may_gain_a_variant_whose_text_keys_are_of_another_form() {
 }
 
 #[test]
+fn the_keys_in_a_type_of_looms_may_not_narrow_though_no_decoder_can_be_brought_to_them() {
+    #[loom::data]
+    #[derive(Eq, PartialOrd, Ord)]
+    struct Slot<K>(K);
+
+    type Aliased<K> = BTreeMap<Slot<K>, u8>;
+
+    #[loom::data]
+    #[serde(untagged)]
+    enum Beneath<K: Ord> {
+        Some(BTreeMap<Colour, BTreeMap<K, u8>>),
+        None,
+    }
+
+    #[loom::data]
+    #[serde(untagged)]
+    enum After<K: Ord> {
+        Some(Colour, Aliased<K>),
+        None,
+    }
+
+    #[loom::data]
+    struct Flat<K: Ord> {
+        colour: Colour,
+        #[serde(flatten)]
+        slots: BTreeMap<K, u8>,
+    }
+
+    #[loom::data]
+    #[serde(tag = "sort")]
+    enum Tagged<K: Ord> {
+        Some {
+            colour: Colour,
+            #[serde(flatten)]
+            slots: BTreeMap<K, u8>,
+        },
+        None,
+    }
+
+    by_hand! {
+        #[serde(untagged)]
+        enum Unseen<K: Ord> {
+            Some(BTreeMap<Colour, BTreeMap<K, u8>>),
+            None,
+        }
+    }
+
+    assert_keys_are_compared!(Unseen<Slot<Slot<K>>>);
+    assert_keys_are_compared!(Beneath<Slot<K>>);
+    assert_keys_are_compared!(Beneath<Peg<K>>);
+    assert_keys_are_compared!(Beneath<Slot<Slot<K>>>);
+    assert_keys_are_compared!(After<K>);
+    assert_keys_are_compared!((Colour, Aliased<K>));
+    assert_keys_are_compared!(Flat<K>);
+    assert_keys_are_compared!(Flat<Peg<K>>);
+    assert_keys_are_compared!(Tagged<K>);
+}
+
+#[test]
 fn fields_with_any_attributes_can_be_marked_with_their_keys() {
     #[loom::data]
     enum Odd<const N: usize> {
