@@ -9,8 +9,6 @@ use std::collections::BTreeSet;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Value, json};
 
-use crate::marks::is_integer;
-
 const DOUBTFUL: &str = "x-loom-doubtful";
 
 /// The types of the standard library, of `serde_json` and of Loom whose schemas say what they accept.
@@ -85,6 +83,10 @@ pub(crate) fn doubt_unless_plain(name: &str, schema: &mut Schema) {
         doubt(&mut marked);
         *schema = marked.try_into().expect("an object is a schema");
     }
+}
+
+pub(crate) fn is_integer(name: &str) -> bool {
+    name.strip_prefix(['u', 'i']).is_some_and(|bits| bits == "size" || bits.parse::<u8>().is_ok())
 }
 
 fn doubt(schema: &mut Value) {
