@@ -13,8 +13,8 @@ use serde_json::Value;
 use super::integer_keys::{ARRAY_ITEMS, Texts, array_header, example, map_header};
 use super::key_names::widen;
 use crate::encoding::{encode, overhear};
+use crate::hidden_checks::is_integer;
 use crate::keywords::reduce_integer;
-use crate::marks::is_integer;
 use crate::probe::{Decoder, Step};
 
 /// No map takes this for a key, so no variant keeps the later ones from being tried.

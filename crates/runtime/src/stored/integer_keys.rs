@@ -13,8 +13,8 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::encoding::{Complain, encode};
+use crate::hidden_checks::is_integer;
 use crate::keywords::reduce_integer;
-use crate::marks::is_integer;
 
 const NO_NUMBER: &str = "no number";
 /// Ends the search for a value of a recursive type.
