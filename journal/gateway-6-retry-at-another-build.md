@@ -152,3 +152,18 @@ the untagged enum copied the arguments once for each level of their nesting. No 
 `also_if_a_function_works_out_its_home` is expected to fail.
 
 A further reading of the check of an expression's start found no fault. A call, a reference, a path or a constant there gives no way, so such a call waits and is never denied.
+
+## One malformed call could take half a gigabyte
+**How it showed.** By reading the fix above, and then by counting allocations. A player's `travel` of 1 MiB, whose `player` was a list of small maps within each other, took 513 MB while its home was looked for. A list of nulls took 101 MB.
+Any player could send such calls, to every lane at once, and no budget counted that memory. No node was seen to die of it, since none was tried.
+
+**Cause.** The decoder built a tree of all the arguments, and a map with one entry takes over 600 bytes there, for two in the call.
+
+**Fix.** It now follows the way to the home while it reads, and keeps nothing that lies aside from that (`builds/homes.rs`). Where the way is a guess, it still lists the addresses that may be the home.
+
+**Test.** `to_find_the_home_of_a_malformed_call_takes_no_more_memory_than_the_call`, in the simulator's `levels`. Without the fix it was run with its bound printed and not asserted, and each of its six calls took 33 MB or more, where 1 MiB is allowed.
+The old and the new decoder were also given a million random calls and ways, in both encodings and some cut short, and found the same homes and candidates. Those had no repeated keys, and that comparison was not kept.
+
+**Cost.** None is known. No format changed. Of a key that comes twice, the addresses in both values are now candidates.
+
+The rest of that fix was only read, and no other fault was found.

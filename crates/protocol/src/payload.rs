@@ -1,5 +1,8 @@
 //! Makes, reads and converts an application's values.
 
+use std::marker::PhantomData;
+
+use serde::de::DeserializeSeed;
 use serde::{Deserialize, Serialize};
 
 use crate::json::Tree;
@@ -49,6 +52,11 @@ impl Payload {
 
     /// Decodes the value.
     pub fn to_value<'a, T: Deserialize<'a>>(&'a self) -> Result<T, BadPayload> {
+        self.to_value_with(PhantomData)
+    }
+
+    /// The same, by a decoder that has state of its own.
+    pub fn to_value_with<'a, S: DeserializeSeed<'a>>(&'a self, seed: S) -> Result<S::Value, BadPayload> {
         if self.is_deeper_than(VALUE_DEPTH) {
             return Err(BadPayload(format!("the value nests more than {VALUE_DEPTH} deep")));
         }
@@ -56,13 +64,13 @@ impl Payload {
             Encoding::Json => {
                 let mut reader = serde_json::Deserializer::from_slice(&self.bytes);
                 reader.disable_recursion_limit();
-                T::deserialize(&mut reader)
+                seed.deserialize(&mut reader)
                     .and_then(|value| reader.end().map(|()| value))
                     .map_err(BadPayload::from_error)
             }
             Encoding::Binary => {
                 let mut reader = rmp_serde::Deserializer::from_read_ref(&self.bytes).with_human_readable();
-                T::deserialize(&mut reader).map_err(BadPayload::from_error)
+                seed.deserialize(&mut reader).map_err(BadPayload::from_error)
             }
         }
     }

@@ -1,11 +1,12 @@
-//! Under a steady load, the nodes' memory and files level off (known-4).
+//! Under a steady load, the nodes' memory and files level off (known-4). Nor does one call take much memory for a moment.
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::time::Duration;
 
 use emberfall_check::{Event, Name, Room, Scope};
-use loom_protocol::Outcome;
+use loom_engine::Builds;
+use loom_protocol::{Call, Caller, Encoding, MAX_CALL_BYTES, Outcome, Path, Payload, Role};
 use loom_sim::workloads::Emberfall;
 use loom_sim::{Shape, Simulation, Violation};
 use mimalloc::MiMalloc;
@@ -13,6 +14,8 @@ use mimalloc::MiMalloc;
 thread_local! {
     /// The bytes that this thread has allocated and not freed. A simulation stays on its thread.
     static HELD: Cell<isize> = const { Cell::new(0) };
+    /// The most that it has held.
+    static PEAK: Cell<isize> = const { Cell::new(0) };
 }
 
 struct Counting;
@@ -22,6 +25,7 @@ struct Counting;
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         HELD.set(HELD.get() + layout.size().cast_signed());
+        PEAK.set(PEAK.get().max(HELD.get()));
         // SAFETY: the caller keeps the same contract.
         unsafe { MiMalloc.alloc(layout) }
     }
@@ -106,4 +110,30 @@ fn files_level_off_while_players_come_and_go() -> Result<(), Violation> {
     let [earlier, later] = [6400, 12_800].map(|visits| *files[visits - 200..visits].iter().max().unwrap());
     assert!(later < earlier * 11 / 10, "the files grew from {earlier} to {later} bytes");
     Ok(())
+}
+
+/// Any player can send one. Its retry record is looked for at its home, in case another build could read it.
+#[test]
+fn to_find_the_home_of_a_malformed_call_takes_no_more_memory_than_the_call() {
+    const HOME: &str = "/region:0/room:0";
+    let application = loom::application::<emberfall::World>();
+    let build = application.stored_schema();
+    let (builds, player) = (Builds::new(&build, &build.kinds), Caller { subject: "ada".into(), role: Role::Player });
+    // MessagePack for a null, for a hundred maps within each other, and for as many lists.
+    for item in [vec![], [0x81, 0xa0].repeat(100), [0x91].repeat(100)].map(|outer| [outer, vec![0xc0]].concat()) {
+        let count = (MAX_CALL_BYTES - 1000) / item.len();
+        let list = [&[0xdd][..], &(count as u32).to_be_bytes(), &item.repeat(count)].concat();
+        // The list is a member, or the key of one.
+        for junk in [[&b"\xa6player"[..], &list].concat(), [&b"\xa6player\x81"[..], &list, &[0xc0]].concat()] {
+            let bytes = [&[0x82][..], &junk, b"\xa4from\xb0", HOME.as_bytes()].concat();
+            let args = Payload { encoding: Encoding::Binary, bytes };
+            let call =
+                Call { client: "c".into(), seq: 1, at: 0, ack: 0, to: Path::root(), event: "travel".into(), args };
+            PEAK.set(HELD.get());
+            let verdict = builds.admit(&call, || application.admit(&player, &call.to, &call.event, &call.args));
+            let taken = PEAK.get() - HELD.get();
+            assert_eq!(verdict.unwrap().1, Some(HOME.parse().unwrap()));
+            assert!(taken <= MAX_CALL_BYTES.cast_signed(), "it took {taken} bytes");
+        }
+    }
 }

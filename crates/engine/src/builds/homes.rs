@@ -1,12 +1,12 @@
 //! Works out a call's home for another build, from the expression and the arguments' types in its stored schema.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use loom_protocol::schema::{Kind, Member, MemberOf, Type};
-use loom_protocol::{ARGUMENT_DEPTH, Call, Path};
+use loom_protocol::{ARGUMENT_DEPTH, Call, Path, Payload};
 use serde::Deserialize;
-use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
+use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
 /// Where one build's event has its home among a call's arguments.
 pub(super) struct Way {
@@ -93,31 +93,32 @@ impl Way {
     /// Where the call's home is, or most likely is. The second part has every address that it may be, if that is a guess.
     pub(super) fn follow(&self, call: &Call) -> (Home, Vec<Path>) {
         let mut candidates = Vec::new();
-        (self.follow_noting(call, &mut candidates), candidates)
+        let reader = Reader { way: self, taken: 0, is_on_way: true, candidates: &mut candidates };
+        let arguments = match &call.args {
+            args if args.is_deeper_than(ARGUMENT_DEPTH) => None,
+            args if args.bytes.is_empty() => Payload::empty_object(args.encoding).to_value_with(reader).ok(),
+            args => args.to_value_with(reader).ok(),
+        };
+        (arguments.map_or(Home::Hidden, |arguments| self.home_in(arguments)), candidates)
     }
 
-    fn follow_noting(&self, call: &Call, candidates: &mut Vec<Path>) -> Home {
-        let Some(mut value) = arguments_of(call) else { return Home::Hidden };
+    fn home_in(&self, mut value: Argument) -> Home {
         let absent_if = |is_sure| if is_sure && self.ends_at_address { Home::Absent } else { Home::Hidden };
-        for (at, step) in self.steps.iter().enumerate() {
-            if self.certain_steps == Some(at) {
-                value.list_addresses(candidates);
-            }
+        for step in &self.steps {
             value = match (step, value) {
-                (Step::Member { key, required }, Argument::Struct(mut members)) => match members.remove(key) {
-                    Some(member) => member,
-                    None => return absent_if(required.is_missed_in(&members)),
-                },
-                (Step::Member { required, .. }, Argument::Address(_) | Argument::Scalar) => {
-                    return absent_if(required.is_missed_in(&BTreeMap::new()));
+                (_, Argument::Struct { next: Some(next), .. } | Argument::List { next: Some(next) }) => *next,
+                (Step::Member { required, .. }, Argument::Struct { may_have_alias, .. }) => {
+                    return absent_if(required.is_missed(may_have_alias));
+                }
+                (Step::Member { required, .. }, Argument::Text(_) | Argument::Scalar) => {
+                    return absent_if(required.is_missed(false));
                 }
                 // A struct's members can be given by their positions, which the schema does not have.
                 (Step::Member { .. }, _) => return Home::Hidden,
-                (&Step::Item(index), Argument::List(mut items)) if index < items.len() => items.swap_remove(index),
                 (Step::Item(_), _) => return absent_if(true),
             };
         }
-        if let Argument::Address(address) = value { Home::At(address) } else { absent_if(true) }
+        if let Argument::Text(text) = value { text.parse().map_or(absent_if(true), Home::At) } else { absent_if(true) }
     }
 }
 
@@ -154,10 +155,10 @@ fn has_misleading_name(members: &[MemberOf<'_>], name: &str) -> bool {
 }
 
 impl Required {
-    fn is_missed_in(&self, others: &BTreeMap<String, Argument>) -> bool {
+    fn is_missed(&self, may_have_alias: bool) -> bool {
         match self {
             Self::Always => true,
-            Self::Among(keys) => others.keys().all(|key| keys.contains(key)),
+            Self::Among(_) => !may_have_alias,
             Self::Perhaps => false,
         }
     }
@@ -167,33 +168,49 @@ fn resolve<'a>(named: &'a Type, kind: &'a Kind) -> &'a Type {
     if let Type::Named(name) = named { kind.types.get(name).unwrap_or(&Type::Any) } else { named }
 }
 
+/// Of a struct or a list, only the part to which the way leads `next` is kept. Any client can have its call read, and a tree of
+/// all the arguments would take hundreds of times their size.
 enum Argument {
-    Address(Path),
-    Struct(BTreeMap<String, Argument>),
-    List(Vec<Argument>),
+    Text(String),
+    /// Bytes that are text. A member's key may have this form.
+    Bytes(String),
+    Struct {
+        next: Option<Box<Argument>>,
+        may_have_alias: bool,
+    },
+    List {
+        next: Option<Box<Argument>>,
+    },
     Scalar,
     Other,
 }
 
-impl Argument {
-    fn list_addresses(&self, all: &mut Vec<Path>) {
-        match self {
-            Self::Address(address) => all.push(address.clone()),
-            Self::Struct(members) => members.values().for_each(|member| member.list_addresses(all)),
-            Self::List(items) => items.iter().for_each(|item| item.list_addresses(all)),
-            Self::Scalar | Self::Other => {}
-        }
+/// Reads a value to which so many steps have been `taken`, or one that lies aside from there.
+struct Reader<'a> {
+    way: &'a Way,
+    taken: usize,
+    is_on_way: bool,
+    candidates: &'a mut Vec<Path>,
+}
+
+impl<'a> Reader<'a> {
+    fn step(&self) -> Option<&'a Step> {
+        self.way.steps.get(self.taken).filter(|_| self.is_on_way)
+    }
+
+    fn within(&mut self, is_next: bool) -> Reader<'_> {
+        let taken = self.taken + usize::from(is_next);
+        Reader { way: self.way, taken, is_on_way: is_next, candidates: self.candidates }
     }
 }
 
-/// Any client can have this run. An untagged enum would copy the arguments once for each level of their nesting.
-impl<'de> Deserialize<'de> for Argument {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(AnyArgument)
+impl<'de> DeserializeSeed<'de> for Reader<'_> {
+    type Value = Argument;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Argument, D::Error> {
+        deserializer.deserialize_any(self)
     }
 }
-
-struct AnyArgument;
 
 macro_rules! visits {
     ($($method:ident($($value:ty)?) => $form:ident),*) => {$(
@@ -203,7 +220,7 @@ macro_rules! visits {
     )*};
 }
 
-impl<'de> Visitor<'de> for AnyArgument {
+impl<'de> Visitor<'de> for Reader<'_> {
     type Value = Argument;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -212,43 +229,60 @@ impl<'de> Visitor<'de> for AnyArgument {
 
     visits! {
         visit_unit() => Scalar, visit_none() => Scalar, visit_bool(bool) => Scalar, visit_i64(i64) => Scalar,
-        visit_u64(u64) => Scalar, visit_f64(f64) => Scalar, visit_bytes(&[u8]) => Other
+        visit_u64(u64) => Scalar, visit_f64(f64) => Scalar
     }
 
     fn visit_str<E>(self, text: &str) -> Result<Argument, E> {
-        Ok(text.parse().map_or(Argument::Scalar, Argument::Address))
+        if self.way.certain_steps.is_some_and(|certain| certain <= self.taken) {
+            self.candidates.extend(text.parse());
+        }
+        Ok(Argument::Text(text.into()))
+    }
+
+    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Argument, E> {
+        Ok(str::from_utf8(bytes).map_or(Argument::Other, |text| Argument::Bytes(text.into())))
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, extension: D) -> Result<Argument, D::Error> {
         IgnoredAny::deserialize(extension).map(|_| Argument::Other)
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Argument, A::Error> {
-        std::iter::from_fn(|| items.next_element().transpose()).collect::<Result<_, _>>().map(Argument::List)
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Argument, A::Error> {
-        let (mut members, mut is_struct) = (BTreeMap::new(), true);
-        while let Some(entry) = entries.next_entry()? {
-            match entry {
-                (Key::Text(key), member) => drop(members.insert(key, member)),
-                (Key::Other(_), _) => is_struct = false,
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Argument, A::Error> {
+        let mut next = None;
+        for at in 0.. {
+            let is_next = matches!(self.step(), Some(&Step::Item(index)) if index == at);
+            match items.next_element_seed(self.within(is_next))? {
+                Some(item) if is_next => next = Some(Box::new(item)),
+                Some(_) => {}
+                None => break,
             }
         }
-        Ok(if is_struct { Argument::Struct(members) } else { Argument::Other })
+        Ok(Argument::List { next })
     }
-}
 
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Key {
-    Text(String),
-    Other(IgnoredAny),
-}
-
-fn arguments_of(call: &Call) -> Option<Argument> {
-    if call.args.bytes.is_empty() {
-        return Some(Argument::Struct(BTreeMap::new()));
+    fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<Argument, A::Error> {
+        let (mut next, mut may_have_alias, mut is_struct) = (None, false, true);
+        let before = self.candidates.len();
+        // No key is a candidate.
+        while let Some(found) = entries.next_key_seed(Reader { candidates: &mut Vec::new(), ..self.within(false) })? {
+            let mut is_next = false;
+            match (found, self.step()) {
+                (Argument::Text(found) | Argument::Bytes(found), Some(Step::Member { key, required })) => {
+                    is_next = found == *key;
+                    may_have_alias |= matches!(required, Required::Among(keys) if !keys.contains(&found));
+                }
+                (Argument::Text(_) | Argument::Bytes(_), _) => {}
+                _ => is_struct = false,
+            }
+            let member = entries.next_value_seed(self.within(is_next))?;
+            if is_next {
+                next = Some(Box::new(member));
+            }
+        }
+        if !is_struct {
+            self.candidates.truncate(before);
+            return Ok(Argument::Other);
+        }
+        Ok(Argument::Struct { next, may_have_alias })
     }
-    if call.args.is_deeper_than(ARGUMENT_DEPTH) { None } else { call.args.to_value().ok() }
 }
