@@ -11,3 +11,12 @@ With the node stopped for 0.4 or 1.5 s at a time during the burst, every run tha
 Under the same stops, both tests then passed in all 15 runs that were stopped.
 
 **Cost.** These two tests no longer demand that a burst of 500 is taken at the first try, which nothing promises.
+
+## A second opinion
+The tests were wrong, but their replacements were less strict. They retried any retryable error, so a node that gave up its shard after each panic, or that always declined such a burst, could have passed. Two changes bring those demands back.
+
+- `settle_all` now retries only what slowness explains. The earliest call that is turned away must be `overloaded`, or have waited for as long as a gateway bears a leader's silence. It was seen to fail for a refusal of another sort.
+- On real nodes no limit of time can tell a right `overloaded` from a wrong one, since a shard declines by its forecast. In the simulator nothing stalls. So the script `a_burst_of_calls_whose_handler_panics_is_rejected_at_the_first_try`
+  demands of the same 500 calls what the first test used to: the next 500 messages are their `handler_failed`. No fault was planted to see it fail.
+
+Both tests on real nodes then passed 16 times, with the node stopped for 0.4 or 1.5 s several times in each run.

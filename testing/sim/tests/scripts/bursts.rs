@@ -1,8 +1,10 @@
-//! Events and moves that send far more between two shards than a link's queue holds.
+//! Events and moves that send far more between two shards than a link's queue holds, and a burst of calls that panic.
 
+use loom_protocol::{Call, ClientMessage, Encoding, NodeMessage, Outcome, Payload, Reply};
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Shape, Simulation, Violation};
 
+use crate::belfry::Belfry;
 use crate::stage::*;
 
 const BYTES_PER_SECOND: u64 = 12 << 20;
@@ -83,4 +85,26 @@ fn a_long_page_that_is_not_in_memory_moves_at_the_pace_of_its_target() -> Verdic
 #[test]
 fn a_cell_that_takes_seconds_to_send_moves() -> Verdict {
     check_cold_move(vec![vec![Step::Noise(12 << 20)]], 4 << 20)
+}
+
+/// No node stalls here, so none has a reason to decline one of these calls or to give up on it.
+#[test]
+fn a_burst_of_calls_whose_handler_panics_is_rejected_at_the_first_try() -> Verdict {
+    let mut town = Simulation::<Belfry>::found(&Shape { tolerate: 0, ..Shape::of(1) }, 1)?;
+    town.cluster.kill(0);
+    town.cluster.deploy(loom::application::<loom_test_apps::unruly::Yard>());
+    town.cluster.start(0);
+    town.run_for(ms(5000))?;
+    let (at, args) = (town.cluster.unix_ms(), Payload::empty_object(Encoding::Json));
+    let first = Call { client: "c".into(), seq: 1, at, ack: 0, to: path("/"), event: "explode".into(), args };
+    let connection = town.send_once(0, ClientMessage::Call(first.clone()));
+    (2..=500).for_each(|seq| town.cluster.send(connection, ClientMessage::Call(Call { seq, ..first.clone() })));
+    town.run_until("the replies", |town| town.received(connection).len() >= 500)?;
+    for message in town.received(connection) {
+        let NodeMessage::Reply(Reply { outcome: Outcome::Rejected(_, why), .. }) = message else {
+            panic!("{message:?}")
+        };
+        assert!(why.code == "handler_failed" && why.message.contains("boom at 1"), "{why:?}");
+    }
+    Ok(())
 }

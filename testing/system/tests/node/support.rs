@@ -1,6 +1,6 @@
 //! Clusters of the `unruly` application, and plain blocking clients.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Read, Write};
 use std::net::TcpStream;
 use std::path::Path;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use loom_keys::{KeysArgs, TokenArgs};
 use loom_local::{Access, LocalCluster, Options};
-use loom_protocol::Role;
+use loom_protocol::{Role, Timeouts};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
@@ -241,18 +241,26 @@ impl Socket {
         answer
     }
 
-    /// Sends the calls in one frame, and again those that get a retryable error. Returns one final reply for each.
+    /// Sends the calls in one frame, and again those that a slowed node has turned away. Returns one final reply for each.
     pub(crate) fn settle_all(&mut self, mut calls: Vec<Value>) -> Vec<Value> {
-        let mut replies = Vec::new();
+        let (began, mut replies) = (Instant::now(), Vec::new());
         eventually("final answers", || {
             self.send(&calls.clone().into());
+            let mut refusals = BTreeMap::new();
             for _ in 0..calls.len() {
                 let reply = self.next_answer().expect("the connection stays open");
                 let at = calls.iter().position(|call| call["seq"] == reply["seq"]).unwrap_or_else(|| panic!("{reply}"));
-                if reply["error"]["retry"] != true {
+                if reply["error"]["retry"] == true {
+                    refusals.insert(reply["seq"].as_u64(), (reply, began.elapsed()));
+                } else {
                     calls.remove(at);
                     replies.push(reply);
                 }
+            }
+            // The later ones may have been refused for its sake.
+            if let Some((first, waited)) = refusals.values().next() {
+                let is_for_slowness = code(first) == "overloaded" || *waited > Timeouts::STANDARD.leader_silence();
+                assert!(is_for_slowness, "{first} came after {waited:?}");
             }
             calls.is_empty()
         });
