@@ -62,3 +62,5 @@ while its receiver answers those rounds. No run has tried either on a cluster.
 `nor_is_one_that_was_deleted_while_the_balancer_still_left_it_alone` does.
 
 `cluster_memory_dead_contexts` was run before the mend of the lanes, and found no entry left of 8,000.
+
+The mend of the lanes was read once more, and no fault was found. It only forgets guesses, and only when a wrong one goes with them. Nothing new was run against it.

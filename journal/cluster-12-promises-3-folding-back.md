@@ -84,3 +84,5 @@ None was kept. None ends those moves, and each takes the higher limit away in so
 Nothing returns to an owner that is over 80%, or has not been cool for 5 s under one leader. Eight rooms did go to the node that had just come back, at 32 s, when it showed 40% and was about to be saturated.
 So that was shedding, which does not wait for a new leader's figures to settle. The fix did not change it, and it belongs to [promises-8](promises-2-promises-8-a-full-lane-in-a-warm-cluster.md#why-bystanders-wait-and-three-more-attempts).
 The fix does let an owner run at up to 78% after a festival or a failover, where a cool cluster's stopped at 55%, so a later kill can find less room there. That was not measured.
+
+The mend for a warm owner was read once more, and no fault was found. It only withholds returns, and none of rooms that have cooled. Nothing was run against it.

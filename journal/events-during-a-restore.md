@@ -38,5 +38,6 @@ A whole world's restore still needs clients to be kept away, since its contexts 
 - A task's result waits at a closed context, and is applied once after the restore has loaded it again and ended: `a_tasks_result_waits_while_its_context_is_closed_and_arrives_afterwards`.
 - By reading, a mirror asks again for an upgrade that was refused, and postponed timers and follow-ups are tried again. They wait for as long as the restore is unfinished. Ending it by hand does not open its contexts, as `docs/operations.md` now says.
 - By reading, `one_that_is_loaded_again_after_a_deletion_takes_its_names_again` reaches the same state as before, and makes the same demands.
+- The mend of the timer was read once more. A timer that is held back is undone and postponed, so it is not spent. The tests in `restores.rs` pass, and nothing new was run against it.
 
 The six `features_restore_*` checks and `features_soak_in_place` passed, before the mend of the timer.

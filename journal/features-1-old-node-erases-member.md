@@ -221,3 +221,6 @@ turned back. Each directory opened twice and each backup was restored, with no `
 **By reading.** The questioning of a decoder ends, since each step is used up and wrappers are counted. A decoder that panics is survived, but its message is printed when the node starts. One with side effects has them then too.
 
 A further reading of the last two mends, of a client's call and of a name in two options, found no fault. The first only makes an old node leave more calls to the new build. The second takes the first option that names a way of writing, and serde allows only one.
+
+The mend for namesakes was read once more. It would miss a respelled member if this build's struct had a member that the respelling build's lacks. But a new build is compared with every earlier record, so one that does not read
+the respelled name gets in only by force. The tests in `renamed_members.rs` pass, and nothing new was run against it.

@@ -71,3 +71,11 @@ These costs remain.
 - By reading, if an unfinished restore's subtree is deleted and its shard then changes leader, the names in it may stay taken until the restore is resumed.
 
 A data directory of an earlier build was not opened. By reading, its pending changes are applied once each, also those that are on their detour by the root.
+
+The mend that passes the call down the tree was tried once more, and no fault was found. These tests ran in memory, in four layouts, and were not kept.
+
+- In 600 random trees whose owners are findable too, one event made, moved and deleted up to five subtrees, an eighth of the events then failed, and half of the senders were late.
+  No unique name got a second holder, all 74,954 letters by name arrived, and in the end the directory had exactly the paths of a model.
+- A chain of owners that is nearly as deep as `PATH_BYTES` allows was moved and deleted, and the directory followed.
+
+No node failed in these runs, and no older directory was opened.

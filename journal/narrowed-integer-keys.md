@@ -85,6 +85,8 @@ and also that the build is let in wherever the earlier record runs. A directory 
 
 **Cost.** A map's record has one more optional entry, so an application with integer keys within a value gets a new schema id.
 
+The second range was read once more, and no fault was found. The tests in `stored_schema.rs` pass. No older directory was opened again.
+
 **What remains.** Keys that no name shows can still narrow beside wider ones, since both variants are decoded from serde's buffer, and trying hears only that one of them took the key. `nor_may_they_if_they_are_wrapped` is expected to fail.
 The first deploy of this release is not checked for it either, since no earlier record has the range.
 

@@ -33,3 +33,5 @@ Forty more runs stopped the leader, the follower with the snapshot or another vo
 
 Safety was otherwise only read. No rule of voting or committing depends on a status that arrives. A leader never ignores one, since taking the lead resets the succession and it takes no snapshot, so it still fences every replica that
 says it is recovering. A sender's new generation is noted before the status is dropped. Requests for votes, appends and chunks raise the term as before.
+
+That mend was read once more, and no fault was found. A follower is deaf only to statuses of the very next term, and only while its leader's lease lasts, so it can't be kept out of an election. Nothing new was run against it.

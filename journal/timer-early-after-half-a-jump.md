@@ -63,3 +63,5 @@ A new leader has no note, and so only waits longer.
 
 A further reading of the bound on missed periods found no fault. It can only lower the count, the next time is worked out from that same count, and so no period is counted twice. Where it does not apply, the wait by the later clock has not ended, and
 either the timer is corrected and does not fire, or that clock is no longer heard to be ahead.
+
+That mend was read once more, and no fault was found. The next period starts no earlier than the event's time, and no later than the end of the wait by the later clock. Nothing new was run against it.
