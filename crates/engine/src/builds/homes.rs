@@ -1,32 +1,31 @@
 //! Works out a call's home for another build, from the expression and the arguments' types in its stored schema.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fmt;
 
 use loom_protocol::schema::{Kind, Member, MemberOf, Type};
-use loom_protocol::{ARGUMENT_DEPTH, Call, Path};
+use loom_protocol::{ARGUMENT_DEPTH, Call, Path, Payload};
 use serde::Deserialize;
-use serde::de::{Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
-
-use crate::limits::PATH_BYTES;
+use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 
 /// Where one build's event has its home among a call's arguments.
+#[derive(PartialEq)]
 pub(super) struct Way {
     steps: Vec<Step>,
     /// Whether the schema shows an address there, so that the build reads nothing else.
     ends_at_address: bool,
-    /// Whether the home is an address in the call, under whatever key. A default or a type of the application's may make one up.
-    is_spelled_out: bool,
     /// How many of the steps are certain, if not all. The next is to a member whose key is guessed from its name in the source.
     certain_steps: Option<usize>,
 }
 
+#[derive(PartialEq)]
 enum Step {
     Member { key: String, required: Required },
     Item(usize),
 }
 
 /// Whether the build refuses a call that lacks a member.
+#[derive(PartialEq)]
 enum Required {
     Always,
     /// Unless it has a key besides these, which may be an alias.
@@ -85,99 +84,55 @@ impl Way {
         });
         let (places, keys): (Vec<_>, Vec<_>) = members.unzip();
         let certain_steps = places.first().copied().filter(|_| !keys.into_iter().eq(&method.home_keys));
-        let ends_at_address = form.is_some_and(|form| form.ends_with("-address"));
-        let is_optional = |step: &Step| matches!(step, Step::Member { required: Required::Perhaps, .. });
-        let is_spelled_out = !matches!(value, Type::Named(_) | Type::Any) && !steps.iter().any(is_optional);
-        Some(Self { steps, ends_at_address, is_spelled_out, certain_steps })
+        Some(Self { steps, ends_at_address: form.is_some_and(|form| form.ends_with("-address")), certain_steps })
     }
 
-    /// Where the call's home is, or most likely is. The second part has every address that it may be, if that is a guess.
+    /// Where the call's home is, or most likely is. If that is a guess, the second part has the addresses that it may be, though no
+    /// more than two different ones.
     pub(super) fn follow(&self, call: &Call) -> (Home, Vec<Path>) {
         let mut candidates = Vec::new();
-        (self.follow_noting(call, &mut candidates), candidates)
+        let reader = Reader { way: self, taken: 0, is_on_way: true, candidates: &mut candidates };
+        let arguments = match &call.args {
+            args if args.is_deeper_than(ARGUMENT_DEPTH) => None,
+            args if args.bytes.is_empty() => Payload::empty_object(args.encoding).to_value_with(reader).ok(),
+            args => args.to_value_with(reader).ok(),
+        };
+        (arguments.map_or(Home::Hidden, |arguments| self.home_in(arguments)), candidates)
     }
 
-    fn follow_noting(&self, call: &Call, candidates: &mut Vec<Path>) -> Home {
-        let Some(mut value) = arguments_of(call) else { return Home::Hidden };
+    fn home_in(&self, mut value: Argument) -> Home {
         let absent_if = |is_sure| if is_sure && self.ends_at_address { Home::Absent } else { Home::Hidden };
-        for (at, step) in self.steps.iter().enumerate() {
-            if self.certain_steps == Some(at) {
-                value.list_addresses(candidates);
-            }
+        for step in &self.steps {
             value = match (step, value) {
-                (Step::Member { key, required }, Argument::Struct(mut members)) => match members.remove(key) {
-                    Some(member) => member,
-                    None => return absent_if(required.is_missed_in(&members)),
-                },
-                (Step::Member { required, .. }, Argument::Address(_) | Argument::Scalar) => {
-                    return absent_if(required.is_missed_in(&BTreeMap::new()));
+                (_, Argument::Struct { next: Some(next), .. } | Argument::List { next: Some(next) }) => *next,
+                (Step::Member { required, .. }, Argument::Struct { may_have_alias, .. }) => {
+                    return absent_if(required.is_missed(may_have_alias));
+                }
+                (Step::Member { required, .. }, Argument::Text(_) | Argument::Scalar) => {
+                    return absent_if(required.is_missed(false));
                 }
                 // A struct's members can be given by their positions, which the schema does not have.
                 (Step::Member { .. }, _) => return Home::Hidden,
-                (&Step::Item(index), Argument::List(mut items)) if index < items.len() => items.swap_remove(index),
                 (Step::Item(_), _) => return absent_if(true),
             };
         }
-        if let Argument::Address(address) = value { Home::At(address) } else { absent_if(true) }
+        if let Argument::Text(text) = value { text.parse().map_or(absent_if(true), Home::At) } else { absent_if(true) }
     }
 }
 
-/// What this build knows of the home of an event of its own, if it can't read a call's arguments. A build with the same schema may.
-pub(super) struct OwnHome {
-    way: Option<Way>,
-    /// The arguments without which no such build applies a call.
-    required: Vec<String>,
-}
-
-impl OwnHome {
-    pub(super) fn of(kind: &Kind, event: &str, expression: &str) -> Self {
-        let mut required = Vec::new();
-        if let Some(Type::Struct(all)) = kind.methods.get(event).map(|method| &method.arguments) {
-            required.extend(all.iter().filter(|(_, argument)| argument.required).map(|(name, _)| name.clone()));
-        }
-        Self { way: Way::of(kind, event, expression), required }
+/// Where a call's home is by `way`, if the schema shows one, or where it most likely is.
+pub(super) fn likeliest_home(way: Option<&Way>, call: &Call) -> Option<Path> {
+    match way.map(|way| way.follow(call)) {
+        Some((Home::At(home), _)) => Some(home),
+        Some((Home::Absent, candidates)) if candidates.is_empty() => None,
+        _ => only_address_in(call),
     }
-
-    /// Where the call's home is, or most likely is.
-    pub(super) fn likeliest(&self, call: &Call) -> Option<Path> {
-        match self.way.as_ref().map(|way| way.follow(call)) {
-            Some((Home::At(home), _)) => Some(home),
-            Some((Home::Absent, candidates)) if candidates.is_empty() => None,
-            _ => only_home_in(call),
-        }
-    }
-
-    /// Whether the call may have been applied with its record elsewhere than at `home`.
-    pub(super) fn may_be_elsewhere(&self, call: &Call, home: Option<&Path>) -> bool {
-        let arguments = match arguments_of(call) {
-            Some(Argument::Struct(all)) if self.required.iter().all(|name| all.contains_key(name)) => {
-                Argument::Struct(all)
-            }
-            Some(all @ Argument::Map(_)) => all,
-            _ => return false,
-        };
-        let Some(way) = &self.way else { return true };
-        let (found, mut candidates) = way.follow(call);
-        match found {
-            Home::At(address) => candidates.push(address),
-            Home::Absent => {}
-            Home::Hidden if way.is_spelled_out => arguments.list_addresses(&mut candidates),
-            Home::Hidden => return true,
-        }
-        candidates.iter().any(|other| Some(other).filter(|other| is_home_of(call, other)) != home)
-    }
-}
-
-/// Whether a call that has this for its `home` runs there, and not at its target.
-pub(super) fn is_home_of(call: &Call, home: &Path) -> bool {
-    home.as_str().len() <= PATH_BYTES && *home != call.to && call.to.contains(home)
 }
 
 /// The address in a call's arguments, if they have just one. That is the best guess at a home which the schema does not show.
-pub(super) fn only_home_in(call: &Call) -> Option<Path> {
-    let mut all = Vec::new();
-    arguments_of(call)?.list_addresses(&mut all);
-    all.pop().filter(|last| all.iter().all(|other| other == last))
+pub(super) fn only_address_in(call: &Call) -> Option<Path> {
+    let (_, mut all) = Way { steps: Vec::new(), ends_at_address: false, certain_steps: Some(0) }.follow(call);
+    all.pop().filter(|_| all.is_empty())
 }
 
 impl Step {
@@ -213,10 +168,10 @@ fn has_misleading_name(members: &[MemberOf<'_>], name: &str) -> bool {
 }
 
 impl Required {
-    fn is_missed_in(&self, others: &BTreeMap<String, Argument>) -> bool {
+    fn is_missed(&self, may_have_alias: bool) -> bool {
         match self {
             Self::Always => true,
-            Self::Among(keys) => others.keys().all(|key| keys.contains(key)),
+            Self::Among(_) => !may_have_alias,
             Self::Perhaps => false,
         }
     }
@@ -226,35 +181,49 @@ fn resolve<'a>(named: &'a Type, kind: &'a Kind) -> &'a Type {
     if let Type::Named(name) = named { kind.types.get(name).unwrap_or(&Type::Any) } else { named }
 }
 
+/// Of a struct or a list, only the part to which the way leads `next` is kept. Any client can have its call read, and a tree of
+/// all the arguments would take hundreds of times their size.
 enum Argument {
-    Address(Path),
-    Struct(BTreeMap<String, Argument>),
-    /// The values of one whose keys are not all text. Serde takes a number for the member at that position.
-    Map(Vec<Argument>),
-    List(Vec<Argument>),
+    Text(String),
+    /// Bytes that are text. A member's key may have this form.
+    Bytes(String),
+    Struct {
+        next: Option<Box<Argument>>,
+        may_have_alias: bool,
+    },
+    List {
+        next: Option<Box<Argument>>,
+    },
     Scalar,
     Other,
 }
 
-impl Argument {
-    fn list_addresses(&self, all: &mut Vec<Path>) {
-        match self {
-            Self::Address(address) => all.push(address.clone()),
-            Self::Struct(members) => members.values().for_each(|member| member.list_addresses(all)),
-            Self::Map(items) | Self::List(items) => items.iter().for_each(|item| item.list_addresses(all)),
-            Self::Scalar | Self::Other => {}
-        }
+/// Reads a value to which so many steps have been `taken`, or one that lies aside from there.
+struct Reader<'a> {
+    way: &'a Way,
+    taken: usize,
+    is_on_way: bool,
+    candidates: &'a mut Vec<Path>,
+}
+
+impl<'a> Reader<'a> {
+    fn step(&self) -> Option<&'a Step> {
+        self.way.steps.get(self.taken).filter(|_| self.is_on_way)
+    }
+
+    fn within(&mut self, is_next: bool) -> Reader<'_> {
+        let taken = self.taken + usize::from(is_next);
+        Reader { way: self.way, taken, is_on_way: is_next, candidates: self.candidates }
     }
 }
 
-/// Any client can have this run. An untagged enum would copy the arguments once for each level of their nesting.
-impl<'de> Deserialize<'de> for Argument {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_any(AnyArgument)
+impl<'de> DeserializeSeed<'de> for Reader<'_> {
+    type Value = Argument;
+
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<Argument, D::Error> {
+        deserializer.deserialize_any(self)
     }
 }
-
-struct AnyArgument;
 
 macro_rules! visits {
     ($($method:ident($($value:ty)?) => $form:ident),*) => {$(
@@ -264,7 +233,7 @@ macro_rules! visits {
     )*};
 }
 
-impl<'de> Visitor<'de> for AnyArgument {
+impl<'de> Visitor<'de> for Reader<'_> {
     type Value = Argument;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -273,47 +242,56 @@ impl<'de> Visitor<'de> for AnyArgument {
 
     visits! {
         visit_unit() => Scalar, visit_none() => Scalar, visit_bool(bool) => Scalar, visit_i64(i64) => Scalar,
-        visit_u64(u64) => Scalar, visit_f64(f64) => Scalar, visit_bytes(&[u8]) => Other
+        visit_u64(u64) => Scalar, visit_f64(f64) => Scalar
     }
 
     fn visit_str<E>(self, text: &str) -> Result<Argument, E> {
-        Ok(text.parse().map_or(Argument::Scalar, Argument::Address))
+        if self.way.certain_steps.is_some_and(|certain| certain <= self.taken) && self.candidates.len() < 2 {
+            self.candidates.extend(text.parse().ok().filter(|address| !self.candidates.contains(address)));
+        }
+        Ok(Argument::Text(text.into()))
+    }
+
+    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Argument, E> {
+        Ok(str::from_utf8(bytes).map_or(Argument::Other, |text| Argument::Bytes(text.into())))
     }
 
     fn visit_newtype_struct<D: Deserializer<'de>>(self, extension: D) -> Result<Argument, D::Error> {
         IgnoredAny::deserialize(extension).map(|_| Argument::Other)
     }
 
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Argument, A::Error> {
-        std::iter::from_fn(|| items.next_element().transpose()).collect::<Result<_, _>>().map(Argument::List)
-    }
-
-    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Argument, A::Error> {
-        let (mut members, mut others) = (BTreeMap::new(), Vec::new());
-        while let Some(entry) = entries.next_entry()? {
-            match entry {
-                (Key::Text(key), member) => drop(members.insert(key, member)),
-                (Key::Other(_), member) => others.push(member),
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut items: A) -> Result<Argument, A::Error> {
+        let mut next = None;
+        for at in 0.. {
+            let is_next = matches!(self.step(), Some(&Step::Item(index)) if index == at);
+            match items.next_element_seed(self.within(is_next))? {
+                Some(item) if is_next => next = Some(Box::new(item)),
+                Some(_) => {}
+                None => break,
             }
         }
-        if others.is_empty() {
-            return Ok(Argument::Struct(members));
+        Ok(Argument::List { next })
+    }
+
+    fn visit_map<A: MapAccess<'de>>(mut self, mut entries: A) -> Result<Argument, A::Error> {
+        let (mut next, mut may_have_alias, mut is_struct) = (None, false, true);
+        // No key is a candidate.
+        while let Some(found) = entries.next_key_seed(Reader { candidates: &mut Vec::new(), ..self.within(false) })? {
+            let mut is_next = false;
+            match (found, self.step()) {
+                (Argument::Text(found) | Argument::Bytes(found), Some(Step::Member { key, required })) => {
+                    is_next = found == *key;
+                    may_have_alias |= matches!(required, Required::Among(keys) if !keys.contains(&found));
+                }
+                (Argument::Text(_) | Argument::Bytes(_), _) => {}
+                _ => is_struct = false,
+            }
+            let member = entries.next_value_seed(self.within(is_next))?;
+            if is_next {
+                next = Some(Box::new(member));
+            }
         }
-        others.extend(members.into_values());
-        Ok(Argument::Map(others))
+        // Serde takes a number for the member at that position, so the addresses in such a map stay candidates.
+        Ok(if is_struct { Argument::Struct { next, may_have_alias } } else { Argument::Other })
     }
-}
-
-#[derive(Deserialize)]
-#[serde(untagged)]
-enum Key {
-    Text(String),
-    Other(IgnoredAny),
-}
-
-fn arguments_of(call: &Call) -> Option<Argument> {
-    if call.args.bytes.is_empty() {
-        return Some(Argument::Struct(BTreeMap::new()));
-    }
-    if call.args.is_deeper_than(ARGUMENT_DEPTH) { None } else { call.args.to_value().ok() }
 }

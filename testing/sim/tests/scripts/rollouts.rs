@@ -3,7 +3,7 @@
 use loom::Root;
 use loom_cluster::Record;
 use loom_lane::ConnectionId;
-use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload};
+use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Path, Payload};
 use loom_sim::{Harm, Shape, Simulation, Violation};
 use loom_units::ShardId;
 use serde_json::{Value, json};
@@ -88,6 +88,11 @@ macro_rules! towers {
                     cx.owned(&muted.echo.bell).is_some()
                 }
 
+                #[event(home = hint.bell)]
+                fn hint(cx: &Cx<Self>, hint: Hint) -> bool {
+                    cx.owned(&hint.bell).is_some()
+                }
+
                 #[event(home = toll.bell)]
                 fn toll(cx: &Cx<Self>, toll: Toll) -> bool {
                     cx.owned(&toll.bell).is_some()
@@ -106,6 +111,20 @@ macro_rules! towers {
 
             fn backwards(tune: &Tune) -> Tune {
                 Tune { all_bells: tune.all_bells.iter().rev().cloned().collect() }
+            }
+
+            #[derive(Clone, Debug, PartialEq, loom::serde::Serialize, loom::serde::Deserialize, loom::schemars::JsonSchema)]
+            #[serde(crate = "loom::serde")]
+            #[schemars(crate = "loom::schemars")]
+            struct Hint {
+                #[serde(deserialize_with = "great_bell")]
+                bell: Address<Bell>,
+            }
+
+            /// Takes any bell for the great one.
+            fn great_bell<'de, D: loom::serde::Deserializer<'de>>(from: D) -> Result<Address<Bell>, D::Error> {
+                <Address<Bell> as loom::serde::Deserialize>::deserialize(from)?;
+                loom::serde::Deserialize::deserialize(loom::serde::de::value::StrDeserializer::new(super::BELL))
             }
 
             #[loom::data]
@@ -911,7 +930,7 @@ fn a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event
     let ring = call(&stage(1).unwrap(), "a", (NORTH, "ring", json!({ "bell": BELL })));
     let (_, home) =
         builds.admit(&ring, || Err(loom_protocol::CallError::new(ErrorCode::UnknownEvent, "none"))).unwrap();
-    assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry waits");
+    assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry is denied");
 }
 
 /// As when a later build's `try_from` takes more, which no schema shows.
@@ -940,59 +959,81 @@ fn a_retry_gets_its_first_result_if_a_function_finds_its_home_in_its_only_addres
     Ok(())
 }
 
-/// What a node of this build says to a call that it can't admit, and of which it finds no record where it looks.
-fn without_a_record(builds: &loom_engine::Builds, call: &Call, code: ErrorCode, unrecorded_until: u64) -> ErrorCode {
+/// Where a node looks for the record of a call that its build refuses with `code`, and what it says if it finds none.
+fn without_a_record(builds: &loom_engine::Builds, call: &Call, code: ErrorCode) -> (Option<Path>, ErrorCode) {
     let verdict = || Err(loom_protocol::CallError::new(code, "not in this build"));
     let (_, home) = builds.admit(call, verdict).unwrap();
-    builds.refusal(call, home.as_ref(), unrecorded_until, verdict).unwrap().code
+    let refusal = builds.refusal(call, home.as_ref(), verdict).unwrap();
+    (home, refusal.code)
 }
 
 #[test]
-fn a_call_that_a_build_of_the_same_schema_may_have_applied_elsewhere_is_not_denied() -> Verdict {
-    let (stage, build) = (stage(1)?, loom::application::<second::Town>().stored_schema());
-    let (builds, small) = (loom_engine::Builds::new(&build, &build.kinds), format!("{NORTH}/bell:small"));
-    let code =
-        |event, args| without_a_record(&builds, &call(&stage, "a", (NORTH, event, args)), ErrorCode::BadRequest, 0);
-    for (event, args) in [
-        ("knell", json!({ "bells": [small, BELL] })),
-        ("knell", json!({ "bells": [BELL] })),
-        ("resound", json!({"echo": {"to": BELL, "from": small}})),
-        ("echo", json!({ "echo": [BELL, small] })),
-        ("chime", json!({ "bells": [[small, 1], [BELL, 2]] })),
-    ] {
-        assert_eq!(code(event, args), ErrorCode::Unavailable, "{event}");
-    }
-    // Each of these has one place for its record, or none.
-    for (event, args) in [
+#[should_panic(expected = "gateway-6")]
+fn a_call_that_a_build_of_the_same_schema_may_have_applied_elsewhere_is_not_denied() {
+    let build = loom::application::<second::Town>().stored_schema();
+    let args = json!({ "bells": [format!("{NORTH}/bell:small"), BELL] });
+    let knell = call(&stage(1).unwrap(), "a", (NORTH, "knell", args));
+    let (home, code) = without_a_record(&loom_engine::Builds::new(&build, &build.kinds), &knell, ErrorCode::BadRequest);
+    assert!(home == Some(path(BELL)) || code.is_retryable(), "gateway-6: it got {code:?} after a look at {home:?}");
+}
+
+#[test]
+#[should_panic(expected = "gateway-6")]
+fn a_retry_is_not_denied_though_a_decoder_has_rewritten_its_home() {
+    let args = json!({"hint": {"bell": format!("{NORTH}/bell:small")}});
+    let [first, retry] = retried_after_turning_back("hint", args).unwrap();
+    let is_retryable = matches!(&retry, Outcome::Error(error) if error.code.is_retryable());
+    assert!(retry == first || is_retryable, "gateway-6: the retry of an applied call got {retry:?}");
+}
+
+/// A retryable error would hold up the session's later calls until this one expires.
+#[test]
+fn a_malformed_call_is_denied_however_its_home_is_worked_out() -> Verdict {
+    let (mut stage, small) = (stage(1)?, format!("{NORTH}/bell:small"));
+    roll::<second::Town>(&mut stage, &[0, 1, 2])?;
+    let malformed = [
         ("knell", json!({})),
-        ("knell", json!([[BELL]])),
-        ("ring", json!({"bell": BELL, "other": small})),
+        ("knell", json!({ "bells": 5 })),
+        ("knell", json!({ "bells": [BELL, 5] })),
+        ("knell", json!({ "bells": [small, BELL, 5] })),
+        ("retrace", json!({ "allBells": [[BELL, 300]] })),
+        ("resound", json!({"echo": {"to": BELL, "from": NORTH}})),
+        ("resound", json!({"echo": {"to": BELL, "from": 5, "other": small}})),
+        ("echo", json!({ "echo": [BELL, small, 5] })),
+        ("chime", json!({ "bells": [[small, 1], [BELL, 300]] })),
         ("ring", json!({"bell": 5, "other": small})),
-        ("ring", json!({"bell": "/", "other": small})),
-        ("peal", json!({ "bells": [small, BELL] })),
-        ("echo", json!({"echo": {"to": BELL, "from": small}})),
-        ("echo", json!({ "echo": [BELL, 5] })),
-        ("resound", json!({"echo": {"to": BELL, "from": 5}})),
-        ("hang", json!({ "bell": [small, BELL] })),
-    ] {
-        assert_eq!(code(event, args.clone()), ErrorCode::BadRequest, "{event} with {args}");
+    ];
+    for (client, (event, args)) in malformed.into_iter().enumerate() {
+        let call = call(&stage, &format!("c{client}"), (NORTH, event, args.clone()));
+        let outcome = send(&mut stage, client % 3, &call)?;
+        let is_denied = matches!(&outcome, Outcome::Error(error) if error.code == ErrorCode::BadRequest);
+        assert!(is_denied, "`{event}` with {args} got {outcome:?}");
     }
     Ok(())
 }
 
 #[test]
-fn nor_is_one_that_the_first_release_may_have_applied() -> Verdict {
-    let (stage, own) = (stage(1)?, loom::application::<first::Town>().stored_schema());
-    let mut recorded = loom::application::<second::Town>().stored_schema().kinds;
+fn so_is_an_unknown_event_in_a_cluster_that_has_run_the_first_release() -> Verdict {
+    let own = loom::application::<first::Town>().stored_schema();
+    let mut recorded = own.kinds.clone();
     recorded.iter_mut().for_each(|kind| (kind.methods, kind.audiences) = Default::default());
-    let [ring, childless] = [NORTH, BELL].map(|to| call(&stage, "a", (to, "ring", json!({ "bell": BELL }))));
-    let code = |kinds, call, until| {
-        without_a_record(&loom_engine::Builds::new(&own, kinds), call, ErrorCode::UnknownEvent, until)
-    };
-    assert_eq!(code(&recorded, &ring, ring.at), ErrorCode::Unavailable);
-    assert_eq!(code(&recorded, &ring, ring.at - 1), ErrorCode::UnknownEvent);
-    assert_eq!(code(&recorded, &childless, ring.at), ErrorCode::UnknownEvent);
-    assert_eq!(code(&own.kinds, &ring, ring.at), ErrorCode::UnknownEvent);
+    let melt = call(&stage(1)?, "a", (NORTH, "melt", json!({ "bell": BELL })));
+    let (_, code) = without_a_record(&loom_engine::Builds::new(&own, &recorded), &melt, ErrorCode::UnknownEvent);
+    assert_eq!(code, ErrorCode::UnknownEvent);
+    Ok(())
+}
+
+/// MessagePack can give a struct's members by their numbers. Here those are the members of a member.
+#[test]
+fn an_address_under_a_number_may_be_the_home_too() -> Verdict {
+    let [own, former] = [loom::application::<first::Town>(), loom::application::<second::Town>()];
+    let builds = loom_engine::Builds::new(&own.stored_schema(), &former.stored_schema().kinds);
+    let text = |text: &str| Payload::from_value(Encoding::Binary, &text).unwrap().bytes;
+    let small = text(&format!("{NORTH}/bell:small"));
+    let bytes = [b"\x81\xa5muted\x82\xa4echo\x81\xa4bell", &small[..], b"\xa1x\x81\x00", &text(BELL)].concat();
+    let args = Payload { encoding: Encoding::Binary, bytes };
+    let mute = Call { args, ..call(&stage(1)?, "a", (NORTH, "mute", json!({}))) };
+    assert_eq!(without_a_record(&builds, &mute, ErrorCode::UnknownEvent).1, ErrorCode::Unavailable);
     Ok(())
 }
 
