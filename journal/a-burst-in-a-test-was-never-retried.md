@@ -20,3 +20,7 @@ The tests were wrong, but their replacements were less strict. They retried any 
   demands of the same 500 calls what the first test used to: the next 500 messages are their `handler_failed`. No fault was planted to see it fail.
 
 Both tests on real nodes then passed 16 times, with the node stopped for 0.4 or 1.5 s several times in each run.
+
+A further reading keeps both changes. The script has the same 500 calls and demands more of each reply than the first test did, and the checks after the burst are unchanged. The client's wait includes the gateway's, and these nodes have the
+standard timeouts, so a refusal for a leader's silence can't fail `settle_all` by chance. The second test's burst, which ends in a result that is too large, has no such script, so only its panics are demanded at the first try.
+The script passed, and so did both tests in 18 runs, six at a time on one core. No node was stopped, and no fault was planted.

@@ -201,3 +201,6 @@ The decoder that follows the way while it reads is kept, and the search for a ca
 
 - **Where the way is a guess, it listed every address in the call.** Two different ones decide every question that is asked of that list, so it keeps no more: `nor_does_it_if_the_home_is_a_guess_among_many_addresses`, in `levels`.
 - **A call was read several times for each remembered build that had its event,** and a cluster forgets none. Builds with the same way now share it: `a_call_is_not_read_once_more_for_each_build_that_had_its_event`.
+
+**What was run.** Both tests fail with the code before: one call took 11 MB, and ten builds cost ten times the allocations of one. So do `also_if_a_function_works_out_its_home` and `an_address_under_a_number_may_be_the_home_too`.
+The two guards of the clear errors fail with the attempt that was undone. The simulator's scripts, the engine's unit tests, both reproductions and the outside check of the protocol pass. The simulator's seeds were not run, nor was an older directory opened.
