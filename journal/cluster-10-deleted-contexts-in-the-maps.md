@@ -84,3 +84,5 @@ or stored, and a leader that ignored every `Relocated` would keep its calls goin
 
 By reading, a `Relocated` that a surveying shard has held back meets the guard when it is let in, and a shard that truly owns a hole has an entry for it, so no sound move is changed.
 The tests of the maps and surveys passed, and so did the scripts with salvages. The fix was not taken out again.
+
+The mend of the lanes was read once more, and no fault was found. It only forgets guesses, and only when a wrong one goes with them. Nothing new was run against it.

@@ -153,27 +153,54 @@ the untagged enum copied the arguments once for each level of their nesting. No 
 
 A further reading of the check of an expression's start found no fault. A call, a reference, a path or a constant there gives no way, so such a call waits and is never denied.
 
-## No denial while the home is in doubt
-Two denials were left, and both are now `unavailable`.
+## One malformed call could take half a gigabyte
+**How it showed.** By reading the fix above, and then by counting allocations. A player's `travel` of 1 MiB, whose `player` was a list of small maps within each other, took 513 MB while its home was looked for. A list of nulls took 101 MB.
+Any player could send such calls, to every lane at once, and no budget counted that memory. No node was seen to die of it, since none was tried.
 
-**Arguments that only another build of the same schema reads.** A node now lists the places where such a build may have kept the record (`OwnHome`). That is the home if the way to it is certain, any address in the call if the home is one of them
-under an uncertain key, and anywhere if a function, a default or a type of the application's yields it. It denies the call only if it has looked at all of them, or if a required argument is missing. So nothing changes for a `home`
-that is an `Address` argument, or a plain member or item of one.
+**Cause.** The decoder built a tree of all the arguments, and a map with one entry takes over 600 bytes there, for two in the call.
 
-**An event that only the first release had.** That release can't share a cluster with this one, so it stopped before any present leader began, and it took no call that was dated more than a retry window ahead. An unknown event
-is therefore denied only if it is dated later than that, or if the first release's record of its kind has no children, and so no other home. This trusts the clocks as far as `expired` does.
+**Fix.** It now follows the way to the home while it reads, and keeps nothing that lies aside from that (`builds/homes.rs`). Where the way is a guess, it still lists the addresses that may be the home.
 
-Where the schema does not show the home and the call has just one address, the record is now looked for there. So the retry gets its first result, also from a build that lacks the event.
+**Test.** `to_find_the_home_of_a_malformed_call_takes_no_more_memory_than_the_call`, in the simulator's `levels`. Without the fix it was run with its bound printed and not asserted, and each of its six calls took 33 MB or more, where 1 MiB is allowed.
+The old and the new decoder were also given a million random calls and ways, in both encodings and some cut short, and found the same homes and candidates. Those had no repeated keys, and that comparison was not kept.
 
-`also_if_a_function_works_out_its_home` was expected to fail, and passes. `a_retry_gets_its_first_result_if_a_function_finds_its_home_in_its_only_address`, `a_call_that_a_build_of_the_same_schema_may_have_applied_elsewhere_is_not_denied` and
-`nor_is_one_that_the_first_release_may_have_applied` are new. All four fail with the change switched off. The last two ask `Builds` directly, and no cluster. The two reproductions were not run again.
+**Cost.** None is known. No format changed. Of a key that comes twice, the addresses in both values are now candidates.
 
-**Cost.** Availability. A call with such a home that no build can read now waits until it expires, with its session's later calls, also in a cluster that has only had one build. In a cluster that has run the first release, so does an unknown
-event that is dated within a retry window of when its shard's leader, or the root's, began. No format has changed. Beside a node of the checkout before, a call whose home is guessed gets `unavailable` until the rollout has ended.
+The rest of that fix was only read, and no other fault was found.
+
+## An attempt that was undone: no denial while the home is in doubt
+It answered `unavailable` in place of the two denials that were left, and its tests passed.
+
+- **Arguments that only another build of the same schema reads.** A node listed the places where such a build may have kept the record, which is anywhere if a function, a default or a type of the application's yields the home.
+  It denied the call only if it had looked at all of them.
+- **An event that only the first release had.** That release stopped before any present leader began. So an unknown event was denied only if it was dated more than a retry window after that beginning.
+
+**Why it was undone.** Neither part could tell whether another build had really run. Under the first, a malformed call with such a home got `unavailable` until it expired, and held up its session, even in a cluster that had only ever had one build.
+Under the second, so did a mistyped event after every change of leader, for good, in a cluster that had once run the first release. That turns common mistakes into stalls of ten minutes, where the protocol promises `bad_request` and `unknown_event`.
+The denials need a deploy, a rare sort of `home` or of change, and a retry across it, and they apply nothing twice.
+
+The doubt can't be confined by what a cluster knows now. It knows a build only by its schema, so two programs with one schema look like one, and it forgets no record and dates none. To doubt only while nodes of different schemas are up would
+miss both cases. It would take a search of several homes for one call, or a record in the root shard's log of when each program last ran. Both need new messages between nodes, and neither has been tried.
+
+**What is kept.** Where the schema does not show the home and the call has just one address, the record is looked for there, and no longer at the target. So the retry gets its first result, also from a build that lacks the event.
+`also_if_a_function_works_out_its_home` was expected to fail, and passes. `a_retry_gets_its_first_result_if_a_function_finds_its_home_in_its_only_address` is new.
+An address in a MessagePack map whose keys are numbers also counts among those that may be the home: `an_address_under_a_number_may_be_the_home_too`.
+
+**Cost.** That is a guess. If the function or a default has put the home at the target after all, the record is now missed, where it used to be found by chance. The retry then waits if the build lacks the event, and is denied if it can't read the call.
+Beside a node of the checkout before, a call whose home is guessed gets `unavailable` until the rollout has ended. No format has changed.
 
 ### What no node can tell
 A decoder of the application's may turn the address at a `home` into another one. Its schema is that of a decoder which does not, and a build that can't read the call can't run it. Only to deny no call whose home passes through a type of the
-application's would mend that, and ordinary mistakes would then hold up the sessions of ordinary applications. That was not built.
+application's would mend that, at the price for which the attempt above was undone.
 
-The waits remain, and `a_call_whose_home_a_function_works_out_is_denied_once_no_node_has_its_event` and `a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event` show them. The first release's event may as well have had no home,
-so its record is looked for at the target. To end them takes a search of several homes for one call, or a record in the root shard's log of when each program last ran. Both need new messages between nodes, and neither has been tried.
+Three tests show the denials that remain, and are expected to fail: `a_retry_is_not_denied_though_a_decoder_has_rewritten_its_home`, `a_call_that_a_build_of_the_same_schema_may_have_applied_elsewhere_is_not_denied`
+and `a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event`. Two guard the clear errors: `a_malformed_call_is_denied_however_its_home_is_worked_out` and `so_is_an_unknown_event_in_a_cluster_that_has_run_the_first_release`.
+
+## A second opinion on the search's memory and time
+The decoder that follows the way while it reads is kept, and the search for a call's only address uses it too. Two costs were still open to any player.
+
+- **Where the way is a guess, it listed every address in the call.** Two different ones decide every question that is asked of that list, so it keeps no more: `nor_does_it_if_the_home_is_a_guess_among_many_addresses`, in `levels`.
+- **A call was read several times for each remembered build that had its event,** and a cluster forgets none. Builds with the same way now share it: `a_call_is_not_read_once_more_for_each_build_that_had_its_event`.
+
+**What was run.** Both tests fail with the code before: one call took 11 MB, and ten builds cost ten times the allocations of one. So do `also_if_a_function_works_out_its_home` and `an_address_under_a_number_may_be_the_home_too`.
+The two guards of the clear errors fail with the attempt that was undone. The simulator's scripts, the engine's unit tests, both reproductions and the outside check of the protocol pass. The simulator's seeds were not run, nor was an older directory opened.

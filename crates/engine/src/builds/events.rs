@@ -1,12 +1,12 @@
 //! Finds a call's retry record, whichever build took its first copy.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use loom_protocol::schema::{Build, Kind};
 use loom_protocol::{Call, CallError, ErrorCode, Path};
 
-use super::homes::{Home, OwnHome, Way, is_home_of, only_home_in};
+use super::homes::{Home, Way, likeliest_home, only_address_in};
 use super::{Builds, kind_of};
 use crate::limits::PATH_BYTES;
 use crate::message::Purpose;
@@ -15,10 +15,8 @@ use crate::message::Purpose;
 pub(super) struct Events {
     /// Those that some other build admits otherwise than this one.
     foreign: ByEvent<ForeignEvent>,
-    /// The homes of this build's own.
-    own: ByEvent<OwnHome>,
-    /// The kinds with children that the first release has run. It recorded no events, so it may have had any, with any home.
-    unrecorded: BTreeSet<String>,
+    /// The ways to the homes of this build's own. A build with the same schema may read arguments that this one can't.
+    own: ByEvent<Option<Way>>,
 }
 
 /// By the names of events, and then by their kinds.
@@ -67,9 +65,6 @@ impl Events {
     pub(super) fn new(own: &Build, remembered: &[Kind]) -> Self {
         let mut events = Self::default();
         for other in remembered {
-            if other.methods.is_empty() && other.audiences.is_empty() && !other.owns.is_empty() {
-                events.unrecorded.insert(other.name.clone());
-            }
             let kind = own.kind(&other.name);
             for (name, theirs) in other.methods.iter().filter(|(_, method)| method.is_event) {
                 let event = kind.and_then(|kind| kind.event(name));
@@ -81,14 +76,15 @@ impl Events {
                     let foreign = ForeignEvent { is_known: event.is_some(), ways: Vec::new() };
                     let of_name = events.foreign.entry(name.clone()).or_default();
                     let ways = &mut of_name.entry(other.name.clone()).or_insert(foreign).ways;
-                    ways.extend(home.map(|home| Way::of(other, name, home)));
+                    // Each way costs a reading of the call, and a cluster remembers any number of builds.
+                    ways.extend(home.map(|home| Way::of(other, name, home)).filter(|way| !ways.contains(way)));
                 }
             }
         }
         for kind in &own.kinds {
             for (name, method) in kind.methods.iter().filter(|(name, _)| !kind.runs_at_target(name, remembered)) {
-                if let Some(home) = method.home.as_ref().map(|home| OwnHome::of(kind, name, home)) {
-                    events.own.entry(name.clone()).or_default().insert(kind.name.clone(), home);
+                if let Some(way) = method.home.as_ref().map(|home| Way::of(kind, name, home)) {
+                    events.own.entry(name.clone()).or_default().insert(kind.name.clone(), way);
                 }
             }
         }
@@ -119,32 +115,26 @@ impl Builds {
             _ => {
                 let named = match (event.map_or(Home::Absent, |it| it.home(call)), of_call(&self.events.own, call)) {
                     (Home::At(home), _) => Some(home),
-                    (_, Some(own)) => own.likeliest(call),
-                    (Home::Hidden, None) => only_home_in(call),
+                    (_, Some(own)) => likeliest_home(own.as_ref(), call),
+                    (Home::Hidden, None) => only_address_in(call),
                     (Home::Absent, None) => None,
                 };
-                Ok((Purpose::Unadmitted, named.filter(|home| is_home_of(call, home))))
+                let is_home =
+                    |home: &Path| home.as_str().len() <= PATH_BYTES && *home != call.to && call.to.contains(home);
+                Ok((Purpose::Unadmitted, named.filter(is_home)))
             }
         }
     }
 
-    /// Why a call that has come [unadmitted](Purpose::Unadmitted) to `home` may not be run there, if it may not. The first release
-    /// has applied no call that is dated after `unrecorded_until`.
+    /// Why a call that has come [unadmitted](Purpose::Unadmitted) to `home` may not be run there, if it may not.
     pub fn refusal(
         &self,
         call: &Call,
         home: Option<&Path>,
-        unrecorded_until: u64,
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Option<CallError> {
         let verdict = guarded(admit);
-        let is_home_unknown = || {
-            let is_unrecorded = verdict.as_ref().is_err_and(|error| error.code == ErrorCode::UnknownEvent)
-                && call.at <= unrecorded_until
-                && self.events.unrecorded.contains(kind_of(&call.to));
-            self.foreign_event(call).map_or(is_unrecorded, |event| event.is_home_in_doubt(call))
-                || of_call(&self.events.own, call).is_some_and(|own| own.may_be_elsewhere(call, home))
-        };
+        let is_home_unknown = || self.foreign_event(call).is_some_and(|event| event.is_home_in_doubt(call));
         match self.admit(call, || verdict.clone()) {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
             Ok((_, wanted)) if wanted.as_ref() != home || is_home_unknown() => {
@@ -159,13 +149,10 @@ impl Builds {
         &self,
         call: &Call,
         home: Option<&Path>,
-        unrecorded_until: u64,
         denial: &CallError,
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> CallError {
-        self.refusal(call, home, unrecorded_until, admit)
-            .filter(|error| !is_denial(error))
-            .unwrap_or_else(|| denial.clone())
+        self.refusal(call, home, admit).filter(|error| !is_denial(error)).unwrap_or_else(|| denial.clone())
     }
 
     #[inline]
