@@ -59,6 +59,8 @@ Three faults were found by running new cases, and are mended. Each case is in `a
 - **Every integer threw** if a doubtful variant took it and a later one was a float, as in any such enum that is not `#[loom::data]`. No node writes a float as an integer, so that variant no longer competes.
 - **Exponential time.** An enum with several variants that box the enum itself was searched as many levels deep as the bindings have definitions. With four such variants the test took half a minute. A definition is now entered once on each way.
 
+That last case also showed an older fault: the TypeScript bindings of such an enum did not compile, since an alias may not be among its own choices. Those and Python's now name only the other choices.
+
 The time is linear in the size of a value, but the factor is large: about 50 µs for each value within a recursive untagged enum, under Mono on a busy machine.
 
 The runtime's tests (with `mistakes` and the doctests) and the test of `loom new` pass. Types with lifetimes, constants and defaults as parameters compile.

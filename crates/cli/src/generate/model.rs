@@ -1,6 +1,6 @@
 //! An application as its clients see it. This knows the JSON Schema that describes Rust types; anything else is `Any`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 
 use anyhow::{Context as _, Result};
@@ -98,6 +98,23 @@ impl Application {
     /// Unlike [`Self::resolve`], this keeps a definition's name.
     pub(super) fn without_intersection(&self, content: &Type) -> Type {
         if matches!(content, Type::Intersection(_)) { self.resolve(content) } else { content.clone() }
+    }
+
+    /// What a definition stands for. If it is among its own choices, which TypeScript and Python forbid, the others are spelled out.
+    pub(super) fn without_circle(&self, name: &str) -> Type {
+        let content = &self.definitions[name].content;
+        let (mut left, mut seen, mut others) = (vec![content], BTreeSet::new(), Vec::new());
+        while let Some(choice) = left.pop() {
+            match choice {
+                Type::Union(choices) => left.extend(choices.iter().rev()),
+                Type::Defined(next) if seen.insert(next.as_str()) => {
+                    left.push(self.definitions.get(next).map_or(&Type::Any, |defined| &defined.content));
+                }
+                Type::Defined(_) => {}
+                other => others.push(other),
+            }
+        }
+        if seen.contains(name) { Type::union(others.into_iter().cloned()) } else { content.clone() }
     }
 
     /// Whether a member may be absent and may be null. Its schema does not tell if the application reads those alike.

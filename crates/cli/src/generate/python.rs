@@ -23,7 +23,7 @@ const RESERVED: &str = "False None True and as assert async await break class co
 pub(super) fn write(application: &Application) -> String {
     let mut writer = Writer::new(application);
     for (name, definition) in &application.definitions {
-        writer.declare(writer.defined[name].clone(), &definition.about, &definition.content);
+        writer.declare(writer.defined[name].clone(), &definition.about, &application.without_circle(name));
     }
     for context in &application.contexts {
         writer.declare(writer.views[&context.kind].clone(), "", &Type::Object(context.view.clone()));

@@ -13,7 +13,7 @@ pub(super) fn write(application: &Application, name: &str) -> Result<String> {
     let contexts = application.contexts.iter().map(|context| writer.context(context));
     let mut parts = vec![format!("export interface {name} {}", block(contexts.collect()))];
     for (name, definition) in &application.definitions {
-        let content = writer.type_of(&definition.content);
+        let content = writer.type_of(&application.without_circle(name));
         parts.push(format!("{}export type {} = {content};", comment(&definition.about), identifier(name)));
     }
     Ok(parts.join("\n\n"))
