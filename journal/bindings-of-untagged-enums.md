@@ -63,5 +63,7 @@ That last case also showed an older fault: the TypeScript bindings of such an en
 
 The time is linear in the size of a value, but the factor is large: about 50 µs for each value within a recursive untagged enum, under Mono on a busy machine.
 
+The fix had also made `marks` and `hidden_checks` import each other, which `cargo xtask cycles` refuses. That is mended.
+
 The runtime's tests (with `mistakes` and the doctests) and the test of `loom new` pass. Types with lifetimes, constants and defaults as parameters compile.
 That the stored schema is unchanged was only read: the marks are made only while clients' schema is described. No bindings or schemas are checked in that could be stale.

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Value, json};
 
-use crate::marks::is_integer;
+use crate::marks::{is_integer, mark_keys};
 
 const DOUBTFUL: &str = "x-loom-doubtful";
 
@@ -49,13 +49,19 @@ pub(crate) fn with_doubts(describe: impl FnOnce(&mut SchemaGenerator) -> Value) 
     document
 }
 
-/// `T` is read by serde's own code, and each of its fields has been through [`doubt_unless_plain`].
+/// `T` is read by serde's own code, and each of its fields has been through [`mark_field`].
 pub fn vouch_for<T: JsonSchema + ?Sized>(_: &mut Schema) {
     TRUSTED.with_borrow_mut(|trusted| trusted.iter_mut().for_each(|it| it.push(SchemaGenerator::subschema_for::<T>)));
 }
 
+/// Gives the schema of a field of type `T` its marks, those for clients too.
+pub fn mark_field<T: ?Sized>(schema: &mut Schema) {
+    mark_keys::<T>(schema);
+    doubt_unless_plain(std::any::type_name::<T>(), schema);
+}
+
 /// Marks the schema of a field whose type is called `name`, unless each part of that is plain or has a definition of its own.
-pub(crate) fn doubt_unless_plain(name: &str, schema: &mut Schema) {
+fn doubt_unless_plain(name: &str, schema: &mut Schema) {
     if TRUSTED.with_borrow(Option::is_none) {
         return;
     }

@@ -8,8 +8,6 @@ use loom_protocol::schema::OtherNames;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::Value;
 
-use crate::hidden_checks::doubt_unless_plain;
-
 /// The keyword of a variant that is [noted](crate::encoding::note_variant) when it is written.
 pub(crate) const NOTED: &str = "x-loom-noted";
 
@@ -61,14 +59,8 @@ pub fn mark_names(source: Option<&str>, written: Option<&str>, aliases: &[&str])
     }
 }
 
-/// Gives the schema of a field of type `T` its marks, those [for clients](crate::hidden_checks) too.
-pub fn mark_field<T: ?Sized>(schema: &mut Schema) {
-    mark_keys::<T>(schema);
-    doubt_unless_plain(std::any::type_name::<T>(), schema);
-}
-
 /// Marks the schema of a `T` with the types of its maps' integer keys, if it has any.
-fn mark_keys<T: ?Sized>(schema: &mut Schema) {
+pub(crate) fn mark_keys<T: ?Sized>(schema: &mut Schema) {
     let keys = key_names(std::any::type_name::<T>());
     if IS_MARKING.get() && keys.iter().any(Option::is_some) {
         schema.insert(KEYS.to_owned(), keys.into());
