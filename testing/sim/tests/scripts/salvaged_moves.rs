@@ -1,14 +1,15 @@
 //! A salvage that gives up a move. Such a run has lost events, so the checks of `finish` don't apply.
 
+use loom_engine::BetweenShards;
 use loom_protocol::{Outcome, Path};
-use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::workloads::{Grove, GroveEvent, Step, Workload};
 use loom_sim::{Harm, Packet, Shape, Simulation, Violation, node_name};
 use loom_units::{Random, ShardId};
 use serde_json::json;
 
 use crate::stage::*;
 
-fn shape_of(nodes: usize) -> Shape {
+pub(crate) fn shape_of(nodes: usize) -> Shape {
     let mut shape = Shape::of(nodes);
     shape.tuning.is_balancing_off = true;
     // The audit of checkpoints holds them against the whole history, so none may cover what is to be given up.
@@ -276,6 +277,22 @@ fn a_root_shard_that_goes_on_empty_takes_nothing_from_the_others() -> Verdict {
     Ok(())
 }
 
+/// Wipes every disk of `shard`, and salvages each shard that has lost too many.
+pub(crate) fn wipe_and_salvage<W: Workload>(sim: &mut Simulation<W>, shard: ShardId) -> Verdict {
+    sim.run_for(ms(500))?;
+    let voters = sim.cluster.voters(shard);
+    voters.iter().for_each(|&node| sim.cluster.kill(node));
+    voters.iter().for_each(|&node| sim.cluster.harm(node, Harm::Wipe));
+    voters.iter().for_each(|&node| sim.cluster.start(node));
+    sim.run_for(ms(3000))?;
+    let status = sim.insist("status", json!({}), |answer| answer.status == 200)?;
+    for shard in status["shards"].as_array().unwrap() {
+        sim.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
+    }
+    sim.insist("status", json!({}), |answer| answer.body["tolerates"] == 2)?;
+    Ok(())
+}
+
 const LOST: &str = "/branch:a/branch:c";
 const SURVIVOR: &str = "/branch:a/branch:c/branch:a";
 
@@ -287,17 +304,7 @@ fn lose_a_branch_between_two_others() -> Result<Simulation<Grove>, Violation> {
     }
     assert!(committed(&grove.call(GroveEvent::Run(path(SURVIVOR), vec![Step::Add(7)]))?));
     let shard = stamp(&grove.call(GroveEvent::Run(path(LOST), Vec::new()))?).shard;
-    grove.run_for(ms(500))?;
-    let voters = grove.cluster.voters(ShardId(shard));
-    voters.iter().for_each(|&node| grove.cluster.kill(node));
-    voters.iter().for_each(|&node| grove.cluster.harm(node, Harm::Wipe));
-    voters.iter().for_each(|&node| grove.cluster.start(node));
-    grove.run_for(ms(3000))?;
-    let status = grove.insist("status", json!({}), |answer| answer.status == 200)?;
-    for shard in status["shards"].as_array().unwrap() {
-        grove.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
-    }
-    grove.insist("status", json!({}), |answer| answer.body["tolerates"] == 2)?;
+    wipe_and_salvage(&mut grove, ShardId(shard))?;
     assert!(exists(&mut grove, "/branch:a")? && !exists(&mut grove, LOST)? && exists(&mut grove, SURVIVOR)?);
     Ok(grove)
 }
@@ -311,15 +318,118 @@ fn deleting_a_lost_context_deletes_its_descendants_on_other_shards() -> Verdict 
     let mut grove = lose_a_branch_between_two_others()?;
     assert!(committed(&grove.call(GroveEvent::Run(path("/branch:a"), vec![Step::Delete("c".into())]))?));
     assert!(!exists(&mut grove, SURVIVOR)?, "it has outlived the deletion of its owner");
+    assert!(is_new_when_created_again(&mut grove)?);
+    assert_eq!(grove.cluster.wrong_account(), None);
+    Ok(())
+}
+
+fn run_at(grove: &mut Simulation<Grove>, context: &str, steps: Vec<Step>) -> Verdict {
+    let outcome = grove.call(GroveEvent::Run(path(context), steps))?;
+    assert!(committed(&outcome), "{outcome:?}");
+    Ok(())
+}
+
+/// Whether the packet has a call between shards to `context`. No public method tells where a call goes.
+fn has_call_to(packet: &Packet, context: &str) -> bool {
+    let is_to = |call: &BetweenShards| format!("{call:?}").contains(&format!("{:?}", path(context)));
+    packet
+        .messages()
+        .any(|it| it.between_shards().is_some_and(|it| matches!(it, BetweenShards::Prepare(_)) && is_to(it)))
+}
+
+/// One after another, more than `CALLS_IN_SEQUENCE` of them could never be deleted.
+#[test]
+fn the_survivors_of_a_lost_context_are_deleted_at_once() -> Verdict {
+    const SIBLING: &str = "/branch:a/branch:c/branch:b";
+    let mut grove = Simulation::<Grove>::found(&shape_of(12), 1)?;
+    run_at(&mut grove, LOST, vec![Step::Create("b".into())])?;
+    for (context, node) in [("/branch:a", 0), (SURVIVOR, 0), (LOST, 6), (SURVIVOR, 1), (SIBLING, 1)] {
+        grove.place(&path(context), node)?;
+    }
+    let shard = grove.shard_of(GroveEvent::Run(path(LOST), Vec::new()))?;
+    wipe_and_salvage(&mut grove, shard)?;
+    grove.cluster.hold(|packet| has_call_to(packet, SURVIVOR) || has_call_to(packet, SIBLING));
+    let deletion = grove.send(GroveEvent::Run(path("/branch:a"), vec![Step::Delete("c".into())]));
+    grove.await_held()?;
+    grove.run_for(ms(20))?;
+    let is_called = |context| grove.cluster.held().iter().any(|packet| has_call_to(packet, context));
+    assert!(is_called(SURVIVOR) && is_called(SIBLING), "one waits for the other");
+    grove.release_all();
+    assert!(committed(&grove.reply(deletion)?));
+    assert!(!exists(&mut grove, SURVIVOR)? && !exists(&mut grove, SIBLING)?);
+    assert_eq!(grove.cluster.wrong_account(), None);
+    Ok(())
+}
+
+/// Nothing is salvaged here. The map still places a former child on a shard that the deletion has no need of.
+#[test]
+fn a_context_whose_creation_is_still_on_its_way_is_not_taken_for_lost() -> Verdict {
+    let mut grove = Simulation::<Grove>::found(&shape_of(7), 1)?;
+    for (context, node) in [("/branch:a", 0), (LOST, 1), (SURVIVOR, 2)] {
+        grove.place(&path(context), node)?;
+    }
+    run_at(&mut grove, "/branch:a", vec![Step::Delete("c".into())])?;
+    grove.run_for(ms(50))?;
+    grove.cluster.hold(|packet| carries!(packet, BetweenShards::Resolve(_)) && !has_call_to(packet, LOST));
+    grove.cluster.record(|packet| has_call_to(packet, LOST) || has_call_to(packet, SURVIVOR));
+    run_at(&mut grove, "/branch:a", vec![Step::Create("c".into())])?;
+    grove.await_held()?;
+    let deletion = grove.send(GroveEvent::Run(path("/branch:a"), vec![Step::Delete("c".into())]));
+    grove.run_for(ms(20))?;
+    let calls = grove.cluster.take_recorded();
+    assert!(calls.iter().filter(|packet| has_call_to(packet, LOST)).count() >= 2, "the deletion has not set out");
+    assert!(!calls.iter().any(|packet| has_call_to(packet, SURVIVOR)), "it waits for a shard that it does not need");
+    grove.release_all();
+    assert!(committed(&grove.reply(deletion)?));
+    Ok(())
+}
+
+/// Whether `SURVIVOR` is new, once it and its owner have been created again.
+fn is_new_when_created_again(grove: &mut Simulation<Grove>) -> Result<bool, Violation> {
     let again = vec![Step::Create("c".into()), Step::Call("c".into(), vec![Step::Create("a".into())])];
-    assert!(committed(&grove.call(GroveEvent::Run(path("/branch:a"), again))?));
+    run_at(grove, "/branch:a", again)?;
     let mut tally = |context| match grove.call(GroveEvent::Run(path(context), vec![Step::Tally])) {
         Ok(Outcome::Ok(_, seen)) => seen,
         outcome => panic!("{outcome:?}"),
     };
-    assert_eq!(tally(SURVIVOR), tally(LOST), "both are new");
-    assert_eq!(grove.cluster.wrong_account(), None);
-    Ok(())
+    Ok(tally(SURVIVOR) == tally(LOST))
+}
+
+#[test]
+#[should_panic(expected = "cluster-4")]
+fn deleting_a_lost_context_deletes_a_descendant_that_has_since_come_to_its_shard() {
+    let mut grove = lose_a_branch_between_two_others().unwrap();
+    let shard = grove.shard_of(GroveEvent::Run(path(LOST), Vec::new())).unwrap();
+    grove.run_for(ms(5000)).unwrap();
+    let has_come = (0..12).any(|node| {
+        grove.place(&path(SURVIVOR), node).unwrap();
+        grove.shard_of(GroveEvent::Run(path(SURVIVOR), Vec::new())).unwrap() == shard
+    });
+    assert!(has_come, "no move leads to that shard");
+    run_at(&mut grove, "/branch:a", vec![Step::Delete("c".into())]).unwrap();
+    assert!(is_new_when_created_again(&mut grove).unwrap(), "cluster-4: it has outlived the deletion of its owner");
+}
+
+#[test]
+#[should_panic(expected = "cluster-4")]
+fn a_child_that_its_owner_has_forgotten_is_new_when_it_is_created_again() {
+    let mut grove = Simulation::<Grove>::found(&shape_of(12), 1).unwrap();
+    for (context, node) in [("/branch:a", 0), ("/", 6), ("/branch:a", 0)] {
+        grove.place(&path(context), node).unwrap();
+    }
+    let tally =
+        |grove: &mut Simulation<Grove>, context| match grove.call(GroveEvent::Run(path(context), vec![Step::Tally])) {
+            Ok(Outcome::Ok(_, seen)) => seen,
+            outcome => panic!("{outcome:?}"),
+        };
+    run_at(&mut grove, "/branch:a", vec![Step::Add(7)]).unwrap();
+    let shard = grove.shard_of(GroveEvent::Plant("y".into(), 8)).unwrap();
+    wipe_and_salvage(&mut grove, shard).unwrap();
+    assert!(exists(&mut grove, "/branch:a").unwrap() && !exists(&mut grove, "/branch:y").unwrap());
+    for (name, postbox) in [("a", 0), ("z", 9)] {
+        assert!(committed(&grove.call(GroveEvent::Plant(name.into(), postbox)).unwrap()));
+    }
+    assert!(tally(&mut grove, "/branch:a") == tally(&mut grove, "/branch:z"), "cluster-4: it has its old state");
 }
 
 /// One survivor has missed that a member was replaced, and its directory does not show that the shard has stopped. The only
