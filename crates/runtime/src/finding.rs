@@ -407,7 +407,6 @@ pub(crate) fn list_findable<C: Context>(scope: &Scope) -> Vec<String> {
 
 /// Runs [`WITHIN`] at a context of a kind that only another build has.
 pub(crate) fn list_within_unknown(scope: &Scope) -> Invocation {
-    scope.begin(false);
     let (path, kinds) = (scope.path(), scope.findable_kinds());
     let Some((kinds, (kind, _))) = kinds.zip(path.last()) else { fail(scope, "this build does not know its kind") };
     Ok(Ok(encode(&list_by_schema(&kinds, kind, scope))))

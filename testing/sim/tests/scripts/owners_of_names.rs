@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 
 use crate::belfry::Belfry;
 use crate::long_waits::usual;
+use crate::salvaged_moves::{shape_of, wipe_and_salvage};
 use crate::stage::*;
 
 mod nesting {
@@ -169,4 +170,41 @@ fn deleting_a_finished_restore_frees_its_names_though_its_leader_changes() {
 #[test]
 fn deleting_an_unfinished_restore_frees_its_names_though_its_leader_changes() {
     assert!(frees_a_restored_name(false, true).unwrap(), "the name of a deleted context is still taken");
+}
+
+/// A floor's shard goes on empty, while those of its tower and of its tenant keep all that they had. The tower is then deleted.
+fn raze_a_tower_with_a_lost_floor() -> Result<Town, Violation> {
+    const FLOOR: &str = "/tower:north/floor:1";
+    const TENANT: &str = "/tower:north/floor:1/tenant:ada";
+    let mut town = Town::found(&shape_of(12), 1)?;
+    town.place(&path("/"), 0)?;
+    for tower in ["/tower:north", "/tower:south"] {
+        town.place(&path(tower), 0)?;
+        commit(&mut town, tower, "add", json!({"floor": "1"}))?;
+    }
+    commit(&mut town, "/", "house", json!({"tenant": TENANT}))?;
+    town.place(&path(FLOOR), 6)?;
+    town.place(&path(TENANT), 1)?;
+    let shard = town.shard_of((FLOOR, backup::PROBE, json!({})))?;
+    wipe_and_salvage(&mut town, shard)?;
+    for (context, exists) in [("/tower:north", true), (FLOOR, false), (TENANT, true)] {
+        assert_eq!(commit(&mut town, context, backup::PROBE, json!({}))?, exists, "{context}");
+    }
+    commit(&mut town, "/", "raze", json!({"tower": "north"}))?;
+    assert_eq!(commit(&mut town, TENANT, backup::PROBE, json!({}))?, false);
+    Ok(town)
+}
+
+#[test]
+fn an_owner_of_names_that_a_salvage_has_lost_can_be_deleted() {
+    assert_eq!(raze_a_tower_with_a_lost_floor().unwrap().cluster.wrong_account(), None);
+}
+
+#[test]
+#[should_panic(expected = "cluster-4")]
+fn deleting_an_owner_that_a_salvage_has_lost_frees_the_names_beneath_it() {
+    let mut town = raze_a_tower_with_a_lost_floor().unwrap();
+    town.run_for(ms(5000)).unwrap();
+    let is_free = commit(&mut town, "/", "house", json!({"tenant": "/tower:south/floor:1/tenant:ada"})).unwrap();
+    assert!(is_free == true, "cluster-4: the name of a deleted context is still taken");
 }
