@@ -64,3 +64,25 @@ meanwhile. It also has the owner delete each lost context and create it again, w
 that the salvage has left half done, as `docs/operator-api.md` warns. Having the creation delete whatever it finds was considered, and is worse: after the loss of the root's shard, opening the regions again would
 delete the whole surviving world, and making a part of the directory again would free names that are in use. To refuse the creation would leave the name unusable for good, since nothing lists the child to delete it.
 Loom can't know whether the survivor is wanted, so it keeps the confirmed state.
+
+## A second opinion on the survivors
+Three things broke, and are mended. Each test was seen to fail without its mend. No format or message has changed.
+
+- **An ordinary deletion could take a context for lost.** The look at its cell took no lock, so it missed a creation that had committed but was not yet resolved on that shard. The deletion then waited for
+  each shard where the map still placed a former descendant. Nothing wrong was deleted, since the run that counts has the lock. A context that seems missing is now read under a lock first.
+  The test is `a_context_whose_creation_is_still_on_its_way_is_not_taken_for_lost`.
+- **The survivors were called one after another.** By reading, a lost context with more than `CALLS_IN_SEQUENCE` of them could then never be deleted. `the_survivors_of_a_lost_context_are_deleted_at_once` shows that they no longer are.
+- **A lost context whose type can own findable ones could not be deleted at all,** nor could any of its owners, if it was on another shard than its direct owner. The search for names beneath it rejected the event with `no_such_context`.
+  That is older than this fix. The search now finds nothing there, as it always did on one shard. The test is `owners_of_names::an_owner_of_names_that_a_salvage_has_lost_can_be_deleted`.
+
+Seeds 0 to 149 of `after_a_salvage_amid_moves_events_and_crashes_each_context_has_one_owner` passed, before these mends and after them.
+
+By reading, nothing that must live is deleted: every call goes to a path beneath the context that is being deleted, and a stale entry leads only to an empty address. A survivor's own deletion goes on to deeper holes, and takes its timers and counts like any other.
+No open context lists one that a restore has yet to load. A dry run does not see its own creation, so it may call the holes in vain, but it changes nothing.
+
+**What remains** has three expected failures. The argument above holds for the first, since neither deleting nor refusing is safe. It does not cover the other two, which could be mended, and for which no fix was tried.
+
+- `a_child_that_its_owner_has_forgotten_is_new_when_it_is_created_again`.
+- `deleting_a_lost_context_deletes_a_descendant_that_has_since_come_to_its_shard`. The move removes its entry from the map. To find it would take a scan of the shard's pages within an event.
+- `owners_of_names::deleting_an_owner_that_a_salvage_has_lost_frees_the_names_beneath_it`. The search for names follows the lists of children, so the survivor is deleted and its name stays taken, as do those of lost contexts.
+  The same search serves a change of owner, which by reading leaves the survivors of a lost context behind. It would have to follow the map for a deletion alone, and so tell other shards which it is for.
