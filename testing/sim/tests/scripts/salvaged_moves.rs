@@ -396,7 +396,6 @@ fn is_new_when_created_again(grove: &mut Simulation<Grove>) -> Result<bool, Viol
 }
 
 #[test]
-#[should_panic(expected = "cluster-4")]
 fn deleting_a_lost_context_deletes_a_descendant_that_has_since_come_to_its_shard() {
     let mut grove = lose_a_branch_between_two_others().unwrap();
     let shard = grove.shard_of(GroveEvent::Run(path(LOST), Vec::new())).unwrap();
@@ -407,7 +406,7 @@ fn deleting_a_lost_context_deletes_a_descendant_that_has_since_come_to_its_shard
     });
     assert!(has_come, "no move leads to that shard");
     run_at(&mut grove, "/branch:a", vec![Step::Delete("c".into())]).unwrap();
-    assert!(is_new_when_created_again(&mut grove).unwrap(), "cluster-4: it has outlived the deletion of its owner");
+    assert!(is_new_when_created_again(&mut grove).unwrap(), "it has outlived the deletion of its owner");
 }
 
 #[test]
