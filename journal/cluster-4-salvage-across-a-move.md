@@ -90,3 +90,15 @@ No open context lists one that a restore has yet to load. A dry run does not see
 **Test.** `deleting_a_lost_context_deletes_a_descendant_that_has_since_come_to_its_shard` was an expected failure, and now passes.
 
 **Cost.** The deletion of a lost context lists all of that shard's keys beneath it in one turn. So may a dry run that deletes what its own event has created. Nothing changes for a context that exists.
+
+## The names of survivors
+**How it showed.** A survivor was deleted with its lost owner, and its unique name stayed taken. **Cause.** The search for names followed only the lists of children.
+
+**Fix.** The search is told whether it is for a deletion. If so, it also goes from a lost context towards each of its `survivors`, which are those that the deletion reaches. An address that no owner lists
+counts only if a context exists there, since a stale entry of the map may lead to one whose name another has taken. A change of owner searches as it did.
+
+**Test.** `owners_of_names::deleting_an_owner_that_a_salvage_has_lost_frees_the_names_beneath_it` was an expected failure, and now passes. `deleting_a_lost_owner_leaves_alone_the_name_of_a_former_descendant` covers the stale entry.
+
+**Cost.** `^loom.within` has an argument, since only its caller knows the purpose. So the peer protocol is 13, and nodes of protocol 11 can't share a cluster with these. Nothing that is stored has changed.
+
+**What remains,** by reading. The name of a descendant that was itself lost stays taken, since only the directory still knows of it. No test shows that, and no fix was tried.

@@ -17,8 +17,8 @@ const MAGIC: [u8; 4] = *b"LOOM";
 /// The version of all that nodes say to each other. A release that raises it must still understand, and be understood
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
 ///
-/// There were no versions 2, 4, 6, 8 and 10. Skipping one keeps out the version before it, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 11;
+/// There were no versions 2, 4, 6, 8, 10 and 12. Skipping one keeps out the version before it, whose packets this build can't read.
+pub(crate) const VERSION: u16 = 13;
 const MAX_HELLO_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -109,7 +109,7 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let header = [10, 0, 0, 0, 178, 224, 155, 193, 0, 0];
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x0b\0"[..], &header, b"\x02n1\x09\x03a:1\x01\x01"].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x0d\0"[..], &header, b"\x02n1\x09\x03a:1\x01\x01"].concat());
     }
 
     #[tokio::test]
