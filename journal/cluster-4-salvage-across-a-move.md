@@ -101,4 +101,9 @@ counts only if a context exists there, since a stale entry of the map may lead t
 
 **Cost.** `^loom.within` has an argument, since only its caller knows the purpose. So the peer protocol is 13, and nodes of protocol 11 can't share a cluster with these. Nothing that is stored has changed.
 
-**What remains,** by reading. The name of a descendant that was itself lost stays taken, since only the directory still knows of it. No test shows that, and no fix was tried.
+**What remains.** The name of a descendant that was itself lost stays taken, since only the directory still knows of it. `it_also_frees_the_names_of_descendants_that_were_lost_with_it` is expected to fail.
+No fix was tried. One would have to search all 256 buckets for paths beneath the lost context, and tell their counts from those that a change on its way will take off.
+
+### A second opinion on those two
+They were read by someone who had not written them, and the scripts with salvages and names were run. No new attack was tried. The search for names and the deletion start from the same `survivors`, and both stop
+at a context that exists, so no name is freed whose holder the deletion misses. The scan reads only committed pages, which is enough: a move's copy commits before its target owns it, and whatever was created since is listed.

@@ -172,8 +172,8 @@ fn deleting_an_unfinished_restore_frees_its_names_though_its_leader_changes() {
     assert!(frees_a_restored_name(false, true).unwrap(), "the name of a deleted context is still taken");
 }
 
-/// A floor's shard goes on empty, while those of its tower and of its tenant keep all that they had. The tower is then deleted.
-fn raze_a_tower_with_a_lost_floor() -> Result<Town, Violation> {
+/// A floor's shard goes on empty, while that of its tower keeps all that it had, and perhaps that of its tenant. The tower is then deleted.
+fn raze_a_tower_with_a_lost_floor(tenant_survives: bool) -> Result<Town, Violation> {
     const FLOOR: &str = "/tower:north/floor:1";
     const TENANT: &str = "/tower:north/floor:1/tenant:ada";
     let mut town = Town::found(&shape_of(12), 1)?;
@@ -184,10 +184,12 @@ fn raze_a_tower_with_a_lost_floor() -> Result<Town, Violation> {
     }
     commit(&mut town, "/", "house", json!({"tenant": TENANT}))?;
     town.place(&path(FLOOR), 6)?;
-    town.place(&path(TENANT), 1)?;
+    if tenant_survives {
+        town.place(&path(TENANT), 1)?;
+    }
     let shard = town.shard_of((FLOOR, backup::PROBE, json!({})))?;
     wipe_and_salvage(&mut town, shard)?;
-    for (context, exists) in [("/tower:north", true), (FLOOR, false), (TENANT, true)] {
+    for (context, exists) in [("/tower:north", true), (FLOOR, false), (TENANT, tenant_survives)] {
         assert_eq!(commit(&mut town, context, backup::PROBE, json!({}))?, exists, "{context}");
     }
     commit(&mut town, "/", "raze", json!({"tower": "north"}))?;
@@ -197,15 +199,24 @@ fn raze_a_tower_with_a_lost_floor() -> Result<Town, Violation> {
 
 #[test]
 fn an_owner_of_names_that_a_salvage_has_lost_can_be_deleted() {
-    assert_eq!(raze_a_tower_with_a_lost_floor().unwrap().cluster.wrong_account(), None);
+    assert_eq!(raze_a_tower_with_a_lost_floor(true).unwrap().cluster.wrong_account(), None);
 }
 
 #[test]
 fn deleting_an_owner_that_a_salvage_has_lost_frees_the_names_beneath_it() {
-    let mut town = raze_a_tower_with_a_lost_floor().unwrap();
+    let mut town = raze_a_tower_with_a_lost_floor(true).unwrap();
     town.run_for(ms(5000)).unwrap();
     let is_free = commit(&mut town, "/", "house", json!({"tenant": "/tower:south/floor:1/tenant:ada"})).unwrap();
     assert!(is_free == true, "the name of a deleted context is still taken");
+}
+
+#[test]
+#[should_panic(expected = "cluster-4")]
+fn it_also_frees_the_names_of_descendants_that_were_lost_with_it() {
+    let mut town = raze_a_tower_with_a_lost_floor(false).unwrap();
+    town.run_for(ms(5000)).unwrap();
+    let is_free = commit(&mut town, "/", "house", json!({"tenant": "/tower:south/floor:1/tenant:ada"})).unwrap();
+    assert!(is_free == true, "cluster-4: the name of a lost context is still taken");
 }
 
 /// The map still places a former tenant of the lost floor, whose name another has taken since.
