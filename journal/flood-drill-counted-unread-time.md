@@ -29,7 +29,7 @@ In the outside check of 82a6175 no answer was late, and the longest wait was 7.2
 The flood turned away 368 calls of six other manners and none of theirs, and only one call was sent behind a refusal. Its 2.5 s of open work, sized from a short timing, stood in the queue for 2.3 s at p50, which is
 under the 3 s at which calls are declined. So whether a given manner is refused seems to be left to chance. The drill was not run again, and has not been mended.
 It was run once more at 52a101c, unchanged, and held in all 302,270 cases.
-It held at d4520ec1 too, and fell short again at b92a17b9, where 661 calls of five other manners were turned away.
+It held at d4520ec1 too, and fell short again at b92a17b9, where 661 calls of five other manners were turned away. It held at fb0bbe97.
 
 ## A surge after the flood was tried, and undone
 At f931de4a the drill fell short in the same way again: 1,203 calls of seven other manners were turned away, and no heedful one. Nothing promises that a given client is refused, so that shows no breach, but the run has not passed.

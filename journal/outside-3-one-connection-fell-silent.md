@@ -3,7 +3,7 @@
 This bug is open, and it is not known whether it is Loom's.
 
 ## How it showed
-In [the outside check](../docs/promises.md#the-latest-run) of b92a17b9, `one-cell` broke P42. Six nodes served 3,000 ordinary events a second, and a backlog of events that all want one cell on another shard. There was no fault.
+In [the outside check](../docs/promises.md) of b92a17b9, `one-cell` broke P42. Six nodes served 3,000 ordinary events a second, and a backlog of events that all want one cell on another shard. There was no fault.
 35 calls had no answer from the root's node within 5.5 s. The three that the report shows were sent at 19.9 s and answered there at 25.6 s. Their clients had left at 25.4 s, and got their outcomes elsewhere at once.
 Nothing was lost, doubled or wrong. The run had held in the six checks before.
 
@@ -23,6 +23,9 @@ The code of clients' connections has changed since f931de4a, though not since d4
 ## Attempts to show it again
 The scenario was played six more times to look for the cause, while the sockets were watched for a timer that backs off. The silence did not recur, and no such timer was seen.
 Those runs shared their cores with other work, so their backlog was longer, and they don't lift the verdict.
+
+In the outside check of fb0bbe97 the run held, and `ss -tinmo` was sampled once a second throughout. In 68 samples no timer had backed off, none probed a closed window, and no socket's queue held over 31 KB.
+The kernel did count up to three dropped packets on each of 32 sockets, though they were on loopback. Since the silence did not recur, that neither clears the node nor convicts it.
 
 ## Fix and test
 There is neither, since no way to provoke it is known. Next time, record each socket's queues and timers with `ss -tinmo` throughout the run. Bytes that wait in the kernel would clear the node, and empty queues would convict it.
