@@ -1,4 +1,4 @@
-"""A black-box checker of Loom's promises. It exits with 1 if one was broken. See docs/verification.md."""
+"""A black-box checker of Loom's promises. It exits with 1 if one was broken. See docs/internals/testing.md."""
 
 import argparse
 import asyncio

@@ -1,4 +1,4 @@
-"""Emberfall's rules, written from docs/emberfall.md, run one event at a time.
+"""Emberfall's rules, written from emberfall/README.md, run one event at a time.
 
 Besides its reply, each event yields its outputs and what it used. Two uses of one thing conflict unless both are reads
 or both are additions. What an event uses without any effect on a reply is left out, such as a trade's on an audit.

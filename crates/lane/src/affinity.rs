@@ -1,4 +1,4 @@
-//! Finds the lane that a connection had better be on, from the replies that it gets (`docs/scheduling.md`).
+//! Finds the lane that a connection had better be on, from the replies that it gets (`docs/internals/flow-control.md`).
 //!
 //! One other lane is the *candidate*. Its replies add to its lead, this lane's take twice as much away, and those of any third
 //! lane as much. So the lead keeps growing only while the candidate serves most of the calls that this node serves, and over

@@ -1,4 +1,4 @@
-//! When a lane seals its batches, and when its driver reads clients (`docs/scheduling.md`).
+//! When a lane seals its batches, and when its driver reads clients (`docs/internals/flow-control.md`).
 //!
 //! A batch costs packets, flushes and wakeups on five machines, whatever its size. So a lane seals once a *period*, and all of
 //! its shards at the same moment. A period lasts twice as long as a commit takes, within bounds, and then until the calls that

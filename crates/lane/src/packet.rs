@@ -8,7 +8,8 @@ use smallvec::SmallVec;
 use crate::timing::{Activity, Served, Stages, Usage};
 
 /// A lane takes packets of its own version and the one before, and drops newer ones. So a build that raises this must
-/// go on *sending* the one before until every node runs that build; see "Changing a format" in `docs/architecture.md`.
+/// go on *sending* the one before until every node runs that build; see "Changing a format" in
+/// `docs/internals/architecture.md`.
 pub(crate) const VERSION: u8 = 1;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

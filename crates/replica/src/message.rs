@@ -55,7 +55,7 @@ impl Message {
         matches!(self.body, Body::AskVote { .. })
     }
 
-    /// The message's name in `docs/replication.md`, for traces.
+    /// The message's name in `docs/internals/replication.md`, for traces.
     pub fn name(&self) -> &'static str {
         match &self.body {
             Body::Append(append) if append.entries.is_empty() => "heartbeat",

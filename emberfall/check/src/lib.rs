@@ -1,6 +1,6 @@
 //! Checks what Emberfall's clients sent and got back against the promises of `docs/protocol.md`.
 //!
-//! It is written from that page and `docs/emberfall.md` alone, and shares no code with the game. A run fills a
+//! It is written from that page and `emberfall/README.md` alone, and shares no code with the game. A run fills a
 //! [`History`], ends by sending the [`closing_reads`], and hands it to [`check`]. Where the record leaves room for
 //! doubt, the cluster gets the benefit: a violation is always a counter-example.
 

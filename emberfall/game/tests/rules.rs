@@ -1,4 +1,4 @@
-//! The table of `docs/emberfall.md`, as a client sees it.
+//! The table of `emberfall/README.md`, as a client sees it.
 
 use emberfall::World;
 use loom::testing::{Sandbox, Value, json};

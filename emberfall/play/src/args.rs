@@ -12,7 +12,7 @@ use crate::plan::Part;
 /// Exits with 1 if a promise was broken or a node crashed, and with 2 if the run could not be made.
 #[derive(clap::Args, Clone, Debug)]
 pub struct PlayArgs {
-    /// A TOML file, as described in docs/emberfall.md.
+    /// A TOML file, as described in emberfall/README.md.
     pub(crate) scenario: PathBuf,
     /// Play this long instead.
     #[arg(long)]

@@ -1,4 +1,4 @@
-//! `emberfall play`: plays a scenario of `docs/emberfall.md` against real nodes, and reports how they fared.
+//! `emberfall play`: plays a scenario of `emberfall/README.md` against real nodes, and reports how they fared.
 //!
 //! A `scenario` becomes a `plan`. The `load` threads play its streams while the `stage` does its happenings and
 //! watches the cluster. What they `measure` becomes a `report`, and what the clients saw goes to the checker. The

@@ -2,7 +2,7 @@
 //!
 //! A seed decides a cluster, a workload and a series of faults, and reproduces its run exactly ([`run_seed`]). A script
 //! stages one interleaving on a [`Simulation`] instead. Both end by healing the cluster, demanding progress, and
-//! checking all that clients saw. `docs/simulator.md` lists the faults and the checks.
+//! checking all that clients saw. `docs/internals/testing.md` lists the faults and the checks.
 
 mod cluster;
 mod dice;

@@ -1,4 +1,5 @@
-//! Turns the shards' allowances into windows, and stops reading a connection that ignores them (`docs/overload.md`).
+//! Turns the shards' allowances into windows, and stops reading a connection that ignores them
+//! (`docs/internals/flow-control.md`).
 //!
 //! A client's window is the allowance of its call's shard or unit, and at least one. A connection's window is the number
 //! of its clients times the geometric mean of the allowances where its replies have lately come from. So connections share a

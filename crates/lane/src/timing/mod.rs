@@ -1,4 +1,4 @@
-//! Accounts for a lane's time, and explains each slow call by it (`docs/latency.md`).
+//! Accounts for a lane's time, and explains each slow call by it (`docs/monitoring.md`).
 //!
 //! Nothing here reads the clock for a call. The other parts of the lane note the [`Ledger`]'s latest reading when a call or
 //! a batch changes hands, and the ledger later says what the lane did between two such moments. No two nodes' clocks are

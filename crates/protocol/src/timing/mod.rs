@@ -1,4 +1,4 @@
-//! Where a slow call's time went (`docs/latency.md`).
+//! Where a slow call's time went (`docs/monitoring.md`).
 //!
 //! A call's [`Stages`] are spans that add up to its latency. Each says where the call was, what took the time, and on
 //! which node. A [`Profile`] sums many calls' spans, so that the slowest 1% can be picked out afterwards.

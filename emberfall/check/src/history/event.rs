@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::name::push_decimal;
 use super::{Name, Room};
 
-/// An event with its target. `docs/emberfall.md` says what each does.
+/// An event with its target. `emberfall/README.md` says what each does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the names are those of the table of events")]
 pub enum Event {

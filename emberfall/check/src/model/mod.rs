@@ -1,4 +1,4 @@
-//! The rules of `docs/emberfall.md`, run one event at a time on one machine.
+//! The rules of `emberfall/README.md`, run one event at a time on one machine.
 //!
 //! Outside the focus the model knows which rooms exist and how much gold there is in all, and believes the rest.
 //! Sums wrap, so that no reply, however wrong, can make it panic.

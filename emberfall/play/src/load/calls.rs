@@ -1,4 +1,5 @@
-//! The client's side of the rules on retry, order and overload in `docs/protocol.md`, for all the clients of one thread.
+//! The client's side of the rules on retry, order and overload in `docs/protocol.md`, for all the clients of one
+//! thread.
 //!
 //! An idle client is a few words, so that a thread can hold hundreds of thousands. Open calls live in one slab, each
 //! client's chained in the order in which they were made: first those in flight, then those that are held back. A

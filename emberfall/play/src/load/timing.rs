@@ -1,4 +1,4 @@
-//! Explains a slow event from when it was due until its reply was read (`docs/latency.md`).
+//! Explains a slow event from when it was due until its reply was read (`docs/monitoring.md`).
 //!
 //! The runner measures its own part: being late, waiting to retry, and losing connections. A slow reply brings the node's
 //! part. What neither covers stays unknown, and so does the network between them, which the runner can't measure apart.

@@ -1,4 +1,4 @@
-//! The scenario format of `docs/emberfall.md`. Whatever is wrong with a file is told with its line.
+//! The scenario format of `emberfall/README.md`. Whatever is wrong with a file is told with its line.
 
 mod values;
 

@@ -1,6 +1,7 @@
 //! Open bugs that were first seen in long or large runs. As in `open_bugs`, each test is expected to fail and has a control.
 //!
-//! Each stages one way to the symptom. `journal/open-bugs-that-had-no-test.md` says how that differs from the run.
+//! Each stages one way to the symptom. `journal/runs/2027-01-02-open-bugs-that-had-no-test.md` says how that differs
+//! from the run.
 
 use loom_lane::{Start, Tuning};
 use loom_protocol::{Call, ClientMessage, NodeMessage, Outcome};

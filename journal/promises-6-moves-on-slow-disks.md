@@ -1,17 +1,0 @@
-# A move on slow disks pauses its context for over 300 ms (promises-6)
-
-This bug is open. `a_move_on_slow_disks_pauses_its_room_for_under_300_ms`, in the simulator's `open_bugs.rs`, shows it.
-
-**Cause.** The pause is three commits in a row: the last chunk at the target, the decision at the source, and the takeover. With flushes of about 80 ms, a room that is not moved at all goes without a reply for 220 ms.
-
-**An attempt that failed.** The source froze a subtree only when two of its last trips to the target's log, and its own usual commit, came to under 200 ms. The script was run with six different starts of the move.
-
-| flushes of about | longest gap in ms, as it is | with the attempt |
-| --- | --- | --- |
-| 20 ms | 80 to 170 | the same |
-| 40 ms | 120 to 280 | 120 to 350 |
-| 80 ms | 330 to 410, and two moves had no answer after 7 s | no move had an answer after 7 s |
-
-One flush says little about the next, so the test does not even keep the pause short. And slow nodes could no longer be relieved or drained, which is worse. It was not kept.
-
-**What is left to try** is a commit fewer, by logging the decision beside the last chunk. The outcome would then depend on two logs, which changes recovery, the survey after a salvage, and what is stored.
