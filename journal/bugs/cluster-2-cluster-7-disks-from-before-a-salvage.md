@@ -61,4 +61,4 @@ What broke, and was mended:
 
 The majority of old disks is shown by `a_majority_of_disks_from_before_a_salvage_that_reach_only_each_other_serves_nothing`, which is expected to fail.
 
-A second reader found `a_full_disk_only_delays_writes` as strict as it was: the step is added after the old ones, and the checks after the restart are unchanged.
+A second model found `a_full_disk_only_delays_writes` as strict as it was: the step is added after the old ones, and the checks after the restart are unchanged.

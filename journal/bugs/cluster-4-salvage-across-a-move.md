@@ -107,5 +107,5 @@ counts only if a context exists there, since a stale entry of the map may lead t
 No fix was tried. One would have to search all 256 buckets for paths beneath the lost context, and tell their counts from those that a change on its way will take off.
 
 ### A second opinion on those two
-They were read by someone who had not written them, and the scripts with salvages and names were run. No new attack was tried. The search for names and the deletion start from the same `survivors`, and both stop
+They were read by a model that had not written them, and the scripts with salvages and names were run. No new attack was tried. The search for names and the deletion start from the same `survivors`, and both stop
 at a context that exists, so no name is freed whose holder the deletion misses. The scan reads only committed pages, which is enough: a move's copy commits before its target owns it, and whatever was created since is listed.

@@ -33,5 +33,5 @@ and the old cluster is out of reach. Their disks, their command lines and all th
 To need every seed would break the first demand and still not meet the second, because all the seeds may be among the wiped. Nor may a machine's own memory of the old cluster refuse, such as the rollback
 guard: to empty the directories and found anew is how a backup is restored.
 
-A second reader checked this against the protocol's text, and it stands. The guard could refuse only while a seed is silent. But that would stop a restore after a seed's machine is gone, and
+A second model checked this against the protocol's text, and it stands. The guard could refuse only while a seed is silent. But that would stop a restore after a seed's machine is gone, and
 would miss machines that were replaced, or whose guard went with a reboot.

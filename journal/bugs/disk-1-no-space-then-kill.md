@@ -40,7 +40,7 @@ failing, and with flushes that fail but have written. After the failure it start
 | check | before | after |
 | --- | --- | --- |
 | `disk_no_space_then_kill` | 5 nodes set their logs aside | 0 did, and nothing was lost |
-| `disk_errors_in_log` | failed in 3 of 3 for the reviewer; passed in our one short run on a busy machine | passed in 6 of 6, with 332 failed calls and 166 power cuts |
+| `disk_errors_in_log` | failed in 3 of 3 for the checking model; passed in our one short run on a busy machine | passed in 6 of 6, with 332 failed calls and 166 power cuts |
 | `disk_power_five`, `disk_power_one`, `disk_power_can_fail`, `disk_errors_in_pages` | passed | pass |
 
 ## Cost

@@ -31,9 +31,9 @@ The group tests `a_bad_sector_that_nobody_reads_is_found_and_repaired` and `a_le
 
 | check | before | after |
 | --- | --- | --- |
-| `disk_bad_sector_scrub` | nothing was rebuilt in 40 s (the reviewer's run) | the replica was rebuilt |
+| `disk_bad_sector_scrub` | nothing was rebuilt in 40 s (the checking model's run) | the replica was rebuilt |
 | `disk_bad_sector_snapshot` | the cluster tolerates 1 after 20 s | all four were rebuilt |
-| `raft_bad_sector` | it tolerates 1 after 90 s (the reviewer's run) | it tolerates 2 after 6 s |
+| `raft_bad_sector` | it tolerates 1 after 90 s (the checking model's run) | it tolerates 2 after 6 s |
 
 ## Cost
 

@@ -28,7 +28,7 @@ These were seen to fail without the fix: `entries_that_were_copied_and_then_trim
 `trimmed_entries_that_come_back_make_no_replica_stale` and `nor_do_those_that_had_been_overwritten`. `a_log_from_before_its_checkpoint_is_stale_even_after_a_reboot` guards
 what must still be noticed. The simulator's disk brings entries back with `Harm::TrimmedEntriesReturn`, which one script uses and no seed draws.
 
-`disk_restart_idle_shard` served 0 of 4 shelves for the reviewer, with 20 of 25 replicas stale. Now it serves 4 of 4, and none is stale.
+`disk_restart_idle_shard` served 0 of 4 shelves for the checking model, with 20 of 25 replicas stale. Now it serves 4 of 4, and none is stale.
 
 ## Cost
 

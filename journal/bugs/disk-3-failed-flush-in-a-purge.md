@@ -20,7 +20,7 @@ after a power loss too.
 
 `log::failure_tests`, whose failed flushes drop the bytes that they were to write. With the failure of a copy's flush ignored again, it fails with "the log was taken for damaged".
 
-In `disk_copy_is_not_flushed` the reviewer saw 1 of 2 replicas come back. (Our own run of the old build was too slow for the check's set-up.) Now 2 of 2 do, with all writes.
+In `disk_copy_is_not_flushed` the checking model saw 1 of 2 replicas come back. (Our own run of the old build was too slow for the check's set-up.) Now 2 of 2 do, with all writes.
 
 ## Cost
 

@@ -24,7 +24,7 @@ A file is kept as a spare only if its batches' checksums cover its number. The e
 `a_start_removes_the_purged_files_that_a_kill_has_left` waits for the purge that follows a start, puts back all or every other one of the purged files, and starts again. Without the fix, 4.6 MB
 were left. `log::failure_tests` fails each rename and removal.
 
-`disk_restart_leaks_log` found 2281 MiB for the reviewer, and now finds 586 MiB.
+`disk_restart_leaks_log` found 2281 MiB for the checking model, and now finds 586 MiB.
 
 ## Cost
 

@@ -54,7 +54,7 @@ for the two variants, so it could only refuse every type without `==`, `BinaryHe
 
 An unreadable entry can be removed by naming its field as one of JSON values. The guide now says so, and `an_entry_that_can_not_be_read_can_be_removed_as_json` tests it with an entry of another type.
 
-The notes of variants were read by someone else, who found no fault. Nothing more was run.
+The notes of variants were read by another model, which found no fault. Nothing more was run.
 
 ## Enums that are derived by hand
 

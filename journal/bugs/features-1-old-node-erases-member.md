@@ -79,7 +79,7 @@ A struct is recognised only in a place for which a later build has that member, 
 
 **The script that withheld the gossip for good had been relaxed** to 3 s, after which an old node that had taken the call was no longer tested by the call back. It now runs both ways.
 
-**The change to `a_new_member_is_not_dropped_on_its_way_to_or_from_an_old_node` was checked by someone else.** It was a little less strict: a rejection says that nothing has changed, and a retryable error does not.
+**The change to `a_new_member_is_not_dropped_on_its_way_to_or_from_an_old_node` was checked by another model.** It was a little less strict: a rejection says that nothing has changed, and a retryable error does not.
 The script now ends by fetching the purse back, and finds all its gems.
 
 **A second opinion on that wait,** by reading only, found no fault. The refusal is sent only after a commit and leaves no record, and a timer, a task or a follow-up is postponed as before.

@@ -33,7 +33,7 @@ By reading, a result that waits for a step whose context then moves to another s
 `a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period` demands a third try after its player has moved. It then failed once with two: the second's result had arrived before the third began,
 which is what this fix is for. It now holds the answers back until the third try has come. Its faults and its assertions are the same, and two results now race for the one credit.
 
-A second reader agrees that the test was wrong: no document promises a try after a move once a result is in. The new one is as strict. Its three tries must have one key, the gems must be exactly 100 and then 101, and the second
+A second model agrees that the test was wrong: no document promises a try after a move once a result is in. The new one is as strict. Its three tries must have one key, the gems must be exactly 100 and then 101, and the second
 answer still finds the player gone. No answer is given before the third try, so nothing can forestall that. It passed 49 of 49 runs, each with exactly three tries.
 
 By reading, no other test on real processes counts on a dropped result. The other one in that file answers or passes over any extra try, those in `node::handlers` count parked tasks and aborts, and `old_data` counts results, not tries.

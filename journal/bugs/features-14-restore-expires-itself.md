@@ -58,5 +58,5 @@ These would narrow it, and were reasoned but not built:
 | `hello` never goes back. | Clients would judge their tokens by a time that stays wrong, and one that uses its own right clock is still refused. |
 | A call names the cluster's count of corrections. | It is a new protocol that every record and client must carry, and it helps no client that is written against this one. |
 
-The argument was checked by a second reader, and holds. It rests on two things that the protocol allows: an answered call may be sent again at any time, and a client may keep a right clock
+The argument was checked by a second model, and holds. It rests on two things that the protocol allows: an answered call may be sent again at any time, and a client may keep a right clock
 that an earlier `hello` gave it. The second is why no choice of times in `hello` can steer every client past the forgotten dates.

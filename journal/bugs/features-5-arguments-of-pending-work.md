@@ -36,4 +36,4 @@ call still needs none, so a `Parcel` passes as before. The cost is a `derive` in
 The test that was expected to fail retyped an argument that nothing could now have stored. It is replaced by the `compile_fail` example of `Carries` in `runtime/src/post.rs`, and by `an_argument_that_may_be_stored_may_not_lose_its_schema`.
 [The integer keys in an argument](narrowed-integer-keys.md) are compared too. What earlier checkouts did not record, no check can compare.
 
-The replacement was checked by someone else, and is as strict: the old test's two builds can no longer store the argument at all. The changelog and the guide name the new bound, and the template of `loom new` stores no argument that lacks a schema.
+The replacement was checked by another model, and is as strict: the old test's two builds can no longer store the argument at all. The changelog and the guide name the new bound, and the template of `loom new` stores no argument that lacks a schema.

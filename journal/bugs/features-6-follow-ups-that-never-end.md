@@ -39,7 +39,7 @@ Exactly 100,000 arrived. Nothing broke.
 
 By reading, there is one more cost: a line is first come, first served. So a follow-up to a shard waits behind all queues that a wide fan-out has put in that shard's line.
 
-The doubled timeout had a second reader, who only read it and found no way to lose, repeat or strand a follow-up: it changes only when one is sent again, and a new leader or a redirect still hurries the queue.
+The doubled timeout had a second model, which only read it and found no way to lose, repeat or strand a follow-up: it changes only when one is sent again, and a new leader or a redirect still hurries the queue.
 A repeat that is dropped without `superseded` has the id of one that stays queued, so it is answered. There is one more cost. The timeout is never halved, so a queue that never runs empty waits 2 s after
 each lost packet, long after its receiver has become quick again.
 

@@ -36,7 +36,7 @@ It held at d4520ec1 too, and fell short again at b92a17b9, where 661 calls of fi
 ## A surge after the flood was tried, and undone
 At f931de4a the drill fell short in the same way again: 1,203 calls of seven other manners were turned away, and no heedful one. Nothing promises that a given client is refused, so that shows no breach, but the run has not passed.
 
-A deep flood of 5 s was added after the bearable one, with only heedful and pushy clients, so that both were sure to be refused. A second reader found that less strict: a pass no longer showed that a heedful client
+A deep flood of 5 s was added after the bearable one, with only heedful and pushy clients, so that both were sure to be refused. A second model found that less strict: a pass no longer showed that a heedful client
 *which was refused* waits under 10 s. So the drill is as it was. Both floods were run once with the surge, on a machine with twice as many busy threads as cores, and broke the bound on waits before it began, with 12.3 and 10.03 s.
 They were served at half the rate by which they had been sized, so they had about 5 s of work open.
 

@@ -25,5 +25,5 @@ The checks agree with P106 and the protocol. Nothing that waits for a node, in t
 One test could now fail by chance. `chart::a_cluster_is_founded_once_and_its_probes_tell_how_each_node_is` waited for `/healthz` to pass at a node without a quorum, which it does only for those 3 s. It now waits until that node says that it is cut off,
 which it does only once it has passed all the check's earlier conditions. The readiness probe must fail at every look until then, and not only once.
 
-That change was read by someone else, and is as strict. It no longer asks `/healthz` to pass without a quorum, which nothing promises, and it asks more of the other two probes.
+That change was read by another model, and is as strict. It no longer asks `/healthz` to pass without a quorum, which nothing promises, and it asks more of the other two probes.
 As before, only a look within those 3 s shows that readiness fails for want of catching up, and not for being cut off.

@@ -26,7 +26,7 @@ Seven of the simulator's workloads ran for up to 800 s, and for four of them eac
 It could not find this leak, because the simulator's usual bound on resident pages is 16 KiB.
 
 A draft of the test held the files to 10% too, and failed: they rose from 1.52 to 1.69 MB between those two points. A longer run showed that they level off later, at 1.82 to 1.90 MB from visit 6,400 to 12,000.
-So the draft measured them while they were still warming up. `files_level_off_while_players_come_and_go` holds them to the same 10% from visit 6,400 to 12,800, as a second reader proposed. It does not depend on the fix.
+So the draft measured them while they were still warming up. `files_level_off_while_players_come_and_go` holds them to the same 10% from visit 6,400 to 12,800, as a second model proposed. It does not depend on the fix.
 
 ## Cost
 One more entry in a queue for each such address. No format has changed.

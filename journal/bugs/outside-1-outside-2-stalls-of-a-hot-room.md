@@ -100,7 +100,7 @@ The stall after a leader is stopped has [two tests that are expected to fail](..
 
 ## The review of the fix
 
-Someone who had not written it tried to break it. The fix is kept. Its second point had two flaws, which are mended, and each has a test in the replica's `elections.rs` that fails with the fix as it first was, and passes with the older promotion.
+A model that had not written it tried to break it. The fix is kept. Its second point had two flaws, which are mended, and each has a test in the replica's `elections.rs` that fails with the fix as it first was, and passes with the older promotion.
 
 - A transferee that was ready threw its tail away whenever it applied a manifest. If the lead came just then, the shard stood still while it read the same tail again, for 1 s in
   `a_transferee_that_is_ready_stays_so_when_a_checkpoint_ends`.
@@ -113,7 +113,7 @@ A plan outlives a change of the placer's mind by up to 2 s, as a transfer that h
 
 ## The outside check of 52a101c
 
-Someone who had written none of the code then made [each run](../runs/2027-01-02-promises.md#the-latest-run) once, with the mended fix.
+A model that had written none of the code then made [each run](../runs/2027-01-02-promises.md#the-latest-run) once, with the mended fix.
 
 **`failures` held.** Of 4,564,638 events the slowest bystander took 108 ms, against 922 ms at 82a6175 and a limit of 500. After the hot room's wiped leader had come back, no event took over 60 ms, against 803 ms.
 The return after the kill still shows: events of seconds 21 and 22 took up to 348 and 254 ms. The judge did not count those as bystanders. The failover at the kill took 361 ms.

@@ -46,7 +46,7 @@ The answer has changed only from "no" to "yes", which makes a replica trust itse
 `a_full_disk_from_before_a_salvage_holds_up_no_recovery_election` was the expected failure. `a_log_with_writes_that_a_salvage_gave_up_is_rebuilt_though_its_replica_has_pledged` is for the doubt.
 The cost is that a replica which only pledged in a salvage counts as stale until it has caught up. Nothing new is stored, but a build from before this would misread such a pledge.
 
-A second reader found no way to lose a write by this. Such a replica can't stand, since its own log falls short of its pledge, and its later era is flushed with that pledge. A snapshot from before the salvage
+A second model found no way to lose a write by this. Such a replica can't stand, since its own log falls short of its pledge, and its later era is flushed with that pledge. A snapshot from before the salvage
 that is finished afterwards leaves a log of the earlier era, which is in doubt like any other. `no_confirmed_write_is_lost_when_full_disks_from_before_a_salvage_return` passed with 800 seeds.
 
 ## A disk that fails every write
@@ -58,7 +58,7 @@ A lane whose disk fails now tells every node so about once a second. `status` th
 
 ## An attempt that lost writes
 Such a replica was let vote and pledge from memory, while a quorum of the votes was flushed, and only if it had started without a guarded mark. It seemed sure to restart as a recovering replica, which may have forgotten anything.
-That ended the wait, and passed the random tests. A second reader broke it, and it was taken out.
+That ended the wait, and passed the random tests. A second model broke it, and it was taken out.
 
 A missing mark does not prove a reboot. The disk may have been moved from a machine that is still running, and whose guard still vouches for it. A flushed vote ends that, since it saves a new lineage. A vote from memory leaves no trace.
 So let one disk move to another machine and fail every write there, while two other nodes move to spare machines. The five hold a recovery election, and confirm writes. Then the first disk is moved back, and the other

@@ -37,7 +37,7 @@ An owner's event was [held back only later](events-during-a-restore.md).
 
 The changed tests are as strict as before. That of restore-1 asked for a remedy that does not exist, and its successor checks every point of interruption. That of restore-2 now sends what the command sends.
 
-Someone else read the change to `one_whose_restore_was_interrupted_is_resumed`, and found it as strict. Every assertion is kept, and only the second pretended restore's id differs. To load it again would still fail the test, by an error or by the coins.
+Another model read the change to `one_whose_restore_was_interrupted_is_resumed`, and found it as strict. Every assertion is kept, and only the second pretended restore's id differs. To load it again would still fail the test, by an error or by the coins.
 
 ## A second opinion on that (restore-6)
 **A command that was paused between its vetting and its first note still destroyed data.** It had left nothing to resume, so a second command restored the subtree afresh, and the first then overwrote what events had confirmed since. The same happened if the

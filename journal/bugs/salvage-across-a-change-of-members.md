@@ -25,7 +25,7 @@ None in speed or format. The best replica still needs an answer from every voter
 started, with an empty disk. A survivor that is only a learner by its own log is still passed over.
 
 ## A survivor that has not heard of the better replica
-A second reader found that a survivor whose own directory was not settled was told of no voters, and so compared its log with nobody's. And one that knew of a voter but had not heard from it
+A second model found that a survivor whose own directory was not settled was told of no voters, and so compared its log with nobody's. And one that knew of a voter but had not heard from it
 took it for no better. Either could win against a newer member, and give up writes that this still had.
 
 The node that takes the command now sends the list of those that it tells, and refuses with 503 until its own directory is settled. A survivor asks each of them for its status, and stands only when all

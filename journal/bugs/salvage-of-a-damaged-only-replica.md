@@ -3,7 +3,7 @@
 2027-01-02 · salvage and lost nodes · current
 
 ## How it showed
-A second reader found it in [the fix for shards with nothing left](salvage-of-a-shard-with-nothing-left.md). With `tolerate` 0, a node starts with a segment or its manifest missing, and the operator follows
+A second model found it in [the fix for shards with nothing left](salvage-of-a-shard-with-nothing-left.md). With `tolerate` 0, a node starts with a segment or its manifest missing, and the operator follows
 the advice of `status` to salvage. The shard went on empty at once. Its page store was set aside, but the confirmed entries since its last checkpoint were deleted, though
 `docs/operations.md` says that the files of an only replica are never removed.
 

@@ -46,5 +46,5 @@ These ran in the simulator for 40 s each, with one large event after another, bo
 By reading, a follower that no commit needs can't catch up from such a leader, until a commit needs it or the leader fails to load a new checkpoint, and resigns.
 
 ## A reading of that mend
-Someone else has since read the mend, and found nothing wrong. It can only put a resignation off, and only while `repair_bytes_read` grows. That takes a read from the disk that succeeds: entries from the cache and
+Another model has since read the mend, and found nothing wrong. It can only put a resignation off, and only while `repair_bytes_read` grows. That takes a read from the disk that succeeds: entries from the cache and
 chunks that are sent again don't count, and a read that fails does not start a snapshot over. So a leader whose reads all fail resigns as before. Its tests were run, and no new one was written.

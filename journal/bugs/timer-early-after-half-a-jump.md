@@ -25,7 +25,7 @@ The later clock may be the wrong one. If it steps back to within the wait, or ru
 It is then late by what that clock lost, on top of the former bound of its own delay and 2 s, but not beyond the end of its wait by the later clock. Later periods of a repeating timer keep that shift. The guarantees now say so.
 
 ## An attempt to break it
-Someone who did not write the fix saw its test, as it now stands, fail without it, and found one more bug.
+A model that did not write the fix saw its test, as it now stands, fail without it, and found one more bug.
 
 **A repeating timer that was overdue counted the jump as missed periods.** If its period had ended by the later clock too, as after a restart, it rightly fired, but counted by the earlier clock alone:
 82,816 periods of a second in 16 s. Its wait by the later clock moved on as far, and so guarded it no longer. `Timer::missed_periods` now counts no more than have passed by either clock.

@@ -3,7 +3,7 @@
 2027-01-01 · testing and measuring · current
 
 `LoomSlowCalls` could never fire, and three of the board's queries were NaN. The histogram's last bound was `f64::MAX`, which
-`prometheus-client` 0.26 writes as a number; only `f64::INFINITY` becomes `+Inf`. A reviewer found that by running Prometheus. Our
+`prometheus-client` 0.26 writes as a number; only `f64::INFINITY` becomes `+Inf`. Another model found that by running Prometheus. Our
 test had checked only that each name in the alerts appears on the page, and they all did.
 
 The page was also OpenMetrics, where the help of `x_total` stands under `x`. The protocol promises Prometheus text, and

@@ -2,7 +2,7 @@
 
 2027-01-01 · testing and measuring · current
 
-The simulator and the outside witness both passed, so someone who had written none of the code read `pages`, `engine`,
+The simulator and the outside witness both passed, so a model that had written none of the code read `pages`, `engine`,
 `lane` (but for `control`), `replica` and `storage`, looking for input that neither makes. Their clients are polite:
 paths are short, results are small, and the simulated links carry a packet of any length. Nearly every finding lies
 just outside one of those habits.
@@ -51,7 +51,7 @@ that had failed, and does not add that to the other excuses. Its limit and its w
 
 ## A second reading
 
-Someone who had written none of it read the 47 commits after 86cf20d. Again no way was found to lose a confirmed event, apply
+A model that had written none of it read the 47 commits after 86cf20d. Again no way was found to lose a confirmed event, apply
 one twice or break a client's order. The four findings share a cause: `EVENT_BYTES` is what keeps entries and packets under
 256 MiB, and it counted only cells. The undo bytes that it stopped counting had been bounding the first two by accident. Each
 test shows the limit passed; the packet that no link carries follows by reading, and was not reproduced.
@@ -83,7 +83,7 @@ Settled later:
 
 ## A third reading
 
-Someone who had written none of it read the commits from 25f4422 to 34df1df: [the line outside](../decisions/a-line-outside.md), the word that a
+A model that had written none of it read the commits from 25f4422 to 34df1df: [the line outside](../decisions/a-line-outside.md), the word that a
 node is lost, the scrub, and subscribers' turns. No way was found to lose a confirmed event or break a client's order. A call
 is barred when it is refused and not when its client hears, and no open call is ever held, so each is still answered within 5 s.
 
@@ -129,7 +129,7 @@ Not fixed, and found by reading alone:
 
 ## A fourth reading
 
-Someone who had written none of it read the fixes after 9d8fa1b, which were made side by side, and then the engine's division into parts against
+A model that had written none of it read the fixes after 9d8fa1b, which were made side by side, and then the engine's division into parts against
 its predecessor. No way was found to lose a confirmed event, apply one twice, or trip an assertion from outside. The first two findings lie
 where two changes met: one made a build's failures postpone a follow-up, and the other reported a bad value as such a failure.
 

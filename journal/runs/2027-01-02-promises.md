@@ -2,7 +2,7 @@
 
 2027-01-02 · testing and measuring · current
 
-This is the list of what the brief, the protocol and the project's documents promise at f884216. Someone who wrote none of the code made it.
+This is the list of what the brief, the protocol and the project's documents promise at f884216. A model that wrote none of the code made it.
 **It is frozen:** a later document can add a promise, but can't weaken or remove one. Each broken promise is a bug, even if
 [`limits.md`](../../docs/known-issues.md) knows of it. Where documents disagree the stronger promise is listed, and [the narrowings](#narrowings) are at the end.
 Only the verdicts may change.
@@ -13,7 +13,7 @@ Other names are the project's `README.md`, `SECURITY.md`, `docs/NAME.md` and the
 **Checks.** *The judge* is an independent load generator and checker, which is not part of this repository. It runs each node of Emberfall as a process, records what its clients
 send and get back while nodes fail, and replays the record. *J x* is its check x, and *conform* its test of the protocol. *B x* is the check x of
 [`python3 -m testing.blackbox run`](2027-01-02-verification.md), *Bc x* that of `run --caravan`, and *D x* the drill x. *R x* is [`testing/repro/run x`](../../testing/repro/README.md).
-*T x* is a test that the authors wrote (in `testing/system/tests`, unless it says sim). *None* means that nothing did at f884216.
+*T x* is one of the project's own tests (in `testing/system/tests`, unless it says sim). *None* means that nothing did at f884216.
 
 **Verdicts.** Each table has two columns of them. The first is that of the review of f884216, which made the runs and also searched for bugs. *BROKEN* there names findings that
 were shown by a run or a test, however rare their cause; [`testing/repro`](../../testing/repro/README.md#findings-and-their-checks) has their checks. *Not checked* means that no run
@@ -24,14 +24,14 @@ lift a finding:** most findings need a cause that these runs don't have. A run t
 
 ## The latest run
 
-It was made on 2 January 2027 at fb0bbe97, once, by someone who had written none of the code. It had 20 cores of a machine whose other 12 had other work for part of the time, and the nodes' files were in memory.
+It was made on 2 January 2027 at fb0bbe97, once, by a model that had written none of the code. It had 20 cores of a machine whose other 12 had other work for part of the time, and the nodes' files were in memory.
 Of 33 runs, 31 held and 2 failed. **`festival-kill` and `lose-two` broke P40,** as they did at b92a17b9. Those are the known issues promises-8 and promises-2, and no other promise was seen broken.
 `drill-a-home-is-flooded` held. At f931de4a and b92a17b9 it had shown no breach, but [fell short of the overload that it demands](../bugs/flood-drill-counted-unread-time.md#a-flood-that-falls-short). It has not been mended, and reached it this time.
 The load of `lose-two` and `busy-moves` follows the capacity that `flood` measures, which was 234,293 events/s, against 280,152 at b92a17b9, 331,480 at d4520ec1 and 236,245 at f931de4a.
 No run lost an acknowledged event, applied one twice or gave a wrong answer, and no node crashed.
 At b92a17b9, 29 held and 4 failed. At d4520ec1, 29 held, 2 failed and 2 were too overloaded to be judged. At f931de4a, 31 held and 2 failed, at fad8067, 31 and 2, at a5562a9, 31 and 2, at 52a101c, 32 and 1, at 82a6175, 30 and 3, at c191fe7, 27 and 6, and at f884216, 24 and 9.
 Only fad8067 had [a change to the balancer's and the placer's rules](../bugs/promises-2-promises-8-a-full-lane-in-a-warm-cluster.md#why-it-was-undone), which was then undone.
-In `festival-kill`, P57 broke at fad8067, in an author's run at cfa1d5d2 and at f931de4a. It has held three times since [a fix](../bugs/cluster-12-promises-3-folding-back.md#an-owner-takes-back-what-it-bore).
+In `festival-kill`, P57 broke at fad8067, in a run by the model that wrote the code at cfa1d5d2 and at f931de4a. It has held three times since [a fix](../bugs/cluster-12-promises-3-folding-back.md#an-owner-takes-back-what-it-bore).
 That run's slowest bystander took 2,769 ms at a5562a9, then 799, 1,028 and 3,162 ms in those three, 1,499 ms at d4520ec1, 1,622 ms at b92a17b9, and now 2,056 ms. The nodes took 60 µs of CPU for each of its events, against 50 at b92a17b9 and 59 at d4520ec1, and the judge 28, against 25 and 28.
 The builds were not compared side by side, so single runs can't tell whether the machine or the code is why.
 At d4520ec1 `mirrors` broke P55: during one of 69 judged moves, 3 s after two nodes had been cut off, the other rooms at one node committed nothing for 303 ms, where the limit is 300. The call that ended the gap had itself waited for 113 ms.
@@ -76,7 +76,7 @@ A `+` stands for P1, P17-21, P28-30, P38, P49 and P70-74, which every run of the
 | `drill-founding` | P16 P101 P103 | held | held | held | held | held | held | held | held | 1 check, 6 cases |
 
 ### The reproductions
-They were not repeated at fb0bbe97. At b92a17b9 someone who had written none of the code ran all 152 of the review's reproductions on real processes, each once, as they were written for f884216, with all four clients. Two to four ran at a time on ten cores.
+They were not repeated at fb0bbe97. At b92a17b9 a model that had written none of the code ran all 152 of the review's reproductions on real processes, each once, as they were written for f884216, with all four clients. Two to four ran at a time on ten cores.
 The review's patches for the project's own suites were not run. 149 passed: 55 of the 56 of lost data and wrong answers, with the guards, all 48 of crashes and hangs, all 12 of security, and 34 of the other 36. These did not:
 
 | check | seen | reading |

@@ -38,7 +38,7 @@ with 800 clients, who give up most of the calls that are declined. `check-here` 
 
 ## The runs after the storage was replaced
 
-These were made on 1 January 2027, each once, by someone who had written none of the code. **No run lost an acknowledged event, applied one twice, applied
+These were made on 1 January 2027, each once, by a model that had written none of the code. **No run lost an acknowledged event, applied one twice, applied
 one that was given up, or gave a wrong answer.** No node crashed or failed to come back. One bystander of 593,175 waited, and one log outgrew its bound:
 [both are open](#what-is-still-open).
 
@@ -76,7 +76,7 @@ The runs do not reach what a mirror hides from a player, or how it ends; a conne
 
 ## An independent check at 23bac91
 
-Someone who had written none of the code made these runs on 1 January 2027, after the format of retry records had changed. Each was made once.
+A model that had written none of the code made these runs on 1 January 2027, after the format of retry records had changed. Each was made once.
 
 | run | result |
 | --- | --- |
@@ -267,7 +267,7 @@ as cut off that it could not cut; that is now refused.
 
 ## Changes to checks
 
-Each was read by someone who did not write it. The outside checks at 25d3ce7 and 6e7c566 read no Rust, so they do not vouch for later
+Each was read by a model that did not write it. The outside checks at 25d3ce7 and 6e7c566 read no Rust, so they do not vouch for later
 changes to `emberfall-check` (1c8d4e9, 8616d3a) or to `emberfall play`. They added drills, and changed none of the checker's checks or limits.
 
 | commit | change | as strict as before? |
