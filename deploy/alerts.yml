@@ -1,4 +1,4 @@
-# docs/operations.md says what to do on each of these.
+# docs/monitoring.md says what to do on each of these.
 groups:
   - name: loom
     rules:

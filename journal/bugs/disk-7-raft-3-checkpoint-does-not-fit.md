@@ -17,7 +17,7 @@ and only a manifest frees anything. Each leader whose disk filled then handed ov
 ## Fix
 
 One design also serves [raft-9](raft-9-every-checkpoint-closes-its-shard.md) and [cluster-6](cluster-6-small-writes-pin-pages.md).
-[`budgets.md`](../../docs/configuration.md#what-a-checkpoint-owes) has its figures.
+[`budgets.md`](../../docs/internals/storage.md#what-a-checkpoint-owes) has its figures.
 
 1. **The engine counts the pages that it keeps, and has a bound for them.** Beyond it the store keeps the writes, as it always did for large pages.
    Counting alone would not do, since a single event can change every page.

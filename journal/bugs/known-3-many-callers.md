@@ -6,7 +6,7 @@
 
 **Cause.** Each bound was for one subject, view or context.
 
-**Fix.** Each has [a sum](../../docs/configuration.md#many-users) now, and the largest users make way.
+**Fix.** Each has [a sum](../../docs/configuration.md#limits-for-all-callers-together) now, and the largest users make way.
 
 - **Records** may never be forgotten early, nor **tasks** dropped. A plain total would let the first few take it all, and then refuse everybody. So would a share of what is free, which the first hundred
   or so use up, one after another. Instead the bound for one user halves in even steps as the second half of the room fills (`engine/src/fair_share.rs`). To bring it down to a size takes a number of users

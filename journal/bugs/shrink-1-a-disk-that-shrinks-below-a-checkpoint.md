@@ -11,7 +11,7 @@ In a script, one event changes 160 pages that take 0.5 MB. Then each disk is lef
 It also stalled with three times as much free, and went on with five times. Once the disks have room again it goes on by itself, and nothing is lost.
 
 ## Cause
-Events are admitted by [what the next checkpoint owes](../../docs/configuration.md#what-a-checkpoint-owes), against the room that there is at that time. If the room shrinks afterwards, the debt stays. The checkpoint's images fill the log
+Events are admitted by [what the next checkpoint owes](../../docs/internals/storage.md#what-a-checkpoint-owes), against the room that there is at that time. If the room shrinks afterwards, the debt stays. The checkpoint's images fill the log
 until credit ends, and only its manifest would free anything. It is the stall of [raft-3](disk-7-raft-3-checkpoint-does-not-fit.md) by another way. It needs the leader's disk and enough others to shrink within one period of checkpoints,
 or while one is running. A replica may owe up to a third of its room, so the disks must lose most of what they had free.
 

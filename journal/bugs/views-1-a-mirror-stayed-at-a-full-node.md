@@ -6,7 +6,7 @@
 [Strained seeds](../decisions/simulator.md#strained-seeds) 9,300,000,254 and 9,300,000,622 failed `live`. A viewer got `overloaded` from one lane again and again, and its copy stayed behind.
 
 ## Cause
-The refusal is right: a lane [bounds its views](../../docs/configuration.md#many-users), and nodes may have different budgets. But the simulator's viewer never tried another node.
+The refusal is right: a lane [bounds its views](../../docs/configuration.md#limits-for-all-callers-together), and nodes may have different budgets. But the simulator's viewer never tried another node.
 
 The Rust and TypeScript clients leave a node at any retryable error of a mirror. The Python and C# clients left it after two seconds of errors, but never for `overloaded`. That is right for a call, which would
 wait for the same shard anywhere. A mirror's `overloaded` is about the node alone, so their mirrors could stay behind for good while other nodes had room.

@@ -55,7 +55,7 @@ These ran at a5562a9, in a release build on a busy machine. No seed failed any c
 
 ## Strained seeds
 
-The seeds from 9,000,000,000 now have [strains](../../docs/internals/testing.md#strained-runs) that only scripts had. In the table above they still played the caravan. Six seeds from each of the nine other
+The seeds from 9,000,000,000 now have [strains](../../docs/internals/testing.md#the-simulator) that only scripts had. In the table above they still played the caravan. Six seeds from each of the nine other
 ranges gave the same numbers of commits, moves and packets as before. The fix of rejoins-1 then changed three of those sums, probably since it draws a random number.
 
 We took four fixes out by hand, one at a time, and ran the seeds that play the fitting orchard.

@@ -63,7 +63,7 @@ and `from: "ada"` to the method. It was noticed before it was committed. Now the
 
 Serde's buffer has no 128-bit integers, in any format. A macro sees only one type's own fields, so it refuses the direct
 case. For the rest, a write that contained such an integer or a flattened field is decoded once before it is stored. The
-[guide](../../docs/guide.md#values-come-back-as-they-were) has the whole list.
+[guide](../../docs/evolution.md#values) has the whole list.
 
 ## Types that change their own values
 

@@ -80,7 +80,7 @@ A model that had written none of the code made these runs on 1 January 2027, aft
 
 | run | result |
 | --- | --- |
-| 20,000 fresh seeds, from 83,517,000 into each [workload's range](../../docs/internals/testing.md#a-run): 8,000 of Emberfall and the grove, 2,500 with a bad clock, 1,500 of names and upgrades, and 2,000 of each other | **7083518913 [failed](#what-is-still-open);** the others passed |
+| 20,000 fresh seeds, from 83,517,000 into each [workload's range](../../docs/internals/testing.md#the-simulator): 8,000 of Emberfall and the grove, 2,500 with a bad clock, 1,500 of names and upgrades, and 2,000 of each other | **7083518913 [failed](#what-is-still-open);** the others passed |
 | 500 more with `--backups`, and 2,000 with `--layouts` | all passed; 7,672 backups were restored and judged |
 | the ten planted bugs, and the two scripts that disable a rule | all caught |
 | A backup by 9d8fa1b of five secure nodes, after 10,640 calls of 3,006 clients that acknowledged never, late or at once. It was restored, and every call was sent again | Each got its first outcome and stamp, or `expired` if it had been acknowledged, and the state did not change. The same held after a move, a kill of all nodes, and another backup and restore |

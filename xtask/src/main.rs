@@ -1,6 +1,7 @@
 //! The repository's chores, as `cargo xtask`. `.ci/run` has everything that a change must pass.
 
 mod cycles;
+mod docs;
 mod examples;
 mod packages;
 
@@ -32,6 +33,8 @@ enum Task {
     Check,
     /// Check that no crate in `crates/` has a cycle between its modules
     Cycles,
+    /// Check the documents' links and budgets of words, and that the manual has no history
+    Docs,
     /// Check that every public type's documentation has an example
     Examples,
     /// Make the packages of a release in `target/package`, then build and run the guide's application from them alone
@@ -46,6 +49,7 @@ fn main() -> Result<()> {
     match task {
         Task::Check => check(),
         Task::Cycles => check_cycles(),
+        Task::Docs => docs::check(),
         Task::Examples => examples::check(),
         Task::Packages => packages::check(),
         Task::Pgo => build_profile_guided(),

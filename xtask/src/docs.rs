@@ -1,0 +1,185 @@
+//! `cargo xtask docs`: checks the links of every Markdown file, and keeps the manual short and free of history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use anyhow::{Context, Result, ensure};
+use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
+use regex_lite::Regex;
+
+/// The pages of the manual, each with the most words that it may have, as `wc -w` counts them.
+const BUDGETS: &[(&str, usize)] = &[
+    ("README.md", 999),
+    ("docs/guide.md", 1500),
+    ("docs/authoring.md", 3100),
+    ("docs/evolution.md", 1900),
+    ("docs/guarantees.md", 2900),
+    ("docs/known-issues.md", 1800),
+    ("docs/protocol.md", 3800),
+    ("docs/operations.md", 2300),
+    ("docs/recovery.md", 2100),
+    ("docs/configuration.md", 1500),
+    ("docs/monitoring.md", 1300),
+    ("docs/operator-api.md", 2100),
+    ("docs/releases.md", 800),
+    ("docs/performance.md", 1000),
+    ("docs/glossary.md", 900),
+    ("docs/internals/architecture.md", 1750),
+    ("docs/internals/transactions.md", 1750),
+    ("docs/internals/replication.md", 3600),
+    ("docs/internals/storage.md", 3100),
+    ("docs/internals/flow-control.md", 3200),
+    ("docs/internals/cluster.md", 2100),
+    ("docs/internals/testing.md", 1400),
+];
+
+const MOST_WORDS_IN_KNOWN_ISSUE: usize = 60;
+
+/// What belongs in the journal and not in the manual, with a pattern that finds it.
+const HISTORY: &[(&str, &str)] = &[
+    ("a commit", r"\b([0-9a-f]{7,8}|[0-9a-f]{40})\b"),
+    (
+        "a date",
+        r"\b(20\d\d-\d\d-\d\d|(January|February|March|April|May|June|July|August|September|October|November|December) 20\d\d)\b",
+    ),
+    (
+        "a bug's id",
+        r"\b(access|ack|audit|calls|cell|clients|cluster|disk|engine|features|flood|gateway|known|names|nodes|outside|promises|raft|relocated|restore|shrink|slow|txn)-\d+\b",
+    ),
+    ("a journal entry", r"journal/(decisions|bugs|runs)/"),
+];
+
+pub(crate) fn check() -> Result<()> {
+    let mut listing = Command::new("git");
+    listing.args(["ls-files", "-z", "--cached", "--others", "--exclude-standard", "*.md"]);
+    let listing = listing.output().context("can't start git")?;
+    ensure!(listing.status.success(), "git can't list the Markdown files");
+
+    let mut pages = BTreeMap::new();
+    for name in String::from_utf8(listing.stdout)?.split_terminator('\0') {
+        // A crate's link to a page is checked where the page is.
+        if Path::new(name).is_file() && !Path::new(name).is_symlink() {
+            pages.insert(name.to_owned(), fs::read_to_string(name).with_context(|| format!("can't read {name}"))?);
+        }
+    }
+
+    let mut faults = broken_links(&pages)?;
+    for (name, text) in pages.iter().filter(|(name, _)| *name == "README.md" || name.starts_with("docs/")) {
+        faults.extend(faults_of_manual_page(name, text)?);
+    }
+    ensure!(faults.is_empty(), "the documents have faults:\n{}", faults.join("\n"));
+    Ok(())
+}
+
+fn broken_links(pages: &BTreeMap<String, String>) -> Result<Vec<String>> {
+    let mut anchors = BTreeMap::<PathBuf, BTreeSet<String>>::new();
+    for (name, text) in pages {
+        anchors.insert(fs::canonicalize(name)?, anchors_of(text));
+    }
+    let mut broken = Vec::new();
+    for (name, text) in pages {
+        for event in Parser::new_ext(text, Options::ENABLE_TABLES) {
+            let Event::Start(Tag::Link { dest_url: link, .. } | Tag::Image { dest_url: link, .. }) = event else {
+                continue;
+            };
+            if link.contains("://") {
+                continue;
+            }
+            let (file, anchor) = link.split_once('#').unwrap_or((&link, ""));
+            let target = if file.is_empty() { name.into() } else { Path::new(name).with_file_name(file) };
+            let is_sound = fs::canonicalize(target)
+                .is_ok_and(|target| anchor.is_empty() || anchors.get(&target).is_some_and(|all| all.contains(anchor)));
+            if !is_sound {
+                broken.push(format!("{name}: the link to {link} leads nowhere"));
+            }
+        }
+    }
+    Ok(broken)
+}
+
+/// The anchors that GitHub gives to a page's headings.
+fn anchors_of(text: &str) -> BTreeSet<String> {
+    let mut anchors = BTreeSet::new();
+    let mut heading = String::new();
+    for event in Parser::new_ext(text, Options::ENABLE_TABLES) {
+        match event {
+            Event::Start(Tag::Heading { .. }) => heading.clear(),
+            Event::Text(words) | Event::Code(words) => heading.push_str(&words),
+            Event::End(TagEnd::Heading(_)) => {
+                let mut stem = heading.to_lowercase().replace(' ', "-");
+                stem.retain(|letter| letter.is_alphanumeric() || matches!(letter, '-' | '_'));
+                let (mut anchor, mut repeats) = (stem.clone(), 0);
+                while !anchors.insert(anchor) {
+                    repeats += 1;
+                    anchor = format!("{stem}-{repeats}");
+                }
+            }
+            _ => {}
+        }
+    }
+    anchors
+}
+
+fn faults_of_manual_page(name: &str, text: &str) -> Result<Vec<String>> {
+    let mut faults = Vec::new();
+    let words = text.split_whitespace().count();
+    match BUDGETS.iter().find(|(page, _)| *page == name) {
+        Some((_, budget)) if words > *budget => faults.push(format!("{name}: {words} words, where {budget} may be")),
+        Some(_) => {}
+        None => faults.push(format!("{name}: this page has no budget in xtask/src/docs.rs")),
+    }
+    for (what, pattern) in HISTORY {
+        let pattern = Regex::new(pattern)?;
+        let is_number = |found: &&str| found.bytes().all(|byte| byte.is_ascii_digit());
+        for found in pattern.find_iter(text).map(|found| found.as_str()).filter(|found| !is_number(found)) {
+            faults.push(format!("{name}: `{found}` is {what}, which belongs in the journal"));
+        }
+    }
+    if name == "docs/known-issues.md" {
+        for (event, range) in Parser::new(text).into_offset_iter() {
+            // The first word of an item is its bullet.
+            let words = Vec::from_iter(text[range].split_whitespace().skip(1));
+            if event == Event::Start(Tag::Item) && words.len() > MOST_WORDS_IN_KNOWN_ISSUE {
+                let start = words[..5].join(" ");
+                faults.push(format!("{name}: \"{start}\" has over {MOST_WORDS_IN_KNOWN_ISSUE} words"));
+            }
+        }
+    }
+    Ok(faults)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_link_needs_its_file_and_its_heading() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut pages = BTreeMap::new();
+        for (name, text) in [
+            ("a.md", "# Top\n[1](b.md#get-v1why) [2](b.md#x-1) [3](#top) [4](b.md#top) [5](c.md) `[6](d.md)`"),
+            ("b.md", "# `GET /v1/why`\n## X\n## X\n```sh\n# top\n```"),
+        ] {
+            let path = folder.path().join(name);
+            fs::write(&path, text).unwrap();
+            pages.insert(path.display().to_string(), text.to_owned());
+        }
+        let broken = broken_links(&pages).unwrap();
+        assert!(matches!(&broken[..], [first, second] if first.contains("b.md#top") && second.contains("c.md")));
+    }
+
+    #[test]
+    fn a_page_of_the_manual_is_short_and_has_no_history() {
+        let count = |name, text: &str| faults_of_manual_page(name, text).unwrap().len();
+        assert_eq!(count("README.md", "Shard 9a41c07733e10100 has the letter /shop:1@8410327, by SHA-256."), 0);
+        for text in ["at f884216", "on 2027-01-02", "in May 2027", "see raft-12", "[why](journal/bugs/a.md)"] {
+            assert_eq!(count("README.md", text), 1, "{text}");
+        }
+        assert_eq!(count("README.md", &"word ".repeat(1000)), 1);
+        assert_eq!(count("docs/new.md", ""), 1);
+        assert_eq!(count("docs/known-issues.md", &format!("- {}", "word ".repeat(60))), 0);
+        assert_eq!(count("docs/known-issues.md", &format!("- {}", "word ".repeat(61))), 1);
+    }
+}
