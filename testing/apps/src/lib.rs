@@ -5,7 +5,9 @@
 
 pub mod arcade;
 pub mod archive;
+pub mod attic;
 pub mod caravan;
+pub mod cellar;
 pub mod guild;
 pub mod harbor;
 pub mod market;

@@ -35,6 +35,8 @@ fn main() -> ExitCode {
     if matches!(std::env::args().nth(1).as_deref(), Some("node" | "stored-schema")) {
         return match std::env::var(APPLICATION).as_deref() {
             Ok("archive") => loom::main::<loom_test_apps::archive::Archive>(),
+            Ok("attic") => loom::main::<loom_test_apps::attic::Attic>(),
+            Ok("cellar") => loom::main::<loom_test_apps::cellar::Cellar>(),
             Ok("caravan") => loom::main::<loom_test_apps::caravan::Caravan>(),
             Ok("guild-added") => loom::main::<guild::added::Guild>(),
             Ok("guild-botched") => loom::main::<guild::botched::Guild>(),
@@ -97,7 +99,11 @@ fn main() -> ExitCode {
         subtrees::no_call_meets_a_context_of_a_whole_world_that_is_being_loaded,
         subtrees::an_owner_that_a_restore_creates_has_its_unique_name_and_its_version,
         subtrees::a_dead_letter_that_was_sent_by_name_is_retried_by_name,
-        old_backup::it_is_restored_with_all_that_it_held,
+        old_backup::one_of_format_1_is_restored_with_all_that_it_held,
+        old_backup::one_of_format_4_is_restored_with_all_that_it_held,
+        old_backup::one_of_format_5_is_restored_with_all_that_it_held,
+        old_backup::values_of_every_form_come_back_from_a_salvaged_world,
+        old_backup::a_set_of_regions_is_restored,
         tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
         tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];

@@ -1,16 +1,85 @@
-//! A backup that f884216 wrote. `testing/system/tests/old_data/README.md` tells what it holds.
+//! Backups of earlier releases. `testing/system/tests/old_data/README.md` tells what they hold.
 
 use loom_local::{LocalCluster, Options};
+use serde_json::{Value, json};
 
 use crate::APPLICATION;
 use crate::shell::Shell;
 
-pub(crate) fn it_is_restored_with_all_that_it_held() {
-    let environment = vec![(APPLICATION.into(), "archive".into())];
-    let cluster = LocalCluster::start(Options { nodes: 1, environment, ..Options::default() }).unwrap();
-    let (shell, file) = (Shell::of(&cluster), cluster.folder().join("archive.backup"));
-    std::fs::write(&file, include_bytes!("../../../../testing/system/tests/old_data/archive.backup")).unwrap();
-    shell.says(&format!("restore {}", file.display()), "Restored");
+fn old_file(name: &str) -> String {
+    format!("{}/../../testing/system/tests/old_data/{name}", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn start(application: &str) -> (LocalCluster, Shell) {
+    let environment = vec![(APPLICATION.into(), application.into())];
+    let flags = vec!["--retry-window=1500000000".into()];
+    let cluster = LocalCluster::start(Options { nodes: 1, environment, flags, ..Options::default() }).unwrap();
+    let shell = Shell::of(&cluster);
+    (cluster, shell)
+}
+
+pub(crate) fn one_of_format_1_is_restored_with_all_that_it_held() {
+    let (cluster, shell) = start("cellar");
+    shell.says(&format!("restore {}", old_file("format-1/cellar.backup")), "Restored");
+    let answers: Value = serde_json::from_slice(&std::fs::read(old_file("format-1/answers.json")).unwrap()).unwrap();
+    for answer in answers["calls"].as_array().unwrap() {
+        let (_, again) = cluster.operator().request(&cluster.address(0), "/v1/call", Some(&answer["call"])).unwrap();
+        let again: Value = serde_json::from_str(&again).unwrap();
+        assert!(["stamp", "ok"].iter().all(|key| again[key] == answer["reply"][key]), "{answer}, but {again}");
+    }
+    shell.soon_says("--json call /rack:a contents", "timer");
+    let contents = json!({
+        "sign": {"text": "Über", "year": 1859},
+        "vintages": Vec::from_iter((1..=4).map(|number| json!([format!("vintage {number}"), number]))),
+        "tastings": 4,
+        "latest": [[2, 2], [3, 3], [4, 4]],
+        "litres": [225],
+        "done": [["timer", 1]],
+    });
+    assert_eq!(shell.json("call /rack:a contents")["ok"], contents);
+    assert_eq!(shell.json("call /rack:b contents")["ok"]["done"], json!([["follow-up", 1]]));
+    shell.soon_says("find cask oak", "/rack:a/cask:oak");
+}
+
+pub(crate) fn one_of_format_4_is_restored_with_all_that_it_held() {
+    check_archive("format-4/archive.backup");
+}
+
+pub(crate) fn one_of_format_5_is_restored_with_all_that_it_held() {
+    check_archive("format-5/archive.backup");
+}
+
+pub(crate) fn values_of_every_form_come_back_from_a_salvaged_world() {
+    let (_cluster, shell) = start("attic");
+    shell.says(&format!("restore {}", old_file("format-5/attic.backup")), "Restored");
+    check_attic(&shell);
+    shell.soon_says("find toy kite", "/chest:b/toy:kite");
+}
+
+pub(crate) fn a_set_of_regions_is_restored() {
+    let (_cluster, shell) = start("attic");
+    for name in ["chest-a", "chest-b", "without-chests"] {
+        shell.says(&format!("restore {}", old_file(&format!("format-5/attic-{name}.backup"))), "Restored");
+    }
+    check_attic(&shell);
+}
+
+fn check_attic(shell: &Shell) {
+    assert_eq!(shell.json("call / count")["ok"], json!([2, [5, 7]]));
+    for (chest, reminder) in [("a", r#"[["top",{"shelf":3}]]"#), ("b", r#"[["kite","blue"]]"#)] {
+        let things = shell.json(&format!("call /chest:{chest} things"))["ok"].take();
+        assert_eq!(things["labels"], json!([7, "seven", {"shelf": 7}]));
+        assert_eq!(things["shapes"], json!([{"shape": "Round", "radius": 2}, {"shape": "Flat"}]));
+        assert_eq!(things["parcel"], json!({"sender": "Ada", "width": 3, "height": 4}));
+        assert_eq!((things["stock"].as_object().unwrap().len(), &things["stock"]["12"]), (12, &json!("item 12")));
+        assert_eq!((things["tags"].as_array().unwrap().len(), &things["wear"]), (4, &json!(80)));
+        shell.soon_says(&format!("--json call /chest:{chest} reminders"), reminder);
+    }
+}
+
+fn check_archive(name: &str) {
+    let (_cluster, shell) = start("archive");
+    shell.says(&format!("restore {}", old_file(name)), "Restored");
     shell.says("tasks retry --from /", "2");
 
     let (a, b) = ("--json call /wing:a contents", "--json call /wing:b contents");

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use loom_test_apps::{archive, caravan, guild, harbor, market, realm, skirmish};
+use loom_test_apps::{archive, attic, caravan, cellar, guild, harbor, market, realm, skirmish};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -10,7 +10,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 fn main() -> ExitCode {
     match std::env::var("LOOM_TEST_APP").as_deref() {
         Ok("archive") => loom::main::<archive::Archive>(),
+        Ok("attic") => loom::main::<attic::Attic>(),
         Ok("caravan") => loom::main::<caravan::Caravan>(),
+        Ok("cellar") => loom::main::<cellar::Cellar>(),
         Ok("guild-first") => loom::main::<guild::first::Guild>(),
         Ok("guild-added") => loom::main::<guild::added::Guild>(),
         Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),

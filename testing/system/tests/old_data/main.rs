@@ -1,4 +1,6 @@
-//! Data directories that f884216 wrote must open with everything in them. `README.md` tells what they hold.
+//! Data directories of earlier releases must open with everything in them. `README.md` tells what they hold.
+
+mod attic;
 
 use std::fmt::Debug;
 use std::path::Path;
@@ -87,12 +89,21 @@ fn contents(cluster: &LocalCluster, wing: &str) -> Value {
     contents
 }
 
-fn assert_all_is_there(cluster: &LocalCluster, answers: &Value) {
+/// The calls that were sent to the old nodes, each with its reply.
+fn answers(folder: &TempDir) -> Vec<Value> {
+    let mut answers: Value =
+        serde_json::from_slice(&std::fs::read(folder.path().join("answers.json")).unwrap()).unwrap();
+    serde_json::from_value(answers["calls"].take()).unwrap()
+}
+
+fn assert_retry_gets_first_reply(cluster: &LocalCluster, answer: &Value) {
+    let (first, again) = (&answer["reply"], ask(cluster, "/v1/call", Some(&answer["call"])));
+    assert!(["stamp", "ok", "rejected"].iter().all(|key| again.get(key) == first.get(key)), "{first}, but {again}");
+}
+
+fn assert_all_is_there(cluster: &LocalCluster, answers: &[Value]) {
     // These come first, so that the contents show it if one is applied again.
-    for answer in answers["calls"].as_array().unwrap() {
-        let (first, again) = (&answer["reply"], ask(cluster, "/v1/call", Some(&answer["call"])));
-        assert!(["stamp", "ok", "rejected"].iter().all(|key| again.get(key) == first.get(key)), "{first}, but {again}");
-    }
+    answers.iter().for_each(|answer| assert_retry_gets_first_reply(cluster, answer));
 
     let once = |labels: &[&str]| Vec::from_iter(labels.iter().map(|label| json!([label, 1])));
     let a = json!({
@@ -124,7 +135,7 @@ fn assert_all_is_there(cluster: &LocalCluster, answers: &Value) {
 
 fn assert_it_opens(name: &str, nodes: usize) {
     let folder = unpack(name);
-    let answers = serde_json::from_slice(&std::fs::read(folder.path().join("answers.json")).unwrap()).unwrap();
+    let answers = answers(&folder);
     let mut cluster = LocalCluster::start_unfounded(options(&folder, nodes, "archive")).unwrap();
     cluster.await_health().unwrap();
     assert_all_is_there(&cluster, &answers);
@@ -142,22 +153,34 @@ fn assert_it_opens(name: &str, nodes: usize) {
 }
 
 #[test]
-fn the_directory_of_a_lone_node_opens_with_all_that_it_held() {
-    assert_it_opens("one-node.tar.gz", 1);
+fn a_lone_node_of_format_4_opens_with_all_that_it_held() {
+    assert_it_opens("format-4/one-node.tar.gz", 1);
 }
 
 #[test]
-fn the_directories_of_five_nodes_open_with_all_that_they_held() {
-    assert_it_opens("five-nodes.tar.gz", 5);
+fn five_nodes_of_format_4_open_with_all_that_they_held() {
+    assert_it_opens("format-4/five-nodes.tar.gz", 5);
+}
+
+#[test]
+fn a_lone_node_of_format_5_opens_with_all_that_it_held() {
+    assert_it_opens("format-5/one-node.tar.gz", 1);
+}
+
+#[test]
+fn five_nodes_of_format_5_open_with_all_that_they_held() {
+    assert_it_opens("format-5/five-nodes.tar.gz", 5);
 }
 
 #[test]
 fn the_old_stored_schema_still_keeps_out_a_build_that_would_lose_state() {
-    let folder = unpack("one-node.tar.gz");
-    // The node may end before it has answered, or after.
-    if let Ok(mut cluster) = LocalCluster::start_unfounded(options(&folder, 1, "guild-first")) {
-        await_value(1, || cluster.take_exits().len());
+    for name in ["format-4/one-node.tar.gz", "format-5/one-node.tar.gz"] {
+        let folder = unpack(name);
+        // The node may end before it has answered, or after.
+        if let Ok(mut cluster) = LocalCluster::start_unfounded(options(&folder, 1, "guild-first")) {
+            await_value(1, || cluster.take_exits().len());
+        }
+        let log = std::fs::read_to_string(folder.path().join("logs/n0.log")).unwrap();
+        assert!(log.contains("wing") && log.contains("--force-schema"), "{log}");
     }
-    let log = std::fs::read_to_string(folder.path().join("logs/n0.log")).unwrap();
-    assert!(log.contains("wing") && log.contains("--force-schema"), "{log}");
 }

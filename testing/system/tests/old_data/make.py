@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""make.py TEST_APP LOOM FOLDER: has those programs write the files of this folder into FOLDER. It takes 90 s. See README.md."""
+"""make.py TEST_APP LOOM FOLDER APPLICATION...: has those programs write the applications' files into FOLDER. See README.md."""
 
 import json
 import os
+import shutil
 import struct
 import subprocess
 import sys
@@ -12,21 +13,30 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-TEST_APP, LOOM, OUT = (Path(argument).resolve() for argument in sys.argv[1:])
+TEST_APP, LOOM, OUT = (Path(argument).resolve() for argument in sys.argv[1:4])
 SHIM = Path(__file__).resolve().parents[3] / "repro/shims/clockshift.c"
 # The nodes' clocks are set back to here, so that the timers are due wherever the test runs.
 SHIFT_S = 1_735_689_600 - int(time.time())
 RETRY_WINDOW_S = 1_500_000_000
 REJECTED = 422
 CARD = {"title": "Über", "year": 1859, "marks": ["Rare", {"Weight": 0.1}, {"Lent": {"days": -3}}]}
+THINGS = {
+    "labels": [7, "seven", {"shelf": 7}],
+    "shapes": [{"shape": "Round", "radius": 2}, {"shape": "Flat"}],
+    "parcel": {"sender": "Ada", "width": 3, "height": 4},
+    "stock": {str(number): f"item {number}" for number in range(1, 13)},
+    "tags": ["old", "dusty", "heavy", "oak"],
+    "wear": 80,
+}
 
 
 class Cluster:
-    def __init__(self, size, folder):
-        self.size, self.folder, self.host, self.calls = size, folder, f"127.88.0.{size}", []
+    def __init__(self, size, folder, application="archive"):
+        host = f"127.88.{list(MAKERS).index(application)}.{size}"
+        self.size, self.folder, self.host, self.calls = size, folder, host, []
         subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "shift.so", SHIM, "-ldl"], check=True)
         (folder / "shift").write_bytes(struct.pack("q", SHIFT_S))
-        self.variables = os.environ | {"LD_PRELOAD": folder / "shift.so", "SHIFT_FILE": folder / "shift", "LOOM_TEST_APP": "archive"}
+        self.variables = os.environ | {"LD_PRELOAD": folder / "shift.so", "SHIFT_FILE": folder / "shift", "LOOM_TEST_APP": application}
         self.processes = []
 
     def start(self, **variables):
@@ -69,6 +79,19 @@ class Cluster:
         self.call("/", "enrol", wing="/wing:a", name=label, books=0)  # Rejected.
         self.call("/wing:a", "plan", label=label, neighbour="/wing:b", page=first)
 
+    def pin(self, context, node):
+        self.ask("/v1/rules", {"target": context, "place": "pin", "node": node})
+        self.ask("/v1/move", {"context": context, "node": node})
+
+    def back_up(self, name, *flags):
+        command = [LOOM, f"--address={self.host}:7700", "backup", "--force", OUT / f"{name}.backup", *flags]
+        subprocess.run(command, env=self.variables, check=True)
+
+    def pack(self, name):
+        (self.folder / "data/answers.json").write_text(json.dumps({"calls": self.calls}))
+        pack = ["tar", "--sparse", "--owner=0", "--group=0", "-czf", OUT / f"{name}.tar.gz", "-C", self.folder / "data", "."]
+        subprocess.run(pack, check=True)
+
     def manifests(self):
         return {path: path.read_bytes() for path in self.folder.glob("data/**/manifest")}
 
@@ -83,8 +106,7 @@ def make(size, name):
             cluster.call("/", "build", wing="a")
             cluster.call("/", "build", wing="b")
             for wing, node in ("a", 1 % size), ("b", 2 % size):
-                cluster.ask("/v1/rules", {"target": f"/wing:{wing}", "place": "pin", "node": f"n{node}"})
-                cluster.ask("/v1/move", {"context": f"/wing:{wing}", "node": f"n{node}"})
+                cluster.pin(f"/wing:{wing}", f"n{node}")
             time.sleep(3)  # Rules are saved a little after they are set.
             cluster.kill()
 
@@ -97,16 +119,75 @@ def make(size, name):
             cluster.write("logged", 5)
             time.sleep(1)
             if size > 1:
-                backup = [LOOM, f"--address={cluster.host}:7700", "backup", "--force", OUT / "archive.backup"]
-                subprocess.run(backup, env=cluster.variables, check=True)
+                cluster.back_up("archive")
             assert len(cluster.ask("/v1/rules")["rules"]) == 2, "the rules were not kept"
         finally:
             cluster.kill()
         assert cluster.manifests() == manifests, "a checkpoint has covered what should be in the log alone"
-        (cluster.folder / "data/answers.json").write_text(json.dumps({"calls": cluster.calls}))
-        pack = ["tar", "--sparse", "--owner=0", "--group=0", "-czf", OUT / f"{name}.tar.gz", "-C", cluster.folder / "data", "."]
-        subprocess.run(pack, check=True)
+        cluster.pack(name)
 
 
+def make_archive():
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(make, [1, 5], ["one-node", "five-nodes"]))
+
+
+def make_attic():
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(5, Path(folder), "attic")
+        data = cluster.folder / "data"
+        try:
+            cluster.start()
+            time.sleep(3)
+            cluster.ask("/v1/init", {"tolerate": 2})
+            for chest, node in ("a", "n1"), ("b", "n2"):
+                cluster.call("/", "open", chest=chest)
+                cluster.pin(f"/chest:{chest}", node)
+            cluster.call("/chest:a", "fill", things=THINGS)
+            cluster.call("/chest:a", "keep", toy="top", label={"shelf": 3})
+            cluster.call("/", "deposit", order={"chest": "/chest:a", "coins": 5})
+            time.sleep(75)  # A shard makes a checkpoint after a minute.
+            cluster.kill()
+
+            (data / "before-the-salvage").mkdir()
+            for node in "n2", "n3", "n4":
+                shutil.move(data / node, data / "before-the-salvage" / node)
+            cluster.start()
+            time.sleep(8)
+            for shard in cluster.ask("/v1/status")["shards"]:
+                cluster.ask("/v1/salvage", {"shard": shard["id"]})
+            cluster.call("/chest:b", "fill", things=THINGS)
+            cluster.call("/chest:b", "keep", toy="kite", label="blue")
+            cluster.call("/", "deposit", order={"chest": "/chest:b", "coins": 7})
+            time.sleep(10)
+            cluster.back_up("attic")
+            for chest in "a", "b":
+                cluster.back_up(f"attic-chest-{chest}", f"--context=/chest:{chest}")
+            cluster.back_up("attic-without-chests", "--without=chest")
+        finally:
+            cluster.kill()
+        cluster.pack("salvaged")
+
+
+def make_cellar():
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(1, Path(folder), "cellar")
+        try:
+            cluster.start()
+            time.sleep(3)
+            cluster.ask("/v1/init", {"tolerate": 0})
+            for rack in "a", "b":
+                cluster.call("/", "build", rack=rack)
+            cluster.call("/rack:a", "stock", sign={"text": "Über", "year": 1859}, cask="oak", neighbour="/rack:b")
+            for number in range(1, 5):
+                cluster.call("/rack:a", "taste", vintage=f"vintage {number}", number=number)
+            time.sleep(1)
+            cluster.back_up("cellar")
+        finally:
+            cluster.kill()
+        (OUT / "answers.json").write_text(json.dumps({"calls": cluster.calls}))
+
+
+MAKERS = {"archive": make_archive, "attic": make_attic, "cellar": make_cellar}
 with ThreadPoolExecutor() as pool:
-    list(pool.map(make, [1, 5], ["one-node", "five-nodes"]))
+    list(pool.map(lambda application: MAKERS[application](), sys.argv[4:]))
