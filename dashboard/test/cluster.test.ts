@@ -102,3 +102,60 @@ test("a secure node shows nothing until it is given an operator's token", async 
   await page.getByText("Not founded yet").waitFor();
   await screenshot(page, "unfounded");
 });
+
+test("a call that is sent again, by accident or after a lost reply, is applied once", async () => {
+  const folder = mkdtempSync(join(tmpdir(), "loom-dashboard-"));
+  onTestFinished(() => rmSync(folder, { recursive: true }));
+  const [address, peers] = [await freeAddress(), await freeAddress()];
+  const addresses = ["--listen", address, "--peer-listen", peers, "--seeds", peers];
+  const storage = ["--data", join(folder, "data"), "--insecure"];
+  start(["node", "--name", "n1", "--cores", "1", ...storage, ...addresses], { LOOM_WITNESS_DIR: folder });
+  const post = (path: string, body: object) =>
+    fetch(`http://${address}${path}`, { method: "POST", body: JSON.stringify(body) });
+  const succeeds = (path: string, body: object) =>
+    post(path, body).then(
+      ({ ok }) => ok,
+      () => false,
+    );
+  await expect.poll(() => succeeds("/v1/init", { tolerate: 0 }), patiently).toBe(true);
+  const opening = { to: "/", event: "open_region", args: { region: "1", treasury: 0 } };
+  await expect
+    .poll(() => succeeds("/v1/call", { client: "c", seq: 1, at: Date.now(), ...opening }), patiently)
+    .toBe(true);
+  const gold = async () => (await (await post("/v1/call", { to: "/", event: "audit" })).json()).ok.gold;
+
+  const page = await openPage(`http://${address}/`);
+  const context = page.getByRole("region", { name: "Context", exact: true });
+  const call = context.getByRole("button", { name: "Call" });
+  const outcome = context.locator("output .tag");
+  const fillIn = async (amount: string) => {
+    await context.getByLabel("Event").selectOption("fund");
+    await context.getByLabel("region").fill("1");
+    await context.getByLabel("gold").fill(amount);
+  };
+  const sendBy = async (press: () => Promise<void>, kind: string) => {
+    const sending = page.waitForRequest("**/v1/call");
+    await press();
+    await (await sending).response();
+    await expect.poll(() => outcome.innerText(), patiently).toBe(kind);
+  };
+
+  await fillIn("1");
+  await sendBy(() => call.dblclick({ delay: 100 }), "ok");
+  await sendBy(() => context.getByLabel("gold").press("Enter"), "ok");
+  expect(await gold()).toBe(1);
+  await screenshot(page, "called");
+
+  await context.getByRole("button", { name: "New event" }).click();
+  await sendBy(() => call.click(), "ok");
+  expect(await gold()).toBe(2);
+
+  await fillIn("10");
+  expect(await outcome.count()).toBe(0);
+  await page.route("**/v1/call", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await sendBy(() => call.click(), "error");
+  await page.reload();
+  await fillIn("10");
+  await sendBy(() => call.click(), "ok");
+  expect(await gold()).toBe(12);
+}, 300_000);

@@ -1,5 +1,7 @@
 // The operator's API (`docs/operator-api.md`), asked of whichever node still answers.
 
+import type { EventId } from "./eventIds";
+
 export interface NodeStatus {
   name: string;
   address: string;
@@ -104,6 +106,13 @@ export async function readAnswer<T>(response: Response, parse: (text: string) =>
 export class Api {
   /** The first is the one in use. It begins as the node that served the page. */
   private addresses = [location.host];
+  /** How far the cluster's clock is ahead of this device's, to within a second. */
+  private aheadMs = 0;
+
+  /** In Unix ms. Calls are dated by it, since this device's clock may be wrong. */
+  clusterTime(): number {
+    return Date.now() + this.aheadMs;
+  }
 
   /** Kept for this tab only, and sent only to nodes that the cluster itself names. */
   setToken(token: string) {
@@ -118,7 +127,10 @@ export class Api {
   async status(): Promise<Status> {
     const address = this.addresses[0]!;
     try {
-      const status = await readAnswer<Status>(await this.send(address, "/v1/status", STATUS_MS));
+      const response = await this.send(address, "/v1/status", STATUS_MS);
+      const date = response.headers.get("date");
+      if (date) this.aheadMs = Date.parse(date) - Date.now();
+      const status = await readAnswer<Status>(response);
       const others = status.nodes.filter((node) => node.address !== address);
       others.sort((a, b) => Number(b.state === "up") - Number(a.state === "up"));
       // A node that is cut off still answers, but with a view that nobody shares.
@@ -138,8 +150,9 @@ export class Api {
   }
 
   /** Sends one event, once, and returns the reply whatever its kind. */
-  async call(to: string, event: string, args: unknown): Promise<Record<string, unknown>> {
-    const response = await this.send(this.addresses[0]!, "/v1/call", ANSWER_MS, JSON.stringify({ to, event, args }));
+  async call(id: EventId, to: string, event: string, args: unknown): Promise<Record<string, unknown>> {
+    const body = JSON.stringify({ ...id, to, event, args });
+    const response = await this.send(this.addresses[0]!, "/v1/call", ANSWER_MS, body);
     return parseExactly(await response.text()) as Record<string, unknown>;
   }
 

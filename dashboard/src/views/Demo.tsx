@@ -48,7 +48,7 @@ export function Demo({ port, node, unpick }: { port: string; node?: string; unpi
       <button class="primary" disabled={!!festival || !!error} onClick={() => press("/festival", {})}>
         Open a festival
       </button>
-      <button class="danger" disabled={!!error} onClick={() => press("/kill", { node })}>
+      <button class="danger" disabled={!!error} onClick={(click) => click.detail < 2 && press("/kill", { node })}>
         Kill {node ?? "a node"}
       </button>
       <p class="grow" aria-live="polite">

@@ -4,12 +4,12 @@ import { useState } from "preact/hooks";
 import { api, Refusal } from "../data/api";
 import { byName, isPath } from "../data/names";
 import { usePoll } from "../data/poll";
-import { eventsAt, fieldsOf, kindIn, readArgs, type Schema } from "../data/schema";
+import { kindIn, type Schema } from "../data/schema";
+import { CallForm, SHOWN_CHARACTERS } from "./CallForm";
 
 const STATE_MS = 2000;
 /** The schema changes only with an upgrade. */
 const SCHEMA_MS = 60_000;
-const SHOWN_CHARACTERS = 20_000;
 const SHOWN_CHILDREN = 12;
 
 export function Inspector({ path, select }: { path: string; select: (path: string) => void }) {
@@ -104,71 +104,5 @@ function Value({ value }: { value: unknown }) {
       </summary>
       <pre>{JSON.stringify(value, null, 2).slice(0, SHOWN_CHARACTERS)}</pre>
     </details>
-  );
-}
-
-function CallForm({ schema, path, called }: { schema: Schema; path: string; called: () => void }) {
-  const events = eventsAt(schema, path);
-  const names = Object.keys(events);
-  // A stray Enter should change nothing.
-  const [name, setName] = useState(names.find((name) => events[name]!.read_only) ?? names[0] ?? "");
-  const [outcome, setOutcome] = useState<{ kind: string; text: string }>();
-  const event = events[name];
-  if (!event) return null;
-  const fields = fieldsOf(schema, event);
-
-  const send = async (form: HTMLFormElement) => {
-    let args;
-    try {
-      args = readArgs(fields, (field) => String(new FormData(form).get(field)));
-    } catch (error) {
-      return setOutcome({ kind: "error", text: (error as Error).message });
-    }
-    setOutcome({ kind: "sending", text: "" });
-    const reply = await api.call(path, name, args).catch(() => undefined);
-    const kind = ["ok", "rejected", "error"].find((kind) => reply && kind in reply);
-    const text = kind ? JSON.stringify(reply![kind], null, 1) : "No reply came. The event may or may not have run.";
-    setOutcome({ kind: kind ?? "error", text });
-    called();
-  };
-  return (
-    <form
-      class="call"
-      onSubmit={(submit) => {
-        submit.preventDefault();
-        void send(submit.currentTarget);
-      }}
-    >
-      <div class="row">
-        <select
-          aria-label="Event"
-          value={name}
-          onChange={(change) => {
-            setName(change.currentTarget.value);
-            setOutcome(undefined);
-          }}
-        >
-          {names.map((name) => (
-            <option value={name}>{events[name]!.read_only ? `${name} (read-only)` : name}</option>
-          ))}
-        </select>
-        <button class="primary" disabled={outcome?.kind === "sending"}>
-          Call
-        </button>
-      </div>
-      {event.description && <p class="quiet">{event.description}</p>}
-      {fields.map((field) => (
-        <label key={`${name} ${field.name}`} class="row" title={field.description}>
-          <span>{field.name}</span>
-          <input name={field.name} placeholder={field.required ? field.type : `${field.type}, optional`} />
-        </label>
-      ))}
-      {outcome && (
-        <output>
-          <span class={`tag ${outcome.kind}`}>{outcome.kind}</span>
-          <code>{outcome.text.slice(0, SHOWN_CHARACTERS)}</code>
-        </output>
-      )}
-    </form>
   );
 }
