@@ -20,7 +20,8 @@ fn start(application: &str) -> (LocalCluster, Shell) {
 
 pub(crate) fn one_of_format_1_is_restored_with_all_that_it_held() {
     let (cluster, shell) = start("cellar");
-    shell.says(&format!("restore {}", old_file("format-1/cellar.backup")), "Restored");
+    // The application was built under another name then.
+    shell.says(&format!("restore --renamed {}", old_file("format-1/cellar.backup")), "Restored");
     let answers: Value = serde_json::from_slice(&std::fs::read(old_file("format-1/answers.json")).unwrap()).unwrap();
     for answer in answers["calls"].as_array().unwrap() {
         let (_, again) = cluster.operator().request(&cluster.address(0), "/v1/call", Some(&answer["call"])).unwrap();
