@@ -53,6 +53,10 @@ fn render_status(status: &Value, all_shards: bool) -> String {
     let shards: Vec<_> = rows(&status["shards"]).iter().filter(is_shown).cloned().collect();
     let mut parts = vec![headline(status), table(rows(&status["nodes"]), NODE_COLUMNS, "")];
     parts.push(table(&shards, SHARD_COLUMNS, ""));
+    let unreachable = rows(&status["unreachable"]).iter().map(|entry| {
+        format!("{} can't reach {}: {}.", text(&status["node"]), text(&entry["address"]), text(&entry["why"]))
+    });
+    parts.push(unreachable.collect::<Vec<_>>().join("\n"));
     parts.extend(rows(&status["advice"]).iter().map(text));
     parts.retain(|part| !part.is_empty());
     parts.join("\n\n")

@@ -18,7 +18,7 @@ use crate::silence::{Action, BEATS_PER_SILENCE, Vigil};
 use crate::token::{caller_of, expiry_ms};
 use crate::transport::{ByteStream, Fault, Transport};
 
-/// From dialling to `hello`. The hub does not wait this long before it tries another node as well.
+/// To connect, and then until `hello`. The hub does not wait this long before it tries another node as well.
 const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 /// When this many frames wait to be written, the hub holds calls back.
 const QUEUED_FRAMES: usize = 64;
@@ -103,7 +103,8 @@ impl Link {
     async fn serve(&self) -> Result<Infallible, Fault> {
         let token = self.transport.token().await?;
         *self.presented() = token.clone().unwrap_or_default();
-        let socket = timeout(OPENING_TIMEOUT, self.open(token.as_deref())).await.map_err(|_| "no `hello` came")??;
+        let open = |stream, _| self.open(stream, token.as_deref());
+        let socket = self.transport.dial(&self.address, OPENING_TIMEOUT, open).await?;
         let (sink, stream) = socket.split();
         let (handle, queued_frames, left) = Handle::new();
         let (urgent, queued_urgent) = mpsc::channel(2);
@@ -121,7 +122,7 @@ impl Link {
         }
     }
 
-    async fn open(&self, token: Option<&str>) -> Result<Socket, Fault> {
+    async fn open(&self, stream: Box<dyn ByteStream>, token: Option<&str>) -> Result<Socket, Fault> {
         let query = self.lane.map(|lane| format!("?lane={lane}")).unwrap_or_default();
         let mut request = ClientRequestBuilder::new(format!("ws://{}/v1/ws{query}", self.address).parse()?)
             .with_sub_protocol(self.encoding().subprotocol());
@@ -132,7 +133,6 @@ impl Link {
             .read_buffer_size(16 << 10)
             .max_frame_size(Some(LARGEST_FRAME_BYTES))
             .max_message_size(Some(LARGEST_FRAME_BYTES));
-        let stream = self.transport.dial(&self.address).await?;
         let handshake = client_async_with_config(request, stream, Some(config)).await;
         if matches!(&handshake, Err(tungstenite::Error::Http(response)) if response.status() == 401) {
             self.note_refusal();

@@ -1,6 +1,7 @@
 //! The operator's calls, over HTTP. [`Operator::get`] and [`Operator::post`] reach those of `docs/operator-api.md`
 //! that have no method here.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -132,15 +133,16 @@ impl Operator {
         let mut faults = Vec::new();
         for index in (first..addresses.len()).chain(0..first) {
             let address = &addresses[index];
-            let answer = match within(DIAL_TIMEOUT, self.transport.dial(address)).await {
-                Ok(stream) if body.is_some() => {
+            let dialled = self.transport.dial(address, DIAL_TIMEOUT, |stream, at| async move { Ok((stream, at)) });
+            let answer = match dialled.await {
+                Ok((stream, at)) if body.is_some() => {
                     let answer = tokio::select! {
                         answer = self.exchange(stream, address, target, body) => answer,
-                        () = self.until_silent(address) => Err("the node has fallen silent".into()),
+                        () = self.until_silent(address, at) => Err("the node has fallen silent".into()),
                     };
                     Ok(answer.map_err(|fault| Error::NoAnswer(format!("{address}: {fault}")))?)
                 }
-                Ok(stream) => within(READ_TIMEOUT, self.exchange(stream, address, target, None)).await,
+                Ok((stream, _)) => within(READ_TIMEOUT, self.exchange(stream, address, target, None)).await,
                 Err(fault) => Err(fault),
             };
             match answer {
@@ -155,9 +157,13 @@ impl Operator {
     }
 
     /// A machine that loses power closes no connection, so its node is probed on others. Any answer is a sign of life.
-    async fn until_silent(&self, address: &str) {
+    async fn until_silent(&self, address: &str, at: SocketAddr) {
         let silence = self.transport.settings.silence;
-        let probe = || async { self.exchange(self.transport.dial(address).await?, address, "/livez", None).await };
+        let probe = || async {
+            // The name's other addresses may lead to other nodes.
+            let stream = self.transport.secure(loom_net::connect(at, DIAL_TIMEOUT).await?, address).await?;
+            self.exchange(stream, address, "/livez", None).await
+        };
         let answered = || async {
             sleep(silence).await;
             while within(DIAL_TIMEOUT + silence, probe()).await.is_err() {

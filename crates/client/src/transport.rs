@@ -1,19 +1,28 @@
 //! Opens byte streams to nodes, with or without TLS, and holds what every connection needs to present itself.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
+use std::time::Duration;
 
+use loom_net::Resolver;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 
 use crate::clock::Clock;
 use crate::settings::Trust;
 use crate::token::Tokens;
 use crate::{Error, Settings};
+
+/// Enough for a resolver that gives each of three name servers 5 s, twice.
+const LOOK_UP_LIMIT: Duration = Duration::from_secs(30);
+/// Each takes a thread.
+const EARLY_LOOK_UPS: usize = 16;
 
 /// What went wrong with a connection. It is only ever shown to people.
 pub(crate) type Fault = Box<dyn std::error::Error + Send + Sync>;
@@ -29,6 +38,7 @@ pub(crate) struct Transport {
     pub(crate) patience: AtomicU32,
     pub(crate) tokens: Option<Tokens>,
     tls: Option<TlsConnector>,
+    resolver: Resolver,
 }
 
 impl Transport {
@@ -43,12 +53,30 @@ impl Transport {
         let tls = connector(settings.trust.as_ref().unwrap_or(&default_trust));
         let tls = tls.map_err(|fault| Error::BadSettings(format!("the certificate authority: {fault}")))?;
         let tokens = settings.token_source.clone().map(Tokens::new);
-        Ok(Arc::new(Self { settings, clock: Clock::new(), patience: 1.into(), tokens, tls }))
+        // All at once, so that a slow name server costs its delay once and not for each name.
+        let resolver = Resolver::new(LOOK_UP_LIMIT);
+        settings.addresses.iter().take(EARLY_LOOK_UPS).for_each(|address| resolver.refresh(address));
+        Ok(Arc::new(Self { settings, clock: Clock::new(), patience: 1.into(), tokens, tls, resolver }))
     }
 
-    pub(crate) async fn dial(&self, address: &str) -> Result<Box<dyn ByteStream>, Fault> {
-        let stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
+    /// Finds a node at one of the addresses of its name. Each has `limit` to take a connection, and as long again for
+    /// TLS and `open`. The look-up of the name has its own time.
+    pub(crate) async fn dial<T, Opening: Future<Output = Result<T, Fault>>>(
+        &self,
+        address: &str,
+        limit: Duration,
+        open: impl Fn(Box<dyn ByteStream>, SocketAddr) -> Opening,
+    ) -> Result<T, Fault> {
+        let open = &open;
+        let shake_hands = |socket: TcpStream| async move {
+            let at = socket.peer_addr()?;
+            let opening = async { open(self.secure(socket, address).await?, at).await };
+            timeout(limit, opening).await.map_err(|_| "it takes connections, but does not answer")?
+        };
+        Ok(self.resolver.dial(address, limit, shake_hands).await?)
+    }
+
+    pub(crate) async fn secure(&self, stream: TcpStream, address: &str) -> Result<Box<dyn ByteStream>, Fault> {
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
         let host = ServerName::try_from(host_of(address).unwrap_or(address).to_owned())?;
         Ok(Box::new(tls.connect(host, stream).await?))

@@ -11,10 +11,10 @@ use http_body_util::{BodyExt, Full};
 use hyper::Request;
 use hyper_util::rt::TokioIo;
 use loom_keys::{Tls, TokenArgs};
+use loom_net::Resolver;
 use loom_protocol::Role;
 use rustls::ClientConfig;
 use serde_json::{Value, json};
-use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use crate::stream;
@@ -136,6 +136,7 @@ impl ProbeArgs {
 struct ClientPort {
     address: String,
     tls: Option<Arc<ClientConfig>>,
+    resolver: Resolver,
 }
 
 impl ClientPort {
@@ -145,7 +146,7 @@ impl ClientPort {
             (None, true) => None,
             _ => bail!("pass either --keys DIR or --insecure, as for the node"),
         };
-        Ok(Self { address: target.address.clone(), tls })
+        Ok(Self { address: target.address.clone(), tls, resolver: Resolver::new(ANSWER_LIMIT) })
     }
 
     /// A `GET` without a body, or a `POST` with one. Anything but a 200 is an error.
@@ -157,8 +158,9 @@ impl ClientPort {
         }
         let body = Full::new(Bytes::from(body.map(|body| body.to_string()).unwrap_or_default()));
         let request = request.header("host", &self.address).body(body)?;
+        let secure = |socket| async { timeout(ANSWER_LIMIT, stream::connect(socket, self.tls.as_ref())).await? };
         let exchange = async {
-            let stream = stream::connect(TcpStream::connect(&self.address).await?, self.tls.as_ref()).await?;
+            let stream = self.resolver.dial(&self.address, ANSWER_LIMIT, secure).await?;
             let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
             // It ends by itself when the sender and the response are dropped.
             tokio::spawn(connection);
@@ -174,8 +176,5 @@ impl ClientPort {
 
 fn block_on<T>(work: impl Future<Output = T>) -> anyhow::Result<T> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let outcome = runtime.block_on(work);
-    // A look-up of a name may still be under way.
-    runtime.shutdown_background();
-    Ok(outcome)
+    Ok(runtime.block_on(work))
 }

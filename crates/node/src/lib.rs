@@ -11,12 +11,14 @@
 //! Threads reach a lane through its `inbox`, and share nothing else but what is in `node`.
 
 mod aborts;
+mod addresses;
 mod args;
 mod clients;
 mod clock;
 mod config;
 mod container;
 mod drain;
+mod failed_dials;
 mod faults;
 #[doc(hidden)]
 pub mod fuzzing;
@@ -28,11 +30,13 @@ mod limits;
 mod logging;
 mod memory_limit;
 mod metrics;
+mod names;
 mod node;
 mod peers;
 mod poisoned;
 mod process;
 mod quarantines;
+mod saved_names;
 mod socket;
 mod stream;
 mod tasks;

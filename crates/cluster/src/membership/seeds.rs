@@ -1,5 +1,6 @@
 //! The addresses on a node's command line: how it finds its cluster, and finds out that its disk is another's.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use loom_units::{Moment, NodeId};
@@ -73,11 +74,14 @@ impl Seeds {
     }
 
     pub(super) fn greeted(&mut self, now: Moment, address: &str, node: NodeId, state: &State, peers: &mut Neighbours) {
-        if node == state.id {
+        // A name that leads only to this node is kept, since other nodes' addresses may be added to it.
+        if node == state.id && address.parse::<SocketAddr>().is_ok() {
             self.seeds.retain(|seed| seed.address != address);
         } else if let Some(seed) = self.seeds.iter_mut().find(|seed| seed.address == address) {
             seed.node = Some(node);
-            peers.visit(now, node);
+            if node != state.id {
+                peers.visit(now, node);
+            }
         }
     }
 

@@ -7,6 +7,7 @@ mod metrics;
 mod operator;
 mod probes;
 mod sites;
+mod status;
 mod upgrade;
 
 use std::convert::Infallible;

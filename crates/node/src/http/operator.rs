@@ -1,18 +1,20 @@
 //! The operator's calls. The first lane answers all but the few that are about this process.
 
+use std::sync::Arc;
+
 use hyper::Method;
 use loom_lane::OperatorRequest;
 use loom_protocol::{CallError, ErrorCode};
 use serde_json::{Value, json};
 
-use super::{JSON, Request, Response, Sender, read_body, respond};
+use super::{JSON, Request, Response, Sender, read_body, respond, status};
 use crate::inbox::Input;
 use crate::node::Node;
 
 const MAX_BODY_BYTES: usize = 32 << 20;
 
 pub(super) async fn answer(
-    node: &Node,
+    node: &Arc<Node>,
     sender: &Sender,
     endpoint: &str,
     request: Request,
@@ -42,8 +44,12 @@ pub(super) async fn answer(
             let request = OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments };
             let stopped = || CallError::new(ErrorCode::Unavailable, "this node has stopped");
             let write = node.ask(request).await.ok_or_else(stopped)?;
-            let written = tokio::task::spawn_blocking(|| {
-                let response = write();
+            let (node, is_status) = (node.clone(), endpoint == "status");
+            let written = tokio::task::spawn_blocking(move || {
+                let mut response = write();
+                if is_status && response.status == 200 {
+                    status::complete(&node, &mut response.body);
+                }
                 respond(response.status, JSON, response.body.to_string())
             });
             return written.await.map_err(|_| stopped());

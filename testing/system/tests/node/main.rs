@@ -14,6 +14,7 @@ mod mirrors;
 mod mishaps;
 #[cfg(feature = "prometheus")]
 mod monitoring;
+mod names;
 mod overload;
 mod records;
 mod security;
