@@ -6,6 +6,7 @@
 mod context;
 mod data;
 mod events;
+mod home;
 mod members;
 mod method;
 mod round_trip;
@@ -28,13 +29,14 @@ use quote::ToTokens;
 /// | `findable = RULE` | Clients can find it by name alone; the rule says which players may. | not findable |
 /// | `unique` | It is findable, and no two have one name. See `Cx::create_unique` and `Cx::send_named`. | each owner has its own names |
 /// | `version = 2` | Older state goes through its `#[upgrade]` method on first use. | 1 |
-/// | `retired = ["gems"]` | Fields, kinds of children, and arguments (`"pay.coins"`) whose stored values are abandoned on purpose. | none |
+/// | `retired = ["gems"]` | Fields, their members (`"bag.gems"`), kinds of children, and arguments (`"pay.coins"`) whose stored values are abandoned on purpose. | none |
 ///
 /// A rule is a `bool` expression in which `caller` is an `Applicant`. Servers and operators pass every rule.
 ///
 /// | on a field | meaning |
 /// | --- | --- |
 /// | `#[visible]` | Mirrors show it. With `(to = target)`, only to the subject that has the context's name. |
+/// | `#[visible(to = all)]` | An owner's mirror shows it also to those who are not among the context's `#[viewers]`. |
 /// | `#[visible(to = FUNCTION)]` | Mirrors show each entry to the `Group`s that the function gives for it. |
 /// | `#[viewers]`, `#[viewers(FUNCTION)]` | The keys of this `Map<Name, V>` may mirror the context, in the groups of their values. |
 /// | `#[groups(FUNCTION)]` | This `Value` gives the groups that see the context in its owner's view. |
@@ -54,12 +56,13 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `#[event]` | Clients, owners, follow-ups and timers may call it. |
 /// | `#[event(read_only)]` | It fails if it writes. |
 /// | `#[event(allow = RULE)]` | Players may send it if `RULE`, which sees `caller` and the arguments, is true. |
-/// | `#[event(home = ARGUMENT)]` | It runs where that address is. It has no `self`, only what its context owns. |
+/// | `#[event(home = ARGUMENT)]` | It runs where that `Address` is, which may also be a member of the `#[args]` struct. It has no `self`, only what its context owns. |
 /// | `#[internal]` | Owners, follow-ups and timers may call it, but no client. |
 /// | `#[on_rejected(Account::deposit)]` | Runs when such a follow-up of this context was rejected. |
 /// | `#[on_rejected]` | Runs for any other rejected follow-up. |
 /// | `#[on_finished(charge)]` | Takes the result of that [task](macro@task), or its input and then its result. |
 /// | `#[upgrade]` | Brings state of an older `version`, which is its argument, up to date. |
+/// | `#[upgrade(converts = ["silver"])]` | The same, where it takes out or rewrites fields that have been dropped or retyped. |
 ///
 /// A method's parameters are its arguments, by name. `&Cx` and `&Undelivered` are supplied by Loom. One marked
 /// `#[default]`, or of an `Option` type, may be left out. One marked `#[args]` is a struct of all the arguments.

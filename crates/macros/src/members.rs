@@ -13,12 +13,10 @@ use syn::parse::Parser;
 use syn::punctuated::Punctuated;
 use syn::visit_mut::{self, VisitMut};
 use syn::{
-    Attribute, Data, DeriveInput, Expr, ExprMethodCall, Fields, Ident, Item, ItemImpl, Member, Meta, Pat, Token,
-    parse_quote,
+    Attribute, Data, DeriveInput, Expr, ExprMethodCall, Fields, Ident, Item, ItemImpl, Meta, Pat, Token, parse_quote,
 };
 
 use crate::mentions;
-use crate::method::Method;
 use crate::round_trip::Options;
 
 /// Has each `update` of a context's field that is given such a closure name the members that it uses.
@@ -93,49 +91,26 @@ pub(crate) fn stored_names(item: &DeriveInput) -> TokenStream {
         return TokenStream::new();
     }
     let rule = options.written("rename_all").unwrap_or_default();
-    let pairs = data.fields.iter().filter_map(|field| {
+    let is_plain = |options: &Options| {
+        !["default", "alias", "with", "deserialize_with", "from", "try_from"].iter().any(|option| options.has(option))
+            && !["rename", "rename_all"].iter().any(|option| options.has_two_ways(option))
+    };
+    let pairs = Vec::from_iter(data.fields.iter().filter_map(|field| {
         let (name, options) = (field.ident.as_ref()?.unraw().to_string(), Options::of(&field.attrs));
         let stored = if options.has("rename") { options.written("rename")? } else { renamed(&name, &rule) };
-        (!options.has("flatten")).then(|| quote!((#name, #stored)))
-    });
+        (!options.has("flatten")).then(|| (quote!((#name, #stored)), is_plain(&options)))
+    }));
+    let plain =
+        pairs.iter().filter(|(_, is_member_plain)| *is_member_plain && is_plain(&options)).map(|(pair, _)| pair);
+    let pairs = pairs.iter().map(|(pair, _)| pair);
     let (name, (parameters, arguments, bounds)) = (&item.ident, item.generics.split_for_impl());
     quote! {
         #[automatically_derived]
         impl #parameters ::loom::generated::StoredNames for #name #arguments #bounds {
             const NAMES: ::loom::generated::Names = &[#(#pairs),*];
+            const PLAIN: ::loom::generated::Names = &[#(#plain),*];
         }
     }
-}
-
-/// The statement that tells the stored schema the keys of the members through which an event's `home` leads from an argument.
-/// None unless it has such members, and nothing else but constant positions.
-pub(crate) fn of_home(method: &Method) -> Option<TokenStream> {
-    let (mut rest, mut members) = (method.event()?.home.as_ref()?, Vec::new());
-    let argument = loop {
-        rest = match rest {
-            Expr::Field(field) => {
-                if let Member::Named(member) = &field.member {
-                    members.insert(0, (member.unraw().to_string(), &field.base));
-                }
-                &field.base
-            }
-            Expr::Index(item) if matches!(*item.index, Expr::Lit(_)) => &item.expr,
-            Expr::Path(start) => break method.arguments().find(|argument| start.path.is_ident(&argument.ident))?,
-            _ => return None,
-        };
-    };
-    let (ident, ty) = (&argument.ident, method.checked_type(argument));
-    let each = members.iter().map(|(name, outer)| {
-        let part = if matches!(***outer, Expr::Path(_)) { quote!(#outer) } else { quote!(&#outer) };
-        quote!((#name, ::loom::generated::part_of::<#ty, _>(|#ident| #part).stored_names()))
-    });
-    (!members.is_empty()).then(|| {
-        quote!({
-            #[allow(unused_imports)]
-            use ::loom::generated::NoStoredNames as _;
-            __methods.leads_through(&[#(#each),*]);
-        })
-    })
 }
 
 /// Has the schema of each member with a `rename` or an `alias` say what else it is called, for the other builds of a cluster.

@@ -49,10 +49,11 @@ fn audience(mark: &Attribute) -> Result<TokenStream> {
     if !matches!(mark.meta, Meta::Path(_)) {
         mark.parse_nested_meta(|meta| {
             if !meta.path.is_ident("to") {
-                return Err(meta.error("write `#[visible]`, `#[visible(to = target)]` or `#[visible(to = FUNCTION)]`"));
+                return Err(meta.error("write `#[visible]`, or give it `to = target`, `to = all` or `to = FUNCTION`"));
             }
             audience = match meta.value()?.parse()? {
                 Expr::Path(word) if word.path.is_ident("target") => quote!(::loom::generated::Audience::Target),
+                Expr::Path(word) if word.path.is_ident("all") => quote!(::loom::generated::Audience::All),
                 function => {
                     let groups = groups(&function);
                     quote!(::loom::generated::Audience::Groups(#groups))

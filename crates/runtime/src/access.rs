@@ -1,6 +1,10 @@
 //! Who may send an event, and where it runs. Both are decided from the call alone, never from state.
 
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Role, is_name, name_of_subject};
+use loom_units::stable_hash;
+
+use crate::Address;
+use crate::members::Names;
 
 /// What an access rule sees as `caller`: who is asking, and at which context.
 ///
@@ -65,8 +69,28 @@ pub fn permit(allowed: bool, event: &str) -> Result<(), CallError> {
     }
 }
 
+/// The type of an argument that is an event's `home`.
+#[diagnostic::on_unimplemented(
+    message = "a `home` is an `Address`, and this is a `{Self}`",
+    note = "if this event has been deployed, give it a new name along with the new argument"
+)]
+pub trait Home: AsRef<Path> {}
+
+impl<C> Home for Address<C> {}
+
 /// The home that an event names, if that lies beneath its target.
-pub fn home(caller: Applicant<'_>, wanted: &impl AsRef<Path>) -> Option<Path> {
+pub fn home(caller: Applicant<'_>, wanted: &impl Home) -> Option<Path> {
     let wanted = wanted.as_ref();
     (wanted != caller.target && caller.target.contains(wanted)).then(|| wanted.clone())
+}
+
+/// The key of the `member` of an `#[args]` struct that is an event's `home`, or what is wrong with that member.
+pub const fn home_key(mut plain: Names, member: &str) -> Result<&'static str, &'static str> {
+    while let [(name, key), rest @ ..] = plain {
+        if stable_hash(name.as_bytes()) == stable_hash(member.as_bytes()) {
+            return Ok(key);
+        }
+        plain = rest;
+    }
+    Err("every call must name its `home` under one key, so that member has no `default` and no `alias`")
 }

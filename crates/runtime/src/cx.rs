@@ -159,7 +159,7 @@ impl<C> Cx<C> {
         Timer::new(&self.scope, name)
     }
 
-    /// A field as an older version declared it, for an `#[upgrade]` to read and clear.
+    /// A field as an older version declared it, for an `#[upgrade(converts = [..])]` to `take`.
     pub fn former<F: Field<C>>(&self, name: &str) -> F
     where
         C: Declared,

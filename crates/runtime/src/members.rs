@@ -1,7 +1,5 @@
 //! Which entries of a stored struct a closure can reach. A member may be stored under any name, also under another's.
 
-use std::marker::PhantomData;
-
 /// Members' names in the source, each with that of its entry.
 pub type Names = &'static [(&'static str, &'static str)];
 
@@ -9,10 +7,13 @@ pub type Names = &'static [(&'static str, &'static str)];
 pub trait StoredNames {
     /// Those of the members that have an entry of their own.
     const NAMES: Names;
+    /// Those of the members that every value must have, and under that name alone. Only such a member can be a `home`.
+    const PLAIN: Names;
 }
 
 impl<T: StoredNames> StoredNames for Box<T> {
     const NAMES: Names = T::NAMES;
+    const PLAIN: Names = T::PLAIN;
 }
 
 /// For a field whose values have no [`StoredNames`]. The field's inherent function wins where there is one.
@@ -25,21 +26,6 @@ pub trait NoStoredNames {
 }
 
 impl<F> NoStoredNames for F {}
-
-/// Stands for the type of some part of an argument, which no macro can name.
-pub struct Part<T: ?Sized>(PhantomData<T>);
-
-/// The part of an `A` that a function gives. It is not called.
-pub fn part_of<A, T: ?Sized>(_: fn(&A) -> &T) -> Part<T> {
-    Part(PhantomData)
-}
-
-impl<T: StoredNames> Part<T> {
-    /// Those of its type. This wins over [`NoStoredNames`].
-    pub fn stored_names(&self) -> Names {
-        T::NAMES
-    }
-}
 
 /// All that the closure of an `update` uses of its struct.
 #[derive(Clone, Copy)]

@@ -15,6 +15,7 @@ pub(crate) fn describe<R: Root>() -> String {
     let document = with_doubts(|generator| {
         let mut contexts = Map::new();
         describe_context::<R>(generator, &mut contexts);
+        crate::view::mark_kept_fields_optional(&mut contexts);
         json!({
             "$schema": "https://json-schema.org/draft/2020-12/schema",
             "title": std::any::type_name::<R>().split("::").next(),

@@ -75,8 +75,9 @@ fn describe_kind<C: Context>(name: &'static str, settings: &SchemaSettings, kind
     // Entered at once, since a type may own its own kind.
     kinds.insert(name, Default::default());
     let retired = C::RETIRED.iter().map(|&name| name.to_owned()).collect();
+    let converts = C::CONVERTS.iter().map(|&name| name.to_owned()).collect();
     let (version, unique, findable) = (C::VERSION, C::UNIQUE, C::FINDABLE);
-    let kind = Kind { name: name.to_owned(), version, unique, findable, retired, ..Kind::default() };
+    let kind = Kind { name: name.to_owned(), version, unique, findable, retired, converts, ..Kind::default() };
     let mut fields =
         Fields { kind, kinds, generator: settings.clone().into_generator(), decoders: Decoders::default() };
     C::each_field(&mut fields);

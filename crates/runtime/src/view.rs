@@ -16,10 +16,15 @@ pub(crate) type GroupsOf<T> = fn(&T) -> Vec<Group>;
 
 type Describe = fn(&mut SchemaGenerator) -> Schema;
 
+/// Marks the description of a field that a context keeps to its viewers, until [`mark_kept_fields_optional`] has seen it.
+const KEPT: &str = "kept";
+
 /// Who sees the entries of a visible field, of those who see its context.
 pub enum Audience<T> {
-    /// All of them.
+    /// All of them. If the context has viewers, an owner's mirror shows the field only to those.
     Everybody,
+    /// All of them, in an owner's mirror too.
+    All,
     /// The subject that has the context's name.
     Target,
     /// Those who share a group with the entry.
@@ -54,6 +59,10 @@ impl ViewBuilder {
         let mut builder = Self::default();
         builder.view.version = version;
         describe(&mut builder);
+        if builder.view.viewers.is_none() {
+            let to_all = builder.view.fields.iter_mut().filter(|field| field.audience == schema::Audience::All);
+            to_all.for_each(|field| field.audience = schema::Audience::Everybody);
+        }
         builder
     }
 
@@ -65,6 +74,7 @@ impl ViewBuilder {
     pub(crate) fn note_audiences(self, kind: &mut Kind) {
         kind.audiences.extend(self.view.fields.iter().map(|field| (field.name.to_owned(), field.audience)));
         kind.grouped = self.view.groups.is_some();
+        kind.has_viewers = self.view.viewers.is_some();
     }
 
     /// The view's part of `GET /v1/schema`.
@@ -78,6 +88,9 @@ impl ViewBuilder {
                 ViewShape::Children(kind) => json!({ "children": kind }),
             };
             described["optional"] = self.restricted.contains(&field.name).into();
+            if self.view.viewers.is_some() && field.audience != schema::Audience::All {
+                described[KEPT] = true.into();
+            }
             fields.insert(field.name.to_owned(), described);
         }
         fields.into()
@@ -111,6 +124,7 @@ impl ViewBuilder {
         }
         let audience = match audience {
             Audience::Everybody => schema::Audience::Everybody,
+            Audience::All => schema::Audience::All,
             Audience::Target => schema::Audience::Target,
             Audience::Groups(_) => schema::Audience::Groups,
         };
@@ -131,6 +145,19 @@ impl ViewBuilder {
 impl<T> Audience<T> {
     pub(crate) fn groups(&self) -> Option<GroupsOf<T>> {
         if let Self::Groups(groups) = self { Some(*groups) } else { None }
+    }
+}
+
+/// Completes the descriptions of all contexts: where an owner's view shows a child, it may lack what that keeps to its viewers.
+pub(crate) fn mark_kept_fields_optional(contexts: &mut serde_json::Map<String, serde_json::Value>) {
+    let fields = contexts.values().filter_map(|context| context["view"].as_object()).flat_map(|view| view.values());
+    let shown = Vec::from_iter(fields.filter_map(|field| field["children"].as_str().map(str::to_owned)));
+    for (kind, context) in contexts {
+        for field in context["view"].as_object_mut().into_iter().flat_map(|view| view.values_mut()) {
+            if field.as_object_mut().and_then(|field| field.remove(KEPT)).is_some() && shown.contains(kind) {
+                field["optional"] = true.into();
+            }
+        }
     }
 }
 

@@ -75,13 +75,6 @@ pub struct Things {
     wear: Percent,
 }
 
-/// An argument with an address inside.
-#[loom::data]
-pub struct Order {
-    chest: Address<Chest>,
-    coins: i64,
-}
-
 /// The root.
 #[loom::context]
 pub struct Attic {
@@ -120,10 +113,10 @@ impl Attic {
         self.openings.add(1);
     }
 
-    /// Has its home inside an argument. Returns the chest's coins.
-    #[event(home = order.chest)]
-    pub fn deposit(cx: &Cx<Self>, order: Order) -> Option<i64> {
-        Some(cx.owned(&order.chest)?.add_coins(order.coins))
+    /// Takes the place of `deposit`, whose home was inside an argument. Returns the chest's coins.
+    #[event(home = chest)]
+    pub fn pay_in(cx: &Cx<Self>, chest: Address<Chest>, coins: i64) -> Option<i64> {
+        Some(cx.owned(&chest)?.add_coins(coins))
     }
 
     /// How often a chest was opened, and each chest's coins.
@@ -150,7 +143,7 @@ impl Chest {
     #[event]
     pub fn keep(&self, cx: &Cx<Self>, toy: Name, label: Label) {
         self.toys.get_or_create(&toy).play();
-        cx.timer(&toy.to_string()).after(Duration::from_secs(3600)).remind(toy.to_string(), label);
+        cx.timer(&toy).after(Duration::from_secs(3600)).remind(toy.to_string(), label);
     }
 
     /// The chest's things.

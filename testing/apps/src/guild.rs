@@ -95,14 +95,14 @@ pub mod upgraded {
 
     guild!();
 
-    #[loom::context(owner = Guild, placement = Apart, version = 2)]
+    #[loom::context(owner = Guild, placement = Apart, version = 2, retired = ["fame"])]
     struct Hero {
         copper: Counter,
     }
 
     #[loom::events]
     impl Hero {
-        #[upgrade]
+        #[upgrade(converts = ["silver"])]
         fn upgrade(&self, cx: &Cx<Self>, _from: u32) {
             self.copper.add(cx.former::<Counter>("silver").take() * 100 + 1);
         }
@@ -192,9 +192,10 @@ pub mod botched {
 
     #[loom::events]
     impl Hero {
-        #[upgrade]
+        #[upgrade(converts = ["silver"])]
         fn upgrade(&self, cx: &Cx<Self>, _from: u32) {
             assert!(cx.address().name() != "3", "no luck");
+            cx.former::<Counter>("silver").take();
         }
 
         #[event(read_only)]

@@ -164,8 +164,8 @@ fn cost_of_refusing(home: &str, former_builds: u32, is_known: bool) -> (isize, u
 }
 
 #[test]
-fn nor_does_it_if_the_home_is_a_guess_among_many_addresses() {
-    for (home, is_known) in [("from.room", true), ("from.room", false), ("pick(from)", true), ("pick(from)", false)] {
+fn nor_does_it_if_the_call_has_many_addresses() {
+    for (home, is_known) in [("from", true), ("from", false), ("pick(from)", true), ("pick(from)", false)] {
         let (taken, _) = cost_of_refusing(home, 1, is_known);
         assert!(taken <= MAX_CALL_BYTES.cast_signed(), "it took {taken} bytes with `home = {home}`");
     }

@@ -79,7 +79,9 @@ pub(crate) fn a_bad_build_is_refused_and_one_that_declares_its_change_is_rolled_
     let (mut cluster, loom) = guild("guild-added", 5);
     let worth = |expected: usize| assert_eq!(loom.json("call / worth")["ok"], expected);
 
-    for (name, expected) in [("guild-renamed", [DROPPED, "version = 2"]), ("guild-retyped", [RETYPED, "#[upgrade]"])] {
+    for (name, expected) in
+        [("guild-renamed", [DROPPED, "version = 2"]), ("guild-retyped", [RETYPED, "#[upgrade(converts"])]
+    {
         assert_says(&check(&loom, name).unwrap_err(), &expected);
         assert_says(&refusal(&mut cluster, name, 0), &expected);
         worth(300 * HEROES);

@@ -1,94 +1,77 @@
 //! Finds a call's retry record, whichever build took its first copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use loom_protocol::schema::{Build, Kind};
 use loom_protocol::{Call, CallError, ErrorCode, Path};
 
-use super::homes::{Home, Way, likeliest_home, only_address_in};
+use super::homes::{Home, home_under};
 use super::{Builds, kind_of};
 use crate::limits::PATH_BYTES;
 use crate::message::Purpose;
 
 #[derive(Default)]
 pub(super) struct Events {
-    /// Those that some other build admits otherwise than this one.
-    foreign: ByEvent<ForeignEvent>,
-    /// The ways to the homes of this build's own. A build with the same schema may read arguments that this one can't.
-    own: ByEvent<Option<Way>>,
+    /// Those that this build lacks, or to which some build gives a home. By their names, and then by their kinds.
+    homes: BTreeMap<String, BTreeMap<String, Homes>>,
+    /// The kinds that the first release has recorded, which left out their events.
+    unrecorded: BTreeSet<String>,
 }
 
-/// By the names of events, and then by their kinds.
-type ByEvent<T> = BTreeMap<String, BTreeMap<String, T>>;
-
-#[inline]
-fn of_call<'a, T>(all: &'a ByEvent<T>, call: &Call) -> Option<&'a T> {
-    all.get(call.event.as_str())?.get(kind_of(&call.to))
-}
-
-struct ForeignEvent {
-    /// Whether this build has it at all.
+/// Where the builds of a cluster keep the retry records of one event.
+#[derive(Default)]
+struct Homes {
+    /// Whether this build has the event.
     is_known: bool,
-    /// How each of those builds finds the home where its retry records are, if that can be told. Empty if they are at its target.
-    ways: Vec<Option<Way>>,
+    /// Whether some build has it without a home, so that it runs at its target in all.
+    is_at_target: bool,
+    /// The keys of its home in a call. There is one at most, unless a deploy was forced.
+    keys: BTreeSet<String>,
+    /// Whether a build of an earlier release worked its home out by code of its own.
+    is_worked_out: bool,
 }
 
-impl ForeignEvent {
-    /// Where the call's record is, if any of those builds has applied it. [`Home::Absent`] leaves only its target.
-    fn home(&self, call: &Call) -> Home {
-        let (mut found, mut address) = (Home::Absent, None);
-        for way in &self.ways {
-            match way.as_ref().map_or(Home::Hidden, |way| way.follow(call).0) {
-                Home::Absent => {}
-                Home::Hidden => found = Home::Hidden,
-                // As when an earlier release has recorded the same event without its members' names in the source.
-                Home::At(home) if address.as_ref().is_some_and(|other| *other != home) => return Home::Hidden,
-                Home::At(home) => address = Some(home),
-            }
+impl Homes {
+    /// Where the call's record is, if a build with one of the keys has applied it.
+    fn of(&self, call: &Call) -> Home {
+        let mut found = self.keys.iter().map(|key| home_under(key, &call.args)).filter(|home| *home != Home::Absent);
+        match found.next() {
+            None => Home::Absent,
+            Some(home) if found.all(|other| other == home) => home,
+            Some(_) => Home::Hidden,
         }
-        address.map_or(found, Home::At)
-    }
-
-    /// Whether one of those builds may have kept the call's record elsewhere than at its [`home`](Self::home).
-    fn is_home_in_doubt(&self, call: &Call) -> bool {
-        let home = match self.home(call) {
-            Home::Hidden => return true,
-            Home::At(home) => Some(home),
-            Home::Absent => None,
-        };
-        self.ways.iter().flatten().flat_map(|way| way.follow(call).1).any(|other| Some(other) != home)
     }
 }
 
 impl Events {
     pub(super) fn new(own: &Build, remembered: &[Kind]) -> Self {
         let mut events = Self::default();
-        for other in remembered {
-            let kind = own.kind(&other.name);
-            for (name, theirs) in other.methods.iter().filter(|(_, method)| method.is_event) {
-                let event = kind.and_then(|kind| kind.event(name));
-                let takes_more = kind.is_some_and(|kind| {
-                    kind.unread_in_method(other, name).is_some() || kind.lacks_alias_in_method(other, name)
-                });
-                if takes_more || event.is_none_or(|event| event.home != theirs.home) {
-                    let home = theirs.home.as_ref().filter(|_| !other.runs_at_target(name, remembered));
-                    let foreign = ForeignEvent { is_known: event.is_some(), ways: Vec::new() };
-                    let of_name = events.foreign.entry(name.clone()).or_default();
-                    let ways = &mut of_name.entry(other.name.clone()).or_insert(foreign).ways;
-                    // Each way costs a reading of the call, and a cluster remembers any number of builds.
-                    ways.extend(home.map(|home| Way::of(other, name, home)).filter(|way| !ways.contains(way)));
-                }
+        for kind in own.kinds.iter().chain(remembered) {
+            if kind.may_hide_homes() {
+                events.unrecorded.insert(kind.name.clone());
             }
-        }
-        for kind in &own.kinds {
-            for (name, method) in kind.methods.iter().filter(|(name, _)| !kind.runs_at_target(name, remembered)) {
-                if let Some(way) = method.home.as_ref().map(|home| Way::of(kind, name, home)) {
-                    events.own.entry(name.clone()).or_default().insert(kind.name.clone(), way);
+            for (name, method) in kind.methods.iter().filter(|(_, method)| method.is_event) {
+                let is_known = own.kind(&kind.name).is_some_and(|own| own.event(name).is_some());
+                if is_known && method.home.is_none() {
+                    continue;
+                }
+                let homes = events.homes.entry(name.clone()).or_default().entry(kind.name.clone()).or_default();
+                homes.is_known = is_known;
+                homes.is_at_target = kind.runs_at_target(name, own.kinds.iter().chain(remembered));
+                match kind.home_key(name) {
+                    _ if homes.is_at_target => {}
+                    Some(key) => drop(homes.keys.insert(key.to_owned())),
+                    None => homes.is_worked_out = true,
                 }
             }
         }
         events
+    }
+
+    #[inline]
+    fn of(&self, call: &Call) -> Option<&Homes> {
+        self.homes.get(call.event.as_str())?.get(kind_of(&call.to))
     }
 }
 
@@ -105,20 +88,15 @@ impl Builds {
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Result<(Purpose, Option<Path>), CallError> {
         let verdict = guarded(admit);
-        let event = self.foreign_event(call);
-        let is_known = event.is_none_or(|event| event.is_known);
+        let homes = self.events.of(call);
+        let is_known = homes.is_none_or(|homes| homes.is_known);
         match verdict {
-            Ok(home) if is_known => Ok((Purpose::Event, home.filter(|_| event.is_none_or(|it| !it.ways.is_empty())))),
+            Ok(home) if is_known => Ok((Purpose::Event, home.filter(|_| homes.is_none_or(|it| !it.is_at_target)))),
             Err(error) if is_known && !is_denial(&error) => Err(error),
             // No shard can look there, and no build can have applied anything there.
             _ if call.to.as_str().len() > PATH_BYTES => verdict.map(|_| (Purpose::Event, None)),
             _ => {
-                let named = match (event.map_or(Home::Absent, |it| it.home(call)), of_call(&self.events.own, call)) {
-                    (Home::At(home), _) => Some(home),
-                    (_, Some(own)) => likeliest_home(own.as_ref(), call),
-                    (Home::Hidden, None) => only_address_in(call),
-                    (Home::Absent, None) => None,
-                };
+                let named = if let Some(Home::At(home)) = homes.map(|it| it.of(call)) { Some(home) } else { None };
                 let is_home =
                     |home: &Path| home.as_str().len() <= PATH_BYTES && *home != call.to && call.to.contains(home);
                 Ok((Purpose::Unadmitted, named.filter(is_home)))
@@ -134,17 +112,16 @@ impl Builds {
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Option<CallError> {
         let verdict = guarded(admit);
-        let is_home_unknown = || self.foreign_event(call).is_some_and(|event| event.is_home_in_doubt(call));
         match self.admit(call, || verdict.clone()) {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
-            Ok((_, wanted)) if wanted.as_ref() != home || is_home_unknown() => {
+            Ok((_, wanted)) if wanted.as_ref() != home => {
                 Some(CallError::new(ErrorCode::Unavailable, "the node's build can't tell where this event runs"))
             }
             _ => verdict.err().or_else(|| Some(CallError::new(ErrorCode::UnknownEvent, "this build has no such kind"))),
         }
     }
 
-    /// The root shard's last word on a call that was [denied](Purpose::Denied) at `home`.
+    /// The root shard's verdict on a call that was [denied](Purpose::Denied) at `home`.
     pub(crate) fn review(
         &self,
         call: &Call,
@@ -155,9 +132,27 @@ impl Builds {
         self.refusal(call, home, admit).filter(|error| !is_denial(error)).unwrap_or_else(|| denial.clone())
     }
 
-    #[inline]
-    fn foreign_event(&self, call: &Call) -> Option<&ForeignEvent> {
-        of_call(&self.events.foreign, call)
+    /// What the client is told in place of a `refusal`. A denial says that no copy of the call was applied, so it stands only if the
+    /// call's record has been looked for wherever it can be. `expired` is as final, and says nothing about an earlier copy.
+    ///
+    /// `may_be_old` tells whether the call's date allows that an earlier release has taken it.
+    pub fn last_word(&self, call: &Call, refusal: CallError, may_be_old: bool) -> CallError {
+        let homes = self.events.of(call);
+        let is_worked_out =
+            homes.is_some_and(|homes| homes.is_worked_out) || self.events.unrecorded.contains(kind_of(&call.to));
+        let is_hidden = || homes.is_some_and(|homes| homes.of(call) == Home::Hidden);
+        if is_denial(&refusal) && ((is_worked_out && may_be_old) || is_hidden()) {
+            let why =
+                format!("{}, and there is no telling whether another build has applied this call", refusal.message);
+            return CallError::new(ErrorCode::Expired, why);
+        }
+        refusal
+    }
+
+    /// Whether an earlier release may have put retry records where no schema shows.
+    pub(crate) fn has_worked_out_homes(&self) -> bool {
+        let mut all = self.events.homes.values().flat_map(BTreeMap::values);
+        !self.events.unrecorded.is_empty() || all.any(|homes| homes.is_worked_out)
     }
 }
 

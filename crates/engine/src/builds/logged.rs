@@ -12,7 +12,7 @@ use loom_pages::Write;
 use loom_protocol::schema::{Build, Kind};
 
 use super::Builds;
-use crate::state::layout::KINDS_PAGE;
+use crate::state::layout::{KINDS_PAGE, LAST_OLD_CALL, SHARD_PAGE, decode, encode};
 use crate::state::{Committed, Damaged, Log, read_table};
 
 pub(crate) struct LoggedKinds {
@@ -21,6 +21,8 @@ pub(crate) struct LoggedKinds {
     /// Those that were logged in this term and have not been taken, each with its batch.
     fresh: VecDeque<(u64, Rc<str>)>,
     last_added: Rc<Builds>,
+    /// See [`LAST_OLD_CALL`]. Only the root shard and those that have loaded a backup have it, and only if they need it.
+    last_old_call: Option<u64>,
 }
 
 /// The kinds that a shard has committed, apart from those that the cluster is `known` to remember.
@@ -43,7 +45,18 @@ impl LoggedKinds {
             let digest = u64::from_be_bytes(digest.try_into().map_err(|_| Damaged)?);
             kinds.insert(digest, str::from_utf8(json).map_err(|_| Damaged)?.into());
         }
-        Ok(Self { kinds, fresh: VecDeque::new(), last_added: Rc::default() })
+        let last_old_call = read_table(committed, SHARD_PAGE)?.get(LAST_OLD_CALL).map(decode).transpose()?;
+        Ok(Self { kinds, fresh: VecDeque::new(), last_added: Rc::default(), last_old_call })
+    }
+
+    pub(crate) fn last_old_call(&self) -> Option<u64> {
+        self.last_old_call
+    }
+
+    /// Logs that the calls which an earlier release has taken are dated no later than `latest_at`.
+    pub(crate) fn note_old_calls(&mut self, latest_at: u64, log: &mut Log) {
+        let last = *self.last_old_call.insert(latest_at.max(self.last_old_call.unwrap_or(0)));
+        log.write_table(SHARD_PAGE, Write::Put(LAST_OLD_CALL, &encode(&last)));
     }
 
     /// It costs nothing to add the same again.

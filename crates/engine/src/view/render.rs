@@ -34,8 +34,8 @@ enum Chore {
     Changes(btree_map::IntoIter<Path, Changed>),
     /// Removes all that a context had there, and then renders it.
     Context(Path, Vec<CompactString>),
-    /// The viewers' map, from this cell on.
-    Seats(Key),
+    /// A context's viewers' map, from this cell on.
+    Seats(Path, Vec<CompactString>, Key),
     /// The members of a context's map or ring, from this cell on.
     Members(Path, Vec<CompactString>, Key),
     /// Those of a context's children of this kind that are in its own part, after this one.
@@ -101,7 +101,7 @@ impl<'a> Renderer<'a> {
             match chore {
                 Chore::Changes(dirty) => self.render_next_change(dirty),
                 Chore::Context(path, keys) => self.render_context(path, keys),
-                Chore::Seats(from) => self.render_seats(&from),
+                Chore::Seats(path, keys, from) => self.render_seats(path, keys, &from),
                 Chore::Members(path, keys, from) => self.render_members(path, keys, &from),
                 Chore::Children(path, keys, kind, after) => self.list_children(path, keys, kind, after),
             }
@@ -146,14 +146,28 @@ impl<'a> Renderer<'a> {
         let Some((_, field)) = keys.split_last() else { return Some(Audience::default()) };
         let rule = self.views.at(path).and_then(|view| view.groups.as_ref());
         let groups = rule.map(|(id, groups)| self.groups_of(groups, cells.get(&id.prefix())).unwrap_or_default());
-        Some(self.cache.audience_of(field)?.narrowed(groups))
+        Some(self.narrowed(&self.cache.audience_of(field)?, groups, &path.parent()?, &keys[..keys.len() - 2]))
+    }
+
+    /// Those of `audience` who are in one of the `groups` that a rule of the context at `path` has given. Their seats in the nearest
+    /// context that has viewers decide that, as they do in that context's own mirror. `keys` starts with the context's place.
+    fn narrowed(
+        &self,
+        audience: &Audience,
+        groups: Option<Vec<Group>>,
+        path: &Path,
+        keys: &[CompactString],
+    ) -> Audience {
+        let Some(groups) = groups else { return audience.clone() };
+        let kinds = path.segments().skip(self.context.segments().count()).map(|(kind, _)| kind);
+        let has_viewers = |kind| self.views.of_kind(kind).is_some_and(|view| view.viewers.is_some());
+        let nearest = kinds.zip(1..).filter(|(kind, _)| has_viewers(kind)).last();
+        let place = &keys[..nearest.map_or(0, |(_, depth)| 2 * depth)];
+        audience.narrowed(Some(groups.into_iter().map(|group| group.at(place)).collect()))
     }
 
     fn render_context(&mut self, path: Path, mut keys: Vec<CompactString>) {
-        let mut removed = self.cache.remove(&keys, SLICE_ENTRIES);
-        if keys.is_empty() {
-            removed += self.cache.clear_seats(SLICE_ENTRIES);
-        }
+        let removed = self.cache.remove(&keys, SLICE_ENTRIES) + self.cache.clear_seats(&keys, SLICE_ENTRIES);
         self.spent += removed;
         if removed >= SLICE_ENTRIES {
             return self.put_off(Chore::Context(path, keys));
@@ -161,8 +175,8 @@ impl<'a> Renderer<'a> {
         let (Some(audience), Some(cells)) = (self.audience(&path, &keys), cells_of(self.parts, &path)) else { return };
         self.put(&keys, None, audience.clone());
         let Some(view) = self.views.at(&path) else { return };
-        if let Some((id, _)) = view.viewers.as_ref().filter(|_| keys.is_empty()) {
-            self.put_off(Chore::Seats(id.cell(&[])));
+        if let Some((id, _)) = &view.viewers {
+            self.put_off(Chore::Seats(path.clone(), keys.clone(), id.cell(&[])));
         }
         for field in &view.fields {
             keys.push(field.name.into());
@@ -181,15 +195,15 @@ impl<'a> Renderer<'a> {
         self.views.at(path).zip(cells_of(self.parts, path)).expect("the parts stay as they are during a rendering")
     }
 
-    fn render_seats(&mut self, from: &[u8]) {
-        let (view, cells) = self.begun(self.context);
+    fn render_seats(&mut self, path: Path, keys: Vec<CompactString>, from: &[u8]) {
+        let (view, cells) = self.begun(&path);
         let (id, groups) = view.viewers.as_ref().expect("only a viewers' map has seats");
         for (key, value) in cells.scan_from(from).take_while(|(key, _)| key.starts_with(&id.prefix())) {
             if self.spent > SLICE_ENTRIES {
-                return self.put_off(Chore::Seats(key.into()));
+                return self.put_off(Chore::Seats(path, keys, key.into()));
             }
             self.spent += 1;
-            self.render_seat(groups, &key[size_of::<FieldId>()..], Some(value));
+            self.render_seat(&keys, groups, &key[size_of::<FieldId>()..], Some(value));
         }
     }
 
@@ -202,7 +216,7 @@ impl<'a> Renderer<'a> {
             if self.spent > SLICE_ENTRIES {
                 return self.put_off(Chore::Members(path, keys, key.into()));
             }
-            self.put_member(self.show(field, cells, &key[prefix.len()..], Some(value)), &audience, &mut keys);
+            self.put_member(&path, self.show(field, cells, &key[prefix.len()..], Some(value)), &audience, &mut keys);
         }
     }
 
@@ -230,11 +244,15 @@ impl<'a> Renderer<'a> {
         keys: &[CompactString],
     ) {
         let target = || path.last().map(|(_, name)| Group::named(name)).into_iter().collect();
-        let audience = context.narrowed((field.audience == schema::Audience::Target).then(target));
+        // The mirrored context's own viewers are checked as a mirror opens, and its rule may admit others.
+        let place = &keys[..keys.len() - 1];
+        let is_kept = !place.is_empty() && field.audience != schema::Audience::All && self.views.has_viewers(path);
+        let audience = context.narrowed(is_kept.then(|| vec![Group::seated_at(place)]));
+        let audience = self.narrowed(&audience, (field.audience == schema::Audience::Target).then(target), path, keys);
         let id = FieldId::of(field.name);
         if let ViewShape::Value(_) = field.shape {
             return match self.show(field, cells, &[], cells.get(&id.prefix())) {
-                Some(shown) => self.put(keys, Some(shown.value), audience.narrowed(shown.groups)),
+                Some(shown) => self.put(keys, Some(shown.value), self.narrowed(&audience, shown.groups, path, keys)),
                 None => self.spent += self.cache.remove(keys, 1),
             };
         }
@@ -245,10 +263,10 @@ impl<'a> Renderer<'a> {
         });
     }
 
-    fn put_member(&mut self, shown: Option<Shown>, audience: &Audience, keys: &mut Vec<CompactString>) {
+    fn put_member(&mut self, path: &Path, shown: Option<Shown>, audience: &Audience, keys: &mut Vec<CompactString>) {
         let Some(Shown { member, value, groups }) = shown else { return self.spent += 1 };
         keys.push(member);
-        self.put(keys, Some(value), audience.narrowed(groups));
+        self.put(keys, Some(value), self.narrowed(audience, groups, path, keys));
         keys.pop();
     }
 
@@ -272,9 +290,9 @@ impl<'a> Renderer<'a> {
             let all = changed.cells.iter().filter_map(|(key, old)| Some((FieldId::split(key)?, key, old.as_deref())));
             all.filter(move |((its, _), ..)| *its == id).map(|((_, member), key, old)| (member, old, cells.get(key)))
         };
-        if let Some((id, groups)) = view.viewers.as_ref().filter(|_| keys.is_empty()) {
+        if let Some((id, groups)) = &view.viewers {
             for (name, _, value) in of_field(*id) {
-                self.render_seat(groups, name, value);
+                self.render_seat(keys, groups, name, value);
             }
         }
         for field in &view.fields {
@@ -291,7 +309,7 @@ impl<'a> Renderer<'a> {
                 }
                 let audience = self.cache.audience_of(keys).expect("a collection is in the cache with its context");
                 for (key, _, new) in changes {
-                    self.put_member(self.show(field, cells, key, new), &audience, keys);
+                    self.put_member(path, self.show(field, cells, key, new), &audience, keys);
                 }
             } else {
                 self.render_field(path, field, cells, &context, keys);
@@ -316,9 +334,9 @@ impl<'a> Renderer<'a> {
         }
     }
 
-    fn render_seat(&mut self, groups: &GroupsOfCell, name: &[u8], value: Option<&[u8]>) {
+    fn render_seat(&mut self, place: &[CompactString], groups: &GroupsOfCell, name: &[u8], value: Option<&[u8]>) {
         let groups = value.and_then(|value| self.groups_of(groups, Some(value)));
-        self.cache.set_seat(&String::from_utf8_lossy(name), groups);
+        self.cache.set_seat(place, &String::from_utf8_lossy(name), groups);
     }
 
     /// Runs the application's code on a cell that has something to show.

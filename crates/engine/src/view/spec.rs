@@ -29,11 +29,34 @@ impl Group {
 
     /// The group of one: the subject that has this name. Every caller is in its own.
     pub fn named(name: impl AsRef<str>) -> Self {
-        /// No MessagePack value starts with this.
-        const UNUSED_MARKER: u8 = 0xc1;
         Self(std::iter::once(UNUSED_MARKER).chain(name.as_ref().bytes()).collect())
     }
+
+    /// The group of all who have a seat in the viewers' map of the context at this `place` in a view.
+    pub(super) fn seated_at(place: &[CompactString]) -> Self {
+        let keys = place.iter().flat_map(|key| key.bytes().chain(*b"/"));
+        Self([UNUSED_MARKER, NO_TEXT].into_iter().chain(keys).chain([NO_TEXT]).collect())
+    }
+
+    /// This group as the seats at `place` know it. A child's groups are not its owner's, though they encode alike.
+    pub(super) fn at(mut self, place: &[CompactString]) -> Self {
+        if !place.is_empty() {
+            self.0.insert_from_slice(0, &Self::seated_at(place).0);
+        }
+        self
+    }
+
+    /// Whether only a seat at the place that `seated` stands for gives this group.
+    pub(super) fn is_given_by(&self, seated: &Self) -> bool {
+        let has_place = self.0.starts_with(&[UNUSED_MARKER, NO_TEXT]);
+        if has_place { self.0.starts_with(&seated.0) } else { *seated == Self::seated_at(&[]) }
+    }
 }
+
+/// No MessagePack value starts with this.
+const UNUSED_MARKER: u8 = 0xc1;
+/// No text has this.
+const NO_TEXT: u8 = 0xff;
 
 /// The groups that a stored value gives, or that its default gives. None if it can't be read.
 pub type GroupsOfCell = Arc<dyn Fn(Option<&[u8]>) -> Option<Vec<Group>> + Send + Sync>;
@@ -92,14 +115,17 @@ impl KindView {
     /// Stands for the version if a build can't tell who may see what. All state is newer than that, so none is shown.
     const NO_VERSION: u32 = 0;
 
-    /// Hides what a build with `other` hides.
-    fn narrow(&mut self, other: &Kind) {
-        let mut needs_their_code = other.grouped && self.groups.is_none();
+    /// Hides what a build with `other` hides. `is_nested` tells whether an owner's view shows this one.
+    fn narrow(&mut self, other: &Kind, is_nested: bool) {
+        let mut needs_their_code =
+            (other.grouped && self.groups.is_none()) || (is_nested && other.has_viewers && self.viewers.is_none());
         self.fields.retain_mut(|field| {
             match other.audiences.get(field.name).filter(|theirs| !theirs.includes(field.audience)) {
                 Some(Audience::Nobody) => return false,
                 Some(Audience::Target) => field.audience = Audience::Target,
-                Some(_) => needs_their_code |= field.audience == Audience::Everybody,
+                Some(Audience::Everybody) if other.has_viewers => field.audience = Audience::Everybody,
+                Some(Audience::Everybody) => {}
+                Some(_) => needs_their_code |= matches!(field.audience, Audience::Everybody | Audience::All),
                 None => {}
             }
             true
@@ -172,7 +198,8 @@ impl Views {
         let mut views = self.clone();
         for (kind, view) in &mut views.kinds {
             let name = if kind.is_empty() { ROOT } else { kind };
-            running.iter().filter(|other| other.name == name).for_each(|other| view.narrow(other));
+            let is_nested = self.kinds.iter().any(|(_, owner)| owner.children().any(|(_, child)| child == name));
+            running.iter().filter(|other| other.name == name).for_each(|other| view.narrow(other, is_nested));
         }
         views
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::types::count;
-use super::{Build, Kind, OtherNames, SchemaId, Type};
+use super::{Audience, Build, Kind, OtherNames, SchemaId, Type};
 
 /// Each kind is mostly like one record, but the builds that could be made of several for each are too many to list.
 const MAX_BUILDS: usize = 256;
@@ -33,9 +33,11 @@ impl Kind {
         let takes_calls_of =
             |old| self.changed_arguments(old).is_empty() && self.changed_homes(old, namesakes).is_empty();
         // The earliest records have no methods, so they can't vouch for this kind's.
-        let is_earliest = old.methods.is_empty() && old.audiences.is_empty();
         let has_its_form = self.outline() == old.outline()
-            || (is_earliest && self.has_only_the_state_of(old) && namesakes.iter().copied().all(takes_calls_of));
+            || (old.methods.is_empty()
+                && old.audiences.is_empty()
+                && self.has_only_the_state_of(old)
+                && namesakes.iter().copied().all(takes_calls_of));
         let needs_dropped_alias = || {
             let (kept, stored) =
                 (self.aliases(), BTreeSet::from_iter(namesakes.iter().flat_map(|it| it.stored_names())));
@@ -54,6 +56,8 @@ impl Kind {
             Type::Map { integer, named, .. } => (*integer, *named) = (None, None),
             _ => {}
         });
+        (outline.has_viewers, outline.converts) = Default::default();
+        outline.audiences.values_mut().filter(|it| **it == Audience::All).for_each(|it| *it = Audience::Everybody);
         outline.methods.values_mut().for_each(|method| method.home_keys.clear());
         outline
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::types::{Comparison, aliases_within, count, members_within, resolve};
+use super::types::{Comparison, members_within, resolve};
 use super::{Difference, Kind, Member, MemberOf, Type};
 
 /// A method that Loom calls by its name. That which takes a task's result is called `TASK.finished`, and has the arguments
@@ -28,7 +28,7 @@ pub struct Method {
     pub is_event: bool,
     /// The expression that names its home.
     pub home: Option<String>,
-    /// The keys of the structs' members that its home leads through. Empty unless `#[loom::data]` tells them all.
+    /// The key of its home, if that is a member of its `#[args]` struct. An earlier release recorded one for each struct on the way.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub home_keys: Vec<String>,
 }
@@ -37,6 +37,26 @@ impl Kind {
     /// The event with this name.
     pub fn event(&self, name: &str) -> Option<&Method> {
         self.methods.get(name).filter(|method| method.is_event)
+    }
+
+    /// Whether this is a record of the first release, which left out methods and audiences, and its events may have had homes.
+    pub fn may_hide_homes(&self) -> bool {
+        self.methods.is_empty() && self.audiences.is_empty() && !self.owns.is_empty()
+    }
+
+    /// The key under which every call of `event` has its home. None if it has no home, or one that only the code of a build of an
+    /// earlier release could work out.
+    pub fn home_key(&self, event: &str) -> Option<&str> {
+        let method = self.event(event)?;
+        let home = method.home.as_deref()?;
+        let key = match (&method.arguments, home.split_once('.'), &method.home_keys[..]) {
+            (Type::Struct(_), None, _) => home.trim_start_matches("r#"),
+            (Type::Named(_), Some((_, member)), [key]) if !home.contains('[') && !member.contains('.') => key,
+            _ => return None,
+        };
+        let member = self.arguments(event)?.get(key)?;
+        let is_address = matches!(&member.value, Type::Text { form: Some(form), .. } if form.ends_with("-address"));
+        (is_address && member.required && member.names.aliases.is_empty()).then_some(key)
     }
 
     /// Whether one of `kinds` with this name has the event without a home. Its retry records may then be at its target, so
@@ -63,15 +83,6 @@ impl Kind {
     /// The arguments of `method`, and the members of all the structs that those may hold.
     pub fn read_in_method(&self, method: &str) -> Vec<MemberOf<'_>> {
         self.methods.get(method).map_or_else(Vec::new, |method| members_within(&method.arguments, &self.types))
-    }
-
-    /// Whether the arguments of `other`'s `method` may be spelled by an alias that this kind's lack.
-    pub fn lacks_alias_in_method(&self, other: &Self, method: &str) -> bool {
-        let aliases = |kind: &Self| {
-            kind.methods.get(method).map_or_else(Vec::new, |it| aliases_within(&it.arguments, &kind.types))
-        };
-        let (own, theirs) = (aliases(self), aliases(other));
-        theirs.iter().any(|alias| count(&theirs, alias) > count(&own, alias))
     }
 
     pub(super) fn changed_arguments(&self, old: &Self) -> Vec<Difference> {
@@ -149,7 +160,8 @@ impl Kind {
         let mut differences = Vec::new();
         for name in old.methods.keys().filter(|name| !self.runs_at_target(name, earlier.iter().copied())) {
             if let (Some(is), Some(Method { home: Some(home), .. })) = (self.event(name), old.event(name))
-                && is.home.as_ref() != Some(home)
+                && (is.home.as_ref() != Some(home)
+                    || self.home_key(name).zip(old.home_key(name)).is_some_and(|(is, was)| is != was))
             {
                 differences.push(Difference {
                     change: format!("in {}, the event `{name}` no longer has `home = {home}`", self.title()),

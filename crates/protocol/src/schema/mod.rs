@@ -3,6 +3,7 @@
 //! A cluster remembers every [`Kind`] of every build that has joined it. Nodes, the `loom` command and the test kit all
 //! ask [`Build::differences`], so they can't disagree.
 
+mod fields;
 mod likeness;
 mod methods;
 mod types;
@@ -14,6 +15,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+pub use self::fields::field_id;
 pub use self::methods::Method;
 use self::types::{Comparison, members_within};
 pub use self::types::{Member, MemberOf, OtherNames, Type};
@@ -60,7 +62,7 @@ pub struct Kind {
     pub fields: BTreeMap<String, Field>,
     /// The kinds of their children, which are stored by kind whatever their field is called.
     pub owns: BTreeSet<String>,
-    /// The fields, kinds of children, and arguments (as `method.argument`) that the author has given up.
+    /// The fields, members (as `field.member`), kinds of children, and arguments (as `method.argument`) that the author has given up.
     pub retired: BTreeSet<String>,
     /// What each [`Type::Named`] stands for.
     pub types: BTreeMap<String, Type>,
@@ -77,6 +79,12 @@ pub struct Kind {
     /// Whether a `#[groups]` field says who sees them in their owner's view.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub grouped: bool,
+    /// Whether a `#[viewers]` field says who sees their fields, in their owner's view too.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_viewers: bool,
+    /// The fields that their upgrade takes out or rewrites.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub converts: BTreeSet<String>,
 }
 
 /// Who sees a field, of those who see its context.
@@ -95,14 +103,16 @@ pub enum Audience {
     Target,
     /// Those who share a group with an entry.
     Groups,
-    /// All of them.
+    /// All of them. If the context has viewers, an owner's view shows the field only to those.
     Everybody,
+    /// All of them, though the context has viewers.
+    All,
 }
 
 impl Audience {
     /// Whether all of `other` are among these, as far as the marks can tell.
     pub fn includes(self, other: Self) -> bool {
-        self == other || self == Self::Everybody || other == Self::Nobody
+        self == other || self == Self::All || (self == Self::Everybody && other != Self::All) || other == Self::Nobody
     }
 }
 
@@ -197,6 +207,10 @@ impl Build {
                 differences.extend(new.differences(old));
                 differences.extend(new.changed_arguments(old));
                 differences.extend(new.changed_homes(old, &earlier));
+                // A deploy that is turned back takes up its own fields again.
+                if !earlier.contains(&new) {
+                    differences.extend(new.inherited_cells(old, &earlier));
+                }
             }
         }
         differences.into_iter().collect()
@@ -270,6 +284,7 @@ impl Kind {
                 Some(Audience::Nobody) if *is != Audience::Nobody => {
                     revelations.push(format!("in {kind}, `{name}` has become visible, with all that it holds already"));
                 }
+                Some(Audience::Everybody) if !old.has_viewers => {}
                 Some(was) if !was.includes(*is) => {
                     revelations.push(format!("in {kind}, `{name}` has become visible to others than before"));
                 }
@@ -279,6 +294,9 @@ impl Kind {
         if old.grouped && !self.grouped {
             revelations
                 .push(format!("{kind} has lost its `#[groups]`, and is visible to all who see its owner's field"));
+        }
+        if old.has_viewers && !self.has_viewers {
+            revelations.push(format!("{kind} has lost its `#[viewers]`, and its fields are visible to all who see it"));
         }
         revelations
     }
@@ -308,42 +326,10 @@ impl Kind {
                 format!("Deploy a build with version {} or later. No upgrade is ever undone.", old.version),
             );
         }
-        if self.version != old.version {
-            return differences;
-        }
-        let upgrade = format!("declare `version = {}` and convert it in an `#[upgrade]`", u64::from(old.version) + 1);
-        for (name, was) in &old.fields {
-            match self.fields.get(name) {
-                None if self.retired.contains(name) => {}
-                None => add(
-                    format!("{kind} no longer has the field `{name}`"),
-                    format!("If it was renamed, {upgrade}. To abandon it, declare `retired = [\"{name}\"]`."),
-                ),
-                Some(is) => {
-                    if let Err(how) = is.takes_over(was, name, Comparison::new(&self.types, &old.types)) {
-                        add(format!("in {kind}, {how}"), format!("Change it back, or {upgrade}."));
-                    }
-                }
-            }
+        if self.version >= old.version {
+            differences.extend(self.changed_fields(old));
         }
         differences
-    }
-}
-
-impl Field {
-    fn takes_over<'a>(&'a self, old: &'a Self, name: &str, mut comparison: Comparison<'a>) -> Result<(), String> {
-        if self.shape != old.shape {
-            return Err(format!("`{name}` was a {} field, and is a {} field", old.shape, self.shape));
-        }
-        if let (Some(is), Some(was)) = (&self.key, &old.key) {
-            // Signed keys are stored differently, so that negative ones come first.
-            let is_signed = |key: &Type| matches!(key, Type::Integer { min, .. } if *min < 0);
-            if is_signed(is) != is_signed(was) || comparison.reads(is, was, name).is_err() {
-                return Err(format!("the keys of `{name}` were {was}, and are {is}"));
-            }
-        }
-        let place = if self.key.is_some() { format!("{name}[]") } else { name.to_owned() };
-        comparison.reads(&self.value, &old.value, &place).map_err(|mismatch| mismatch.to_string())
     }
 }
 

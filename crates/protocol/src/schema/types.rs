@@ -206,11 +206,6 @@ pub(super) fn members_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type
     structs.flat_map(|members| members.keys().map(move |name| (name.as_str(), members))).collect()
 }
 
-/// The aliases of all those, and of its variants, each after the name that it stands for.
-pub(super) fn aliases_within(top: &Type, types: &BTreeMap<String, Type>) -> Vec<(String, String)> {
-    parts_within(top, types).into_iter().flat_map(Type::aliases).collect()
-}
-
 pub(super) fn count<T: PartialEq>(all: &[T], one: &T) -> usize {
     all.iter().filter(|it| *it == one).count()
 }
@@ -241,11 +236,13 @@ pub(super) struct Comparison<'a> {
     old_types: &'a BTreeMap<String, Type>,
     /// The pairs that have been found to fit, or are being compared. Taking the latter to fit ends the recursion.
     fitting: Vec<(&'a Type, &'a Type)>,
+    /// The places of the members that may be gone.
+    pub(super) retired: Option<&'a BTreeSet<String>>,
 }
 
 impl<'a> Comparison<'a> {
     pub(super) fn new(new_types: &'a BTreeMap<String, Type>, old_types: &'a BTreeMap<String, Type>) -> Self {
-        Self { new_types, old_types, fitting: Vec::new() }
+        Self { new_types, old_types, fitting: Vec::new(), retired: None }
     }
 
     /// Whether `new` reads every value that `old` may have stored at `place`, and would store all of it again.
@@ -339,7 +336,8 @@ impl<'a> Comparison<'a> {
         place: &str,
     ) -> Result<(), Mismatch> {
         let mismatch = |name: &str, how: &str| Mismatch { place: format!("{place}.{name}"), how: how.to_owned() };
-        if let Some(name) = old_members.keys().find(|name| !members.contains_key(*name)) {
+        let is_retired = |name| self.retired.is_some_and(|retired| retired.contains(&format!("{place}.{name}")));
+        if let Some(name) = old_members.keys().find(|name| !members.contains_key(*name) && !is_retired(*name)) {
             return Err(mismatch(name, "is gone"));
         }
         for (name, new) in members {
@@ -347,7 +345,7 @@ impl<'a> Comparison<'a> {
                 return Err(mismatch(name, "may be missing from stored values, and has no `#[serde(default)]`"));
             }
         }
-        for (name, old) in old_members {
+        for (name, old) in old_members.iter().filter(|(name, _)| members.contains_key(*name)) {
             if let Some(how) = members[name].names.miss(&old.names) {
                 return Err(mismatch(name, &how));
             }

@@ -10,7 +10,6 @@ use serde_json::{Map, Value};
 
 use crate::encoding::{decode, encode};
 use crate::marks::schema_with_keys;
-use crate::members::Names;
 use crate::probe::Decoder;
 
 /// Collects the methods of one type of context.
@@ -100,11 +99,9 @@ impl MethodSchemas<'_> {
         );
     }
 
-    /// Says that the home of the event which has just been added leads through these members, each of a struct with those names.
-    pub fn leads_through(&mut self, members: &[(&str, Names)]) {
-        let key = |(member, names): &(&str, Names)| Some(names.iter().find(|(name, _)| name == member)?.1.to_owned());
-        let event = self.methods.last_mut().expect("the event has been added");
-        event.home_keys = members.iter().map(key).collect::<Option<_>>().unwrap_or_default();
+    /// Says that the home of the event which has just been added is the member of its `#[args]` struct with this key.
+    pub fn has_home_at(&mut self, key: &str) {
+        self.methods.last_mut().expect("the event has been added").home_keys = vec![key.to_owned()];
     }
 
     fn push<A: DeserializeOwned>(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Schema) {

@@ -105,13 +105,13 @@ struct Land {
 
 #[loom::events]
 impl Land {
-    #[event(home = route.r#in.inn)]
-    fn start(_cx: &Cx<Self>, route: Route, _term: Term) {
+    #[event]
+    fn start(&self, route: Route, _term: Term) {
         drop(route);
     }
 
-    #[event(home = route.stops[0].1.inn)]
-    fn stop(_cx: &Cx<Self>, #[args] route: Route) {
+    #[event]
+    fn stop(&self, #[args] route: Route) {
         drop(route);
     }
 }

@@ -73,7 +73,7 @@ mod second {
 
     #[loom::events]
     impl Hero {
-        #[upgrade]
+        #[upgrade(converts = ["silver"])]
         fn upgrade(&self, cx: &Cx<Self>, from: u32) {
             assert_eq!(from, 1);
             self.copper.add(i64::from(cx.former::<Value<u32>>("silver").take()) * 100 + 1);
@@ -105,7 +105,8 @@ fn upgraded() -> Sandbox<second::Guild> {
     let guild = Sandbox::<first::Guild>::new();
     guild.root().enlist(name("ada"), 3, "the bold".into());
     guild.root().enlist(name("bob"), 5, String::new());
-    guild.upgrade()
+    assert!(guild.check_build::<second::Guild>().unwrap_err().contains("`title` was text, and is u8"));
+    guild.force_upgrade()
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! The authoring API, each part through a small application of its own, on the real engine in memory.
 
 mod awkward_decoders;
+mod conversions;
 mod destructors;
 mod determinism;
 mod evolution;
@@ -9,6 +10,7 @@ mod foreign_enums;
 mod forwarding;
 mod handlers;
 mod identity;
+mod kept_to_viewers;
 mod large_intents;
 mod late_changes;
 mod later;

@@ -228,9 +228,9 @@ fn a_new_member_is_not_hidden_by_a_namesake_that_the_new_build_leaves_out() {
 fn a_name_that_only_an_earlier_version_wrote_holds_nothing_up() {
     with_pet!(first, (version = 1), [], { dog: Pet, hat: u8 },);
     with_pet!(old, (version = 2, retired = ["fill.hero"]), [], { #[serde(alias = "dog")] pet: Pet },
-        #[upgrade] fn upgrade(&self, _from: u32) {});
+        #[upgrade(converts = ["hero"])] fn upgrade(&self, _from: u32) { self.hero.update(|_| {}); });
     with_pet!(new, (version = 2, retired = ["fill.hero"]), [], { #[serde(alias = "dog")] pet: Pet, #[serde(default)] gems: u8 },
-        #[upgrade] fn upgrade(&self, _from: u32) {});
+        #[upgrade(converts = ["hero"])] fn upgrade(&self, _from: u32) { self.hero.update(|_| {}); });
 
     let camp = Sandbox::<first::Camp>::new();
     camp.call("/", "fill", json!({"hero": {"coins": 1, "dog": {"lives": [9]}, "hat": 1}})).unwrap();

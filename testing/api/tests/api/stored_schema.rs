@@ -144,7 +144,7 @@ fn a_field_is_dropped_only_by_saying_so_and_its_name_is_remembered() {
 }
 
 #[test]
-fn a_new_version_may_change_any_field_and_is_never_taken_back() {
+fn a_new_version_may_change_the_fields_that_it_converts_and_is_never_taken_back() {
     root!(First() { gems: Counter, title: Value<String> });
 
     #[loom::context(version = 2)]
@@ -154,7 +154,7 @@ fn a_new_version_may_change_any_field_and_is_never_taken_back() {
 
     #[loom::events]
     impl Second {
-        #[upgrade]
+        #[upgrade(converts = ["gems", "title"])]
         fn upgrade(&self, _from: u32) {}
     }
 

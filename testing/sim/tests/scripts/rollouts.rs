@@ -3,7 +3,8 @@
 use loom::Root;
 use loom_cluster::Record;
 use loom_lane::ConnectionId;
-use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Path, Payload};
+use loom_protocol::schema::Kind;
+use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload};
 use loom_sim::{Harm, Shape, Simulation, Violation};
 use loom_units::ShardId;
 use serde_json::{Value, json};
@@ -53,49 +54,9 @@ macro_rules! towers {
                     cx.owned(&bell).is_some()
                 }
 
-                #[event(home = bells[0])]
-                fn peal(cx: &Cx<Self>, bells: Vec<Address<Bell>>) -> bool {
-                    cx.owned(&bells[0]).is_some()
-                }
-
-                #[event(home = tune.all_bells[1].0)]
-                fn chime(cx: &Cx<Self>, #[args] tune: Tune) -> bool {
-                    cx.owned(&tune.all_bells[1].0).is_some()
-                }
-
-                #[event(home = bells.last().unwrap())]
-                fn knell(cx: &Cx<Self>, bells: Vec<Address<Bell>>) -> bool {
-                    cx.owned(bells.last().unwrap()).is_some()
-                }
-
-                #[event(home = backwards(&tune).all_bells[0].0)]
-                fn retrace(cx: &Cx<Self>, #[args] tune: Tune) -> bool {
-                    cx.owned(&backwards(&tune).all_bells[0].0).is_some()
-                }
-
                 #[event(home = echo.from)]
-                fn echo(cx: &Cx<Self>, echo: Echo) -> bool {
+                fn echo(cx: &Cx<Self>, #[args] echo: Echo) -> bool {
                     cx.owned(&echo.from).is_some()
-                }
-
-                #[event(home = echo.from)]
-                fn resound(cx: &Cx<Self>, echo: ForeignEcho) -> bool {
-                    cx.owned(&echo.from).is_some()
-                }
-
-                #[event(home = muted.echo.bell)]
-                fn mute(cx: &Cx<Self>, muted: Muted) -> bool {
-                    cx.owned(&muted.echo.bell).is_some()
-                }
-
-                #[event(home = hint.bell)]
-                fn hint(cx: &Cx<Self>, hint: Hint) -> bool {
-                    cx.owned(&hint.bell).is_some()
-                }
-
-                #[event(home = toll.bell)]
-                fn toll(cx: &Cx<Self>, toll: Toll) -> bool {
-                    cx.owned(&toll.bell).is_some()
                 }
             )?
         }
@@ -103,65 +64,7 @@ macro_rules! towers {
         $(
             #[doc = $ring]
             #[loom::data]
-            #[serde(rename_all = "camelCase")]
-            struct Tune {
-                #[serde(alias = "bells")]
-                all_bells: Vec<(Address<Bell>, u8)>,
-            }
-
-            fn backwards(tune: &Tune) -> Tune {
-                Tune { all_bells: tune.all_bells.iter().rev().cloned().collect() }
-            }
-
-            #[derive(Clone, Debug, PartialEq, loom::serde::Serialize, loom::serde::Deserialize, loom::schemars::JsonSchema)]
-            #[serde(crate = "loom::serde")]
-            #[schemars(crate = "loom::schemars")]
-            struct Hint {
-                #[serde(deserialize_with = "great_bell")]
-                bell: Address<Bell>,
-            }
-
-            /// Takes any bell for the great one.
-            fn great_bell<'de, D: loom::serde::Deserializer<'de>>(from: D) -> Result<Address<Bell>, D::Error> {
-                <Address<Bell> as loom::serde::Deserialize>::deserialize(from)?;
-                loom::serde::Deserialize::deserialize(loom::serde::de::value::StrDeserializer::new(super::BELL))
-            }
-
-            #[loom::data]
-            struct Toll {
-                #[serde(rename = "of")]
-                bell: Address<Bell>,
-            }
-
-            #[loom::data]
-            #[serde(transparent)]
-            struct Muted {
-                echo: Pair,
-            }
-
-            #[loom::data]
-            struct Pair {
-                echo: Single,
-                bell: Address<Bell>,
-            }
-
-            #[loom::data]
-            struct Single {
-                bell: Address<Bell>,
-            }
-
-            #[loom::data]
             struct Echo {
-                #[serde(rename = "to")]
-                from: Address<Bell>,
-                #[serde(rename = "from")]
-                to: Address<Bell>,
-            }
-
-            #[derive(Clone, Debug, PartialEq, loom::serde::Serialize, loom::serde::Deserialize, loom::schemars::JsonSchema)]
-            #[serde(crate = "loom::serde")]
-            #[schemars(crate = "loom::schemars")]
-            struct ForeignEcho {
                 #[serde(rename = "to")]
                 from: Address<Bell>,
                 #[serde(rename = "from")]
@@ -824,8 +727,8 @@ fn nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewh
 }
 
 #[test]
-fn nor_does_one_that_cannot_work_out_its_home() -> Verdict {
-    is_not_denied_away_from_its_home(true, "peal", json!({ "bells": [BELL] })).map(drop)
+fn nor_does_one_that_has_heard_of_it() -> Verdict {
+    is_not_denied_away_from_its_home(true, "echo", json!({ "to": BELL, "from": BELL })).map(drop)
 }
 
 /// What a call gets once a deploy has been turned back, so that only the cluster's memory has its event.
@@ -844,19 +747,11 @@ fn after_turning_back(event: &str, all_args: &[Value]) -> Result<Vec<ErrorCode>,
 
 #[test]
 fn a_call_that_lacks_its_home_is_denied_though_a_former_build_had_its_event() -> Verdict {
-    let all_args = [json!({ "bell": BELL }), json!({}), json!({"bell": 5}), json!({"bell": "great"})];
-    assert_eq!(after_turning_back("ring", &all_args)?, [ErrorCode::UnknownEvent; 4]);
-    // A build may have read these as its arguments.
-    assert_eq!(after_turning_back("ring", &[json!([BELL])])?, [ErrorCode::Unavailable]);
-    Ok(())
-}
-
-#[test]
-fn so_is_one_whose_home_only_a_former_build_could_work_out() -> Verdict {
-    let all_args = [json!({ "bells": [BELL] }), json!({"bells": []}), json!({"bells": 5}), json!({}), Value::Null];
-    assert_eq!(after_turning_back("peal", &all_args)?, [ErrorCode::UnknownEvent; 5]);
-    let all_args = [json!({"allBells": [[BELL, 1], [BELL, 2]]}), json!({"allBells": [[BELL, 1]]}), json!({})];
-    assert_eq!(after_turning_back("chime", &all_args)?, [ErrorCode::UnknownEvent; 3]);
+    let all_args =
+        [json!({ "bell": BELL }), json!({}), json!({"bell": 5}), json!({"bell": "great"}), json!([BELL]), Value::Null];
+    assert_eq!(after_turning_back("ring", &all_args)?, [ErrorCode::UnknownEvent; 6]);
+    let all_args = [json!({"to": BELL, "from": format!("{NORTH}/bell:small")}), json!({ "from": BELL })];
+    assert_eq!(after_turning_back("echo", &all_args)?, [ErrorCode::UnknownEvent; 2]);
     Ok(())
 }
 
@@ -876,88 +771,68 @@ fn retried_after_turning_back(event: &str, args: Value) -> Result<[Outcome; 2], 
 
 #[test]
 fn the_retry_of_such_a_call_gets_its_first_result() -> Verdict {
-    let other = format!("{NORTH}/bell:small");
-    let tune = json!([[other, 1], [BELL, 2]]);
-    for (event, args) in [("peal", json!({ "bells": [BELL, other] })), ("chime", json!({ "allBells": tune }))] {
+    let small = format!("{NORTH}/bell:small");
+    // The home of `echo` is stored under the name of its other member.
+    for (event, args) in
+        [("ring", json!({ "bell": BELL, "other": small })), ("echo", json!({"to": BELL, "from": small}))]
+    {
         let [first, retry] = retried_after_turning_back(event, args)?;
         assert_eq!(retry, first);
     }
-    // No schema shows where these have their homes.
-    for (event, args) in [
-        ("chime", json!({ "bells": tune })),
-        ("toll", json!({"toll": {"of": BELL}})),
-        ("knell", json!({ "bells": [other, BELL] })),
-        ("retrace", json!({ "allBells": tune })),
-    ] {
-        let [first, retry] = retried_after_turning_back(event, args)?;
-        assert!(retry == first || matches!(&retry, Outcome::Error(error) if error.code.is_retryable()), "{retry:?}");
-    }
+    Ok(())
+}
+
+/// What a call of this date gets, which no running build can take.
+fn denial(stage: &mut Stage, at: u64, event: &str) -> Result<ErrorCode, Violation> {
+    let client = format!("{event}{}", stage.cluster.unix_ms());
+    let call = Call { at, ..call(stage, &client, (NORTH, event, json!({ "bells": [BELL] }))) };
+    let Outcome::Error(error) = send(stage, 1, &call)? else { panic!("no build has `{event}`") };
+    Ok(error.code)
+}
+
+/// The cluster comes to remember the towers of an earlier release, as `change` makes them of the second build's.
+fn after_an_earlier_release(change: fn(&mut Kind)) -> Result<Stage, Violation> {
+    let mut stage = stage(1)?;
+    stage.place(&path(NORTH), 2)?;
+    let mut tower = loom::application::<second::Town>().stored_schema().kind("tower").unwrap().clone();
+    change(&mut tower);
+    stage.insist("stored-schema", json!({ "kinds": [tower] }), |answer| answer.status == 200)?;
+    stage.run_for(ms(1000))?;
+    Ok(stage)
+}
+
+#[test]
+fn a_call_whose_home_an_earlier_release_worked_out_expires_and_a_later_one_is_denied() -> Verdict {
+    let mut stage =
+        after_an_earlier_release(|tower| tower.methods.get_mut("ring").unwrap().home = Some("bells[0]".into()))?;
+    let (window, start) = (Shape::of(3).tuning.retry_window, stage.cluster.unix_ms());
+    assert_eq!(denial(&mut stage, start, "ring")?, ErrorCode::Expired);
+    assert_eq!(denial(&mut stage, start, "melt")?, ErrorCode::UnknownEvent);
+
+    // The old release may have taken a call from a client whose clock was ahead. The root shard's next leader knows that too.
+    let ahead = start + window.as_millis() as u64 - 2000;
+    stage.run_for(window)?;
+    roll::<first::Town>(&mut stage, &[0])?;
+    assert_eq!(denial(&mut stage, ahead, "ring")?, ErrorCode::Expired);
+    let now = stage.cluster.unix_ms();
+    assert_eq!(denial(&mut stage, now, "ring")?, ErrorCode::UnknownEvent);
     Ok(())
 }
 
 #[test]
-fn a_call_whose_home_is_a_renamed_member_is_denied_once_no_node_has_its_event() {
-    let codes = after_turning_back("toll", &[json!({"toll": {"of": BELL}})]).unwrap();
-    assert!(codes == [ErrorCode::UnknownEvent], "a call of an event that no node has got {codes:?}");
-}
-
-#[test]
-#[should_panic(expected = "gateway-6")]
-fn a_call_whose_home_a_function_works_out_is_denied_once_no_node_has_its_event() {
-    let codes = after_turning_back("knell", &[json!({ "bells": [BELL] })]).unwrap();
-    assert!(codes == [ErrorCode::UnknownEvent], "gateway-6: a call of an event that no node has got {codes:?}");
-}
-
-#[test]
-fn a_retry_is_not_denied_though_another_member_is_stored_under_the_name_of_its_home() {
-    let args = json!({"echo": {"to": BELL, "from": format!("{NORTH}/bell:small")}});
-    let [first, retry] = retried_after_turning_back("echo", args).unwrap();
-    assert_eq!(retry, first);
-}
-
-#[test]
-fn nor_is_it_if_that_struct_is_derived_by_hand() {
-    let args = json!({"echo": {"to": BELL, "from": format!("{NORTH}/bell:small")}});
-    let [first, retry] = retried_after_turning_back("resound", args).unwrap();
-    let is_retryable = matches!(&retry, Outcome::Error(error) if error.code.is_retryable());
-    assert!(retry == first || is_retryable, "the retry of an applied call got {retry:?}");
-}
-
-#[test]
-fn nor_is_it_if_its_home_is_in_a_transparent_member_with_a_namesake() {
-    let args = json!({"muted": {"echo": {"bell": format!("{NORTH}/bell:small")}, "bell": BELL}});
-    let [first, retry] = retried_after_turning_back("mute", args).unwrap();
-    assert!(retry == first || matches!(&retry, Outcome::Error(error) if error.code.is_retryable()), "{retry:?}");
-}
-
-#[test]
-fn a_call_with_several_addresses_is_denied_if_its_home_is_certain_and_so_is_any_with_one() -> Verdict {
-    let small = format!("{NORTH}/bell:small");
-    let several = [json!({"echo": {"to": BELL, "from": small}})];
-    assert_eq!(after_turning_back("echo", &several)?, [ErrorCode::UnknownEvent]);
-    let tune = [json!({"allBells": [[small, 1], [BELL, 2]]})];
-    assert_eq!(after_turning_back("chime", &tune)?, [ErrorCode::UnknownEvent]);
-    let one = [json!({"echo": {"to": BELL, "from": BELL}})];
-    assert_eq!(after_turning_back("resound", &one)?, [ErrorCode::UnknownEvent]);
+fn a_retry_expires_if_only_the_first_release_may_have_had_its_event() -> Verdict {
+    let mut stage = after_an_earlier_release(|tower| (tower.methods, tower.audiences) = Default::default())?;
+    let start = stage.cluster.unix_ms();
+    assert_eq!(denial(&mut stage, start, "ring")?, ErrorCode::Expired);
+    stage.run_for(Shape::of(3).tuning.retry_window + ms(8000))?;
+    let now = stage.cluster.unix_ms();
+    assert_eq!(denial(&mut stage, now, "ring")?, ErrorCode::UnknownEvent);
     Ok(())
-}
-
-/// The first release recorded no events.
-#[test]
-#[should_panic(expected = "gateway-6")]
-fn a_retry_is_looked_for_at_its_home_though_only_the_first_release_had_its_event() {
-    let mut recorded = loom::application::<second::Town>().stored_schema().kinds;
-    recorded.iter_mut().for_each(|kind| kind.methods.clear());
-    let builds = loom_engine::Builds::new(&loom::application::<first::Town>().stored_schema(), &recorded);
-    let ring = call(&stage(1).unwrap(), "a", (NORTH, "ring", json!({ "bell": BELL })));
-    let (_, home) =
-        builds.admit(&ring, || Err(loom_protocol::CallError::new(ErrorCode::UnknownEvent, "none"))).unwrap();
-    assert!(home == Some(path(BELL)), "gateway-6: the record is looked for at the target, and the retry is denied");
 }
 
 /// As when a later build's `try_from` takes more, which no schema shows.
 #[test]
-fn so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments() {
+fn a_retry_is_looked_for_at_its_home_by_a_build_of_the_same_schema_that_cannot_read_its_arguments() {
     let build = loom::application::<second::Town>().stored_schema();
     let ring = call(&stage(1).unwrap(), "a", (NORTH, "ring", json!({ "bell": BELL })));
     let unread = || Err(loom_protocol::CallError::new(ErrorCode::BadRequest, "unreadable"));
@@ -965,64 +840,18 @@ fn so_it_is_by_a_build_of_the_same_schema_that_cannot_read_its_arguments() {
     assert!(home == Some(path(BELL)), "the record is looked for at the target, and the retry is denied");
 }
 
-#[test]
-fn also_if_a_function_works_out_its_home() {
-    let build = loom::application::<second::Town>().stored_schema();
-    let knell = call(&stage(1).unwrap(), "a", (NORTH, "knell", json!({ "bells": [BELL] })));
-    let unread = || Err(loom_protocol::CallError::new(ErrorCode::BadRequest, "unreadable"));
-    let (_, home) = loom_engine::Builds::new(&build, &build.kinds).admit(&knell, unread).unwrap();
-    assert!(home == Some(path(BELL)), "the record is looked for at the target, and the retry is denied");
-}
-
-#[test]
-fn a_retry_gets_its_first_result_if_a_function_finds_its_home_in_its_only_address() -> Verdict {
-    let [first, retry] = retried_after_turning_back("knell", json!({ "bells": [BELL] }))?;
-    assert_eq!(retry, first);
-    Ok(())
-}
-
-/// Where a node looks for the record of a call that its build refuses with `code`, and what it says if it finds none.
-fn without_a_record(builds: &loom_engine::Builds, call: &Call, code: ErrorCode) -> (Option<Path>, ErrorCode) {
-    let verdict = || Err(loom_protocol::CallError::new(code, "not in this build"));
-    let (_, home) = builds.admit(call, verdict).unwrap();
-    let refusal = builds.refusal(call, home.as_ref(), verdict).unwrap();
-    (home, refusal.code)
-}
-
-#[test]
-#[should_panic(expected = "gateway-6")]
-fn a_call_that_a_build_of_the_same_schema_may_have_applied_elsewhere_is_not_denied() {
-    let build = loom::application::<second::Town>().stored_schema();
-    let args = json!({ "bells": [format!("{NORTH}/bell:small"), BELL] });
-    let knell = call(&stage(1).unwrap(), "a", (NORTH, "knell", args));
-    let (home, code) = without_a_record(&loom_engine::Builds::new(&build, &build.kinds), &knell, ErrorCode::BadRequest);
-    assert!(home == Some(path(BELL)) || code.is_retryable(), "gateway-6: it got {code:?} after a look at {home:?}");
-}
-
-#[test]
-#[should_panic(expected = "gateway-6")]
-fn a_retry_is_not_denied_though_a_decoder_has_rewritten_its_home() {
-    let args = json!({"hint": {"bell": format!("{NORTH}/bell:small")}});
-    let [first, retry] = retried_after_turning_back("hint", args).unwrap();
-    let is_retryable = matches!(&retry, Outcome::Error(error) if error.code.is_retryable());
-    assert!(retry == first || is_retryable, "gateway-6: the retry of an applied call got {retry:?}");
-}
-
 /// A retryable error would hold up the session's later calls until this one expires.
 #[test]
-fn a_malformed_call_is_denied_however_its_home_is_worked_out() -> Verdict {
+fn a_malformed_call_is_denied_wherever_its_home_is() -> Verdict {
     let (mut stage, small) = (stage(1)?, format!("{NORTH}/bell:small"));
     roll::<second::Town>(&mut stage, &[0, 1, 2])?;
     let malformed = [
-        ("knell", json!({})),
-        ("knell", json!({ "bells": 5 })),
-        ("knell", json!({ "bells": [BELL, 5] })),
-        ("knell", json!({ "bells": [small, BELL, 5] })),
-        ("retrace", json!({ "allBells": [[BELL, 300]] })),
-        ("resound", json!({"echo": {"to": BELL, "from": NORTH}})),
-        ("resound", json!({"echo": {"to": BELL, "from": 5, "other": small}})),
-        ("echo", json!({ "echo": [BELL, small, 5] })),
-        ("chime", json!({ "bells": [[small, 1], [BELL, 300]] })),
+        ("echo", json!({})),
+        ("echo", json!({ "to": 5, "from": BELL })),
+        ("echo", json!({ "to": BELL, "from": NORTH })),
+        ("echo", json!({ "to": BELL, "from": 5, "other": small })),
+        ("echo", json!([BELL, small])),
+        ("ring", json!({ "bell": [BELL] })),
         ("ring", json!({"bell": 5, "other": small})),
     ];
     for (client, (event, args)) in malformed.into_iter().enumerate() {
@@ -1035,27 +864,24 @@ fn a_malformed_call_is_denied_however_its_home_is_worked_out() -> Verdict {
 }
 
 #[test]
-fn so_is_an_unknown_event_in_a_cluster_that_has_run_the_first_release() -> Verdict {
-    let own = loom::application::<first::Town>().stored_schema();
-    let mut recorded = own.kinds.clone();
-    recorded.iter_mut().for_each(|kind| (kind.methods, kind.audiences) = Default::default());
-    let melt = call(&stage(1)?, "a", (NORTH, "melt", json!({ "bell": BELL })));
-    let (_, code) = without_a_record(&loom_engine::Builds::new(&own, &recorded), &melt, ErrorCode::UnknownEvent);
-    assert_eq!(code, ErrorCode::UnknownEvent);
-    Ok(())
-}
-
-/// MessagePack can give a struct's members by their numbers. Here those are the members of a member.
-#[test]
-fn an_address_under_a_number_may_be_the_home_too() -> Verdict {
+fn a_home_is_found_however_its_key_is_spelled_and_one_that_is_given_by_position_is_not_denied() -> Verdict {
     let [own, former] = [loom::application::<first::Town>(), loom::application::<second::Town>()];
     let builds = loom_engine::Builds::new(&own.stored_schema(), &former.stored_schema().kinds);
-    let text = |text: &str| Payload::from_value(Encoding::Binary, &text).unwrap().bytes;
-    let small = text(&format!("{NORTH}/bell:small"));
-    let bytes = [b"\x81\xa5muted\x82\xa4echo\x81\xa4bell", &small[..], b"\xa1x\x81\x00", &text(BELL)].concat();
-    let args = Payload { encoding: Encoding::Binary, bytes };
-    let mute = Call { args, ..call(&stage(1)?, "a", (NORTH, "mute", json!({}))) };
-    assert_eq!(without_a_record(&builds, &mute, ErrorCode::UnknownEvent).1, ErrorCode::Unavailable);
+    let (stage, bell) = (stage(1)?, Payload::from_value(Encoding::Binary, &BELL).unwrap().bytes);
+    let binary = |start: &[u8]| Payload { encoding: Encoding::Binary, bytes: [start, &bell].concat() };
+    let escaped = format!(r#"{{"x": {{"bell": "/"}}, "b\u0065ll": "{BELL}"}}"#).into_bytes();
+    for (args, expected) in [
+        (binary(b"\x82\xa1x\x81\xa4bell\xa1/\xa4bell"), (Some(path(BELL)), ErrorCode::UnknownEvent)),
+        (binary(b"\x81\xc4\x04bell"), (Some(path(BELL)), ErrorCode::UnknownEvent)),
+        (Payload { encoding: Encoding::Json, bytes: escaped }, (Some(path(BELL)), ErrorCode::UnknownEvent)),
+        (binary(b"\x81\x00"), (None, ErrorCode::Expired)),
+    ] {
+        let ring = Call { args, ..call(&stage, "a", (NORTH, "ring", json!({}))) };
+        let verdict = || Err(loom_protocol::CallError::new(ErrorCode::UnknownEvent, "not in this build"));
+        let (_, home) = builds.admit(&ring, verdict).unwrap();
+        let refusal = builds.refusal(&ring, home.as_ref(), verdict).unwrap();
+        assert_eq!((home, builds.last_word(&ring, refusal, false).code), expected);
+    }
     Ok(())
 }
 

@@ -3,10 +3,17 @@
 use loom_local::LocalCluster;
 use serde_json::{Value, json};
 
-use crate::{answers, assert_retry_gets_first_reply, await_value, call, options, unpack};
+use crate::{answers, ask, assert_retry_gets_first_reply, await_value, call, options, unpack};
 
 fn assert_all_is_there(cluster: &LocalCluster, answers: &[Value]) {
-    answers.iter().for_each(|answer| assert_retry_gets_first_reply(cluster, answer));
+    let (deposits, others): (Vec<_>, Vec<_>) = answers.iter().partition(|answer| answer["call"]["event"] == "deposit");
+    others.into_iter().for_each(|answer| assert_retry_gets_first_reply(cluster, answer));
+    // Only the old build could tell where their records are. They are neither denied nor applied again.
+    assert_eq!(deposits.len(), 2);
+    for deposit in deposits {
+        let reply = ask(cluster, "/v1/call", Some(&deposit["call"]));
+        assert_eq!(reply["error"]["code"], "expired", "{reply}");
+    }
     assert_eq!(call(cluster, "/", "count", json!({}))["ok"], json!([2, [5, 7]]));
 
     let fill = answers.iter().find(|answer| answer["call"]["event"] == "fill").unwrap();

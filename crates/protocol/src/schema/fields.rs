@@ -1,0 +1,157 @@
+//! What a build would lose of the fields that earlier ones have stored, and what it would wrongly take for its own.
+//!
+//! A new `version` excuses nothing by itself. Each field that is dropped or retyped is either given up, in `retired`, or named by
+//! the upgrade, in `converts`.
+
+use std::collections::BTreeMap;
+
+use super::types::{Comparison, resolve};
+use super::{Difference, Field, Kind, Type};
+
+/// What the keys of a field's cells start with: a zero and three bytes of a hash, the first with its top bit set.
+///
+/// ```
+/// assert_eq!(loom_protocol::schema::field_id("gold"), [0, 231, 217, 123]);
+/// ```
+pub const fn field_id(name: &str) -> [u8; 4] {
+    let hash = loom_units::stable_hash(name.as_bytes()).to_le_bytes();
+    [0, hash[0] | 0x80, hash[1], hash[2]]
+}
+
+impl Kind {
+    /// What this kind would lose or misread of the fields of `old`, whose version is no higher.
+    pub(super) fn changed_fields(&self, old: &Self) -> Vec<Difference> {
+        let (kind, is_upgraded) = (self.title(), self.version > old.version);
+        let mut differences = Vec::new();
+        for (name, was) in old.fields.iter().filter(|(name, _)| !self.converts_from(old, name)) {
+            let convert = self.how_to_convert(old, name);
+            let (change, remedy) = match self.fields.get(name) {
+                None if self.retired.contains(name) => continue,
+                None => (
+                    format!("{kind} no longer has the field `{name}`"),
+                    format!("If it was renamed, {convert}. To abandon it, declare `retired = [\"{name}\"]`."),
+                ),
+                Some(is) => {
+                    let mut comparison = Comparison::new(&self.types, &old.types);
+                    // Within one version an old node may need the member, so no build may drop it.
+                    comparison.retired = is_upgraded.then_some(&self.retired);
+                    let Err(how) = is.takes_over(was, name, comparison) else { continue };
+                    let mut remedy = format!("Change it back, or {convert}.");
+                    if let Some(member) = how.strip_suffix("` is gone").and_then(|how| how.strip_prefix('`')) {
+                        remedy += &format!(" To abandon it under the new version, declare `retired = [\"{member}\"]`.");
+                    }
+                    (format!("in {kind}, {how}"), remedy)
+                }
+            };
+            differences.push(Difference { change, remedy });
+        }
+        differences
+    }
+
+    /// Where this kind would take for its own what was left behind by `old`, which is one of `earlier`.
+    pub(super) fn inherited_cells(&self, old: &Self, earlier: &[&Self]) -> Vec<Difference> {
+        let (kind, mut differences) = (self.title(), Vec::new());
+        for name in self.fields.keys() {
+            for other in old.fields.keys().filter(|other| *other != name && field_id(other) == field_id(name)) {
+                differences.push(Difference {
+                    change: format!(
+                        "in {kind}, the field `{name}` would share its storage with the former field `{other}`"
+                    ),
+                    remedy: "Their names have the same hash. Give the new field another name.".to_owned(),
+                });
+            }
+        }
+        let members =
+            old.retired.iter().filter(|place| !self.fields.contains_key(*place) && !self.owns.contains(*place));
+        for place in self.fields.keys().chain(&self.owns).chain(members) {
+            let field = place.split(['.', '[']).next().filter(|_| !self.owns.contains(place)).unwrap_or(place);
+            let had_it = |other: &&&Self| other.name == self.name && self.shares(other, place);
+            let mut former = earlier.iter().filter(had_it);
+            let is_given_up = !self.shares(old, place)
+                && former.any(|former| former.version < old.version || old.retired.contains(place));
+            if is_given_up && self.version >= old.version && !self.converts_from(old, field) {
+                differences.push(Difference {
+                    change: format!(
+                        "in {kind}, `{place}` has been given up, and would get the values that were left there"
+                    ),
+                    remedy: format!(
+                        "Choose another name. To take those values up again, {}.",
+                        self.how_to_convert(old, field)
+                    ),
+                });
+            }
+        }
+        differences
+    }
+
+    fn converts_from(&self, old: &Self, field: &str) -> bool {
+        self.version > old.version && self.converts.contains(field)
+    }
+
+    fn how_to_convert(&self, old: &Self, field: &str) -> String {
+        let upgrade = format!("convert it in an `#[upgrade(converts = [\"{field}\"])]`");
+        if self.version > old.version {
+            return upgrade;
+        }
+        format!("declare `version = {}` and {upgrade}", u64::from(old.version) + 1)
+    }
+
+    /// Whether both kinds have this field, member or kind of children.
+    fn shares(&self, other: &Self, place: &str) -> bool {
+        (self.owns.contains(place) && other.owns.contains(place)) || (self.stores(place) && other.stores(place))
+    }
+
+    /// Whether there is such a field, or such a member as `items[].gems`.
+    fn stores(&self, place: &str) -> bool {
+        let (name, rest) = place.split_at(place.find(['.', '[']).unwrap_or(place.len()));
+        self.fields.get(name).is_some_and(|field| {
+            let rest = rest.strip_prefix("[]").filter(|_| field.key.is_some()).unwrap_or(rest);
+            has_place(&field.value, rest, &self.types, MAX_INDIRECTIONS)
+        })
+    }
+}
+
+/// A type may be an option of itself, so only so many types are looked through for one step of a place.
+const MAX_INDIRECTIONS: u8 = 8;
+
+fn has_place(value: &Type, place: &str, types: &BTreeMap<String, Type>, indirections: u8) -> bool {
+    let within = |inner, rest| has_place(inner, rest, types, MAX_INDIRECTIONS);
+    let member = place.strip_prefix('.').map(|rest| rest.split_at(rest.find(['.', '[']).unwrap_or(rest.len())));
+    match (resolve(value, types), member) {
+        _ if place.is_empty() => true,
+        (Type::OneOf(parts) | Type::AllOf(parts), _) if indirections > 0 => {
+            parts.iter().any(|part| has_place(part, place, types, indirections - 1))
+        }
+        (named @ Type::Named(_), _) if indirections > 0 => has_place(named, place, types, indirections - 1),
+        (Type::List { item: inner, .. } | Type::Map { value: inner, .. }, _) => {
+            place.strip_prefix("[]").is_some_and(|rest| within(inner, rest))
+        }
+        (Type::Struct(members), Some((name, rest))) => members.get(name).is_some_and(|it| within(&it.value, rest)),
+        (Type::Tuple(parts), Some((number, rest))) => {
+            number.parse().ok().and_then(|number: usize| parts.get(number)).is_some_and(|part| within(part, rest))
+        }
+        _ => false,
+    }
+}
+
+impl Field {
+    pub(super) fn takes_over<'a>(
+        &'a self,
+        old: &'a Self,
+        name: &str,
+        mut comparison: Comparison<'a>,
+    ) -> Result<(), String> {
+        if self.shape != old.shape {
+            return Err(format!("`{name}` was a {} field, and is a {} field", old.shape, self.shape));
+        }
+        if let (Some(is), Some(was)) = (&self.key, &old.key) {
+            // Signed keys are stored differently, so that negative ones come first.
+            let is_signed = |key: &Type| matches!(key, Type::Integer { min, .. } if *min < 0);
+            if is_signed(is) != is_signed(was) || comparison.reads(is, was, name).is_err() {
+                return Err(format!("the keys of `{name}` were {was}, and are {is}"));
+            }
+        }
+        let place = if self.key.is_some() { format!("{name}[]") } else { name.to_owned() };
+        comparison.reads(&self.value, &old.value, &place).map_err(|mismatch| mismatch.to_string())
+    }
+}

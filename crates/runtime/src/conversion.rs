@@ -1,0 +1,72 @@
+//! Checks that an `#[upgrade]` has converted the fields that it names, since the check of a deploy takes its word for those.
+
+use loom_engine::{FieldId, Scope};
+use loom_protocol::message_pack::{Token, Tokens};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::Context;
+use crate::context::FieldVisitor;
+use crate::encoding::recode;
+
+type IsWhole = fn(&[u8], &[u8]) -> bool;
+
+/// The first of the converted fields in which the context at `scope` has a cell that this build would not read, or not all of.
+pub(crate) fn unconverted<C: Context>(scope: &Scope) -> Option<&'static str> {
+    C::CONVERTS.iter().copied().filter(|field| !C::RETIRED.contains(field)).find(|&field| {
+        let mut reader = Reader { field, is_whole: |_, _| false };
+        C::each_field(&mut reader);
+        let mut is_converted = true;
+        scope.scan(FieldId::of(field), |key, value| is_converted = is_converted && (reader.is_whole)(key, value));
+        !is_converted
+    })
+}
+
+/// Finds how this build reads a field. One that it lacks reads no cell.
+struct Reader {
+    field: &'static str,
+    is_whole: IsWhole,
+}
+
+impl<C> FieldVisitor<C> for Reader {
+    fn reads(&mut self, name: &'static str, is_whole: IsWhole) {
+        if name == self.field {
+            self.is_whole = is_whole;
+        }
+    }
+
+    fn children<T: Context>(&mut self, _: &'static str) {}
+}
+
+/// Whether `stored` is a `T`, and has no member that would be missing once that is written again.
+pub(crate) fn is_whole<T: Serialize + DeserializeOwned>(stored: &[u8]) -> bool {
+    recode::<T>(stored).is_some_and(|read| {
+        let mut read = keys(&read);
+        read.sort_unstable();
+        let mut stored = keys(stored);
+        stored.sort_unstable();
+        let mut read = read.into_iter();
+        stored.into_iter().all(|key| read.any(|other| other == key))
+    })
+}
+
+/// The keys that are text, of all the maps in a value, each with its depth.
+fn keys(value: &[u8]) -> Vec<(usize, &[u8])> {
+    let (mut tokens, mut keys) = (Tokens::new(value), Vec::new());
+    // For each open container, how many items are left, and whether it is a map.
+    let mut open: Vec<(u64, bool)> = Vec::new();
+    while let Some(token) = tokens.read() {
+        let depth = open.len();
+        if let Some((left, is_map)) = open.last_mut().filter(|_| !matches!(token, Token::Some)) {
+            if let (Token::Text(key), true) = (token, *is_map && left.is_multiple_of(2)) {
+                keys.push((depth, key));
+            }
+            *left -= 1;
+        }
+        if let Token::Array(_) | Token::Map(_) = token {
+            open.push((token.items(), matches!(token, Token::Map(_))));
+        }
+        while open.pop_if(|(left, _)| *left == 0).is_some() {}
+    }
+    keys
+}
