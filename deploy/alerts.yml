@@ -104,3 +104,9 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} uses over 80% of its open-file limit."
+      - alert: LoomLogDropped
+        expr: increase(loom_output_lines_dropped_total[5m]) > 0
+        for: 0m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} drops lines of its log, since nothing reads them in time."

@@ -203,7 +203,7 @@ fn is_handling_sigsegv() -> bool {
     }
 }
 
-/// It allocates nothing, and waits for no thread but one that is in this handler too.
+/// It allocates nothing, and waits without a limit for no thread but one that is in this handler too.
 extern "C" fn hold(_signal: c_int, info: *mut libc::siginfo_t, _context: *mut c_void) {
     // SAFETY: the kernel passes a valid `siginfo_t`, and that of a signal which a process has sent names that process.
     let is_own = unsafe { (*info).si_pid() == libc::getpid() };
@@ -224,6 +224,7 @@ extern "C" fn hold(_signal: c_int, info: *mut libc::siginfo_t, _context: *mut c_
     if has_culprit {
         std::thread::sleep(LONGEST_HOLD);
     }
+    crate::relay::flush();
     // SAFETY: both calls are allowed in a signal's handler. The new signal ends the process when this one returns.
     unsafe {
         libc::signal(libc::SIGABRT, libc::SIG_DFL);

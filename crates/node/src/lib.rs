@@ -6,6 +6,7 @@
 //! | the acceptor | accepts and dials, shakes hands and speaks HTTP, then hands connections and calls to lanes | `http`, `peers` |
 //! | a few for tasks, once one is started | run the application's calls to the outside | `tasks` |
 //! | the watchdog | notices a handler that never returns, or that aborts | `watchdog`, `aborts` |
+//! | two each for standard output and error | keep a reader that is stuck from stopping any other thread | `relay` |
 //! | the main thread | starts the others, and waits for a reason to stop | `process` |
 //!
 //! Threads reach a lane through its `inbox`, and share nothing else but what is in `node`.
@@ -36,6 +37,7 @@ mod peers;
 mod poisoned;
 mod process;
 mod quarantines;
+mod relay;
 mod saved_names;
 mod socket;
 mod stream;

@@ -7,12 +7,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use loom_engine::HandlerProbe;
 use rustix::process::{Resource, getrlimit};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
-use crate::{NodeArgs, clock};
+use crate::{NodeArgs, clock, relay};
 
 /// Raft and the log store report each routine step as information.
 const DEFAULT_FILTER: &str = "info,raft=warn,raft_engine=warn";
@@ -25,17 +26,25 @@ thread_local! {
 
 /// Logs to standard error, unless the application has set up a log of its own.
 pub(crate) fn start(args: &NodeArgs) -> anyhow::Result<()> {
-    let filter = EnvFilter::try_new(args.log.as_deref().unwrap_or(DEFAULT_FILTER)).context("--log is malformed")?;
+    let filter = filter(args.log.as_deref().unwrap_or_default())?;
+    let is_terminal = std::io::stderr().is_terminal();
+    relay::start().context("can't start the log; check the node's limits on threads, open files and memory")?;
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    // A line that can't be written is lost. Complaining of it in the same place would panic, so a full disk would end the node.
-    let log = log.log_internal_errors(false);
-    let _already_set = if args.log_json {
-        log.json().flatten_event(true).try_init()
-    } else {
-        log.with_ansi(std::io::stderr().is_terminal()).try_init()
-    };
+    let _already_set =
+        if args.log_json { log.json().flatten_event(true).try_init() } else { log.with_ansi(is_terminal).try_init() };
     log_handler_panics_briefly();
     Ok(())
+}
+
+/// The library takes a word that is no level for a module's name, and then logs nothing else.
+fn filter(given: &str) -> anyhow::Result<EnvFilter> {
+    let parts: Vec<_> = given.split(',').map(str::trim).filter(|part| !part.is_empty()).collect();
+    let is_stray = |part: &&&str| !part.contains(['=', '_', ':', '[']) && part.parse::<LevelFilter>().is_err();
+    if let Some(word) = parts.iter().find(is_stray) {
+        bail!("--log has `{word}`, but the levels are off, error, warn, info, debug and trace");
+    }
+    let text = if parts.is_empty() { DEFAULT_FILTER.into() } else { parts.join(",") };
+    EnvFilter::try_new(text).context("--log is malformed")
 }
 
 /// Says that the calling thread runs handlers, and where to see whether it is in one.

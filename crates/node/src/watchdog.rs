@@ -365,6 +365,9 @@ fn restart(node: &Node) -> std::io::Error {
     let name = arguments.next().unwrap_or_default();
     // During an upgrade the running file may have been replaced, and then only its name leads to a program.
     let program = std::env::current_exe().ok().filter(|path| path.exists()).map_or(name.clone(), Into::into);
+    if let Err(error) = crate::relay::stop() {
+        return error;
+    }
     Command::new(program).arg0(name).args(arguments).env(quarantines::BANS_VARIABLE, node.quarantines.bequest()).exec()
 }
 

@@ -77,6 +77,15 @@ impl Yard {
         "a".repeat(bytes as usize)
     }
 
+    /// Prints so many lines of a kilobyte to each of standard output and standard error.
+    #[event(read_only)]
+    fn chatter(&self, lines: u32) {
+        for _ in 0..lines {
+            println!("{:-<1000}", "chatter");
+            eprintln!("{:-<1000}", "chatter");
+        }
+    }
+
     /// Emits an output of this size.
     #[event]
     fn shout(&self, bytes: u32) {

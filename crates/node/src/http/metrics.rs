@@ -13,6 +13,7 @@ use prometheus_client::registry::Registry;
 
 use crate::metrics::{LaneMetrics, Latencies};
 use crate::node::Node;
+use crate::relay::DROPPED_LINES;
 use crate::{clock, logging, poisoned};
 
 pub(super) const CONTENT_TYPE: &str = prometheus_text::CONTENT_TYPE;
@@ -123,6 +124,11 @@ impl Snapshot {
         let mut counters = vec![
             ("process_cpu_seconds", "The CPU time of the process.", clock::process_cpu().as_secs_f64()),
             ("loom_handler_panics", "Handlers that panicked.", logging::HANDLER_PANICS.load(Relaxed) as f64),
+            (
+                "loom_output_lines_dropped",
+                "Lines that the log's reader did not take.",
+                DROPPED_LINES.load(Relaxed) as f64,
+            ),
         ];
         let machine = node.machine.lock().totals();
         counters.extend([

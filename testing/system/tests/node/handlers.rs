@@ -20,6 +20,7 @@ fn a_handler_that_errs_or_panics_changes_nothing_and_the_node_lives() {
         assert_eq!(code(&reply), "handler_failed");
     }
     assert_eq!(socket.count(), 1);
+    eventually("the log to be written", || fixture.log(0).contains("boom"));
     let log = fixture.log(0);
     assert!(log.contains("explode at /") && log.contains("boom"), "{log}");
     assert!(log.lines().count() < 100, "{log}");

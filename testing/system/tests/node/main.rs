@@ -18,6 +18,7 @@ mod names;
 mod overload;
 mod records;
 mod security;
+mod stalled_log;
 mod starting;
 mod support;
 mod why;

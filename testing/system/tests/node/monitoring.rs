@@ -59,6 +59,7 @@ const CAUSES: &[(&str, &[Course])] = &[
     ("LoomTasksParked", &[("loom_parked_tasks", "0x40", "1x40")]),
     ("LoomTimersRejected", &[("loom_timers_rejected_total", STILL, RISING)]),
     ("LoomWorkPostponed", &[("loom_postponed", "0x40", "1x40")]),
+    ("LoomLogDropped", &[("loom_output_lines_dropped_total", STILL, RISING)]),
     ("LoomSocketsRunningOut", &[("loom_connection_limit", "100x40", "100x40"), ("loom_websockets", "79x40", "81x40")]),
 ];
 

@@ -35,6 +35,7 @@ fn a_node_that_cannot_start_says_what_to_do() {
         (&empty, vec![free, "--insecure"], "--name is required"),
         (&empty, vec!["--name=a", free, "--insecure", "--seeds=host"], "HOST:PORT"),
         (&empty, vec!["--name=a", free, "--insecure", "--retry-window=18446744073709551615"], "too large"),
+        (&empty, vec!["--name=a", free, "--insecure", "--log=warning"], "`warning`, but the levels are"),
         (&empty, vec!["--name=a", &taken, "--insecure"], "is another node using it?"),
         (&used, vec!["--name=n0", free, "--insecure"], "give this one its own --data directory"),
     ] {
