@@ -155,6 +155,7 @@ pub(crate) fn run(node: &Arc<Node>) -> ! {
         let is_watching = runs.iter().chain(&code_runs).any(Option::is_some) || turns.iter().any(Option::is_some);
         std::thread::sleep(if is_watching { BUSY_POLL } else { IDLE_POLL });
         look_for_aborts(node);
+        look_for_vanished_files(node);
         for (index, watched) in turns.iter_mut().enumerate() {
             *watched = watch_turn(node, index, watched.take());
         }
@@ -205,6 +206,13 @@ fn look_for_aborts(node: &Arc<Node>) {
             tracing::error!(of = code.name(), "{why}, and the node restarts itself: {effect}. Fix the code");
         });
         restart_or_halt(node, why);
+    }
+}
+
+/// A start treats what is missing as damage, and has it fetched from the other nodes. The storage has said so in the log.
+fn look_for_vanished_files(node: &Node) {
+    if let Some(vanished) = node.vanished_files().filter(|vanished| vanished.can_be_rebuilt) {
+        restart_or_halt(node, &vanished.reason);
     }
 }
 

@@ -5,6 +5,7 @@ use loom_units::{LogIndex, Term};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::ancestry::Ancestry;
 use crate::lineages::Lineages;
 use crate::log::Position;
 use crate::{FlushMark, Members, RecoveryStatus, SegmentId};
@@ -18,6 +19,15 @@ pub(crate) struct State {
     pub(crate) hard_state: HardState,
     pub(crate) committed: LogIndex,
     pub(crate) last_index: LogIndex,
+    /// States from before data format 6 end without it.
+    pub(crate) ancestry: Ancestry,
+}
+
+impl State {
+    pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
+        // The zero is an empty ancestry for a state that ends without one, and is not read otherwise.
+        decode(&[bytes, &[0]].concat())
+    }
 }
 
 /// The part of the state whose change is worth a flush of its own.

@@ -12,10 +12,10 @@ use loom_units::ShardId;
 use crate::damage::{classify, seal, unseal};
 
 /// The version of everything in the directory.
-const FORMAT: &str = "5";
-/// A directory of this format is converted. It gets the new number first, so that no older build changes it afterwards.
-/// The log's recovery does the rest, and knows a log of this format by its record of flushes.
-const PREVIOUS_FORMAT: &str = "4";
+const FORMAT: &str = "6";
+/// A directory of these formats gets the new number, so that no older build changes it afterwards. All that it holds stays
+/// readable. The log's recovery converts a log of format 4, which it knows by its record of flushes.
+const EARLIER_FORMATS: [&str; 2] = ["4", "5"];
 /// All that belongs in a data directory, without extensions.
 const CONTENTS: [&str; 7] = ["lock", "identity", CLUSTER_ID_METADATA, "log", "pages", "set-aside", "lost+found"];
 /// A process that was just killed holds its lock until the kernel has torn it down.
@@ -43,8 +43,8 @@ pub enum OpenError {
     },
     /// The directory was written by another version.
     #[error(
-        "{} is in format {found}, and this program reads formats {} and {}; nothing in it was changed. Run the version that wrote \
-         it and take a `loom backup`; then start this version with empty directories, `loom init`, and `loom restore`", .directory.display(), PREVIOUS_FORMAT, FORMAT
+        "{} is in format {found}, and this program reads formats {} to {}; nothing in it was changed. Run the version that wrote \
+         it and take a `loom backup`; then start this version with empty directories, `loom init`, and `loom restore`", .directory.display(), EARLIER_FORMATS[0], FORMAT
     )]
     OtherFormat {
         /// The data directory.
@@ -82,7 +82,7 @@ impl DataDirectory {
         };
         let identity = unless_missing(fs::read(directory.join("identity"))).map_err(refused)?;
         match identity.as_deref().and_then(parse_identity) {
-            Some((found, _)) if found != FORMAT && found != PREVIOUS_FORMAT => {
+            Some((found, _)) if found != FORMAT && !EARLIER_FORMATS.contains(&found.as_str()) => {
                 return Err(OpenError::OtherFormat { directory, found });
             }
             Some((_, owner)) if owner != node => return Err(OpenError::OtherNode { directory, owner }),

@@ -1,8 +1,8 @@
 //! What the lanes and the storage's threads have in common.
 
 use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Mutex, OnceLock, PoisonError};
 use std::time::Duration;
 
 use loom_replica::{Completion, DiskError, LogEntry, Reader, SegmentId};
@@ -34,6 +34,16 @@ pub struct Counters {
     pub failed_writes: AtomicU64,
 }
 
+/// Files of the data directory have been removed, renamed or replaced under the running node.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Vanished {
+    /// Names one of them.
+    pub reason: String,
+    /// Whether every replica here can be rebuilt from other nodes, which a restart brings about. If not, the node waits
+    /// for its files to be put back.
+    pub can_be_rebuilt: bool,
+}
+
 /// What the lanes and the threads use.
 pub(crate) struct Shared {
     pub(crate) log: Log,
@@ -47,6 +57,10 @@ pub(crate) struct Shared {
     pub(crate) flush_observer: OnceLock<Box<dyn Fn(Duration) + Send + Sync>>,
     pub(crate) counters: Counters,
     pub(crate) stopping: AtomicBool,
+    /// What the watcher found at its last look.
+    pub(crate) vanished: Mutex<Option<Vanished>>,
+    /// Whether some shard has no replica but this node's.
+    pub(crate) has_only_copy: AtomicBool,
     /// Last, so that the lock outlives the open files.
     pub(crate) directory: DataDirectory,
 }
@@ -64,6 +78,10 @@ impl Reader for Shared {
 impl Shared {
     pub(crate) fn lane_of(&self, shard: ShardId) -> usize {
         shard.lane().index(self.lanes)
+    }
+
+    pub(crate) fn vanished(&self) -> Option<Vanished> {
+        self.vanished.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     pub(crate) fn is_stopping(&self) -> bool {

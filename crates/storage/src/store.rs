@@ -21,6 +21,7 @@ use loom_units::{ShardId, Term};
 
 use crate::damage::{classify, classify_read, seal, unseal};
 use crate::data_directory::{flush_listing, shard_of, unless_missing};
+use crate::landmarks::Landmarks;
 use crate::set_aside::SetAsideDirectory;
 
 const RECORD: &str = "manifest";
@@ -31,6 +32,7 @@ const OPEN_SEGMENTS: usize = 4;
 
 pub(crate) struct Stores {
     directory: PathBuf,
+    landmarks: Landmarks,
 }
 
 /// What has been written to one store since its segments were last flushed.
@@ -50,13 +52,16 @@ impl Stores {
     /// Sets aside the stores of all but these shards. A replica clears its store before it leaves the log, so they belong
     /// to a log that was lost.
     pub(crate) fn open(directory: PathBuf, shards: &[ShardId], set_aside: &SetAsideDirectory) -> io::Result<Self> {
-        let stores = Self { directory };
+        let stores = Self { directory, landmarks: Landmarks::default() };
         fs::create_dir_all(&stores.directory)?;
         for entry in fs::read_dir(&stores.directory)? {
             let path = entry?.path();
             match path.file_name().and_then(|name| shard_of(name.to_str()?)) {
                 // A killed process may have left a record that can be read but was never flushed.
-                Some(shard) if shards.contains(&shard) => flush_listing(&path)?,
+                Some(shard) if shards.contains(&shard) => {
+                    flush_listing(&path)?;
+                    stores.watch(shard)?;
+                }
                 Some(shard) => {
                     set_aside.add(&path, Some(shard), "the log knows nothing of this page store")?;
                     unless_missing(fs::remove_file(stores.damage_marker(shard)))?;
@@ -66,6 +71,24 @@ impl Stores {
         }
         flush_listing(&stores.directory)?;
         Ok(stores)
+    }
+
+    fn watch(&self, shard: ShardId) -> io::Result<()> {
+        let record = self.path(shard).join(RECORD);
+        if let Some(found) = unless_missing(fs::metadata(&record))? {
+            self.landmarks.note_found(&record, found.len());
+        }
+        for (segment, length) in self.segments(shard)? {
+            self.landmarks.note_found(&self.segment_path(shard, segment), length);
+        }
+        Ok(())
+    }
+
+    /// Names a file that a restart would no longer find.
+    pub(crate) fn find_vanished(&self) -> Option<String> {
+        let is_directory_gone = self.directory.try_exists().is_ok_and(|exists| !exists);
+        let path = if is_directory_gone { self.directory.clone() } else { self.landmarks.find_vanished().pop()? };
+        Some(format!("{} is missing, or is not what was written", path.display()))
     }
 
     /// The last record that was saved: `Some` of nothing if it is damaged.
@@ -129,7 +152,10 @@ impl Stores {
         unflushed.parts.append(parts);
         let written = std::mem::take(&mut unflushed.written);
         let mut files = std::mem::take(&mut unflushed.files);
-        fs::create_dir_all(self.path(shard))?;
+        // Not its parents too: a data directory that has vanished must be able to come back.
+        if !self.path(shard).try_exists()? {
+            fs::create_dir(self.path(shard))?;
+        }
         for parts in unflushed.parts[written..].chunk_by(|part, next| part.segment == next.segment) {
             let (segment, path) = (parts[0].segment, self.segment_path(shard, parts[0].segment));
             let file = match files.remove(&segment) {
@@ -138,6 +164,10 @@ impl Stores {
             };
             if file.metadata()?.len() < parts[0].offset {
                 return Err(io::Error::other(format!("{} has lost its start; restart this node", path.display())));
+            }
+            // After a restart, an unfinished segment is written again over whatever a crash has left of it.
+            if parts[0].offset == 0 {
+                self.landmarks.forget(&path);
             }
             for part in parts {
                 file.write_all_at(&part.data, part.offset)?;
@@ -149,7 +179,9 @@ impl Stores {
         }
         if record.is_some() || unflushed.bytes >= FLUSH_BYTES {
             files.values().try_for_each(File::sync_data)?;
-            *unflushed = Unflushed::default();
+            for part in std::mem::take(unflushed).parts {
+                self.landmarks.note_flushed(&self.segment_path(shard, part.segment), part.offset, &part.data);
+            }
         } else {
             (unflushed.written, unflushed.files) = (unflushed.parts.len(), files);
         }
@@ -161,14 +193,17 @@ impl Stores {
         let path = directory.join(RECORD);
         let draft = path.with_extension("new");
         let mut file = File::create(&draft)?;
-        file.write_all(&seal(&shard.0.to_le_bytes(), record.to_vec()))?;
+        let sealed = seal(&shard.0.to_le_bytes(), record.to_vec());
+        file.write_all(&sealed)?;
         file.sync_data()?;
         // The names of new segments, and at first that of the store itself.
         flush_listing(&directory)?;
         if !path.try_exists()? {
             flush_listing(&self.directory)?;
         }
-        fs::rename(draft, path)?;
+        self.landmarks.forget(&path);
+        fs::rename(draft, &path)?;
+        self.landmarks.note_flushed(&path, 0, &sealed);
         flush_listing(&directory)
     }
 
@@ -178,6 +213,7 @@ impl Stores {
         unflushed.parts.retain(|part| !is_removed(part));
         for &segment in segments {
             unflushed.files.remove(&segment);
+            self.landmarks.forget(&self.segment_path(shard, segment));
             unless_missing(fs::remove_file(self.segment_path(shard, segment)))?;
         }
         Ok(())
@@ -185,6 +221,7 @@ impl Stores {
 
     pub(crate) fn clear(&self, shard: ShardId, set_aside: &SetAsideDirectory) -> io::Result<()> {
         let (path, marker) = (self.path(shard), self.damage_marker(shard));
+        self.landmarks.forget(&path);
         // While an earlier store is set aside, this one is an unfinished rebuild, and a bad disk would pile those up.
         let is_first = set_aside.items().iter().all(|item| item.shard != Some(shard));
         if is_first && marker.try_exists()? && path.try_exists()? {

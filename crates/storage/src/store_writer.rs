@@ -150,6 +150,9 @@ impl StoreWriter {
     }
 
     fn do_job(&mut self, shard: ShardId, job: &mut PageJob) -> std::io::Result<()> {
+        if let Some(vanished) = self.shared.vanished() {
+            return Err(std::io::Error::other(vanished.reason));
+        }
         let Shared { stores, set_aside, counters, usage, .. } = &*self.shared;
         let done = match job {
             PageJob::Write { parts, record } => {

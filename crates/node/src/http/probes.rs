@@ -32,6 +32,8 @@ pub(super) fn alive(node: &Node) -> Verdict {
 pub(super) fn serving(node: &Node) -> Verdict {
     if node.is_stopping() {
         Err("stopping")
+    } else if node.vanished_files().is_some() {
+        Err("files of this node's data directory have vanished: see its log")
     } else if !node.metrics().iter().all(|lane| lane.gauges.serving) {
         Err("not serving: the cluster is not founded yet, has not let this build in yet, or this node's disk fails")
     } else if is_cut_off(node) {

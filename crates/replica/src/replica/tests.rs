@@ -214,13 +214,18 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
 fn the_formats_stay_as_they_are() {
     let hard_state =
         HardState { term: Term(3), vote: 4, rejoined_at: LogIndex(5), members_version: LogIndex(6), ..HardState::NONE };
-    let state = State {
+    let mut state = State {
         mark: FlushMark { lineage: 1, serial: 2 },
         hard_state,
         committed: LogIndex(7),
         last_index: LogIndex(8),
+        ancestry: Default::default(),
     };
-    assert_eq!(saved::encode(&state), [1, 1, 2, 3, 4, 2, 0, 5, 6, 0, 0, 7, 8][..]);
+    // An earlier build's states have no ancestry, and are still read.
+    let earlier = [1, 1, 2, 3, 4, 2, 0, 5, 6, 0, 0, 7, 8];
+    assert_eq!(saved::encode(&State::decode(&earlier).unwrap()), saved::encode(&state));
+    state.ancestry.add(FlushMark { lineage: 9, serial: 10 }, None);
+    assert_eq!(saved::encode(&state), [&earlier[..], &[1, 9, 0, 0, 0, 10]].concat());
 
     let members = Members { version: LogIndex(1), voters: vec![NodeId(2)], learner: Some(NodeId(3)), leaving: None };
     assert_eq!(payload::encode_members(&members), [3, 1, 1, 2, 1, 3, 0][..]);
@@ -291,6 +296,7 @@ impl Disk for BusyDisk {
 #[test]
 fn a_failed_read_at_the_start_is_no_damage() {
     let state = saved::encode(&State {
+        ancestry: Default::default(),
         mark: FlushMark::default(),
         hard_state: HardState::NONE,
         committed: LogIndex(1),

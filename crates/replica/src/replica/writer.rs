@@ -6,6 +6,7 @@ use std::time::Duration;
 use loom_units::{LogIndex, Moment, Term};
 
 use super::{Lifecycle, Replica};
+use crate::ancestry::Ancestry;
 use crate::saved::{self, Contents, HardState, State};
 use crate::{Completion, FlushMark, LogJob, Outcome, PageJob};
 
@@ -15,6 +16,7 @@ pub(super) struct Writer {
     /// The mark of another disk of this node's, which the rollback guard keeps until this one votes or may acknowledge.
     /// Till then that disk can be put back, and has forgotten nothing.
     pub(super) foreign_mark: Option<FlushMark>,
+    pub(super) ancestry: Ancestry,
     /// As last submitted, or `None` to write them even if they have not changed.
     written: Option<HardState>,
     /// The term in the last append submitted.
@@ -63,6 +65,7 @@ impl Writer {
         Self {
             mark,
             foreign_mark: None,
+            ancestry: Ancestry::default(),
             written: Some(HardState::NONE),
             written_term: Term::NONE,
             submitted: LogIndex::NONE,
@@ -88,6 +91,7 @@ impl Writer {
     }
 
     pub(super) fn begin_lineage(&mut self, lineage: u64) {
+        self.ancestry.add(self.mark, self.foreign_mark);
         self.mark.lineage = lineage;
     }
 
@@ -264,7 +268,8 @@ impl Replica {
             self.writer.written = Some(hard_state);
             self.writer.submitted = last_index;
             let mark = self.writer.mark;
-            let state = saved::encode(&State { mark, hard_state, committed: self.committed(), last_index });
+            let ancestry = self.writer.ancestry.clone();
+            let state = saved::encode(&State { mark, hard_state, committed: self.committed(), last_index, ancestry });
             let open_job =
                 OpenLogJob::Append { serial: mark.serial, last_index, members_version: self.members.version };
             let mark = self.writer.foreign_mark.unwrap_or(mark);

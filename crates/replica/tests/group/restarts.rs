@@ -440,3 +440,39 @@ fn a_recovery_election_on_slow_disks_succeeds_though_a_trusted_replica_keeps_ask
     ALL.into_iter().for_each(|node| world.nodes[node].flush_delay = 1200);
     world.write(1);
 }
+
+#[test]
+fn intact_disks_that_have_run_under_another_rollback_guard_are_not_taken_for_old_ones() {
+    let mut world = World::five();
+    let first_guards = ALL.map(|node| *world.nodes[node].disk.rollback_guard.borrow());
+    for _ in 0..3 {
+        reboot(&mut world, &ALL);
+        heal(&mut world);
+    }
+    // Restarts before the guard is taken over begin a lineage each.
+    world.loses = Box::new(|_, _, _| true);
+    for _ in 0..20 {
+        for node in ALL {
+            world.stop(node);
+            world.nodes[node].disk.rollback_guard.replace(first_guards[node]);
+            world.start(node);
+            assert_eq!(world.recovery_status(node), Some(RecoveryStatus::Unverified));
+        }
+        world.run(10);
+    }
+    heal(&mut world);
+}
+
+#[test]
+fn an_old_disk_stays_old_though_it_has_run_under_another_rollback_guard() {
+    let (mut world, before) = with_writes_on_three();
+    let guard = *world.nodes[2].disk.rollback_guard.borrow();
+    world.cut(&[2]);
+    world.power_off(2);
+    world.restart_with(2, before[2].clone());
+    world.run(10);
+    world.stop(2);
+    world.nodes[2].disk.rollback_guard.replace(guard);
+    world.start(2);
+    assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Stale));
+}

@@ -60,6 +60,25 @@ struct Opened {
     files: LogFiles,
 }
 
+impl Opened {
+    /// Fails with a file that stays lost. No write may be under way.
+    fn put_back_vanished(&self) -> Result<(), String> {
+        let held = self.files.held();
+        let paths = held.landmarks.find_vanished();
+        if let Some(lost) = paths.iter().find(|path| !held.can_put_back(path)) {
+            return Err(format!("{} is missing, or is not what was written", lost.display()));
+        }
+        for path in paths {
+            // The engine's descriptors lead to the old files, so the next write recovers it from the copies.
+            self.files.fail("a file of the log was put back");
+            held.put_back(&path)
+                .map_err(|error| format!("{} is gone, and can't be put back: {error}", path.display()))?;
+            tracing::warn!(path = %path.display(), "something removed or replaced a file of the log, and the node has put it back");
+        }
+        Ok(())
+    }
+}
+
 struct Entries;
 
 impl MessageExt for Entries {
@@ -92,12 +111,13 @@ impl Log {
             recovery_threads: lanes.min(4),
             ..Config::default()
         };
-        let opened = recover(&config).or_else(|error| {
+        let start = || fs::create_dir_all(directory).map_err(|error| classify(&error)).and_then(|()| recover(&config));
+        let opened = start().or_else(|error| {
             let DiskError::Damaged(reason) = &error else { return Err(error) };
             set_aside.add(directory, None, reason).map_err(|error| {
                 DiskError::Unavailable(format!("the log is damaged ({reason}), and can't be set aside: {error}"))
             })?;
-            recover(&config)
+            start()
         })?;
         let purge_bytes = files_per_lane * file_bytes * lanes as u64;
         Ok(Self { config, purge_bytes, opened: RwLock::new(Some(opened)), recovery: Mutex::new(()) })
@@ -149,6 +169,20 @@ impl Log {
             }
             remove_purged()
         })
+    }
+
+    /// Looks whether a restart would find the log's files, and puts back those that it would not. Fails if some stay lost.
+    pub(crate) fn put_back_vanished(&self) -> Result<(), String> {
+        let files = self.opened.read().unwrap_or_else(PoisonError::into_inner).as_ref().map(|it| it.files.clone());
+        let Some(files) = files else {
+            // A recovery that has failed holds no files, and is tried again at each write.
+            return match self.last_batch() {
+                Err(DiskError::Damaged(reason)) => Err(reason),
+                _ if !Path::new(&self.config.dir).exists() => Err(format!("{} is missing", self.config.dir)),
+                _ => Ok(()),
+            };
+        };
+        if files.held().landmarks.find_vanished().is_empty() { Ok(()) } else { self.put_back_exclusively() }
     }
 
     /// What the log may take even when it is empty: the spare files, and each queue's last.
@@ -220,12 +254,18 @@ impl Log {
         }
     }
 
+    fn put_back_exclusively(&self) -> Result<(), String> {
+        self.opened.write().unwrap_or_else(PoisonError::into_inner).as_ref().map_or(Ok(()), Opened::put_back_vanished)
+    }
+
     /// Runs `body` on an engine that has met no failure so far.
     fn change<T>(&self, body: impl FnOnce(&Opened) -> Result<T, DiskError>) -> Result<T, DiskError> {
         let recovery = self.recovery.lock().unwrap_or_else(PoisonError::into_inner);
         let mut opened = self.opened.read().unwrap_or_else(PoisonError::into_inner);
         if opened.as_ref().is_none_or(|opened| opened.files.check().is_err()) {
             drop(opened);
+            // Closing the engine would be the end of the files that only its descriptors lead to.
+            self.put_back_exclusively().map_err(DiskError::Unavailable)?;
             close(self.opened.write().unwrap_or_else(PoisonError::into_inner).take());
             let recovered = recover(&self.config)?;
             *self.opened.write().unwrap_or_else(PoisonError::into_inner) = Some(recovered);
@@ -240,7 +280,6 @@ impl Log {
 
 fn recover(config: &Config) -> Result<Opened, DiskError> {
     let directory = Path::new(&config.dir);
-    fs::create_dir_all(directory).map_err(|error| classify(&error))?;
     let files = LogFiles::new(directory).map_err(|error| classify(&error))?;
     let opened = contain(|| Engine::open_with_file_system(config.clone(), Arc::new(files.clone())));
     let engine = opened.map_err(DiskError::Unavailable)?.map_err(convert)?;

@@ -12,6 +12,8 @@
 
 #[cfg(test)]
 pub(crate) mod faults;
+mod held;
+mod plain;
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -22,8 +24,10 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 #[cfg(test)]
 use faults::meet_fault;
-use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
+use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 
+use self::held::HeldFiles;
+use self::plain::PlainCursor;
 use crate::data_directory::{flush_listing, unless_missing};
 use crate::log_extent::{APPEND, Extent, Listing, Position, QUEUES, RECORD, SPARE, parse_name};
 
@@ -39,7 +43,8 @@ pub(crate) struct LogFiles(Arc<State>);
 
 struct State {
     directory: PathBuf,
-    record: File,
+    record: Arc<File>,
+    held: HeldFiles,
     extent: Mutex<Extent>,
     /// The first call that failed, after which nothing more is changed.
     failure: OnceLock<String>,
@@ -72,9 +77,14 @@ impl LogFiles {
             }
         }
         let extent = Extent::recover(&listing)?;
+        let record = Arc::new(create(&directory.join(RECORD))?);
+        let held = HeldFiles::new(directory)?;
+        held.hold(&directory.join(RECORD), record.clone());
+        unless_missing(fs::remove_file(directory.join(held::DRAFT)))?;
         let files = Self(Arc::new(State {
             directory: directory.to_owned(),
-            record: File::options().create(true).truncate(false).write(true).open(directory.join(RECORD))?,
+            record,
+            held,
             extent: Mutex::new(extent),
             failure: OnceLock::new(),
             has_failed_read: AtomicBool::new(false),
@@ -120,6 +130,14 @@ impl LogFiles {
         }
         flush_listing(&self.0.directory)?;
         self.extent().flushed = ends;
+        let first_files = self.extent().first_files;
+        for (queue, files) in listing.queues.iter().enumerate() {
+            for (&file, &length) in files.range(first_files[queue]..) {
+                self.held().landmarks.note_found(&listing.path(queue, file), length);
+            }
+        }
+        // Any record is true that is not ahead, so this one need only be there.
+        self.held().landmarks.note_found(&self.0.directory.join(RECORD), 0);
         // A record that is behind is still true, and a full disk must not keep the node from starting.
         let _ = self.flush_record();
         Ok(())
@@ -159,6 +177,10 @@ impl LogFiles {
     pub(crate) fn live_bytes(&self) -> io::Result<[u64; QUEUES.len()]> {
         let (listing, first_files) = (Listing::read(&self.0.directory)?, self.extent().first_files);
         Ok(std::array::from_fn(|queue| listing.queues[queue].range(first_files[queue]..).map(|(_, bytes)| bytes).sum()))
+    }
+
+    pub(crate) fn held(&self) -> &HeldFiles {
+        &self.0.held
     }
 
     pub(crate) fn extent(&self) -> MutexGuard<'_, Extent> {
@@ -213,9 +235,10 @@ impl LogFiles {
         Listing::read(&self.0.directory).into_iter().flat_map(|listing| listing.spares.into_keys())
     }
 
-    fn wrap(&self, path: &Path, inner: <DefaultFileSystem as FileSystem>::Handle) -> io::Result<LogFile> {
-        let (queue, number) = name_of(path)?;
-        Ok(LogFile { inner: Arc::new(inner), path: path.to_owned(), queue, number, files: self.clone() })
+    fn wrap(&self, path: &Path, file: File) -> io::Result<LogFile> {
+        let ((queue, number), inner) = (name_of(path)?, Arc::new(file));
+        self.held().hold(path, inner.clone());
+        Ok(LogFile { inner, path: path.to_owned(), queue, number, files: self.clone() })
     }
 }
 
@@ -233,18 +256,19 @@ impl FileSystem for LogFiles {
                 // A new file will do too.
                 let _ = rename(&spare, path);
             }
-            self.wrap(path, DefaultFileSystem.create(path)?)
+            self.wrap(path, create(path)?)
         })
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        self.wrap(path.as_ref(), DefaultFileSystem.open(&path, permission)?)
+        self.wrap(path.as_ref(), File::options().read(true).write(permission == Permission::ReadWrite).open(&path)?)
     }
 
     /// The engine purges each queue from its start. [`Self::remove_purged`] does the rest.
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
         let (queue, file) = name_of(path.as_ref())?;
         self.check()?;
+        self.held().release(path.as_ref());
         self.extent().first_files[queue] = file + 1;
         Ok(())
     }
@@ -254,17 +278,17 @@ impl FileSystem for LogFiles {
     }
 
     fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { inner: DefaultFileSystem.new_reader(file.inner.clone())?, file })
+        Ok(Cursor { inner: PlainCursor::new(file.inner.clone()), file })
     }
 
     fn new_writer(&self, file: Arc<LogFile>) -> io::Result<Cursor> {
-        Ok(Cursor { inner: DefaultFileSystem.new_writer(file.inner.clone())?, file })
+        Ok(Cursor { inner: PlainCursor::new(file.inner.clone()), file })
     }
 }
 
 /// An open file of the log.
 pub(crate) struct LogFile {
-    inner: Arc<<DefaultFileSystem as FileSystem>::Handle>,
+    inner: Arc<File>,
     path: PathBuf,
     queue: usize,
     number: u64,
@@ -289,7 +313,7 @@ impl LogFile {
     }
 
     fn flush(&self) -> io::Result<()> {
-        self.files.change(Call::Flush, &self.path, || self.inner.sync())
+        self.files.change(Call::Flush, &self.path, || self.inner.sync_data())
     }
 }
 
@@ -304,11 +328,11 @@ impl Handle for LogFile {
             let reason = format!("{name} is unreadable from byte {offset}, which had been flushed");
             return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         }
-        self.files.change(Call::Truncate, &self.path, || self.inner.truncate(offset))
+        self.files.change(Call::Truncate, &self.path, || self.inner.set_len(offset as u64))
     }
 
     fn file_size(&self) -> io::Result<usize> {
-        self.inner.file_size()
+        Ok(self.inner.metadata()?.len() as usize)
     }
 
     /// The engine would panic at a failure, even while it is being dropped. Its next change fails instead, and no batch
@@ -321,7 +345,7 @@ impl Handle for LogFile {
 
 /// Reads or writes a [`LogFile`].
 pub(crate) struct Cursor {
-    inner: <DefaultFileSystem as FileSystem>::Writer,
+    inner: PlainCursor,
     file: Arc<LogFile>,
 }
 
@@ -351,12 +375,15 @@ impl Write for Cursor {
         if is_batch {
             self.file.flush()?;
             files.note_flush(*queue, Position { file: *number, offset: start + bytes.len() as u64 });
+            files.held().landmarks.note_flushed(path, start, bytes);
+        } else {
+            files.held().landmarks.note_found(path, 0);
         }
         Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        self.inner.flush()
+        Ok(())
     }
 }
 
@@ -369,7 +396,7 @@ impl Seek for Cursor {
 impl WriteExt for Cursor {
     /// The engine calls this to drop the space that it reserved, and the remains of a failed write.
     fn truncate(&mut self, offset: usize) -> io::Result<()> {
-        self.file.files.change(Call::Truncate, &self.file.path, || self.inner.truncate(offset))
+        self.file.files.change(Call::Truncate, &self.file.path, || self.inner.truncate(offset as u64))
     }
 
     /// The engine does without the space if this fails.
@@ -404,6 +431,10 @@ fn first_signature(file: &[u8]) -> Option<u32> {
     let footer = batch.get(u64::from_be_bytes(*footer) as usize..(u64::from_be_bytes(*length) >> 8) as usize)?;
     let (items, checksum) = footer.split_last_chunk()?;
     Some(crc32fast::hash(items) ^ u32::from_le_bytes(*checksum))
+}
+
+fn create(path: &Path) -> io::Result<File> {
+    File::options().create(true).truncate(false).read(true).write(true).open(path)
 }
 
 fn flush(path: &Path) -> io::Result<File> {

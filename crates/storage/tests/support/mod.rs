@@ -8,7 +8,7 @@ use bytes::Bytes;
 use loom_replica::{
     Completion, Disk, DiskError, FlushMark, LogEntry, LogJob, Outcome, PageJob, Reader, SegmentId, SegmentPart,
 };
-use loom_storage::{LaneDisk, Options, Storage};
+use loom_storage::{LaneDisk, Options, Storage, Vanished};
 use loom_units::{LogIndex, ShardId, Term};
 
 pub(crate) const SHARD: ShardId = ShardId(0x100);
@@ -18,7 +18,7 @@ pub(crate) struct Machine(tempfile::TempDir);
 pub(crate) struct Running {
     pub(crate) disk: LaneDisk,
     completions: Receiver<Completion>,
-    _storage: Storage,
+    storage: Storage,
 }
 
 impl Machine {
@@ -50,7 +50,12 @@ impl Running {
         let (sender, completions) = mpsc::channel();
         let report = move |_, done: Vec<_>| done.into_iter().for_each(|completion| drop(sender.send(completion)));
         let storage = Storage::open(options, report).unwrap();
-        Self { disk: storage.disk(0), completions, _storage: storage }
+        Self { disk: storage.disk(0), completions, storage }
+    }
+
+    #[allow(dead_code, reason = "only some test programs ask")]
+    pub(crate) fn vanished(&self) -> Option<Vanished> {
+        self.storage.vanished()
     }
 
     pub(crate) fn outcome(&self) -> Outcome {

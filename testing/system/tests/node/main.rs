@@ -21,4 +21,5 @@ mod security;
 mod stalled_log;
 mod starting;
 mod support;
+mod vanishing;
 mod why;

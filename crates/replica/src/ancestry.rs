@@ -1,0 +1,47 @@
+//! What a disk has been before, so that a rollback guard which missed some of its runs does not take it for an old one.
+//!
+//! A node that runs once with another guard directory begins a new lineage there. Back under the first, its disk is newer
+//! than that guard's mark, and only the disk can say so.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{FlushMark, RecoveryStatus};
+
+/// The ancestry is written with every append, at about seven bytes for each lineage.
+const MOST_LINEAGES: usize = 8;
+
+/// The last flush mark of each lineage that this disk has had before its present one, oldest first. A lineage is known
+/// by its lower half.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Ancestry(Vec<([u8; 4], u64)>);
+
+impl Ancestry {
+    /// The best recovery status that the rollback guard allows a log that was found at `mark`.
+    pub(crate) fn judge(&self, mark: FlushMark, guarded_mark: Option<FlushMark>) -> RecoveryStatus {
+        match guarded_mark {
+            Some(guarded) if guarded.lineage == mark.lineage && guarded.serial <= mark.serial => {
+                RecoveryStatus::Trusted
+            }
+            Some(guarded) if !self.has_passed(guarded) => RecoveryStatus::Stale,
+            // A guard that has missed a lineage knows no more of it than one that a reboot has cleared.
+            _ => RecoveryStatus::Unverified,
+        }
+    }
+
+    /// The lineage has ended at this mark. The lineage of `guarded_mark` is never the one that makes room for it.
+    pub(crate) fn add(&mut self, mark: FlushMark, guarded_mark: Option<FlushMark>) {
+        if self.0.len() >= MOST_LINEAGES {
+            let is_oldest_guarded = guarded_mark.is_some_and(|guarded| name(guarded) == self.0[0].0);
+            self.0.remove(usize::from(is_oldest_guarded));
+        }
+        self.0.push((name(mark), mark.serial));
+    }
+
+    fn has_passed(&self, mark: FlushMark) -> bool {
+        self.0.iter().any(|&(lineage, serial)| lineage == name(mark) && serial >= mark.serial)
+    }
+}
+
+fn name(mark: FlushMark) -> [u8; 4] {
+    (mark.lineage as u32).to_le_bytes()
+}
