@@ -26,7 +26,7 @@ use crate::state::layout::{
 use crate::task::TaskKey;
 
 /// The version of [`Fragment`] and of the cells within. A release that raises it must still import the earlier ones.
-pub(crate) const LAYOUT: u32 = 4;
+pub(crate) const LAYOUT: u32 = 5;
 
 pub(crate) const LEASE: Duration = Duration::from_millis(backup::LEASE_MS);
 

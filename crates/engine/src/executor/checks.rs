@@ -119,7 +119,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         let error = CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock");
         Outcome::from(CallError { is_early: true, ..error })
     };
-    let Ok(known) = records::look_up(&mut core.state, slot, &call.client, call.seq) else {
+    let Ok(known) = records::look_up(&mut core.state, slot, &call.client, call.seq, call.digest) else {
         core.state.damaged = true;
         return Err(Stop::Over);
     };
@@ -131,6 +131,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             background.reclaimer.make_room_for_record(core, slot, call);
             outcome
         }
+        Known::Reused => records::refuse_reused_id().into(),
         // Only a restored sender awaits the answer: it was backed up just before it learnt the outcome.
         Known::GivenUp if records::is_follow_up(&call.client) => {
             Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
@@ -185,7 +186,7 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
         forget_predecessor(job);
         return Ok(());
     }
-    let known = its_home.map(|slot| records::look_up(&mut core.state, slot, &call.id.client, after.seq));
+    let known = its_home.map(|slot| records::look_up(&mut core.state, slot, &call.id.client, after.seq, None));
     match known {
         Some(Ok(Known::Outcome(outcome))) if Redirect::from_outcome(&outcome).is_some() => {
             // The predecessor is still on its way, so this follow-up may go after it, and must not end here.

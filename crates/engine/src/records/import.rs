@@ -39,7 +39,7 @@ struct OldRecord<'a> {
 impl OldRecord<'_> {
     fn to_series(&self) -> Vec<u8> {
         let (&Self { seq, at, stamp, rejected, bytes }, mut series) = (self, Vec::new());
-        Record { seq, at, stamp, rejected, bytes }.encode(0, &mut series);
+        Record { seq, at, stamp, rejected, digest: None, bytes }.encode(0, &mut series);
         series
     }
 }

@@ -560,13 +560,14 @@ fn any_calls_acks_and_failovers_leave_exactly_the_records_that_are_wanted() {
         let mut random = Random(seed);
         let page_bytes = [100, 400, 3000][seed as usize % 3];
         let mut shard = Shard::new(RecordLimits { page_bytes, ..RecordLimits::default() }, WINDOW);
-        let mut outcomes = BTreeMap::new();
+        let (mut outcomes, mut sizes) = (BTreeMap::new(), BTreeMap::new());
         let mut floors = [0; 12];
         for step in 0..1500 {
             let client = random.below(12) as usize;
             let seq = floors[client] + 1 + random.below(120);
             let ack = if random.below(40) == 0 { random.below(seq) } else { 0 };
             let size = if random.below(20) == 0 { 5000 } else { random.below(40) as usize };
+            let size = *sizes.entry((client, seq)).or_insert(size);
             let outcome = shard.call(call(&client.to_string(), seq, ack, size));
             assert!(is_ok(&outcome));
             assert_eq!(*outcomes.entry((client, seq)).or_insert_with(|| outcome.clone()), outcome, "seed {seed}");
@@ -576,7 +577,7 @@ fn any_calls_acks_and_failovers_leave_exactly_the_records_that_are_wanted() {
             }
         }
         for ((client, seq), outcome) in outcomes {
-            let again = shard.call(call(&client.to_string(), seq, 0, 0));
+            let again = shard.call(call(&client.to_string(), seq, 0, sizes[&(client, seq)]));
             assert!(again == outcome || (seq <= floors[client] && has_code(&again, ErrorCode::Expired)), "seed {seed}");
         }
         assert_eq!(find_wrong_account(SHARD, &shard.store), Ok(None));
@@ -888,4 +889,40 @@ fn a_subject_that_never_acknowledges_is_served_beyond_its_bound() {
     let served = served_in_a_row(false);
     assert!(served > 75, "only {served} calls were served within the bound");
     assert_eq!(served, 200, "ack-1: it is refused until its records expire");
+}
+
+#[test]
+fn an_id_answers_only_its_own_call_also_after_a_failover_and_a_restore() {
+    // With results of 20,000 bytes, the second record spills into a cell of its own.
+    for bytes in [10, 20_000] {
+        let mut shard = Shard::new(RecordLimits::default(), WINDOW);
+        let first = [1, 2].map(|seq| shard.call(call("c", seq, 0, bytes)));
+        let check = |shard: &mut Shard| {
+            shard.pass(Duration::from_secs(1));
+            for (seq, first) in (1..).zip(&first) {
+                let args = Payload { encoding: Encoding::Json, bytes: format!(" {bytes} ").into() };
+                assert_eq!(&shard.call(Sent { args, ..call("c", seq, 0, 0) }), first);
+                assert_eq!(shard.call(call("c", seq, 0, 55)), crate::refuse_reused_id().into());
+                let other_event = Sent { event: "write", ..call("c", seq, 0, bytes) };
+                assert_eq!(shard.call(other_event), crate::refuse_reused_id().into());
+            }
+        };
+        check(&mut shard);
+        shard.fail_over();
+        check(&mut shard);
+        let (imports, mut restored) = (shard.back_up(|_| {}), Shard::new(RecordLimits::default(), WINDOW));
+        restored.restore(crate::backup::LAYOUT, &imports);
+        check(&mut restored);
+    }
+}
+
+#[test]
+fn a_record_without_a_digest_answers_any_call_with_its_id() {
+    let mut stored = Vec::new();
+    loom_pages::Series::default().encode(&mut stored);
+    let bytes = [&3u64.to_le_bytes()[..], &4u64.to_le_bytes(), &[0], b"result"].concat();
+    loom_pages::SeriesItem { number: 1, time: 2, bytes: &bytes }.encode(&mut stored);
+    let known = super::read_record(super::parse_spilled(&stored).unwrap(), Some(super::digest::CallDigest([9; 4])));
+    let result = Payload { encoding: Encoding::Binary, bytes: b"result".to_vec() };
+    assert!(matches!(known, Ok(super::Known::Outcome(it)) if it == Outcome::Ok(Stamp { clock: 3, shard: 4 }, result)));
 }

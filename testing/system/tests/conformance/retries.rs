@@ -29,8 +29,55 @@ fn assert_repeats(cluster: &LocalCluster, history: &[(Value, Value)]) {
         // An answered call may be sent again anywhere, at any time: so in any order.
         for (call, original) in history.iter().rev() {
             assert_eq!(&outcome(&socket.settle(call)), original, "{call} at node {node}");
+            let dated_anew = with(call, json!({"at": call["at"].as_u64().unwrap() + 1}));
+            assert_eq!(&outcome(&socket.settle(&dated_anew)), original, "{dated_anew} at node {node}");
+            if call["args"]["gold"].is_number() {
+                let other = with(&dated_anew, json!({"args": with(&call["args"], json!({"gold": 55}))}));
+                assert_reused(&socket.settle(&other));
+            }
         }
     }
+}
+
+#[track_caller]
+fn assert_reused(reply: &Value) {
+    let error = &reply["error"];
+    let says_why = error["message"].as_str().is_some_and(|why| why.contains("belong to another call"));
+    assert!(error["code"] == "expired" && error["retry"] == false && says_why, "{reply}");
+}
+
+#[test]
+fn of_different_calls_that_race_under_one_id_only_one_is_applied() {
+    let mut region = Region::spread(shared());
+    let mut sockets: Vec<_> = shared().addresses().iter().map(|address| Socket::open(address)).collect();
+    let mut gold = 0;
+    for _ in 0..20 {
+        let first = region.caller.call(&region.path, "grant", json!({}));
+        let call = |node: usize| with(&first, json!({"args": {"room": "0", "player": "p", "gold": 1 + node}}));
+        sockets.iter_mut().enumerate().for_each(|(node, socket)| socket.send(&call(node)));
+        let mut applied = 0;
+        for (node, socket) in sockets.iter_mut().enumerate() {
+            let reply = Some(socket.receive()).filter(|reply| !is_retryable(reply));
+            let reply = reply.unwrap_or_else(|| socket.settle(&call(node)));
+            if reply["error"].is_object() {
+                assert_reused(&reply);
+            } else {
+                (applied, gold) = (applied + 1, gold + 1 + node);
+                assert_eq!(reply["ok"]["gold"], gold);
+            }
+        }
+        assert_eq!(applied, 1);
+    }
+}
+
+#[test]
+fn two_calls_with_one_id_in_one_frame_do_not_share_a_result() {
+    let mut region = Region::open(shared());
+    let first = region.caller.walk(&region.player);
+    region.socket.send(&json!([first, with(&first, json!({"event": "inspect", "args": {}}))]));
+    let replies = [region.socket.receive(), region.socket.receive()];
+    assert_reused(replies.iter().find(|reply| reply["error"].is_object()).unwrap_or(&replies[1]));
+    assert_eq!(region.socket.settle(&first)["ok"]["steps"], 1);
 }
 
 #[test]

@@ -1,0 +1,264 @@
+//! Tells a call that is sent again from another call under the same id.
+//!
+//! A [`CallDigest`] covers a call's target, its event and the *value* of its arguments, as a JSON client would see that. So the
+//! encoding, the spacing, the order of keys and the way of writing a number or a string make no difference. Digests are stored,
+//! so this must never change. Nobody gains by forging one, since an id belongs to its subject.
+
+use std::cell::Cell;
+use std::fmt;
+
+use loom_protocol::{Call, CallError, Encoding, ErrorCode, Payload};
+use loom_units::{Random, stable_hash};
+use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
+
+/// What a call asks for. Two different calls have the same once in four billion times.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CallDigest(pub(super) [u8; 4]);
+
+impl CallDigest {
+    /// Takes time in proportion to the call's arguments.
+    #[inline]
+    pub fn of(call: &Call) -> Self {
+        let target = mix(stable_hash(call.to.as_str().as_bytes()), stable_hash(call.event.as_bytes()));
+        Self((mix(target, hash_arguments(&call.args)) as u32).to_le_bytes())
+    }
+}
+
+/// The answer to a call whose id is another's. Its code says nothing about an earlier copy, so it is true in any case.
+#[cold]
+pub fn refuse_reused_id() -> CallError {
+    CallError::new(
+        ErrorCode::Expired,
+        "this `client` and `seq` belong to another call, with a different target, event or arguments, so this one was not \
+         applied: give each call a new `seq`, and each run of a program a new `client`",
+    )
+}
+
+fn hash_arguments(args: &Payload) -> u64 {
+    let may_be_rounded = Cell::new(false);
+    match (args.to_value_with(Value { may_be_rounded: &may_be_rounded }), args.encoding) {
+        (Ok(hash), Encoding::Json) if may_be_rounded.get() => {
+            let words = args.bytes.split(|&byte| !byte.is_ascii_digit() && byte != b'-');
+            words.filter(|word| is_long_integer(word)).map(stable_hash).fold(hash, u64::wrapping_add)
+        }
+        (Ok(hash), _) => hash,
+        // JSON has a form for keys that are neither strings nor integers.
+        (Err(_), Encoding::Binary) => {
+            let mut json = Payload { encoding: Encoding::Json, bytes: Vec::new() };
+            let written = args.write_as(Encoding::Json, &mut json.bytes);
+            written.map_or_else(|_| stable_hash(&args.bytes), |()| hash_arguments(&json))
+        }
+        (Err(_), Encoding::Json) => stable_hash(&args.bytes),
+    }
+}
+
+/// Whether it is an integer of 65 to 128 bits, which JSON's reader rounds.
+fn is_long_integer(word: &[u8]) -> bool {
+    let word = str::from_utf8(word).unwrap_or_default();
+    word.parse::<u128>().is_ok_and(|it| it > u64::MAX.into())
+        || word.parse::<i128>().is_ok_and(|it| it < i64::MIN.into())
+}
+
+#[inline(always)]
+fn mix(hash: u64, more: u64) -> u64 {
+    Random(hash.rotate_left(23) ^ more).next_u64()
+}
+
+/// Keeps values of different kinds apart. A string is hashed by itself.
+#[derive(Clone, Copy)]
+enum Kind {
+    Null = 1,
+    Bool,
+    Natural,
+    Negative,
+    Float,
+    List,
+    Map,
+}
+
+impl Kind {
+    #[inline(always)]
+    fn with(self, bits: u64) -> u64 {
+        mix(mix(0, self as u64), bits)
+    }
+}
+
+/// Hashes any value.
+#[derive(Clone, Copy)]
+struct Value<'a> {
+    /// Set by a number that may have been an integer of over 64 bits.
+    may_be_rounded: &'a Cell<bool>,
+}
+
+impl<'de> DeserializeSeed<'de> for Value<'_> {
+    type Value = u64;
+
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<u64, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Value<'_> {
+    type Value = u64;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a value")
+    }
+
+    fn visit_unit<E>(self) -> Result<u64, E> {
+        Ok(Kind::Null.with(0))
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<u64, E> {
+        Ok(Kind::Bool.with(value.into()))
+    }
+
+    fn visit_u64<E>(self, number: u64) -> Result<u64, E> {
+        Ok(Kind::Natural.with(number))
+    }
+
+    fn visit_i64<E>(self, number: i64) -> Result<u64, E> {
+        Ok(if number < 0 { Kind::Negative } else { Kind::Natural }.with(number as u64))
+    }
+
+    /// JSON has the shortest decimal that means this number, and that is read with 64 bits.
+    fn visit_f32<E: Error>(self, number: f32) -> Result<u64, E> {
+        let mut text = smallvec::SmallVec::<[u8; 32]>::new();
+        serde_json::to_writer(&mut text, &number).map_err(E::custom)?;
+        let decimal = str::from_utf8(&text).ok().and_then(|text| text.parse().ok());
+        self.visit_f64(decimal.unwrap_or(number.into()))
+    }
+
+    fn visit_f64<E: Error>(self, number: f64) -> Result<u64, E> {
+        if !number.is_finite() {
+            return Err(E::custom("JSON has a name for this"));
+        }
+        if number.fract() == 0.0 && (0.0..u64::MAX as f64).contains(&number) {
+            return self.visit_u64(number as u64);
+        }
+        if number.fract() == 0.0 && number < 0.0 && number > i64::MIN as f64 {
+            return self.visit_i64(number as i64);
+        }
+        if number.fract() == 0.0 {
+            self.may_be_rounded.set(true);
+        }
+        Ok(Kind::Float.with(number.to_bits()))
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<u64, E> {
+        Ok(stable_hash(text.as_bytes()))
+    }
+
+    /// JSON has a list of numbers for bytes.
+    fn visit_bytes<E>(self, bytes: &[u8]) -> Result<u64, E> {
+        Ok(Kind::List.with(bytes.iter().fold(0, |hash, &byte| mix(hash, Kind::Natural.with(byte.into())))))
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<u64, A::Error> {
+        let mut hash = 0;
+        while let Some(item) = items.next_element_seed(self)? {
+            hash = mix(hash, item);
+        }
+        Ok(Kind::List.with(hash))
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<u64, A::Error> {
+        let mut sum: u64 = 0;
+        while let Some((key, value)) = entries.next_entry_seed(Key, self)? {
+            sum = sum.wrapping_add(mix(key, value));
+        }
+        Ok(Kind::Map.with(sum))
+    }
+}
+
+/// Hashes a key as the string that JSON has for it.
+struct Key;
+
+impl<'de> DeserializeSeed<'de> for Key {
+    type Value = u64;
+
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<u64, D::Error> {
+        deserializer.deserialize_any(self)
+    }
+}
+
+impl Visitor<'_> for Key {
+    type Value = u64;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("a string or an integer")
+    }
+
+    fn visit_str<E>(self, text: &str) -> Result<u64, E> {
+        Ok(stable_hash(text.as_bytes()))
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<u64, E> {
+        self.visit_str(&compact_str::ToCompactString::to_compact_string(&number))
+    }
+
+    fn visit_i64<E: Error>(self, number: i64) -> Result<u64, E> {
+        self.visit_str(&compact_str::ToCompactString::to_compact_string(&number))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use serde::Serialize;
+    use serde_bytes::ByteBuf;
+
+    use super::*;
+
+    fn call(to: &str, event: &str, args: Payload) -> Call {
+        Call { client: "c".into(), seq: 1, at: 2, ack: 0, to: to.parse().unwrap(), event: event.into(), args }
+    }
+
+    fn of_json(text: &str) -> CallDigest {
+        CallDigest::of(&call("/", "pay", Payload { encoding: Encoding::Json, bytes: text.into() }))
+    }
+
+    fn of_binary(value: &impl Serialize) -> CallDigest {
+        CallDigest::of(&call("/", "pay", Payload::from_value(Encoding::Binary, value).unwrap()))
+    }
+
+    #[test]
+    fn the_way_of_writing_a_call_makes_no_difference() {
+        let same = [
+            (r#"{"a":1,"b":{"c":[],"d":"é/"}}"#, " {\"b\": {\"d\": \"\\u00e9\\/\", \"c\": [ ]},\n \"\\u0061\": 1} "),
+            ("[100, -3, 0.5, 0, 1e30]", "[1e2, -3.0, 5e-1, -0.0, 1E+30]"),
+            (r#"{"a":123456789012345678901234,"b":1}"#, r#"{"b": 1, "a": 123456789012345678901234}"#),
+        ];
+        for (one, other) in same {
+            assert_eq!(of_json(one), of_json(other), "{one}");
+        }
+        let scalars = ((), true, u64::MAX, i64::MIN, 7i8, 0.1f32, 0.1f64, 3f32, 1e30, "é");
+        assert_eq!(of_binary(&scalars), of_json(&serde_json::to_string(&scalars).unwrap()));
+        assert_eq!(of_binary(&ByteBuf::from([0, 255])), of_json("[0,255]"));
+        assert_eq!(of_binary(&BTreeMap::from([(-1, 0), (20, 1)])), of_json(r#"{"20":1,"-1":0}"#));
+        assert_eq!(of_binary(&BTreeMap::from([((1, true), 0)])), of_json(r#"{"[1,true]":0}"#));
+        assert_eq!(of_binary(&(f32::NAN, f64::NEG_INFINITY)), of_json(r#"["NaN","-Infinity"]"#));
+    }
+
+    #[test]
+    fn any_difference_in_content_does() {
+        let texts = r#"null false true 0 1 -1 "" "0" "1" [] {} [0] [[]] [0,0] [0,1] [1,0] [[0],1] [0,[1]] {"a":null} {"a":1,"b":2}
+            {"a":2,"b":1} {"a":"b"} {"b":"a"} {"a":"a"} {"b":"b"} {"a":{"b":1}} {"b":{"a":1}} ["a",1] 1000000.01 1000000.02
+            9007199254740992 9007199254740993 18446744073709551615 18446744073709551616 18446744073709551617 {bad {worse"#;
+        let mut digests: Vec<_> = texts.split_whitespace().map(of_json).collect();
+        digests.extend((2..10_000).map(|gold| of_json(&format!(r#"{{"gold":{gold}}}"#))));
+        for (to, event) in [("/", "paz"), ("/a:b", "pay"), ("/a:bp", "ay")] {
+            digests.push(CallDigest::of(&call(to, event, Payload::empty_object(Encoding::Json))));
+        }
+        assert_eq!(digests.iter().map(|digest| digest.0).collect::<BTreeSet<_>>().len(), digests.len());
+    }
+
+    /// With another digest, every retry across an upgrade or a restore would be refused.
+    #[test]
+    fn the_digest_is_pinned() {
+        assert_eq!(of_json(r#"{"a":[null,true,1,-1,0.5,"b"]}"#), CallDigest([162, 79, 104, 10]));
+    }
+}
