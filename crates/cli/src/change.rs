@@ -99,31 +99,6 @@ pub(crate) async fn lost(LostArgs { node, yes }: LostArgs, cluster: &Connection,
 }
 
 #[derive(Args)]
-pub(crate) struct SalvageArgs {
-    /// Its id, as `loom status` advises it
-    shard: String,
-    /// Don't ask first
-    #[arg(short, long)]
-    yes: bool,
-}
-
-pub(crate) async fn salvage(
-    SalvageArgs { shard, yes }: SalvageArgs,
-    cluster: &Connection,
-    screen: Screen,
-) -> Result<()> {
-    if !yes {
-        screen.confirm(
-            "Confirmed writes may be lost for good, and all of the shard's if no replica is intact. If the missing \
-             disks can be put back, do that.",
-        )?;
-    }
-    let answer = cluster.operator()?.post("salvage", &json!({"shard": shard})).await?;
-    screen
-        .show(&answer, |_| format!("The replicas of {shard} have been told. `loom status` shows when it has a leader."))
-}
-
-#[derive(Args)]
 pub(crate) struct RulesArgs {
     /// A kind, such as room, or a path. Without it, the rules are listed
     #[arg(requires = "place")]

@@ -126,8 +126,6 @@ enum Command {
     },
     /// Declare that a node which is down will not come back with its disk
     Lost(change::LostArgs),
-    /// Let a shard that has lost too many disks go on from what is left
-    Salvage(change::SalvageArgs),
     /// Show or change the rules of placement
     Rules(change::RulesArgs),
     /// Make a cluster's certificates and its secret for tokens
@@ -182,7 +180,6 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Init(args) => change::init(args, cluster, screen).await,
         Command::Move { context, node } => change::move_context(&context, &node, cluster, screen).await,
         Command::Drain { node } => change::drain(&node, cluster, screen).await,
-        Command::Salvage(args) => change::salvage(args, cluster, screen).await,
         Command::Lost(args) => change::lost(args, cluster, screen).await,
         Command::Rules(args) => change::rules(args, cluster, screen).await,
         Command::Keys(args) => args.run(),

@@ -19,9 +19,6 @@ pub(crate) enum Message {
     Query { task_id: TaskId, question: Question },
     /// A lane's answer to that.
     Rows { task_id: TaskId, rows: Vec<Row> },
-    /// An operator's leave for this shard to go on without what it has lost, and the voters that are given that leave.
-    /// It goes on in `least_term` or a later one.
-    Salvage { shard: ShardId, voters: Vec<NodeId>, least_term: Term },
     /// An operator waits for this shard's preferred leader to lead it again.
     EndProbation(ShardId),
     /// Asks a node, on behalf of another's drain, to answer if it is not draining itself.
@@ -36,17 +33,6 @@ pub(crate) enum Message {
     Enroll(String),
     /// A replica of the sender's waits for its disk to take writes again. This is repeated for as long as that lasts.
     DiskFails,
-    /// Asks a node, before a salvage of this shard, which terms it knows of.
-    AskTerms { task_id: TaskId, shard: ShardId },
-    /// That answer.
-    Terms { task_id: TaskId, known: KnownTerms },
-}
-
-/// The highest term that is known of one shard, and of any.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct KnownTerms {
-    pub(crate) shard: Term,
-    pub(crate) any: Term,
 }
 
 impl Message {

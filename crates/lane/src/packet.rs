@@ -239,14 +239,7 @@ mod tests {
             (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 14, 5, 7, 8, 9, 0]),
             (Envelope::Lookup { shard, with_map: true }, &[4, 5, 1]),
             (Envelope::LeaderInfo(Box::new(leader_info)), &[5, 5, 6, 1, 1, 7, 0]),
-            (
-                Envelope::Control(Box::new(crate::control_message::Message::Salvage {
-                    shard,
-                    voters: vec![NodeId(6)],
-                    least_term: loom_units::Term(7),
-                })),
-                &[6, 4, 5, 1, 6, 7],
-            ),
+            (Envelope::Control(Box::new(crate::control_message::Message::EndProbation(shard))), &[6, 4, 5]),
             (Envelope::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
             (Envelope::Flushed { shard, index: LogIndex(6), stages }, &[8, 5, 6, 1, 9, 22, 7, 8, 0]),
             (Envelope::Served(Served::default()), &[9, 0]),

@@ -176,13 +176,6 @@ pub enum PageJob {
     Remove(Vec<SegmentId>),
     /// Drops the record and every segment, durably. A store that is marked as damaged is set aside.
     Clear,
-    /// Keeps a copy of the store and of the log, durably and for good. It changes neither.
-    Preserve {
-        /// The log's entries, of which the last few may not be stored yet.
-        entries: Range<LogIndex>,
-        /// The last one's term. With its index, that tells one copy from another.
-        term: Term,
-    },
 }
 
 /// The end of a write.

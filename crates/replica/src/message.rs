@@ -99,8 +99,6 @@ pub(crate) enum Body {
     /// Asks for the vote of any replica, recovering or not.
     AskRecoveryVote {
         last: Position,
-        /// An operator has accepted that committed entries may be lost.
-        accepts_loss: bool,
     },
     /// A vote in a recovery election.
     RecoveryVote,

@@ -44,7 +44,6 @@ pub(crate) struct Contact {
 pub(crate) struct LastStatus {
     pub(crate) at: Moment,
     pub(crate) last: Position,
-    pub(crate) is_voter: bool,
     pub(crate) has_leader: bool,
     pub(crate) probed: Position,
 }

@@ -111,8 +111,8 @@ pub struct RecoveryElectionView {
     pub stale: Vec<NodeId>,
     /// Whom an operator could declare lost so that it goes ahead. Empty if that would not help.
     pub could_declare_lost: Vec<NodeId>,
-    /// Whether all answer but too many are stale, so that only [`crate::Replica::salvage`] can help.
-    pub needs_salvage: bool,
+    /// Whether all answer but too many are stale, so that the shard stays down unless better disks come back.
+    pub has_lost_too_much: bool,
 }
 
 /// Counts since a replica was opened.

@@ -379,18 +379,10 @@ pub(crate) fn find(root: &Scope, args: &Payload) -> Invocation {
     Ok(Ok(encode(&Found { paths: hints(&entry).collect() })))
 }
 
-/// What a search for findable contexts is for: the arguments of [`WITHIN`].
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Purpose {
-    /// Only a deletion reaches the [survivors](Scope::survivors) of a lost context. A change of owner leaves them their names.
-    #[serde(default)]
-    pub(crate) deletes: bool,
-}
-
 /// The findable contexts in a child's subtree, as suffixes of the child's path. It is visited only if it may own some.
-pub(crate) fn findable_within<C: Context>(owner: &Scope, purpose: Purpose, link: impl FnOnce() -> Link) -> Vec<String> {
+pub(crate) fn findable_within<C: Context>(owner: &Scope, link: impl FnOnce() -> Link) -> Vec<String> {
     if let Some(kinds) = owner.findable_kinds() {
-        return findable_by_schema(&kinds, C::KIND, purpose, link);
+        return findable_by_schema(&kinds, C::KIND, link);
     }
     let mut search = FindableSearch { seen: smallvec::SmallVec::new(), found: false };
     C::each_field(&mut search);
@@ -398,77 +390,54 @@ pub(crate) fn findable_within<C: Context>(owner: &Scope, purpose: Purpose, link:
         return Vec::from_iter(C::FINDABLE.then(String::new));
     }
     match link() {
-        Link::Here(scope) => call_here(&scope, CallKind::Returning, || list_findable::<C>(&scope, purpose)),
-        Link::Elsewhere(remote) => remote.call(WITHIN, encode(&purpose)),
+        Link::Here(scope) => call_here(&scope, CallKind::Returning, || list_findable::<C>(&scope)),
+        Link::Elsewhere(remote) => remote.call(WITHIN, encode(&())),
     }
 }
 
 /// Runs [`WITHIN`] at the context that `scope` stands for.
-pub(crate) fn list_findable<C: Context>(scope: &Scope, purpose: Purpose) -> Vec<String> {
+pub(crate) fn list_findable<C: Context>(scope: &Scope) -> Vec<String> {
     if let Some(kinds) = scope.findable_kinds() {
-        return list_by_schema(&kinds, C::KIND, scope, purpose);
+        return list_by_schema(&kinds, C::KIND, scope);
     }
-    let mut walk = Walk { scope, purpose, suffixes: Vec::from_iter(C::FINDABLE.then(String::new)) };
+    let mut walk = Walk { scope, suffixes: Vec::from_iter(C::FINDABLE.then(String::new)) };
     C::each_field(&mut walk);
     walk.suffixes
 }
 
 /// Runs [`WITHIN`] at a context of a kind that only another build has.
-pub(crate) fn list_within_unknown(scope: &Scope, args: &Payload) -> Invocation {
+pub(crate) fn list_within_unknown(scope: &Scope) -> Invocation {
     let (path, kinds) = (scope.path(), scope.findable_kinds());
     let Some((kinds, (kind, _))) = kinds.zip(path.last()) else { fail(scope, "this build does not know its kind") };
-    Ok(Ok(encode(&list_by_schema(&kinds, kind, scope, decode_arguments(args)?))))
+    Ok(Ok(encode(&list_by_schema(&kinds, kind, scope))))
 }
 
 /// [`findable_within`], where other builds may have made findable contexts to which this one's types don't lead.
-fn findable_by_schema(kinds: &FindableKinds, kind: &str, purpose: Purpose, link: impl FnOnce() -> Link) -> Vec<String> {
+fn findable_by_schema(kinds: &FindableKinds, kind: &str, link: impl FnOnce() -> Link) -> Vec<String> {
     if kinds.leads(kind).next().is_none() {
         return Vec::from_iter(kinds.is_findable(kind).then(String::new));
     }
     match link() {
-        Link::Here(scope) => call_here(&scope, CallKind::Returning, || list_by_schema(kinds, kind, &scope, purpose)),
-        Link::Elsewhere(remote) => remote.call(WITHIN, encode(&purpose)),
+        Link::Here(scope) => call_here(&scope, CallKind::Returning, || list_by_schema(kinds, kind, &scope)),
+        Link::Elsewhere(remote) => remote.call(WITHIN, encode(&())),
     }
 }
 
-fn list_by_schema(kinds: &FindableKinds, kind: &str, scope: &Scope, purpose: Purpose) -> Vec<String> {
+fn list_by_schema(kinds: &FindableKinds, kind: &str, scope: &Scope) -> Vec<String> {
     let mut suffixes = Vec::from_iter(kinds.is_findable(kind).then(String::new));
     for kind in kinds.leads(kind) {
-        suffixes.extend(list_children(scope, kind, purpose, |link| findable_by_schema(kinds, kind, purpose, link)));
+        suffixes.extend(list_children(scope, kind, |link| findable_by_schema(kinds, kind, link)));
     }
     suffixes
 }
 
 /// What `within` finds in each child of one kind, as suffixes of their owner's path.
-fn list_children(
-    scope: &Scope,
-    kind: &str,
-    purpose: Purpose,
-    within: impl Fn(&dyn Fn() -> Link) -> Vec<String>,
-) -> Vec<String> {
-    let listed = scope.children(kind);
-    let mut unlisted = if purpose.deletes { toward_survivors(scope, kind) } else { BTreeMap::new() };
-    unlisted.retain(|name, _| !listed.contains(name));
-    let listed = listed.into_iter().map(|name| (name, None));
-    let children = listed.chain(unlisted.into_iter().map(|(name, path)| (name, Some(path))));
-    let found = scope.at_once(children, |(name, unlisted)| {
-        // An empty address may never have had a count to take off.
-        let is_missing = unlisted.is_some_and(|path| !scope.exists(&path));
-        let mut within = within(&|| Link::new(scope, scope.reach_child(kind, &name)));
-        within.retain(|suffix| !(is_missing && suffix.is_empty()));
+fn list_children(scope: &Scope, kind: &str, within: impl Fn(&dyn Fn() -> Link) -> Vec<String>) -> Vec<String> {
+    let found = scope.at_once(scope.children(kind), |name| {
+        let within = within(&|| Link::new(scope, scope.reach_child(kind, &name)));
         within.into_iter().map(move |suffix| format!("/{kind}:{name}{suffix}"))
     });
     found.into_iter().flatten().collect()
-}
-
-/// The addresses of one kind, directly beneath a lost context, that are or lead to its survivors, by their names.
-fn toward_survivors(lost: &Scope, kind: &str) -> BTreeMap<String, Path> {
-    let toward = |survivor: &Path| {
-        let lost = lost.path();
-        let (_, name) = survivor.segments().nth(lost.segments().count()).filter(|(it, _)| *it == kind)?;
-        Some((name.to_owned(), lost.child(kind, name).ok()?))
-    };
-    lost.survivors().iter().filter_map(toward).collect()
 }
 
 /// Works out whether any type beneath a type is findable.
@@ -489,13 +458,12 @@ impl<C> FieldVisitor<C> for FindableSearch {
 
 struct Walk<'a> {
     scope: &'a Scope,
-    purpose: Purpose,
     suffixes: Vec<String>,
 }
 
 impl<C> FieldVisitor<C> for Walk<'_> {
     fn children<T: Context>(&mut self, _: &'static str) {
-        let (scope, purpose) = (self.scope, self.purpose);
-        self.suffixes.extend(list_children(scope, T::KIND, purpose, |link| findable_within::<T>(scope, purpose, link)));
+        let scope = self.scope;
+        self.suffixes.extend(list_children(scope, T::KIND, |link| findable_within::<T>(scope, link)));
     }
 }

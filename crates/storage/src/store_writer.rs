@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 use loom_replica::{Completion, Outcome, PageJob, SetAside};
 use loom_units::ShardId;
 
-use crate::given_up;
 use crate::shared::{RETRY_INTERVAL, Shared};
 use crate::store::Unflushed;
 
@@ -164,7 +163,6 @@ impl StoreWriter {
                 stores.write(shard, self.unflushed.entry(shard).or_default(), parts, record.as_deref())
             }
             PageJob::Remove(segments) => stores.remove(shard, self.unflushed.entry(shard).or_default(), segments),
-            PageJob::Preserve { entries, term } => given_up::preserve(&self.shared, shard, entries.clone(), *term),
             PageJob::Clear => {
                 self.unflushed.remove(&shard);
                 let cleared = stores.clear(shard, set_aside);

@@ -19,7 +19,7 @@ pub(crate) struct Usage {
     log_bytes: AtomicU64,
     /// What the log may take even when it is empty.
     kept_log_bytes: u64,
-    /// With the copies in `given-up`. It is taken from the budget, like another program's files from the file system.
+    /// It is taken from the budget, like another program's files from the file system.
     set_aside_bytes: AtomicU64,
     store_bytes: Mutex<HashMap<ShardId, u64>>,
 }
@@ -67,8 +67,7 @@ impl Usage {
     }
 
     pub(crate) fn measure_set_aside(&self) {
-        let listings = ["set-aside", "given-up"].map(|name| fs::read_dir(self.directory.join(name)));
-        let items = listings.into_iter().flatten().flatten().flatten();
+        let items = fs::read_dir(self.directory.join("set-aside")).into_iter().flatten().flatten();
         self.set_aside_bytes.store(items.map(|item| size_of_files(&item.path())).sum(), Relaxed);
     }
 
@@ -101,9 +100,9 @@ fn a_budget_that_has_shrunk_is_not_full_of_the_files_that_an_empty_log_keeps() {
 }
 
 #[test]
-fn a_copy_of_what_a_salvage_gave_up_is_taken_from_the_budget() {
+fn what_is_set_aside_is_taken_from_the_budget() {
     let directory = tempfile::tempdir().unwrap();
-    fs::create_dir_all(directory.path().join("given-up/copy")).unwrap();
-    fs::write(directory.path().join("given-up/copy/entries"), [0; 1000]).unwrap();
+    fs::create_dir_all(directory.path().join("set-aside/copy")).unwrap();
+    fs::write(directory.path().join("set-aside/copy/entries"), [0; 1000]).unwrap();
     assert_eq!(Usage::new(directory.path(), 16_000, 0).space().unwrap().free_bytes, 15_000);
 }

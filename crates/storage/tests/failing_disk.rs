@@ -4,7 +4,7 @@ mod support;
 
 use std::sync::Arc;
 
-use loom_replica::{Disk, Outcome, PageJob, Reader};
+use loom_replica::{Disk, Outcome, Reader};
 use loom_units::LogIndex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use support::{Machine, Running, SHARD, append, checkpoint, entry};
@@ -36,15 +36,6 @@ fn a_full_disk_only_delays_writes() {
 
     limit_files_to(Some(2_000_000));
     assert!(matches!(node.pages(checkpoint([10], &big, "second")), Outcome::Stalled(_)));
-    limit_files_to(unlimited);
-    wait_until_done(&node);
-
-    limit_files_to(Some(100_000));
-    let job = PageJob::Preserve { entries: LogIndex(1)..LogIndex(201), term: entry(200, 1).term };
-    assert!(matches!(node.pages(job), Outcome::Stalled(_)));
-    // The next try may be under way, but between tries the unfinished copy takes no room.
-    let is_empty = || std::fs::read_dir(machine.path("data/given-up")).unwrap().next().is_none();
-    assert!(is_empty() || (0..100).any(|_| matches!(node.outcome(), Outcome::Stalled(_)) && is_empty()));
     limit_files_to(unlimited);
     wait_until_done(&node);
     drop(node);

@@ -295,32 +295,6 @@ fn a_damaged_store_is_set_aside_when_it_is_cleared_but_only_the_first() {
 }
 
 #[test]
-fn a_preserved_replica_outlasts_its_rebuilding() {
-    let machine = Machine::new();
-    let node = machine.start();
-    node.log(append(1..=5, 1, 1));
-    node.pages(checkpoint([3], b"given up", "record"));
-    // The last entry is not stored. A crash may have the job asked for again.
-    for _ in 0..2 {
-        let job = PageJob::Preserve { entries: LogIndex(4)..LogIndex(7), term: entry(6, 1).term };
-        assert!(matches!(node.pages(job), Outcome::Done));
-    }
-    node.log(LogJob::Clear);
-    node.pages(PageJob::Clear);
-    node.pages(checkpoint([3], b"rebuilt", "other"));
-    drop(node);
-    assert!(machine.start().disk.set_aside().is_empty());
-    let [copy] = &files(&machine.path("data/given-up"))[..] else { panic!("not one copy is kept") };
-    assert_eq!(fs::read(copy.join("1-3.seg")).unwrap(), b"given up");
-    let framed = |index: u64| {
-        let data = entry(index, 1).data;
-        [[index, 1, data.len() as u64].map(u64::to_le_bytes).as_flattened(), &data].concat()
-    };
-    assert_eq!(fs::read(copy.join("entries")).unwrap(), [framed(4), framed(5)].concat());
-    assert!(copy.join("manifest").exists());
-}
-
-#[test]
 fn a_segment_that_has_lost_its_start_gets_no_record() {
     let machine = used_machine(1);
     let job = PageJob::Write { parts: vec![part(50, 4, b"late")], record: Some("later".into()) };

@@ -54,17 +54,11 @@ fn after_a_power_cut_the_missing_nodes_are_awaited_until_declared_lost() {
 }
 
 #[test]
-fn three_wiped_nodes_need_the_salvage_that_status_advises() {
+fn three_wiped_nodes_stop_the_cluster_and_status_advises_a_rescue() {
     let mut cluster = cluster();
     cluster.kill_all(&[2, 3, 4]);
     [2, 3, 4].into_iter().for_each(|node| cluster.wipe(node).unwrap());
     cluster.restart_all(&[2, 3, 4]).unwrap();
     assert_stays_unready(&cluster);
-    watch(&cluster, |status| {
-        let advice = status["advice"].as_array().into_iter().flatten().filter_map(Value::as_str);
-        for (_, shard) in advice.filter_map(|advice| advice.split_once("loom salvage ")) {
-            cluster.operator().post(&cluster.address(ASKED), "/v1/salvage", &json!({"shard": shard})).unwrap();
-        }
-        status["ready"] == true
-    });
+    watch(&cluster, |status| status["advice"].to_string().contains("loom rescue"));
 }

@@ -1,10 +1,8 @@
 mod source;
-mod survey;
 mod target;
 
 pub use self::source::Moved;
 pub(crate) use self::source::OutgoingMoves;
-pub(crate) use self::survey::{Survey, SurveyProgress};
 pub(crate) use self::target::IncomingMoves;
 
 /// Pages erased in one turn.

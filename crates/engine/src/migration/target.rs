@@ -101,11 +101,6 @@ impl IncomingMoves {
         self.moves.is_empty() && self.litter.is_empty()
     }
 
-    /// Whether a source may have given a subtree away that this shard has not taken yet.
-    pub(crate) fn any_sealed(&self) -> bool {
-        self.moves.values().any(|incoming| matches!(incoming.phase, Phase::Sealed(_)))
-    }
-
     fn add(&mut self, core: &mut Core, attempt: AttemptId, subtree: Subtree, phase: Phase, query_at: Moment) {
         core.state.arriving.insert(attempt, subtree.clone());
         self.moves.insert(attempt, IncomingMove { subtree, phase, built: Built::default(), query_at });
@@ -133,7 +128,6 @@ impl IncomingMoves {
                 .outbox
                 .to_shard(offer.attempt.shard, BetweenShards::Accept(offer.attempt, Err(MoveError::Busy)));
         }
-        core.take_in_eras(offer.eras);
         let phase = Phase::Clearing(Scan::new(&core.state, page_key(&offer.prefix)));
         let subtree = Subtree { prefix: offer.prefix, holes: offer.holes };
         self.add(core, offer.attempt, subtree, phase, core.now.moment + QUERY_EVERY);

@@ -490,8 +490,8 @@ fn a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move() {
         std::mem::take(shard.engine.outbox())
     };
 
-    let (prefix, eras) = (old.to.clone(), Default::default());
-    let offer = Offer { attempt, prefix, terms: Vec::new(), holes: Vec::new(), kinds: Vec::new(), eras };
+    let prefix = old.to.clone();
+    let offer = Offer { attempt, prefix, terms: Vec::new(), holes: Vec::new(), kinds: Vec::new() };
     let acceptance = send(&mut shard, BetweenShards::Offer(Box::new(offer))).into_iter().find_map(|it| match it {
         Outgoing::Shard(_, BetweenShards::Accept(_, acceptance)) => acceptance.ok(),
         _ => None,

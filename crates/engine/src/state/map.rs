@@ -4,7 +4,7 @@
 //! to which the path was last known to go. Entries of the second kind are never dropped while they matter, so
 //! following them from any shard that ever owned a path leads to the one that owns it now.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use loom_pages::Write;
@@ -28,8 +28,6 @@ pub(crate) struct Map {
     changes: u64,
     /// No entry up to this epoch is [absorbed](Self::absorb).
     kept_up_to: u64,
-    /// The shards that have surveyed this leader, and so have been salvaged.
-    salvaged: BTreeSet<ShardId>,
     /// For some entries, the shards from which the subtree has come here, each with the epoch of its last such move.
     /// It is not stored, since no entry of an earlier term is absorbed.
     sources: BTreeMap<Path, BTreeMap<ShardId, u64>>,
@@ -48,16 +46,7 @@ impl Map {
     /// The map of the shard `me` that has these entries.
     pub(crate) fn of(me: ShardId, routes: &[Route]) -> Self {
         let routes = routes.iter().map(|route| (route.prefix.clone(), route.clone())).collect();
-        Self { me, routes, version: 0, changes: 0, kept_up_to: 0, salvaged: BTreeSet::new(), sources: BTreeMap::new() }
-    }
-
-    /// Takes the entries of `other` in place of its own, after a salvage.
-    pub(crate) fn replace(&mut self, other: &Self, log: &mut Log) {
-        self.version += 1;
-        for prefix in self.routes.keys().cloned().collect::<Vec<_>>() {
-            self.remove(&prefix, log);
-        }
-        other.routes().for_each(|route| self.set(route.clone(), log));
+        Self { me, routes, version: 0, changes: 0, kept_up_to: 0, sources: BTreeMap::new() }
     }
 
     pub(crate) fn routes(&self) -> impl Iterator<Item = &Route> {
@@ -145,7 +134,7 @@ impl Map {
     pub(crate) fn take_from(&mut self, source: ShardId, subtree: &Subtree, epoch: u64, log: &mut Log) -> Givers {
         let mut sources = self.sources.remove(&subtree.prefix).unwrap_or_default();
         sources.insert(source, epoch);
-        // A hole is only a hint, and may name this shard for a move that a salvage has undone. It must give no ownership.
+        // A hole is only a hint, and may name this shard for a move that an earlier release's salvage undid. It must give no ownership.
         for hole in &subtree.holes {
             if hole.shard == self.me && !self.routes.contains_key(&hole.prefix) {
                 self.set(Route { shard: source, ..hole.clone() }, log);
@@ -164,20 +153,8 @@ impl Map {
         sources.into_iter().map(|(source, epoch)| (source, entry(epoch))).collect()
     }
 
-    /// Takes in a shard's word that it has got a subtree. One that has been salvaged may have said so before that, and
-    /// have forgotten the move. It would then not know the way on, if its survey has found no entry that names it.
-    pub(crate) fn note_relocation(&mut self, route: &Route, log: &mut Log) {
-        if !self.salvaged.contains(&route.shard) {
-            self.shorten(route, log);
-        }
-    }
-
-    pub(crate) fn note_salvage(&mut self, shard: ShardId) {
-        self.salvaged.insert(shard);
-    }
-
     /// Points an entry for a subtree that is elsewhere at a later owner of it.
-    fn shorten(&mut self, route: &Route, log: &mut Log) {
+    pub(crate) fn shorten(&mut self, route: &Route, log: &mut Log) {
         let known = self.routes.get(&route.prefix);
         if route.shard != self.me && known.is_some_and(|known| known.shard != self.me && known.epoch < route.epoch) {
             self.set(route.clone(), log);
@@ -208,9 +185,8 @@ impl Map {
         self.givers(&route.prefix, sources)
     }
 
-    /// A salvaged shard may have surveyed this map at `clock`. It may have forgotten what it had absorbed, and then knows
-    /// the way on only from the entries that it was shown.
-    pub(crate) fn note_survey(&mut self, clock: u64) {
+    /// Keeps the entries that were made up to `clock`, whose sources are not known.
+    pub(crate) fn keep_entries_up_to(&mut self, clock: u64) {
         self.kept_up_to = clock;
     }
 
@@ -248,22 +224,22 @@ pub(crate) fn descendants<'a, T>(
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use loom_units::Random;
 
     use super::*;
     use crate::routes::Routes;
 
     const SHARDS: u64 = 5;
-    pub(crate) const PATHS: [&str; 6] = ["/", "/a:1", "/a:1/b:1", "/a:1/b:1/c:1", "/a:1/b:1/c:1/d:1", "/a:1/b:2"];
+    const PATHS: [&str; 6] = ["/", "/a:1", "/a:1/b:1", "/a:1/b:1/c:1", "/a:1/b:1/c:1/d:1", "/a:1/b:2"];
 
-    pub(crate) fn owner(maps: &[Map], path: &Path) -> usize {
+    fn owner(maps: &[Map], path: &Path) -> usize {
         let owners: Vec<_> = (0..maps.len()).filter(|&shard| maps[shard].owns(path)).collect();
         assert_eq!(owners.len(), 1, "{path} has the owners {owners:?}");
         owners[0]
     }
 
-    pub(crate) fn founded() -> Vec<Map> {
+    fn founded() -> Vec<Map> {
         let empty = |shard| Map::of(ShardId(shard), &[]);
         let mut maps: Vec<_> = (0..SHARDS).map(empty).collect();
         maps[0].take(&Subtree::whole(Path::root()), 0, &mut Log::default());
@@ -271,15 +247,15 @@ pub(crate) mod tests {
     }
 
     /// Moves one of the paths to any shard, and returns its route, unless it was there already.
-    pub(crate) fn move_any(maps: &mut [Map], paths: &[Path], epoch: u64, random: &mut Random) -> Option<Route> {
+    fn move_any(maps: &mut [Map], paths: &[Path], epoch: u64, random: &mut Random) -> Option<Route> {
         move_and_tell(maps, paths, epoch, random, &mut Vec::new())
     }
 
     /// A message that an entry may be absorbed: its receiver, the entry, and what that has become part of.
-    pub(crate) type Word = (ShardId, Route, Route);
+    type Word = (ShardId, Route, Route);
 
     /// Returns whether the entry has gone.
-    pub(crate) fn deliver(maps: &mut [Map], (shard, route, into): Word, under_way: &mut Vec<Word>) -> bool {
+    fn deliver(maps: &mut [Map], (shard, route, into): Word, under_way: &mut Vec<Word>) -> bool {
         let map = &mut maps[shard.0 as usize];
         let earlier = map.absorb(&route, into.clone(), &mut Log::default());
         under_way.extend(earlier.into_iter().map(|(shard, route)| (shard, route, into.clone())));
@@ -293,7 +269,7 @@ pub(crate) mod tests {
     }
 
     /// As [`move_any`], and adds the messages that let entries be absorbed.
-    pub(crate) fn move_and_tell(
+    fn move_and_tell(
         maps: &mut [Map],
         paths: &[Path],
         epoch: u64,
@@ -313,7 +289,7 @@ pub(crate) mod tests {
         Some(route)
     }
 
-    pub(crate) fn assert_all_in_reach(maps: &[Map], paths: &[Path], seed: u64, random: &mut Random) {
+    fn assert_all_in_reach(maps: &[Map], paths: &[Path], seed: u64, random: &mut Random) {
         for (path, first) in paths.iter().flat_map(|path| maps.iter().map(move |map| (path, map))) {
             let hops = std::iter::successors(Some(first), |map| {
                 let next = map.redirect(path, random.next_u64()).map_or(0, |route| route.shard.0);

@@ -158,7 +158,7 @@ impl Disorder {
                 kind: [Ballot::Pre, Ballot::Ordinary, Ballot::Transfer][self.random.below(3) as usize],
                 last,
             },
-            4 => Body::AskRecoveryVote { last, accepts_loss: self.one_in(2) },
+            4 => Body::AskRecoveryVote { last },
             5 => Body::TimeoutNow { generations: Vec::new() },
             6 if self.one_in(30) => Body::Removed { version: self.index() },
             6..=8 => Body::Mismatch { previous: self.index(), hint: last },
@@ -190,6 +190,7 @@ impl Disorder {
                 Body::Status(Box::new(Status {
                     asks,
                     is_voter: true,
+
                     has_leader,
                     last,
                     committed: last,
@@ -254,7 +255,6 @@ impl Disorder {
             43 => _ = self.replica.remove_replica(node),
             44 => _ = self.replica.transfer_leadership(self.now, None),
             45 => self.replica.declare_lost(&[node]),
-            46 => self.replica.salvage(self.now, &VOTERS, Term::NONE),
             47 => self.replica.handle_refused(self.now, node),
             _ => _ = self.replica.poll(self.now, &mut Vec::new()),
         }

@@ -4,19 +4,18 @@
 //! a node rejoin names its lineage, and is committed without it. Every later leader has that entry, and counts no vote
 //! and no acknowledgement from another of that node's lineages.
 //!
-//! A salvage gives up committed entries, so a log from an earlier [era](Term::era) may disagree with its leader's
-//! anywhere. It elects nobody, it is believed only as far as it has been compared, and a copy is kept if it is given up.
+//! Earlier releases could salvage a shard, which gave up committed entries. So a log from an earlier [era](Term::era) may
+//! disagree with its leader's anywhere. It elects nobody, and is believed only as far as it has been compared.
 
 use loom_units::{GenerationId, LogIndex, Moment, NodeId, Term};
 
+use super::Replica;
 use super::follower::Following;
-use super::writer::OpenPageJob;
-use super::{Lifecycle, Replica};
+use crate::RecoveryStatus;
 use crate::lineages::Rejoined;
 use crate::log::Position;
-use crate::message::{Body, Message, Status};
+use crate::message::Status;
 use crate::outbox::Outbox;
-use crate::{PageJob, RecoveryStatus};
 
 impl Replica {
     /// How this node last rejoined, committed or not. It may be out of date until all that is committed is applied,
@@ -51,11 +50,10 @@ impl Replica {
         reach.term.era() < term.era()
     }
 
-    /// No log of an earlier era may win an ordinary election in a later one. A salvage's own voters need not be
-    /// doubted, since they are too few for that.
-    pub(super) fn review_era(&mut self, now: Moment, message: &Message) {
-        if message.term.era() > self.term().era() && !matches!(message.body, Body::AskRecoveryVote { .. }) {
-            self.distrust(now, RecoveryStatus::Unverified, "the shard is being salvaged, or has been");
+    /// No log of an earlier era may win an ordinary election in a later one.
+    pub(super) fn review_era(&mut self, now: Moment, heard: Term) {
+        if heard.era() > self.term().era() {
+            self.distrust(now, RecoveryStatus::Unverified, "the shard has been salvaged");
         }
     }
 
@@ -128,19 +126,10 @@ impl Replica {
         }
     }
 
-    /// Has the disk keep a copy of the contents, which may be all that is left of some confirmed writes. The replica
-    /// is silent meanwhile, and then goes on as an empty one.
+    /// Goes on as an empty replica.
     pub(super) fn give_up_contents(&mut self, now: Moment, reason: &str) {
         self.distrust(now, RecoveryStatus::Stale, reason);
-        tracing::error!(shard = ?self.shard, reason, "this replica gives up its contents, and keeps a copy of them");
-        self.lifecycle = Lifecycle::Preserving;
-        let last = self.log().last();
-        let entries = self.log().compaction_index().next()..last.index.next();
-        self.submit_pages(PageJob::Preserve { entries, term: last.term }, OpenPageJob::Preserve);
-    }
-
-    pub(super) fn finish_preserving(&mut self, now: Moment) {
-        self.lifecycle = Lifecycle::Running;
+        tracing::error!(shard = ?self.shard, reason, "this replica gives up its contents");
         self.clear(now);
     }
 }

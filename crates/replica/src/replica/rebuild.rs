@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_units::{LogIndex, Moment, NodeId, Term};
+use loom_units::{Moment, NodeId, Term};
 
 use super::storing::Store;
 use super::writer::{OpenLogJob, OpenPageJob};
@@ -147,10 +147,6 @@ impl Replica {
     fn forget_contents(&mut self, now: Moment, contents: Contents) {
         self.contents = contents;
         self.incoming = None;
-        if self.members.version != LogIndex::NONE {
-            // It was told to go on from what it had.
-            self.campaign.salvage = None;
-        }
         let log = Log::new(self.host.disk.clone(), self.shard, Position::default());
         self.restart_from(now, log, Store::new(Manifest::default(), []));
         self.write(now);

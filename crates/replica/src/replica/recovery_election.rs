@@ -7,11 +7,10 @@
 
 use loom_units::{LogIndex, Moment, NodeId, Term};
 
-use super::{Lifecycle, Replica};
+use super::Replica;
 use crate::log::{FOUNDING, Position};
 use crate::message::{Body, Status, Succession};
 use crate::outbox::LastStatus;
-use crate::saved::Contents;
 use crate::{RecoveryElectionView, RecoveryStatus, payload};
 
 /// A recovery election in progress.
@@ -20,20 +19,12 @@ pub(super) struct RecoveryElection {
     named: Vec<NodeId>,
     /// Those of them that have not voted.
     awaited: Vec<NodeId>,
-    accepts_loss: bool,
 }
 
 impl RecoveryElection {
     pub(super) fn names(&self, node: NodeId) -> bool {
         self.named.contains(&node)
     }
-}
-
-/// An operator's leave to go on without what is lost.
-pub(super) struct Salvage {
-    /// The shard's voters, by the directory. A survivor may know only earlier ones, and an empty replica knows none.
-    voters: Vec<NodeId>,
-    least_term: Term,
 }
 
 /// What a replica has been told of its shard's founding. Its log can't tell: the first commit may have come without its
@@ -70,68 +61,6 @@ impl Replica {
         self.campaign.lost = nodes.iter().copied().filter(is_awaited).collect();
     }
 
-    /// An operator's declaration to go on from the best log that is left, which may lack commits, because more replicas
-    /// are stale than the group tolerates. It does nothing unless [`RecoveryElectionView::needs_salvage`], or all the
-    /// voters are empty. The shard then goes on empty, for which the first of them must have a replica to be told.
-    ///
-    /// Tell each of the shard's *current* `voters`. Replicas don't pass this on: to one that was replaced long ago, its
-    /// erased fellows look just the same, and it would revive its old state.
-    ///
-    /// The shard goes on in a new [era](Term::era), so that it uses no term again that the lost disks have used. It begins with
-    /// `least_term` or a later one, whose era should be beyond any that those disks may know and the others don't.
-    pub fn salvage(&mut self, now: Moment, voters: &[NodeId], least_term: Term) {
-        let salvage = Salvage { voters: voters.to_vec(), least_term };
-        if self.members.version == LogIndex::NONE {
-            if voters.first() == Some(&self.host.node) && self.leader().is_none() {
-                (self.campaign.salvage, self.heard) = (Some(salvage), now);
-            }
-            return;
-        }
-        let is_needed =
-            self.recovery_election_view(now).is_some_and(|recovery_election| recovery_election.needs_salvage);
-        if !is_needed || self.lifecycle != Lifecycle::Running {
-            return;
-        }
-        // A snapshot has images of writes up to its manifest. Without the log up to there, it has some events in part.
-        if self.consensus.holds(self.store.saved().entry) {
-            self.campaign.salvage = Some(salvage);
-        } else {
-            self.give_up_contents(now, "it has only part of some events, so a salvage can't go on from it");
-        }
-    }
-
-    /// An empty replica that was told to salvage asks the other voters what they hold. If that is nothing, it writes the
-    /// first entry again. That only tells it who the voters are: it still needs the vote of each, as in any salvage.
-    pub(super) fn poll_empty_salvage(&mut self, now: Moment) -> Moment {
-        let salvage = self.campaign.salvage.as_ref().filter(|_| self.lifecycle == Lifecycle::Running);
-        let Some(voters) = salvage.map(|salvage| salvage.voters.clone()) else { return Moment::NEVER };
-
-        let others: Vec<_> = voters.iter().copied().filter(|&node| node != self.host.node).collect();
-        let statuses: Vec<_> = others.iter().filter_map(|&node| self.recent_status(now, node)).collect();
-        let has_entries = self.log().last() > Position::default();
-        let is_held_elsewhere = statuses.iter().any(|status| status.has_leader || status.last > Position::default());
-        // What is left of a shard's only replica is never removed, and clearing it would erase its log.
-        let is_damaged_only_replica = others.is_empty() && self.contents == Contents::Damaged;
-        if has_entries || is_held_elsewhere || is_damaged_only_replica {
-            self.campaign.salvage = None;
-            return Moment::NEVER;
-        }
-        if statuses.len() == others.len() {
-            if self.contents == Contents::Whole {
-                tracing::error!(shard = ?self.shard, "no replica is left, so the salvaged shard goes on empty");
-                self.write_first_entry(now, &voters);
-                return now;
-            } else if self.contents == Contents::Damaged || self.incoming.is_some() {
-                self.clear(now);
-            }
-        }
-        if now >= self.campaign.status_at {
-            self.campaign.status_at = now + self.host.settings.heartbeat * 2;
-            others.into_iter().for_each(|node| self.send_status(node, true));
-        }
-        self.campaign.status_at
-    }
-
     /// Whether the shard has had a leader, by a directory that has learnt what the cluster knows. Only a replica that has
     /// been told that it has not will elect a leader among empty ones.
     pub fn handle_founding(&mut self, is_founded: bool) {
@@ -164,13 +93,6 @@ impl Replica {
                 self.send_status(node, asks && self.members.voters.contains(&node));
             }
         }
-        let told_to_salvage = self.campaign.salvage.iter().flat_map(|salvage| &salvage.voters).copied();
-        let strangers: Vec<_> = told_to_salvage.filter(|node| asks && !self.members.voters.contains(node)).collect();
-        for node in strangers {
-            if node != self.host.node {
-                self.send_status(node, true);
-            }
-        }
     }
 
     /// Whether this candidate's request for recovery votes waits for a flush. It says nothing else meanwhile, since a vote is
@@ -185,7 +107,7 @@ impl Replica {
         }
         let status = Status {
             asks,
-            is_voter: self.members.voters.contains(&self.host.node) || self.is_salvaging_empty(),
+            is_voter: self.members.voters.contains(&self.host.node),
             has_leader: self.leader().is_some(),
             last: self.log().last(),
             committed: self.log().position(self.committed()),
@@ -195,10 +117,6 @@ impl Replica {
             is_founded: self.founding == Founding::Over,
         };
         self.send(to, Body::Status(Box::new(status)));
-    }
-
-    fn is_salvaging_empty(&self) -> bool {
-        self.members.version == LogIndex::NONE && self.campaign.salvage.is_some()
     }
 
     /// The leader that this replica follows, if that has said that it is about to hold a recovery election.
@@ -230,8 +148,8 @@ impl Replica {
             self.lose_leader(now);
         }
         if let Some(contact) = self.outbox.contact_mut(from) {
-            let Status { last, is_voter, has_leader, probed, .. } = *status;
-            contact.last_status = Some(LastStatus { at: now, last, is_voter, has_leader, probed });
+            let Status { last, has_leader, probed, .. } = *status;
+            contact.last_status = Some(LastStatus { at: now, last, has_leader, probed });
             contact.lost.clone_from(&status.lost);
         }
         self.fence_if_recovering(from);
@@ -255,7 +173,7 @@ impl Replica {
 
     fn tally(&self, now: Moment) -> Tally {
         let (last, probed) = (self.log().last(), self.following.probed);
-        let own = LastStatus { at: now, last, is_voter: true, has_leader: self.leader().is_some(), probed };
+        let own = LastStatus { at: now, last, has_leader: self.leader().is_some(), probed };
         let mut tally = Tally { lost: self.campaign.lost.clone(), ..Tally::default() };
         for &node in &self.members.voters {
             let known = match self.outbox.contact(node) {
@@ -293,27 +211,17 @@ impl Replica {
     /// The recovery election that this replica can hold now, if any.
     fn plan_recovery_election(&self, now: Moment) -> Option<RecoveryElection> {
         let mut tally = self.tally(now);
-        // A better replica may have become a voter by an entry that this one lacks.
-        let is_no_better = |&node: &NodeId| {
-            let is_no_better = |status: LastStatus| !status.is_voter || status.last <= self.log().last();
-            node == self.host.node || self.recent_status(now, node).is_some_and(is_no_better)
-        };
-        let may_salvage = self.campaign.salvage.as_ref().is_some_and(|salvage| salvage.voters.iter().all(is_no_better));
-        let accepts_loss = may_salvage && tally.absent.is_empty();
         let may_omit = tally.absent.iter().all(|node| tally.lost.contains(node));
-        let is_allowed = accepts_loss || may_omit && self.is_within_tolerance(&tally);
-        let has_best_log = self.log().last() >= tally.best && self.is_good_enough(self.log().last(), accepts_loss);
+        let is_allowed = may_omit && self.is_within_tolerance(&tally);
+        let has_best_log = self.log().last() >= tally.best && self.is_good_enough(self.log().last());
         tally.present.retain(|node| *node != self.host.node);
-        (self.needs_recovery_election(&tally) && is_allowed && has_best_log).then(|| RecoveryElection {
-            awaited: tally.present.clone(),
-            named: tally.present,
-            accepts_loss,
-        })
+        (self.needs_recovery_election(&tally) && is_allowed && has_best_log)
+            .then(|| RecoveryElection { awaited: tally.present.clone(), named: tally.present })
     }
 
     /// Whether a candidate with this last entry holds all that this replica holds, or gave up for a snapshot.
-    fn is_good_enough(&self, last: Position, accepts_loss: bool) -> bool {
-        last >= self.log().last() && (accepts_loss || last >= self.least_candidate)
+    fn is_good_enough(&self, last: Position) -> bool {
+        last >= self.log().last() && last >= self.least_candidate
     }
 
     pub(super) fn recovery_election_view(&self, now: Moment) -> Option<RecoveryElectionView> {
@@ -322,23 +230,17 @@ impl Replica {
             return None;
         }
         let is_within_tolerance = self.is_within_tolerance(&tally);
-        let needs_salvage = !is_within_tolerance && tally.absent.is_empty();
+        let has_lost_too_much = !is_within_tolerance && tally.absent.is_empty();
         let mut awaited = tally.absent;
         awaited.retain(|node| !is_within_tolerance || !tally.lost.contains(node));
         let could_declare_lost = if is_within_tolerance { awaited.clone() } else { Vec::new() };
-        Some(RecoveryElectionView { awaited, stale: tally.stale, could_declare_lost, needs_salvage })
+        Some(RecoveryElectionView { awaited, stale: tally.stale, could_declare_lost, has_lost_too_much })
     }
 
     /// Starts a recovery election, if one is needed and allowed.
     pub(super) fn try_recovery_election(&mut self, now: Moment) -> bool {
         let Some(recovery_election) = self.plan_recovery_election(now) else { return false };
         // Statuses have already raised this replica's term to the highest of theirs.
-        if let Some(&Salvage { least_term, .. }) =
-            self.campaign.salvage.as_ref().filter(|_| recovery_election.accepts_loss)
-        {
-            self.become_follower(now, least_term.max(self.term().after_salvage(least_term.era())));
-            tracing::warn!(shard = ?self.shard, era = self.term().era(), "salvaging, which may give up confirmed writes");
-        }
         self.hold_recovery_election(now, recovery_election);
         true
     }
@@ -368,7 +270,7 @@ impl Replica {
             self.become_follower(now, self.term());
             self.blockage.note(self.term(), self.committed());
             self.campaign.succession = Succession::Recovery;
-            self.hold_recovery_election(now, RecoveryElection { awaited: named.clone(), named, accepts_loss: false });
+            self.hold_recovery_election(now, RecoveryElection { awaited: named.clone(), named });
         }
     }
 
@@ -387,27 +289,20 @@ impl Replica {
     /// Asks those that have not voted yet. This is repeated, since a single lost message would fail the recovery
     /// election.
     pub(super) fn ask_for_recovery_votes(&mut self) {
-        let Some(RecoveryElection { awaited, accepts_loss, .. }) = &self.campaign.recovery_election else { return };
-        let call = Body::AskRecoveryVote { last: self.log().last(), accepts_loss: *accepts_loss };
+        let Some(RecoveryElection { awaited, .. }) = &self.campaign.recovery_election else { return };
+        let call = Body::AskRecoveryVote { last: self.log().last() };
         for &node in awaited {
             self.outbox.send_after_flush(node, self.consensus.term(), call.clone());
         }
     }
 
-    pub(super) fn handle_ask_recovery_vote(
-        &mut self,
-        now: Moment,
-        from: NodeId,
-        term: Term,
-        last: Position,
-        accepts_loss: bool,
-    ) {
+    pub(super) fn handle_ask_recovery_vote(&mut self, now: Moment, from: NodeId, term: Term, last: Position) {
         let candidate = Some(self.outbox.generation_of(from));
         let is_repeat = term == self.term() && self.following.recovery_vote_for == candidate;
         if !is_repeat {
             // Strictly above, because a recovering replica can't know whom it voted for in its own term.
             let has_other_leader = self.has_living_leader(now) && self.leader() != Some(from);
-            if term <= self.term() || !self.is_good_enough(last, accepts_loss) || has_other_leader {
+            if term <= self.term() || !self.is_good_enough(last) || has_other_leader {
                 return self.send_status(from, false);
             }
             self.become_follower(now, term);

@@ -54,7 +54,6 @@ pub(super) enum OpenPageJob {
     Images,
     Removal,
     Chunks,
-    Preserve,
     Clear,
     /// It was for contents that have since been given up.
     Forgotten,
@@ -231,7 +230,6 @@ impl Replica {
         match finished {
             OpenPageJob::Images => self.finish_images(),
             OpenPageJob::Chunks => self.finish_snapshot_step(now),
-            OpenPageJob::Preserve => self.finish_preserving(now),
             OpenPageJob::Clear => self.finish_clearing(now),
             OpenPageJob::Removal | OpenPageJob::Forgotten => {}
         }
@@ -302,7 +300,7 @@ impl Replica {
 
     pub(super) fn submit_pages(&mut self, job: PageJob, open_job: OpenPageJob) {
         // A crash amid any other job leaves segments that mean nothing, which the saved state must tell the next start.
-        let expected = if matches!(open_job, OpenPageJob::Images | OpenPageJob::Removal | OpenPageJob::Preserve) {
+        let expected = if matches!(open_job, OpenPageJob::Images | OpenPageJob::Removal) {
             Contents::Whole
         } else {
             Contents::Partial

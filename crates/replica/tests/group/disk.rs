@@ -39,8 +39,6 @@ pub(crate) struct MemoryDisk {
     pub(crate) space: Cell<Option<Space>>,
     /// That of its present replica.
     pub(crate) budget: RefCell<Rc<Budget>>,
-    /// The copies that it was asked to keep.
-    pub(crate) preserved: RefCell<Vec<DataDirectory>>,
     /// The length of each segment when the page store was last flushed.
     pub(crate) flushed_lengths: RefCell<BTreeMap<SegmentId, usize>>,
     /// All the disks of a world share it.
@@ -111,11 +109,6 @@ impl MemoryDisk {
                 directory.record = None;
                 directory.segments.clear();
                 directory.rotten_segments.clear();
-            }
-            Some(PageJob::Preserve { entries, .. }) => {
-                let mut copy = directory.clone();
-                copy.entries.retain(|index, _| entries.contains(index));
-                self.preserved.borrow_mut().push(copy);
             }
             Some(PageJob::Clear) => drop(directory.segments.pop_first()),
             None => {}

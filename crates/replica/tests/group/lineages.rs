@@ -1,8 +1,7 @@
 //! Disks that the rollback guard can't expose, since their node has been on another machine meanwhile, and disks from
-//! before a salvage. Node 0 leads at first.
+//! before an earlier release's salvage. Node 0 leads at first.
 
-use loom_replica::audit::Audit;
-use loom_replica::{PageJob, RecoveryStatus};
+use loom_replica::RecoveryStatus;
 use loom_units::Moment;
 
 use crate::disk::DataDirectory;
@@ -200,22 +199,6 @@ pub(crate) fn salvaged(writes_after: usize) -> (World, Vec<Machine>) {
 }
 
 #[test]
-fn a_salvaged_shard_uses_no_term_of_its_lost_disks_again() {
-    let mut world = World::five();
-    world.cut(&[3, 4]);
-    for _ in 0..5 {
-        restart(&mut world, &[0, 1, 2]);
-        world.write(1);
-    }
-    let lost_term = world.view(0).term;
-    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
-    world.cut(&[]);
-    world.salvage();
-    world.run_until("the shard is salvaged", |world| world.leader().is_some());
-    assert!(world.view(world.leader().unwrap()).term > lost_term);
-}
-
-#[test]
 fn a_disk_from_before_a_salvage_is_rebuilt_and_undoes_nothing() {
     // Its log is longer than the leader's, or shorter, or ends before the leader's begins.
     for writes_after in [2, 30, 300] {
@@ -228,10 +211,6 @@ fn a_disk_from_before_a_salvage_is_rebuilt_and_undoes_nothing() {
                 world.change_machine(0, old.clone());
             }
             heal(&mut world);
-            let [copy] = &world.nodes[0].disk.preserved.take()[..] else { panic!("not one copy was kept") };
-            let uncovered = old.directory.entries.range(Audit::covered_by(old.directory.record.as_deref()).next()..);
-            assert!(copy.entries.len() >= 3 && copy.entries.iter().eq(uncovered));
-            assert!(copy.segments == old.directory.segments && copy.record == old.directory.record);
             let (leader, now) = (world.leader().unwrap(), world.now);
             world.run(300);
             world.replica(leader).transfer_leadership(now, Some(id(0))).unwrap();
@@ -258,58 +237,13 @@ fn all_the_disks_from_before_a_salvage_together_undo_nothing() {
         assert_stuck(&mut world);
         world.cut(&[]);
         assert_stuck(&mut world);
-        assert!(world.view(leader).recovery_election.unwrap().needs_salvage);
+        assert!(world.view(leader).recovery_election.unwrap().has_lost_too_much);
         let confirmed = world.confirmed.len();
         world.salvage();
         world.run_until("the shard is salvaged", |world| world.leader().is_some());
         assert_eq!(world.confirmed.len(), confirmed);
         heal(&mut world);
     }
-}
-
-/// Node 4 has a snapshot and none of the log that follows it. Node 3 is far behind.
-fn with_a_bare_snapshot() -> World {
-    let mut world = World::five();
-    world.cut(&[3, 4]);
-    // Under steady writes, checkpoints image some that they don't cover.
-    world.write(500);
-    world.loses = Box::new(|from, to, name| from == 3 || to == 3 || to == 4 && name == "append");
-    world.run_until("it has a snapshot", |world| {
-        world.propose(0);
-        world.view(4).counters.snapshots_installed == 1
-    });
-    world.cut(&[3, 4]);
-    world.run(100);
-    assert!(world.directory(4).entries.is_empty());
-    world
-}
-
-#[test]
-fn a_snapshot_that_is_ahead_of_its_log_is_not_served_even_if_nothing_else_is_left() {
-    let mut world = with_a_bare_snapshot();
-    let snapshot = world.directory(4);
-    [0, 1, 2, 3].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
-    world.cut(&[]);
-    world.salvage();
-    world.run_until("it has kept a copy", |world| !world.nodes[4].disk.preserved.borrow().is_empty());
-    assert!(world.nodes[4].disk.preserved.borrow()[0].segments == snapshot.segments);
-    world.salvage();
-    world.run_until("the shard is salvaged", |world| world.leader().is_some());
-    assert!(world.confirmed.is_empty(), "it holds some of the snapshot's writes");
-    heal(&mut world);
-}
-
-#[test]
-fn a_salvage_does_not_go_on_from_a_snapshot_that_is_ahead_of_its_log() {
-    let mut world = with_a_bare_snapshot();
-    let snapshot = world.directory(4);
-    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
-    world.cut(&[]);
-    world.salvage();
-    world.run_until("the shard is salvaged", |world| world.leader().is_some());
-    assert_eq!(world.leader(), Some(3));
-    heal(&mut world);
-    assert_eq!(world.nodes[4].disk.preserved.borrow()[0].segments, snapshot.segments);
 }
 
 #[test]
@@ -325,47 +259,7 @@ fn a_disk_from_before_a_salvage_counts_as_lost_though_nobody_remembers_how_its_n
 }
 
 #[test]
-fn a_salvage_goes_on_from_the_best_replica_though_another_does_not_know_it_as_a_member() {
-    for seed in 0..10 {
-        let mut world = World::five();
-        world.random.0 = seed;
-        world.cut(&[3, 4]);
-        world.replica(0).replace_replica(id(3), id(5)).unwrap();
-        world.run_until("node 3 has left", |world| !world.members.contains(id(3)));
-        world.write(5);
-        world.run(300);
-        let confirmed = world.confirmed.len();
-        [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
-        world.cut(&[]);
-        world.salvage();
-        world.run_until("the shard is salvaged", |world| world.leader().is_some());
-        assert_eq!((world.leader(), world.confirmed.len()), (Some(5), confirmed));
-        world.write(1);
-        world.settle();
-    }
-}
-
-#[test]
-fn a_salvage_waits_to_hear_from_a_member_that_the_survivor_does_not_know() {
-    let mut world = World::five();
-    world.cut(&[3, 4]);
-    world.replica(0).replace_replica(id(3), id(5)).unwrap();
-    world.run_until("node 3 has left", |world| !world.members.contains(id(3)));
-    world.write(5);
-    world.run(300);
-    let confirmed = world.confirmed.len();
-    [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
-    world.cut(&[5]);
-    world.salvage();
-    assert_stuck(&mut world);
-    world.cut(&[]);
-    world.salvage();
-    world.run_until("the shard is salvaged", |world| world.leader().is_some());
-    assert_eq!((world.leader(), world.confirmed.len()), (Some(5), confirmed));
-}
-
-#[test]
-fn a_member_that_a_salvage_has_forgotten_keeps_a_copy_and_goes() {
+fn a_member_that_a_salvage_has_forgotten_goes() {
     let mut world = World::five();
     let members = world.members.clone();
     world.cut(&[3, 4]);
@@ -383,7 +277,6 @@ fn a_member_that_a_salvage_has_forgotten_keeps_a_copy_and_goes() {
     world.settle();
     world.start(5);
     world.run_until("it is gone", |world| world.nodes[5].replica.is_none());
-    assert_eq!(world.nodes[5].disk.preserved.borrow().len(), 1);
     world.write(1);
 }
 
@@ -402,83 +295,13 @@ fn disks_from_before_each_of_two_salvages_undo_nothing() {
     world.change_machine(0, oldest[0].clone());
     world.change_machine(3, older[1].clone());
     heal(&mut world);
-    assert!([0, 3].iter().all(|&node| world.nodes[node].disk.preserved.borrow().len() == 1));
 }
 
 #[test]
-fn a_replica_gives_up_nothing_until_its_disk_has_room_for_the_copy() {
-    let (mut world, machines) = salvaged(5);
-    world.change_machine(0, machines[0].clone());
-    let is_copying = |world: &mut World| {
-        world.nodes[0].disk.page_jobs.borrow().iter().any(|job| matches!(job, PageJob::Preserve { .. }))
-    };
-    world.run_until("it begins a copy", is_copying);
-    let entries = world.directory(0).entries;
-    for _ in 0..2 {
-        world.nodes[0].is_full = true;
-        world.write(5);
-        world.run(2000);
-        assert!(world.directory(0).entries == entries);
-        world.stop(0);
-        world.start(0);
-    }
-    world.nodes[0].is_full = false;
-    heal(&mut world);
-    assert_eq!(world.nodes[0].disk.preserved.borrow().len(), 1);
-}
-
-#[test]
-fn a_shard_that_has_lost_every_disk_goes_on_empty_only_once_it_is_salvaged() {
+fn a_shard_that_has_lost_every_disk_does_not_go_on_empty() {
     let mut world = World::five();
-    let machines = ALL.map(|node| world.change_machine(node, Machine::default()));
+    ALL.into_iter().for_each(|node| drop(world.change_machine(node, Machine::default())));
     assert_stuck(&mut world);
-    world.salvage();
-    world.run_until("the shard is salvaged", |world| world.leader().is_some());
-    assert!(world.confirmed.is_empty());
-    heal(&mut world);
-    world.change_machine(0, machines[0].clone());
-    heal(&mut world);
-    assert_eq!(world.nodes[0].disk.preserved.borrow().len(), 1);
-}
-
-#[test]
-fn a_shard_whose_every_replica_is_damaged_can_be_salvaged() {
-    let mut world = World::five();
-    ALL.into_iter().for_each(|node| world.stop(node));
-    for node in ALL {
-        world.restart_with(node, DataDirectory { record: Some("nonsense".into()), ..world.directory(node) });
-    }
-    assert_stuck(&mut world);
-    world.salvage();
-    world.run_until("the shard is salvaged", |world| world.leader().is_some());
-    heal(&mut world);
-}
-
-#[test]
-fn a_salvage_does_not_go_on_empty_while_a_voter_that_may_have_something_is_away() {
-    let mut world = World::five();
-    world.stop(4);
-    [0, 1, 2, 3].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
-    let confirmed = world.confirmed.len();
-    world.salvage();
-    assert_stuck(&mut world);
-    world.start(4);
-    assert_stuck(&mut world);
-    world.salvage();
-    world.run_until("the shard is salvaged", |world| world.leader().is_some());
-    assert_eq!((world.leader(), world.confirmed.len()), (Some(4), confirmed));
-}
-
-/// It is still open: by all that they can see, they are a whole group.
-#[test]
-#[should_panic(expected = "cluster-2")]
-fn a_majority_of_disks_from_before_a_salvage_that_reach_only_each_other_serves_nothing() {
-    let (mut world, machines) = salvaged(5);
-    let terms = world.leaders.len();
-    world.cut(&[3, 4]);
-    machines.into_iter().enumerate().for_each(|(node, machine)| drop(world.change_machine(node, machine)));
-    world.run(5000);
-    assert_eq!(world.leaders.len(), terms, "cluster-2: the old disks serve what the salvage gave up");
 }
 
 /// That disk is neither wiped nor rewound. But it keeps no trace of the other machine, so its own vouches for it again.

@@ -155,7 +155,6 @@ fn a_log_with_writes_that_a_salvage_gave_up_is_rebuilt_though_its_replica_has_pl
         reboot(&mut world, &[0]);
         world.use_up_disk(0, false);
         world.settle();
-        assert_eq!(world.nodes[0].disk.preserved.borrow().len(), 1);
     }
 }
 

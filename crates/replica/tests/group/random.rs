@@ -256,7 +256,7 @@ impl Mischief {
         earlier.push(world.change_machine(node, machine));
     }
 
-    /// A majority goes on alone for a while, and then moves to spare machines. The rest is salvaged.
+    /// A majority goes on alone for a while, and then moves to spare machines. The rest is salvaged, as an earlier release could.
     fn salvage(&mut self) {
         if self.tolerance == 0 || self.world.random.below(4) > 0 {
             return;
@@ -286,12 +286,7 @@ impl Mischief {
         self.world.run(2100);
         others.iter().for_each(|&node| drop(self.world.change_machine(node, Machine::default())));
         self.heal();
-        for _ in 0..20 {
-            if self.world.leader().is_none() {
-                self.world.salvage();
-                self.world.run(500);
-            }
-        }
+        self.world.salvage();
         self.world.write(1);
         self.world.settle();
         self.moved.retain(|node, _| !voters.contains(node));

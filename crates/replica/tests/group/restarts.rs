@@ -185,7 +185,7 @@ fn only_an_only_replica_has_its_disk_vouch_for_each_entry() {
 }
 
 #[test]
-fn a_salvage_leaves_the_log_of_a_damaged_only_replica() {
+fn a_damaged_only_replica_keeps_its_log() {
     let mut world = World::founding(1, 1, small_settings());
     world.write(10);
     world.run(5000);
@@ -193,8 +193,7 @@ fn a_salvage_leaves_the_log_of_a_damaged_only_replica() {
     let before = world.directory(0);
     assert!(!before.entries.is_empty() && !before.segments.is_empty());
     world.restart_with(0, DataDirectory { segments: Default::default(), ..before.clone() });
-    world.salvage();
-    world.run(5000);
+    world.run(6500);
     assert_eq!(world.leader(), None, "the shard has gone on empty");
     assert!(world.directory(0).entries == before.entries);
 }
@@ -338,16 +337,13 @@ fn an_operators_declaration_does_not_omit_two_replicas_beside_a_stale_one() {
 }
 
 #[test]
-fn three_lost_disks_wait_for_an_operator() {
+fn three_lost_disks_stop_the_shard() {
     let mut world = World::five();
     [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
     assert_stuck(&mut world);
     world.replica(4).declare_lost(&[0, 1, 2].map(id));
     assert_stuck(&mut world);
-    assert!(world.view(4).recovery_election.unwrap().needs_salvage);
-    let now = world.now;
-    ALL.into_iter().for_each(|node| world.replica(node).salvage(now, &ALL.map(id), loom_units::Term::NONE));
-    heal(&mut world);
+    assert!(world.view(4).recovery_election.unwrap().has_lost_too_much);
 }
 
 #[test]

@@ -82,7 +82,7 @@ pub(crate) struct World {
     least_disks: usize,
     /// The latest term that has served, as the cluster's directory would know it.
     served_term: Term,
-    /// Once an operator has asked for a salvage: the last entry that some voter had, up to which nothing may be given up.
+    /// Set by [`Self::salvage`]: the last entry of the log that the shard goes on from.
     salvage_keeps: Option<(Term, LogIndex)>,
     step: u64,
     network: BTreeMap<u64, Vec<(usize, usize, Vec<u8>)>>,
@@ -262,25 +262,28 @@ impl World {
         left
     }
 
-    /// Does what an operator does: tells each voter to salvage, once all have had time to meet.
+    /// Leaves the disks as an earlier release's salvage did: every voter has the best log that is left, in a term of a later era.
     pub(crate) fn salvage(&mut self) {
         self.nodes.iter().for_each(|node| node.disk.skips_audit.set(true));
         self.run(1500);
-        let now = self.now;
-        let voters = self.members.voters.clone();
-        let is_in_use = |&node: &usize| self.nodes[node].replica.is_some() && self.view(node).applied > LogIndex::NONE;
+        let voters: Vec<_> = self.members.voters.iter().copied().map(number).collect();
         let last_entry = |node| self.directory(node).entries.pop_last().map(|(index, entry)| (entry.term, index));
-        let best = voters.iter().copied().map(number).filter(is_in_use).filter_map(last_entry).max();
-        // If one is under way already, its own first entry is the best.
-        self.salvage_keeps = self.salvage_keeps.into_iter().chain([best.unwrap_or_default()]).min();
-        for node in voters.iter().copied().map(number) {
-            if self.nodes[node].replica.is_none() && !self.nodes[node].is_down && id(node) == voters[0] {
-                self.nodes[node].replica = Some(Replica::empty(now, self.host(node), SHARD, self.random.next_u64()));
-                self.replica(node).handle_founding(true);
-            }
-            if self.nodes[node].replica.is_some() {
-                self.replica(node).salvage(now, &voters, loom_units::Term::NONE);
-            }
+        let in_use = voters.iter().filter(|&&node| self.nodes[node].replica.is_some());
+        let best = *in_use.max_by_key(|&&node| (last_entry(node), self.view(node).applied)).unwrap();
+        self.salvage_keeps = Some(last_entry(best).unwrap_or_default());
+
+        let mut directory = self.directory(best);
+        let saved = directory.state.take().unwrap();
+        let ((version, mark, _, vote, _), rest) =
+            postcard::take_from_bytes::<(u8, FlushMark, Term, u64, RecoveryStatus)>(&saved).unwrap();
+        let term = Term((self.served_term.era() + 1) << 28);
+        let start = postcard::to_stdvec(&(version, mark, term, vote, RecoveryStatus::Unverified)).unwrap();
+        directory.state = Some([&start, rest].concat().into());
+        for node in voters {
+            self.nodes[node].disk.ever_flushed.replace_with(|own| {
+                own.iter().copied().chain(directory.entries.values().map(|it| (it.index, it.term))).collect()
+            });
+            self.change_machine(node, Machine { directory: directory.clone(), rollback_guard: None });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use loom_lane::{ConnectionId, OperatorRequest, OperatorRequestId, OperatorResponse};
 use loom_protocol::{ClientMessage, NodeMessage};
-use loom_units::{Moment, ShardId};
+use loom_units::Moment;
 
 use super::machine::Input;
 use super::sockets::{FromClient, HandedOver};
@@ -86,10 +86,6 @@ impl Cluster {
         arguments: serde_json::Value,
     ) -> OperatorRequestId {
         self.last_number += 1;
-        if endpoint == "salvage" {
-            let shard = arguments["shard"].as_str().and_then(|id| u64::from_str_radix(id, 16).ok());
-            self.salvaged.extend(shard.map(ShardId));
-        }
         let (id, request) = (
             OperatorRequestId(self.last_number),
             OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments },

@@ -180,7 +180,6 @@ impl Platter {
             }
             PageJob::Remove(segments) => store.segments.retain(|id, _| !segments.contains(id)),
             PageJob::Clear => *store = Store::default(),
-            PageJob::Preserve { .. } => {}
         }
         *done = 0;
         jobs.pop_front();

@@ -95,14 +95,8 @@ impl Cluster {
             if leadership == *last || term < last.term {
                 continue;
             }
-            // A salvage is meant to give up commits. Each that an operator has asked for excuses one new era.
-            let request = self.salvaged.iter().position(|&asked| asked == shard && term.era() > last.term.era());
-            let is_salvaged = request.map(|index| self.salvaged.swap_remove(index)).is_some();
-            let is_successor = if term == last.term {
-                node == last.node
-            } else {
-                is_salvaged || leadership.committed > last.committed
-            };
+            let is_successor =
+                if term == last.term { node == last.node } else { leadership.committed > last.committed };
             if !is_successor {
                 self.notices
                     .push_back(Notice::Broken("succession", format!("at {shard:?}, {leadership:?} follows {last:?}")));

@@ -58,8 +58,6 @@ pub struct Cluster {
     network: Network,
     /// Every shard that was ever served.
     leaderships: HashMap<ShardId, Leadership>,
-    /// The shards that an operator has asked to have salvaged, once for each request that no new era has yet followed.
-    salvaged: Vec<ShardId>,
     audits: HashMap<ShardId, Audit>,
     connections: HashMap<ConnectionId, Connection>,
     /// Numbers connections and operators' requests.
@@ -119,7 +117,6 @@ impl Cluster {
             machines: Vec::new(),
             network: Network::new(latency),
             leaderships: HashMap::default(),
-            salvaged: Vec::new(),
             audits: HashMap::default(),
             connections: HashMap::default(),
             last_number: 0,

@@ -8,7 +8,6 @@ use serde_json::{Value, json};
 
 use crate::belfry::Belfry;
 use crate::long_waits::usual;
-use crate::salvaged_moves::{shape_of, wipe_and_salvage};
 use crate::stage::*;
 
 mod nesting {
@@ -170,84 +169,4 @@ fn deleting_a_finished_restore_frees_its_names_though_its_leader_changes() {
 #[test]
 fn deleting_an_unfinished_restore_frees_its_names_though_its_leader_changes() {
     assert!(frees_a_restored_name(false, true).unwrap(), "the name of a deleted context is still taken");
-}
-
-/// A floor's shard goes on empty, while that of its tower keeps all that it had, and perhaps that of its tenant. The tower is then deleted.
-fn raze_a_tower_with_a_lost_floor(tenant_survives: bool) -> Result<Town, Violation> {
-    const FLOOR: &str = "/tower:north/floor:1";
-    const TENANT: &str = "/tower:north/floor:1/tenant:ada";
-    let mut town = Town::found(&shape_of(12), 1)?;
-    town.place(&path("/"), 0)?;
-    for tower in ["/tower:north", "/tower:south"] {
-        town.place(&path(tower), 0)?;
-        commit(&mut town, tower, "add", json!({"floor": "1"}))?;
-    }
-    commit(&mut town, "/", "house", json!({"tenant": TENANT}))?;
-    town.place(&path(FLOOR), 6)?;
-    if tenant_survives {
-        town.place(&path(TENANT), 1)?;
-    }
-    let shard = town.shard_of((FLOOR, backup::PROBE, json!({})))?;
-    wipe_and_salvage(&mut town, shard)?;
-    for (context, exists) in [("/tower:north", true), (FLOOR, false), (TENANT, tenant_survives)] {
-        assert_eq!(commit(&mut town, context, backup::PROBE, json!({}))?, exists, "{context}");
-    }
-    commit(&mut town, "/", "raze", json!({"tower": "north"}))?;
-    assert_eq!(commit(&mut town, TENANT, backup::PROBE, json!({}))?, false);
-    Ok(town)
-}
-
-#[test]
-fn an_owner_of_names_that_a_salvage_has_lost_can_be_deleted() {
-    assert_eq!(raze_a_tower_with_a_lost_floor(true).unwrap().cluster.wrong_account(), None);
-}
-
-#[test]
-fn deleting_an_owner_that_a_salvage_has_lost_frees_the_names_beneath_it() {
-    let mut town = raze_a_tower_with_a_lost_floor(true).unwrap();
-    town.run_for(ms(5000)).unwrap();
-    let is_free = commit(&mut town, "/", "house", json!({"tenant": "/tower:south/floor:1/tenant:ada"})).unwrap();
-    assert!(is_free == true, "the name of a deleted context is still taken");
-}
-
-#[test]
-#[should_panic(expected = "cluster-4")]
-fn it_also_frees_the_names_of_descendants_that_were_lost_with_it() {
-    let mut town = raze_a_tower_with_a_lost_floor(false).unwrap();
-    town.run_for(ms(5000)).unwrap();
-    let is_free = commit(&mut town, "/", "house", json!({"tenant": "/tower:south/floor:1/tenant:ada"})).unwrap();
-    assert!(is_free == true, "cluster-4: the name of a lost context is still taken");
-}
-
-/// The map still places a former tenant of the lost floor, whose name another has taken since.
-#[test]
-fn deleting_a_lost_owner_leaves_alone_the_name_of_a_former_descendant() -> Result<(), Violation> {
-    const FLOOR: &str = "/tower:north/floor:1";
-    const TENANT: &str = "/tower:north/floor:1/tenant:ada";
-    let house = |town: &mut Town, tower: &str| {
-        town.run_for(ms(5000))?;
-        commit(town, "/", "house", json!({"tenant": format!("/tower:{tower}/floor:1/tenant:ada")}))
-    };
-    let mut town = Town::found(&shape_of(12), 1)?;
-    town.place(&path("/"), 0)?;
-    commit(&mut town, "/", "build", json!({"tower": "west"}))?;
-    for tower in ["/tower:north", "/tower:south", "/tower:west"] {
-        town.place(&path(tower), 0)?;
-        commit(&mut town, tower, "add", json!({"floor": "1"}))?;
-    }
-    assert_eq!(house(&mut town, "north")?, true);
-    town.place(&path(FLOOR), 6)?;
-    town.place(&path(TENANT), 1)?;
-    commit(&mut town, "/", "raze", json!({"tower": "north"}))?;
-    commit(&mut town, "/", "build", json!({"tower": "north"}))?;
-    commit(&mut town, "/tower:north", "add", json!({"floor": "1"}))?;
-    assert_eq!(house(&mut town, "south")?, true);
-    let shard = town.shard_of((FLOOR, backup::PROBE, json!({})))?;
-    wipe_and_salvage(&mut town, shard)?;
-    assert_eq!(commit(&mut town, FLOOR, backup::PROBE, json!({}))?, false);
-    commit(&mut town, "/", "raze", json!({"tower": "north"}))?;
-    assert_eq!(house(&mut town, "west")?, false, "its holder lives");
-    commit(&mut town, "/", "raze", json!({"tower": "south"}))?;
-    assert_eq!(house(&mut town, "west")?, true, "a count was taken off that had never been added");
-    Ok(())
 }

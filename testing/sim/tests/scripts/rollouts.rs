@@ -5,7 +5,7 @@ use loom_cluster::Record;
 use loom_lane::ConnectionId;
 use loom_protocol::schema::Kind;
 use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload};
-use loom_sim::{Harm, Shape, Simulation, Violation};
+use loom_sim::{Shape, Simulation, Violation};
 use loom_units::ShardId;
 use serde_json::{Value, json};
 
@@ -602,31 +602,6 @@ fn a_cluster_that_restarts_at_once_on_a_new_build_serves_with_two_nodes_down() -
         serve_gems(&mut stage, &up, &format!("without {down:?}"))?;
     }
     Ok(())
-}
-
-/// The salvaged shard waits for the maps of the others, whose nodes wait for it to let their build in.
-#[test]
-fn the_root_shard_is_salvaged_though_no_node_has_been_let_in_yet() -> Verdict {
-    let mut shape = Shape::of(7);
-    // The audit of checkpoints holds them against the whole history, so none may cover what is to be given up.
-    shape.tuning.replicas = Default::default();
-    shape.tuning.resident_bytes = 1 << 30;
-    let mut stage = Stage::found(&shape, 1)?;
-    stage.run_for(ms(1500))?;
-    let earn = call(&stage, "earn", ("/", "earn", json!({})));
-    let root = ShardId(stamp(&send(&mut stage, 0, &earn)?).shard);
-    let voters = stage.cluster.voters(root);
-    (0..7).for_each(|node| stage.cluster.kill(node));
-    voters[..3].iter().for_each(|&node| stage.cluster.harm(node, Harm::Wipe));
-    restart::<second::Town>(&mut stage, &[0, 1, 2, 3, 4, 5, 6]);
-    stage.run_for(ms(3000))?;
-    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
-    // It does nothing to a shard that does not need it.
-    for shard in status["shards"].as_array().unwrap() {
-        stage.insist("salvage", json!({"shard": shard["id"]}), |answer| answer.status == 200)?;
-    }
-    stage.run_for(ms(8000))?;
-    serve_gems(&mut stage, &[0, 1, 2, 3, 4, 5, 6], "after the salvage")
 }
 
 /// Node 0 gets the second build. Node 1, which has the first and leads the north tower, is told of that only if it `hears`.

@@ -111,7 +111,6 @@ fn an_operator_may_give_any_number() {
         }
         for (endpoint, body) in [
             ("init", json!({"tolerate": n})),
-            ("salvage", json!({"shard": format!("{n:016x}")})),
             ("dead-letters/retry", json!({"ids": [format!("/@{n}")]})),
             ("dead-letters/discard", json!({"ids": [format!("/@{n}")]})),
         ] {

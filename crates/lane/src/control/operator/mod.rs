@@ -5,7 +5,6 @@ mod drain;
 mod error;
 mod request;
 mod rule;
-mod salvage;
 mod status;
 
 use std::collections::BTreeMap;
@@ -20,20 +19,18 @@ use serde_json::{Value, json};
 use super::failing_disks::FailingDisks;
 use super::query::ClusterQuery;
 use super::{Effect, name_of};
-use crate::control_message::{KnownTerms, Message, Row, TaskId};
+use crate::control_message::{Message, Row, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use drain::Drain;
 use error::ApiError;
 use request::Request;
 use rule::RuleChange;
-use salvage::Salvage;
 
 /// More open requests than this are answered `overloaded`.
 const MAX_TASKS: usize = 256;
 /// Rules are gossiped to every node and never forgotten, so there can't be one for each context.
 const MAX_RULES: usize = 4096;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
-const SALVAGE_LIMIT: Duration = Duration::from_millis(500);
 const QUERY_LIMIT: Duration = Duration::from_secs(1);
 const LOOKUP_LIMIT: Duration = Duration::from_secs(4);
 const INIT_LIMIT: Duration = Duration::from_secs(25);
@@ -72,7 +69,6 @@ enum Work {
     Remedy(Path, AdminOp, OpState),
     Drain(Drain),
     Rule(RuleChange),
-    Salvage(Salvage),
     Query(ClusterQuery),
 }
 
@@ -148,12 +144,6 @@ impl OperatorApi {
         }
     }
 
-    pub(super) fn handle_terms(&mut self, task_id: TaskId, node: NodeId, known: KnownTerms) {
-        if let Some(Task { work: Work::Salvage(salvage), .. }) = self.tasks.get_mut(&task_id) {
-            salvage.handle_known(node, known);
-        }
-    }
-
     pub(super) fn turn(&mut self, time: Now, membership: &mut Membership, effects: &mut Vec<Effect>) -> Moment {
         let now = time.moment;
         if now >= self.next_review && !self.tasks.is_empty() {
@@ -207,7 +197,7 @@ impl OperatorApi {
             _ if directory.config().is_none() => {
                 return Err(ApiError::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
             }
-            Request::StoredSchema | Request::RememberKinds(_) | Request::Salvage(_) if !membership.is_settled() => {
+            Request::StoredSchema | Request::RememberKinds(_) if !membership.is_settled() => {
                 return Err(ApiError::unavailable("this node has only just started. Try again"));
             }
             Request::StoredSchema => {
@@ -223,7 +213,6 @@ impl OperatorApi {
             }
             Request::SetRule { target, place } => (Work::Rule(rule_change(target, place, directory)?), LOOKUP_LIMIT),
             Request::Lost(name) => return declare_lost(now, &name, membership),
-            Request::Salvage(shard) => (Work::Salvage(Salvage::new(directory, &shard)?), SALVAGE_LIMIT),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
             Request::Inspect { context, as_stored } => {
                 let op = if as_stored { AdminOp::InspectStored } else { AdminOp::Inspect };
@@ -311,7 +300,6 @@ impl Task {
             },
             Work::Move(context, _, state) => state.result(context)?.map(|(_, body)| body),
             Work::Remedy(sender, op, state) => send_once(state, sender, op.clone())?.map(|(_, body)| body),
-            Work::Salvage(salvage) => salvage.advance(time, is_late, task_id, directory, effects)?,
             Work::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 drain.advance(now, task_id, node, directory, effects)?

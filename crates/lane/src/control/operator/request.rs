@@ -33,7 +33,6 @@ pub(super) enum Request {
     Move { context: Path, node: String },
     Drain(String),
     Lost(String),
-    Salvage(String),
     Rules,
     StoredSchema,
     RememberKinds(Vec<Kind>),
@@ -58,7 +57,6 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "move") => Self::Move { context: arguments.path("context")?, node: arguments.text("node")?.into() },
             (true, "drain") => Self::Drain(arguments.text("node")?.into()),
             (true, "lost") => Self::Lost(arguments.text("node")?.into()),
-            (true, "salvage") => Self::Salvage(arguments.text("shard")?.into()),
             (true, "rules") => Self::SetRule { target: arguments.target()?, place: arguments.place()? },
             (true, "dead-letters/retry") => {
                 arguments.dead_letters(Remedy::Retry { to: arguments.optional_path("to")? })?

@@ -113,6 +113,10 @@ fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
     })
 }
 
+/// What is left to do once a shard has lost more disks than it tolerates.
+const LAST_RESORT: &str = "If not, stop all nodes and keep their disks. Then restore a backup into a new cluster, or make one \
+    of what is left, which may lack confirmed events: loom rescue --help";
+
 fn advice(
     directory: &Directory,
     overview: &Overview,
@@ -155,23 +159,19 @@ fn advice(
         if !absent.is_empty() && absent.iter().all(is_lost) {
             advice.push(format!(
                 "Some contexts have no leader, and their replicas on {} are declared lost. If that lasts, too few are left. \
-                 Bring those nodes back with their disks if you can. If not, start nodes of the same names with empty data \
-                 directories, and give up the writes that only the lost ones held: loom salvage {:016x}",
+                 Bring those nodes back with their disks if you can. {LAST_RESORT}",
                 names(directory, &absent).join(", "),
-                shard.record.id.0
             ));
             break;
         }
     }
     let is_working = |node: &NodeId| is_up(node) && !failing_disks.contains(node);
     let stuck =
-        |shard: &&ShardSummary| shard.state == ShardState::Unavailable && shard.record.members.iter().all(is_working);
-    if let Some(shard) = overview.shards.iter().find(stuck) {
+        |shard: &ShardSummary| shard.state == ShardState::Unavailable && shard.record.members.iter().all(is_working);
+    if overview.shards.iter().any(stuck) {
         advice.push(format!(
             "Some contexts have no leader, though all their nodes are up. If that lasts, and their disks have room and \
-             their links work, too many disks are empty or old. Put the right ones back, or give up the writes that \
-             only they held, which may be all that the shard had: loom salvage {:016x}",
-            shard.record.id.0
+             their links work, too many disks are empty or old. Put the right ones back if you can. {LAST_RESORT}"
         ));
     }
     if overview.capacity.advice == Advice::NeedsMore && overview.ready {
@@ -267,12 +267,12 @@ mod tests {
     }
 
     #[test]
-    fn salvage_is_advised_once_too_many_nodes_are_declared_lost_and_none_is_awaited() {
+    fn a_rescue_is_advised_once_too_many_nodes_are_declared_lost_and_none_is_awaited() {
         use Health::{Down, Lost, Up};
         let advice = advice_for(Term(1), [Up, Up, Lost, Lost, Lost]);
-        assert!(advice.contains("n2, n3, n4") && advice.contains("loom salvage 0000000000000100"), "{advice}");
+        assert!(advice.contains("n2, n3, n4") && advice.contains("loom rescue"), "{advice}");
         for healths in [[Up, Up, Up, Lost, Lost], [Up, Up, Down, Lost, Lost]] {
-            assert!(!advice_for(Term(1), healths).contains("salvage"));
+            assert!(!advice_for(Term(1), healths).contains("rescue"));
         }
     }
 

@@ -15,7 +15,6 @@ struct Bench {
     subscriptions: Subscriptions,
     lane: FakeLane,
     existence: Existence,
-    era: u64,
     /// The number that each connection awaits.
     awaited: HashMap<ConnectionId, u64>,
 }
@@ -24,13 +23,7 @@ impl Bench {
     fn new() -> Self {
         let mut lane = FakeLane::new();
         lane.router.hear(Moment(0), SHARD, NODE);
-        Self {
-            subscriptions: Subscriptions::new(0),
-            lane,
-            existence: Existence::Exists,
-            era: 0,
-            awaited: HashMap::default(),
-        }
+        Self { subscriptions: Subscriptions::new(0), lane, existence: Existence::Exists, awaited: HashMap::default() }
     }
 
     fn resume(&mut self, from: u64) -> ConnectionId {
@@ -57,18 +50,8 @@ impl Bench {
             let outputs = vec![output; (NEXT - first).min(OUTPUTS_PER_FEED) as usize];
             let existence = self.existence.clone();
             let incarnation = Incarnation { number: 0, first: 0, end: None };
-            let feed = Feed {
-                context,
-                token,
-                era: self.era,
-                current: 0,
-                existence,
-                incarnation,
-                oldest: 1,
-                next: NEXT,
-                first,
-                outputs,
-            };
+            let feed =
+                Feed { context, token, current: 0, existence, incarnation, oldest: 1, next: NEXT, first, outputs };
             self.subscriptions.handle_feed(&self.lane.uplink(Moment(0)), clients, feed);
         }
         for (connection, message) in clients.messages() {
@@ -77,25 +60,6 @@ impl Bench {
             }
         }
         clients.len()
-    }
-
-    /// What the gateway sends when the shard tells it of the new output `n`.
-    fn emit(&mut self, era: u64, n: u64) -> Vec<(ConnectionId, NodeMessage)> {
-        let feed = Feed {
-            context: Path::root(),
-            token: 0,
-            era,
-            current: 0,
-            existence: Existence::Unknown,
-            incarnation: Incarnation { number: 0, first: 0, end: None },
-            oldest: 0,
-            next: n + 1,
-            first: n,
-            outputs: vec![Default::default()],
-        };
-        let clients = &mut ClientOutbox::default();
-        self.subscriptions.handle_feed(&self.lane.uplink(Moment(0)), clients, feed);
-        clients.messages().to_vec()
     }
 
     fn all_have_caught_up(&self) -> bool {
@@ -159,33 +123,6 @@ fn a_crowd_far_behind_catches_up_in_short_turns() {
     assert!(bench.all_have_caught_up());
 }
 
-#[test]
-fn a_subscriber_that_stays_connected_through_a_salvage_is_ended_by_the_first_output_or_answer_after_it() {
-    let connected = || {
-        let mut bench = Bench::new();
-        bench.resume(NEXT);
-        bench.round_trip();
-        bench
-    };
-    assert!(matches!(connected().emit(1, NEXT - 3)[..], [(_, NodeMessage::Ended { .. })]));
-
-    let mut bench = connected();
-    bench.era = 1;
-    bench.subscriptions.handle_change(Moment(0), SHARD);
-    assert_eq!(bench.round_trip(), 1);
-    assert!(bench.subscriptions.topics.is_empty());
-}
-
-#[test]
-fn an_output_that_a_salvage_gave_up_does_not_reach_a_later_subscriber() {
-    let mut bench = Bench::new();
-    bench.era = 1;
-    bench.resume(NEXT);
-    bench.round_trip();
-    assert!(bench.emit(0, NEXT).is_empty());
-    assert!(matches!(bench.emit(1, NEXT)[..], [(_, NodeMessage::Output(_))]));
-}
-
 /// A node counts and revokes subscriptions by this list, while the refusal may not have reached its session yet.
 #[test]
 fn a_subscription_that_is_made_again_as_its_refusal_leaves_is_counted_and_can_be_revoked() {
@@ -230,8 +167,7 @@ fn one_far_behind_on_many_contexts_gets_all_outputs_and_few_in_any_turn() {
             read += count;
             let Watch { context, token, .. } = *watch;
             let (existence, incarnation) = (Existence::Exists, Incarnation { number: 0, first: 0, end: None });
-            let feed =
-                Feed { context, token, era: 0, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
+            let feed = Feed { context, token, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
             subscriptions.handle_feed(&lane.uplink(Moment(0)), clients, feed);
         }
         assert!(clients.len() * OUTPUT_BYTES < 4 << 20, "one turn has {} messages", clients.len());
@@ -266,8 +202,7 @@ fn large_outputs_of_many_contexts_are_not_read_again_and_again() {
             let outputs = Vec::from_iter((first..next).map(|_| (Stamp::default(), vec![0; 500_000].into())));
             read += outputs.len();
             let (existence, incarnation) = (Existence::Exists, Incarnation { number: 0, first: 0, end: None });
-            let feed =
-                Feed { context, token, era: 0, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
+            let feed = Feed { context, token, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
             subscriptions.handle_feed(&lane.uplink(now), clients, feed);
         }
         delivered += clients.messages().iter().filter(|(_, message)| matches!(message, NodeMessage::Output(_))).count();
