@@ -273,13 +273,25 @@ pub struct CallError {
     /// With `unavailable`, in a reply: the call has not been applied, and won't be until the time comes near its `at`.
     /// Clients see it as `"early":true`.
     pub is_early: bool,
+    /// With a retryable code, from a gateway: some shard may have applied this copy of the call, or may yet. It is
+    /// never sent.
+    #[serde(skip)]
+    pub is_in_doubt: bool,
 }
 
 impl CallError {
     /// An error with this code and message, and the usual wait if it is retryable.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         let after_ms = if code.is_retryable() { Some(50) } else { None };
-        Self { code, message: message.into(), after_ms, moved_to: None, is_declined: false, is_early: false }
+        Self {
+            code,
+            message: message.into(),
+            after_ms,
+            moved_to: None,
+            is_declined: false,
+            is_early: false,
+            is_in_doubt: false,
+        }
     }
 
     /// Declines a copy of a call for good, and asks its client to send nothing new for `pause`.

@@ -61,6 +61,7 @@ fn error() -> impl Strategy<Value = CallError> {
         moved_to: None,
         is_declined: false,
         is_early: false,
+        is_in_doubt: false,
     })
 }
 

@@ -82,24 +82,41 @@ pub(super) async fn answer(
     drop(body);
 
     let (client, seq) = (call.client.clone(), call.seq);
+    // Sent again, a call without an id would be a second event, so it must not be told to retry if it may have run.
+    let refuse_in_doubt =
+        |error: CallError| refuse(client.clone(), seq, if is_minted { outcome_unknown(&error.message) } else { error });
     let (answer, answered) = oneshot::channel();
     node.next_inbox().push(Input::HttpCall(Box::new((caller.clone(), call)), answer));
     let Ok(Ok(reply)) = timeout(ANSWER_LIMIT, answered).await else {
-        let error = CallError::new(ErrorCode::Unavailable, "this node has no answer yet: try again, here or elsewhere");
-        return Ok(refuse(client, seq, error));
+        return Ok(refuse_in_doubt(CallError::new(ErrorCode::Unavailable, "this node has no answer yet")));
     };
+    if let Outcome::Error(error) = &reply.outcome
+        && error.is_in_doubt
+        && is_minted
+    {
+        return Ok(refuse_in_doubt(CallError::clone(error)));
+    }
     drop(arguments_memory);
     // A retry's body is the same as the first one, byte for byte, and stages and windows differ from one to the next.
     let reply = Reply { stages: None, window: None, ..reply };
     let body = encode(&reply);
     let Some(memory) = sender.permit.reserve_response(body.len()) else {
-        let why = "this caller has too much waiting at this node to be sent the reply: read the others, and send the call again";
-        return Ok(refuse(client, seq, CallError::new(ErrorCode::Unavailable, why)));
+        let why = "this caller has too much waiting at this node to be sent the reply, and must read the others first";
+        return Ok(refuse_in_doubt(CallError::new(ErrorCode::Unavailable, why)));
     };
     if is_minted {
         names.give_back(caller, &reply);
     }
     Ok(respond(reply.outcome.http_status(), JSON, Bytes::from_owner(Unsent { body, _kept: memory })))
+}
+
+/// `expired` is the final error that says nothing of whether a call was applied.
+fn outcome_unknown(why: &str) -> CallError {
+    let message = format!(
+        "{why}. The call may have been applied, or may yet be, and it has no id, so sending it again could apply it \
+         twice. A call with `client`, `seq` and `at` can be retried safely"
+    );
+    CallError::new(ErrorCode::Expired, message)
 }
 
 fn refuse(client: CompactString, seq: u64, error: CallError) -> Response {

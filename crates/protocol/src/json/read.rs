@@ -147,6 +147,7 @@ impl Fields<'_> {
             moved_to: moved_to.map(Box::new),
             is_declined: taken == Some(false),
             is_early: early == Some(true),
+            is_in_doubt: false,
         })
     }
 }

@@ -154,3 +154,22 @@ fn the_board_and_the_alerts_use_only_metrics_that_exist() {
         assert!(page.lines().any(|line| line.split([' ', '{']).next() == Some(name)), "{name}");
     }
 }
+
+#[test]
+fn a_call_without_an_id_is_told_to_retry_only_if_it_had_no_effect() {
+    const COUNT: &str = r#"{"to":"/","event":"count","args":{}}"#;
+    let unfounded = LocalCluster::start_unfounded(Options { nodes: 1, ..Options::new(PROGRAM) }).unwrap();
+    let count = serde_json::from_str(COUNT).unwrap();
+    let (status, body) = unfounded.operator().request(&unfounded.address(0), "/v1/call", Some(&count)).unwrap();
+    assert!(status == 503 && body.contains(r#""retry":true"#), "{body}");
+
+    let mut fixture = Fixture::insecure(3);
+    assert_eq!(fixture.socket(0, "c").count(), 1);
+    // With its followers paused, the leader logs the call, and can neither commit it nor take it back.
+    let leader = fixture.cluster.host_of("/").unwrap();
+    let followers = Vec::from_iter(fixture.cluster.all().filter(|&node| node != leader));
+    followers.iter().for_each(|&node| fixture.cluster.pause(node));
+    let cluster = &fixture.cluster;
+    let (status, body) = cluster.operator().request(&cluster.address(leader), "/v1/call", Some(&count)).unwrap();
+    assert!(status == 410 && body.contains(r#""retry":false"#) && body.contains("may have been applied"), "{body}");
+}

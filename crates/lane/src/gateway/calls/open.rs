@@ -231,6 +231,11 @@ impl OpenCall {
         self.sent.is_none() && !self.is_in_doubt
     }
 
+    /// Whether a shard may have applied it, or may yet, though the last sending `is_answered` with an error.
+    pub(super) fn is_in_doubt(&self, is_answered: bool) -> bool {
+        self.is_in_doubt || (self.sent.is_some() && !is_answered)
+    }
+
     /// The shard has declined the last sending, or has not taken it in since it `may_be_repeated`.
     pub(super) fn note_turned_away(&mut self, may_be_repeated: bool) {
         self.sent = None;
