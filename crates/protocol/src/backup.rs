@@ -38,6 +38,8 @@ pub const NOTE: &str = "loom.restore.note";
 pub const RESUME: &str = "loom.restore.resume";
 /// Sent with a [`Restore`] to each owner of its root, has that reject the earlier runs, as [`Vet::resumes`] does within.
 pub const SUPERSEDE: &str = "loom.restore.supersede";
+/// Sent to `/` with a [`Claim`], notes which backup a subtree is restored from. Gives the [`Source`]s of all others.
+pub const CLAIM: &str = "loom.restore.claim";
 /// Gives whether its target exists.
 pub const PROBE: &str = "loom.restore.probe";
 /// Sent to the first part's context with an [`Import`]. Gives the positions of the parts that live on other shards,
@@ -107,7 +109,7 @@ pub struct Opened {
 /// use loom_protocol::backup::{Opened, Read};
 ///
 /// fn first_read(opened: &Opened) -> Read {
-///     Read { snapshot: opened.snapshot.clone(), from: None, without: Vec::new() }
+///     Read { snapshot: opened.snapshot.clone(), from: None }
 /// }
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -116,9 +118,6 @@ pub struct Read {
     pub snapshot: SnapshotId,
     /// The previous chunk's [`Chunk::next`], or nothing at first.
     pub from: Option<ByteBuf>,
-    /// See [`Extent::without`].
-    #[serde(default)]
-    pub without: Vec<String>,
 }
 
 /// A stretch of a piece, small enough for one [`Import`].
@@ -137,8 +136,11 @@ pub struct Chunk {
     pub parts: Vec<Part>,
     /// Where to go on, unless this is the piece's end.
     pub next: Option<ByteBuf>,
-    /// At the end: the roots of the pieces that hang from this one.
+    /// At the start: the roots of the pieces that hang from this one, which can be read beside it.
     pub beyond: Vec<Path>,
+    /// The shard of each of those, as far as this one knows.
+    #[serde(default)]
+    pub beyond_shards: Vec<u64>,
     /// For each kind of which a context [exists](Part::exists) in these parts, the lowest version of their state.
     #[serde(default)]
     pub least_versions: BTreeMap<String, u32>,
@@ -164,6 +166,50 @@ pub struct Part {
     pub sleeps: bool,
     /// Only a node can read these.
     pub cells: ByteBuf,
+}
+
+impl Part {
+    /// Starts the key of each cell that [`Self::is_expiry`] means.
+    pub const EXPIRY_KEY: u8 = 0x0e;
+
+    /// Whether it only says which calls have expired, which holds for all that its context owns too.
+    pub fn is_expiry(&self) -> bool {
+        matches!(self.cells[..], [1 | 2, Self::EXPIRY_KEY, ..])
+    }
+}
+
+/// The backup that a subtree was restored from.
+///
+/// ```
+/// use loom_protocol::backup::Source;
+///
+/// fn are_of_one_moment(a: &Source, b: &Source) -> bool {
+///     a.stamp == b.stamp
+/// }
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Source {
+    /// What was restored.
+    pub extent: Extent,
+    /// The cluster that the backup was taken of. A backup from 0.1.0 names none.
+    pub cluster: Option<String>,
+    /// The backup's.
+    pub stamp: Stamp,
+}
+
+/// Asks for a subtree's [`Source`] to be noted, in place of any earlier one.
+///
+/// ```
+/// use loom_protocol::backup::Claim;
+///
+/// let given_up = Claim { root: "/region:7".parse().unwrap(), source: None };
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Claim {
+    /// The subtree's root.
+    pub root: Path,
+    /// Nothing, if its restore was refused after all.
+    pub source: Option<Source>,
 }
 
 /// Asks for parts to be stored.
@@ -198,7 +244,7 @@ pub struct Import {
 pub struct Extent {
     /// The root of the subtree.
     pub root: Path,
-    /// The kinds of the children of `/` that are left out, with all that they own.
+    /// The kinds of the children of `/` that are left out, with all that they own. Only backups from 0.1.0 have any.
     pub without: Vec<String>,
 }
 

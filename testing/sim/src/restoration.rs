@@ -67,7 +67,7 @@ pub(crate) fn import_of(stamp: Stamp, parts: Vec<Part>) -> Import {
 /// A backup of the restored world shows whether any timer or follow-up is stuck.
 fn check_nothing_is_pending(world: &mut Standalone) -> Result<(), Violation> {
     let Opened { snapshot, .. } = send(world, backup::OPEN, &())?;
-    let mut read = Read { snapshot, from: None, without: Vec::new() };
+    let mut read = Read { snapshot, from: None };
     loop {
         let chunk: Chunk = send(world, backup::READ, &read)?;
         let stuck = chunk.parts.iter().find(|part| part.sleeps).map(|part| &part.context);

@@ -34,6 +34,9 @@ pub(super) struct Header {
     /// The stored schemas that the cluster's nodes ran.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) running: Vec<SchemaId>,
+    /// The id of the cluster that it was taken of. A backup from 0.1.0 has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) cluster: Option<String>,
     /// See [`Extent::without`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) without: Vec<String>,
@@ -60,7 +63,7 @@ pub(super) struct Totals {
 }
 
 impl Totals {
-    fn add(&mut self, parts: &[Part]) {
+    pub(super) fn add(&mut self, parts: &[Part]) {
         self.contexts += parts.iter().filter(|part| part.exists).count() as u64;
         self.bytes += parts.iter().map(|part| part.cells.len() as u64).sum::<u64>();
     }
@@ -198,6 +201,7 @@ mod tests {
             layout: 1,
             application: "a".into(),
             running: Vec::new(),
+            cluster: None,
             without: Vec::new(),
         };
         let mut bytes = Vec::new();

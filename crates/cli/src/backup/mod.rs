@@ -1,13 +1,17 @@
 //! `backup` and `restore`, by way of the events in [`loom_protocol::backup`].
 
+mod destination;
 mod file;
+mod mixing;
+mod pieces;
 mod restore;
+mod selection;
 mod take;
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use loom_client::{Path, Session};
+use loom_client::{Operator, Path, Session};
 pub(crate) use restore::{RestoreArgs, restore};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -29,11 +33,17 @@ async fn call<R: DeserializeOwned + 'static>(
     Ok(answer.with_context(|| format!("{to} is not being served; `loom status` says why"))??.value)
 }
 
+/// Nothing, if the node is in no founded cluster.
+async fn cluster_id(operator: &Operator) -> Result<Option<String>> {
+    Ok(operator.get::<Value>("status", &[]).await?["cluster"].as_str().map(String::from))
+}
+
 /// What scripts are told about a backup.
 fn summary(header: &Header, totals: &Totals) -> Value {
     json!({
         "context": header.root,
         "without": header.without,
+        "cluster": header.cluster,
         "stamp": header.stamp.to_string(),
         "at": header.at,
         "application": header.application,

@@ -1,9 +1,7 @@
 //! Loads a backup, once it is known to be whole, and the cluster has found nothing against any part of it.
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::hash::{BuildHasher, RandomState};
-use std::io::{BufReader, Seek};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -12,14 +10,15 @@ use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Encoding, Error, Path, Session};
 use loom_protocol::backup::{
-    self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Stage, Step, Unfinished, Vet, Vetted,
+    self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Source, Stage, Step, Unfinished, Vet, Vetted,
 };
-use loom_protocol::schema::{Build, Kind, Remembered, explain};
+use loom_protocol::schema::{Build, Remembered, explain};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
-use super::file::{Header, Reader, Totals};
-use super::{call, summary};
+use super::file::Header;
+use super::selection::{self, Selection};
+use super::{call, cluster_id, mixing, summary};
 use crate::connection::Connection;
 use crate::screen::Screen;
 
@@ -31,8 +30,11 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub(crate) struct RestoreArgs {
-    /// A file that `loom backup` wrote
+    /// A file that `loom backup` wrote, or - for standard input
     file: PathBuf,
+    /// Restore only this subtree of what the file holds
+    #[arg(long)]
+    context: Option<Path>,
     /// Only check that the file is whole, and tell what it holds. Needs no cluster
     #[arg(long)]
     check: bool,
@@ -45,16 +47,20 @@ pub(crate) struct RestoreArgs {
     /// Finish an interrupted restore of this subtree's backup. If the command that began it still runs, that fails
     #[arg(long)]
     resume: bool,
+    /// Don't ask before adding it to subtrees of another stamp, if it is from 0.1.0 or they are of another cluster
+    #[arg(long, short)]
+    yes: bool,
 }
 
 pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let name = args.file.display();
-    let file = File::open(&args.file).with_context(|| format!("can't read {name}"))?;
+    let file = selection::open(&args.file).with_context(|| format!("can't read {name}"))?;
     let size = Some(file.metadata()?.len());
     let progress =
         |doing| screen.progress(size, "{msg} {wide_bar} {bytes}/{total_bytes} ({eta} left)").with_message(doing);
-    let (header, totals, kinds) =
-        verify(&file, progress("Checking")).with_context(|| format!("{name} can't be restored"))?;
+    let selection = Selection::verify(file, args.context, &progress("Checking"));
+    let selection = selection.with_context(|| format!("{name} can't be restored"))?;
+    let Selection { header, totals, kinds, .. } = &selection;
 
     if !args.check {
         let schema: Value = cluster.operator()?.get("schema", &[]).await?;
@@ -64,20 +70,27 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
         );
         let Remembered { build, .. } = cluster.operator()?.get("stored-schema", &[]).await?;
-        let differences = build.differences(&kinds);
+        let differences = build.differences(kinds);
         ensure!(
             differences.is_empty()
-                || build.ids(&kinds).iter().any(|id| header.running.contains(id))
+                || build.ids(kinds).iter().any(|id| header.running.contains(id))
                 || args.force_schema,
             "the cluster's build can't take over the backup's state:\n{}\nTo restore it in spite of this, add --force-schema",
             explain(&differences)
         );
         let session = cluster.client(Encoding::Binary).await?.session();
-        let Progress { restore, stage, .. } = where_to_begin(&session, &header, args.resume).await?;
-        let loader = Loader { session, file: &file, header: &header, restore, resumes: stage > Stage::Checking };
+        let Progress { restore, stage, .. } = where_to_begin(&session, header, args.resume).await?;
+        let loader = Loader { session, selection: &selection, header, restore, resumes: stage > Stage::Checking };
         let findings = loader.vet(&build, progress("Vetting")).await?;
         if stage <= Stage::Naming {
-            loader.begin(&findings).await?;
+            // A cluster's own backup only undoes a deletion.
+            let is_own = header.cluster.is_some() && header.cluster == cluster_id(&cluster.operator()?).await?;
+            let source = Source { extent: header.extent(), cluster: header.cluster.clone(), stamp: header.stamp };
+            let claim = async || match is_own {
+                true => mixing::release(&loader.session, &header.root).await,
+                false => mixing::claim(&loader.session, &source, args.yes, screen).await,
+            };
+            loader.begin(&findings, claim).await?;
         }
         let load = async {
             cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
@@ -92,7 +105,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             header.root
         );
     }
-    screen.show(&summary(&header, &totals), |_| {
+    screen.show(&summary(header, totals), |_| {
         let taken = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(header.at));
         let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
         format!("{opening} {} with {} contexts, as of {taken}.", header.contents(), HumanCount(totals.contexts))
@@ -134,21 +147,10 @@ fn check_resumable(earlier: &Progress) -> Result<()> {
     Ok(())
 }
 
-fn verify(file: &File, bar: ProgressBar) -> Result<(Header, Totals, Vec<Kind>)> {
-    let (mut reader, header) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
-    let extent = header.extent();
-    while let Some(parts) = reader.chunk()? {
-        if let Some(Part { context, .. }) = parts.iter().find(|part| !extent.contains(&part.context)) {
-            bail!("it says that it holds {}, but has a part of {context}", header.contents());
-        }
-    }
-    Ok((header, reader.totals, reader.kinds))
-}
-
 /// Takes a verified file to a cluster.
 struct Loader<'a> {
     session: Session,
-    file: &'a File,
+    selection: &'a Selection,
     header: &'a Header,
     restore: Restore,
     /// Whether an earlier run has begun this restore.
@@ -168,14 +170,6 @@ struct Findings {
 }
 
 impl Loader<'_> {
-    fn read_again(&self, bar: &ProgressBar) -> Result<Reader<impl std::io::Read>> {
-        let mut file = self.file;
-        file.rewind()?;
-        let (reader, header) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
-        ensure!(header == *self.header, "the file changed while it was read");
-        Ok(reader)
-    }
-
     fn import_of(&self, parts: Vec<Part>) -> Import {
         Import { stamp: self.header.stamp, parts, restore: self.restore.clone() }
     }
@@ -210,9 +204,9 @@ impl Loader<'_> {
         let needs_name = |path: &Path| {
             !extent.is_whole() && path.last().and_then(|(kind, _)| build.kind(kind)).is_some_and(|kind| kind.unique)
         };
-        let (mut reader, mut findings) = (self.read_again(&bar)?, Findings::default());
-        let mut continued: Vec<Unfinished> = Vec::new();
-        while let Some(parts) = reader.chunk()? {
+        let (mut findings, mut continued) = (Findings::default(), Vec::<Unfinished>::new());
+        for parts in self.selection.chunks(&bar)? {
+            let parts = parts?;
             let contexts = parts.iter().filter(|part| part.exists).map(|part| part.context.clone());
             findings.unique.extend(contexts.filter(needs_name));
             let addresses = parts.iter().map(|part| &part.context).filter(|path| **path != extent.root);
@@ -241,8 +235,12 @@ impl Loader<'_> {
         Ok(findings)
     }
 
-    /// Keeps other restores away from the root, and takes all of the names. If it is refused, it leaves neither note nor name.
-    async fn begin(&self, Findings { unique, within, .. }: &Findings) -> Result<()> {
+    /// Keeps other restores away from the root, and takes all of the names. If it is refused, it leaves no note, claim or name.
+    async fn begin(
+        &self,
+        Findings { unique, within, .. }: &Findings,
+        claim: impl AsyncFn() -> Result<()>,
+    ) -> Result<()> {
         let mut names = BTreeSet::new();
         if let Some(path) = unique.iter().find(|path| !names.insert(path.last())) {
             bail!("{path} can't be restored, since another context in the backup has its unique name");
@@ -250,12 +248,16 @@ impl Loader<'_> {
         if !self.resumes {
             once_settled(async || self.note(Some(Stage::Checking)).await).await?;
         }
-        let mut may_have_names = self.resumes;
+        let (mut may_have_claim, mut may_have_names) = (self.resumes, self.resumes);
         let begun = async {
             // Each of two restores that overlap looks for the other after its own note, so at least one is refused.
             self.check_owners().await?;
             self.check_addresses(within).await?;
             once_settled(async || self.enlist(unique, EnlistStep::Check).await).await?;
+            if !may_have_claim {
+                may_have_claim = true;
+                claim().await?;
+            }
             self.note(Some(Stage::Naming)).await?;
             may_have_names = true;
             self.enlist(unique, EnlistStep::Reserve).await?;
@@ -266,6 +268,11 @@ impl Loader<'_> {
             // This fails if another run has resumed the restore, and needs them.
             self.note(Some(Stage::Naming)).await?;
             self.enlist(unique, EnlistStep::Release).await?;
+        }
+        if may_have_claim {
+            // This too fails if another run has taken over, and the claim is that one's.
+            self.note(Some(if may_have_names { Stage::Naming } else { Stage::Checking })).await?;
+            mixing::release(&self.session, &self.header.root).await?;
         }
         self.note(None).await?;
         Err(refusal)
@@ -337,7 +344,7 @@ impl Loader<'_> {
         from: Stage,
         bar: ProgressBar,
     ) -> Result<bool> {
-        let (session, mut reader) = (&self.session, self.read_again(&bar)?);
+        let session = &self.session;
         let (loaded, mut missing): (Vec<_>, Vec<_>) =
             unique.into_iter().partition(|path| self.header.root.contains(path));
         if self.resumes && from == Stage::Loading {
@@ -346,7 +353,8 @@ impl Loader<'_> {
         }
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         let mut has_root = false;
-        while let Some(mut parts) = reader.chunk()? {
+        for parts in self.selection.chunks(&bar)? {
+            let mut parts = parts?;
             for part in &mut parts {
                 has_root |= part.exists && part.context == self.header.root;
                 if forwarding.contains(&part.context) {
@@ -433,22 +441,4 @@ async fn spread<T: Clone>(mut items: Vec<T>, mut send: impl AsyncFnMut(Vec<T>) -
         items = left.into_iter().filter_map(|position| items.get(position).cloned()).collect();
     }
     Ok(())
-}
-
-#[test]
-fn a_file_with_a_part_outside_its_root_is_refused() {
-    let is_sound = |root: &str, without: &[&str], context: &str| {
-        let header = json!({
-            "root": root, "without": without, "stamp": {"clock": 0, "shard": 0}, "at": 1, "layout": 1, "application": "a"
-        });
-        let mut file = tempfile::tempfile().unwrap();
-        let mut writer = super::file::Writer::new(&file, serde_json::from_value(header).unwrap()).unwrap();
-        let part = Part { context: context.parse().unwrap(), exists: true, sleeps: false, cells: Vec::new().into() };
-        writer.chunk(vec![part]).unwrap();
-        writer.finish().unwrap();
-        file.rewind().unwrap();
-        verify(&file, ProgressBar::hidden()).is_ok()
-    };
-    assert!(is_sound("/a:new", &[], "/a:new/b:c") && is_sound("/", &["a"], "/b:a"));
-    assert!(!is_sound("/a:new", &[], "/a:newer") && !is_sound("/a:new", &[], "/") && !is_sound("/", &["a"], "/a:b"));
 }

@@ -3,6 +3,7 @@
 mod backups;
 mod dead_letters;
 mod deploys;
+mod destinations;
 mod everyday;
 mod inn;
 mod mint;
@@ -66,12 +67,16 @@ fn main() -> ExitCode {
         deploys::a_backup_carries_its_schema_and_a_failing_upgrade_is_shown,
         deploys::an_upgrade_of_all_misses_no_context_that_has_left_its_address_to_a_namesake,
         deploys::a_restored_subtree_takes_its_unique_names_unless_one_is_taken,
+        destinations::a_backup_goes_through_a_pipe_and_comes_back_through_one,
+        destinations::a_backup_that_its_reader_drops_has_failed,
+        destinations::a_backup_goes_where_a_link_or_a_named_pipe_leads,
         everyday::a_cluster_is_founded_played_and_looked_into,
         everyday::a_caller_can_be_any_player,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
-        subtrees::a_world_comes_back_region_by_region,
+        subtrees::regions_are_taken_out_of_a_world,
+        subtrees::a_cluster_is_not_put_together_from_two_stamps,
         subtrees::one_whose_restore_was_interrupted_is_resumed,
         subtrees::a_restore_of_the_root_that_was_paused_overwrites_nothing,
         subtrees::one_that_stops_at_its_names_is_resumed_or_leaves_nothing,
@@ -103,7 +108,7 @@ fn main() -> ExitCode {
         old_backup::one_of_format_4_is_restored_with_all_that_it_held,
         old_backup::one_of_format_5_is_restored_with_all_that_it_held,
         old_backup::values_of_every_form_come_back_from_a_salvaged_world,
-        old_backup::a_set_of_regions_is_restored,
+        old_backup::a_set_of_regions_is_restored_once_the_operator_has_been_told_of_its_stamps,
         tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
         tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];

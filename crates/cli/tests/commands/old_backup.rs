@@ -57,10 +57,13 @@ pub(crate) fn values_of_every_form_come_back_from_a_salvaged_world() {
     shell.soon_says("find toy kite", "/chest:b/toy:kite");
 }
 
-pub(crate) fn a_set_of_regions_is_restored() {
+pub(crate) fn a_set_of_regions_is_restored_once_the_operator_has_been_told_of_its_stamps() {
     let (_cluster, shell) = start("attic");
-    for name in ["chest-a", "chest-b", "without-chests"] {
-        shell.says(&format!("restore {}", old_file(&format!("format-5/attic-{name}.backup"))), "Restored");
+    let restore = |name: &str| format!("restore {}", old_file(&format!("format-5/attic-{name}.backup")));
+    shell.says(&restore("chest-a"), "Restored");
+    for name in ["chest-b", "without-chests"] {
+        shell.ends_with(1, &restore(name), "The stamps differ");
+        shell.says(&format!("{} --yes", restore(name)), "Restored");
     }
     check_attic(&shell);
 }

@@ -28,6 +28,21 @@ fn file(cluster: &LocalCluster, name: &str) -> String {
     cluster.folder().join(name).display().to_string()
 }
 
+/// A world whose motto is "thrift", without its regions, as 0.1.0 could back it up.
+fn all_but_the_regions() -> String {
+    concat!(env!("CARGO_MANIFEST_DIR"), "/tests/commands/mint-without-regions.backup").into()
+}
+
+/// A backup of the same world with its one region.
+fn whole_world() -> (LocalCluster, String) {
+    let (cluster, loom) = start();
+    let file = file(&cluster, "whole");
+    loom.says(&sign_up("eu", "ada"), "{}");
+    loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
+    loom.says(&format!("backup {file}"), "contexts");
+    (cluster, file)
+}
+
 fn gate(loom: &Shell, account: &str, shut: bool) {
     loom.says(&format!(r#"call {account} gate {{"shut":{shut}}}"#), "{}");
 }
@@ -97,28 +112,48 @@ pub(crate) fn one_that_is_restored_in_place_loses_and_repeats_no_follow_up() {
     loom.ends_with(3, &sign_up("us", "ada"), "taken");
 }
 
-pub(crate) fn a_world_comes_back_region_by_region() {
+pub(crate) fn regions_are_taken_out_of_a_world() {
     let (cluster, loom) = with_payments_on_their_way();
-    let [eu, us, rest] = ["eu", "us", "rest"].map(|name| file(&cluster, name));
-    loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
+    let world = file(&cluster, "world");
+    gate(&loom, EVE, false);
+    await_coins(&loom, EVE, 2);
+    loom.says(&format!("backup {world}"), "contexts");
+    loom.ends_with(1, &format!("restore {world} --context /region:asia"), "has no context /region:asia");
+
+    for order in [["us", "eu"], ["eu", "us"]] {
+        let (_restored, loom) = start();
+        for region in order {
+            loom.says(&format!("restore {world} --context /region:{region}"), &format!("Restored /region:{region}"));
+        }
+        assert_eq!(loom.json("inspect /")["fields"]["regions"], serde_json::json!(["eu", "us"]));
+        gate(&loom, BOB, false);
+        await_coins(&loom, BOB, 2);
+        await_coins(&loom, EVE, 2);
+        loom.ends_with(3, &sign_up("eu", "eve"), "taken");
+        loom.ends_with(3, &format!("restore {world} --context /region:eu"), "not_empty");
+    }
+}
+
+pub(crate) fn a_cluster_is_not_put_together_from_two_stamps() {
+    let (cluster, loom) = with_payments_on_their_way();
+    let [eu, us] = ["eu", "us"].map(|name| file(&cluster, name));
     loom.says(&format!("backup {eu} --context /region:eu"), "5 contexts");
+    // Ada's payments are in the first file, and have arrived in the second.
     gate(&loom, EVE, false);
     await_coins(&loom, EVE, 2);
     loom.says(&format!("backup {us} --context /region:us"), "3 contexts");
-    loom.ends_with(1, &format!("backup {rest} --without regio"), "no kind `regio`");
-    loom.says(&format!("backup {rest} --without region"), "holds / (without region): 0 contexts");
 
-    for order in [[&us, &eu, &rest], [&rest, &eu, &us]] {
+    for (first, second, [first_region, second_region]) in [(&eu, &us, ["eu", "us"]), (&us, &eu, ["us", "eu"])] {
         let (_restored, loom) = start();
-        order.iter().for_each(|file| loom.says(&format!("restore {file}"), "Restored"));
-        let root = loom.json("inspect /")["fields"].take();
-        assert_eq!(root, serde_json::json!({"motto": "thrift", "regions": ["eu", "us"]}));
-        gate(&loom, BOB, false);
-        await_coins(&loom, BOB, 2);
-        assert!(dead_letters(&loom, 2).iter().all(|letter| letter["code"] == "restored"));
-        await_coins(&loom, EVE, 2);
-        loom.ends_with(3, &sign_up("eu", "eve"), "taken");
-        loom.ends_with(3, &format!("restore {rest}"), "not_empty");
+        let paused = paused_at(&loom, first, IMPORT);
+        loom.ends_with(1, &format!("restore {second} --yes"), "would be lost or doubled");
+        assert_eq!(paused.finish().0, 0);
+        loom.ends_with(1, &format!("restore {second} --yes"), "would be lost or doubled");
+        assert_eq!(loom.json("inspect /")["fields"]["regions"], serde_json::json!([first_region]));
+
+        // A copy for a test can be replaced by another.
+        loom.says(&format!(r#"call / raze {{"region":"{first_region}"}}"#), "{}");
+        loom.says(&format!("restore {second}"), &format!("Restored /region:{second_region}"));
     }
 }
 
@@ -185,12 +220,8 @@ pub(crate) fn one_whose_restore_was_interrupted_is_resumed() {
 }
 
 pub(crate) fn a_restore_of_the_root_that_was_paused_overwrites_nothing() {
-    let (cluster, loom) = start();
-    loom.says(&sign_up("eu", "ada"), "{}");
-    loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
-    for (name, flags) in [("whole", ""), ("rest", " --without region")] {
-        let file = file(&cluster, name);
-        loom.says(&format!("backup {file}{flags}"), "contexts");
+    let (_cluster, whole) = whole_world();
+    for (file, is_whole) in [(whole, true), (all_but_the_regions(), false)] {
         let restore = format!("restore {file}");
 
         // It has only vetted the file, so the second is the one that counts.
@@ -206,7 +237,7 @@ pub(crate) fn a_restore_of_the_root_that_was_paused_overwrites_nothing() {
         let (_restored, loom) = start();
         let first = Paused::start(&loom, &restore, |sent| sent.contains(IMPORT));
         loom.ends_with(1, &restore, "is unfinished");
-        if flags.is_empty() {
+        if is_whole {
             loom.ends_with(1, &format!("{restore} --resume"), "new cluster");
         }
         assert_eq!(first.finish().0, 0);
@@ -266,16 +297,16 @@ pub(crate) fn a_command_that_was_paused_near_its_end_leaves_a_later_restore_alon
 
 pub(crate) fn none_begins_within_a_restore_that_is_unfinished() {
     let (cluster, loom) = start();
-    let [whole, rest, eu] = ["whole", "rest", "eu"].map(|name| file(&cluster, name));
+    let [whole, eu] = ["whole", "eu"].map(|name| file(&cluster, name));
     loom.says(&sign_up("eu", "ada"), "{}");
     loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
-    for arguments in [whole.clone(), format!("{rest} --without region"), format!("{eu} --context /region:eu")] {
+    for arguments in [whole.clone(), format!("{eu} --context /region:eu")] {
         loom.says(&format!("backup {arguments}"), "contexts");
     }
-    for (outer, code, said) in [(whole, 1, "is unfinished"), (rest, 0, "Restored")] {
+    for (outer, code, said) in [(whole, 1, "is unfinished"), (all_but_the_regions(), 0, "Restored")] {
         let (_restored, loom) = start();
         let first = Paused::start(&loom, &format!("restore {outer}"), |sent| sent.contains(IMPORT));
-        loom.ends_with(code, &format!("restore {eu}"), said);
+        loom.ends_with(code, &format!("restore {eu} --yes"), said);
         assert_eq!(first.finish().0, 0);
         loom.says(&format!("call {ADA} coins"), "has 0 coins");
         loom.ends_with(1, &format!("restore {eu} --resume"), "without --resume");
@@ -363,13 +394,13 @@ pub(crate) fn none_creates_an_owner_that_another_is_about_to_load() {
     let [eu, bob] = ["eu", "bob"].map(|name| file(&cluster, name));
     loom.says(&sign_up("eu", "ada"), "{}");
     loom.says(&format!("backup {eu} --context /region:eu"), "contexts");
+    let (_other, loom) = start();
     loom.says(&sign_up("eu", "bob"), "{}");
     loom.says(&format!("backup {bob} --context {BOB}"), "contexts");
 
     // Bob's address is not among those that the outer one looks at.
     let (_restored, loom) = start();
-    let [inner, outer] =
-        [&bob, &eu].map(|file| Paused::start(&loom, &format!("restore {file}"), |sent| sent.contains(IMPORT)));
+    let [inner, outer] = [&bob, &eu].map(|file| paused_at(&loom, file, IMPORT));
     let (_, said) = inner.finish();
     assert_eq!(loom.json("inspect /")["fields"]["regions"], serde_json::json!([]));
     assert!(said.contains("another restore has not finished") && said.contains("--resume"), "{said}");
@@ -401,19 +432,22 @@ pub(crate) fn one_that_was_paused_at_its_parts_loads_none_after_a_later_restore_
 }
 
 /// Backups of a region, and of a bag that Ada has bought since. Her gate is shut in the first.
+/// The bag is of another cluster, since two stamps of one could not be restored together.
 fn region_and_later_bag() -> (LocalCluster, [String; 2]) {
     let (cluster, loom) = start();
     let [eu, bag] = ["eu", "bag"].map(|name| file(&cluster, name));
     loom.says(&sign_up("eu", "ada"), "{}");
     gate(&loom, ADA, true);
     loom.says(&format!("backup {eu} --context /region:eu"), "contexts");
+    let (_other, loom) = start();
+    loom.says(&sign_up("eu", "ada"), "{}");
     loom.says(&format!("call {ADA} buy_bag"), "{}");
     loom.says(&format!("backup {bag} --context {ADA}/bag:spare"), "contexts");
     (cluster, [eu, bag])
 }
 
 fn paused_at(loom: &Shell, file: &str, event: &'static str) -> Paused {
-    Paused::start(loom, &format!("restore {file}"), move |sent| sent.contains(event))
+    Paused::start(loom, &format!("restore {file} --yes"), move |sent| sent.contains(event))
 }
 
 pub(crate) fn nor_one_that_lies_beneath_the_root_of_the_other() {
@@ -510,7 +544,7 @@ fn owner_comes_and_goes_before(event: &'static str) {
     let (_cluster, [eu, bag]) = region_and_later_bag();
     let (_restored, loom) = start();
     let paused = paused_at(&loom, &bag, event);
-    loom.says(&format!("restore {eu}"), "Restored");
+    loom.says(&format!("restore {eu} --yes"), "Restored");
     replace_ada(&loom);
     assert_ne!(paused.finish().0, 0, "two accounts have one name");
     assert_waits_for_her_name(&loom, &bag);
@@ -572,7 +606,6 @@ pub(crate) fn no_backup_has_half_of_a_restore() {
     let backups =
         ["/", "/region:eu", ADA].map(|root| format!("backup {} --force --context {root}", file(&cluster, "b")));
     backups.iter().for_each(|backup| loom.ends_with(3, backup, "a restore has not finished"));
-    loom.says(&format!("backup {} --without region", file(&cluster, "rest")), "contexts");
     // An operator who has lost the file can still end the restore, and take backups again.
     let end = r#"{"by":{"id":0,"extent":{"root":"/","without":[]}},"args":null}"#;
     loom.says(&format!("call /region:eu {NOTE} {end}"), "[]");
@@ -600,21 +633,17 @@ pub(crate) fn no_call_meets_a_context_of_a_whole_world_that_is_being_loaded() {
 }
 
 pub(crate) fn a_restore_of_the_root_alone_overwrites_no_event_there() {
-    check_that_no_event_at_the_root_is_overwritten(" --without region");
+    check_that_no_event_at_the_root_is_overwritten(&all_but_the_regions());
 }
 
 pub(crate) fn nor_does_that_of_the_whole_world() {
-    check_that_no_event_at_the_root_is_overwritten("");
+    let (_cluster, file) = whole_world();
+    check_that_no_event_at_the_root_is_overwritten(&file);
 }
 
-fn check_that_no_event_at_the_root_is_overwritten(flags: &str) {
-    let (cluster, loom) = start();
-    let file = file(&cluster, "rest");
-    loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
-    loom.says(&format!("backup {file}{flags}"), "contexts");
-
+fn check_that_no_event_at_the_root_is_overwritten(file: &str) {
     let (_restored, loom) = start();
-    let paused = paused_at(&loom, &file, IMPORT);
+    let paused = paused_at(&loom, file, IMPORT);
     let (code, said) = loom.run(r#"call / proclaim {"motto":"plenty"} --timeout 500ms"#);
     assert_eq!(paused.finish().0, 0);
     assert!(code != 0 || loom.json("inspect /")["fields"]["motto"] == "plenty", "a confirmed event was lost");

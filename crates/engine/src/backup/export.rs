@@ -8,8 +8,7 @@ use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Fragment, arguments, attempt_of, lists_outside, lost, malformed, noted_progress, result};
-use crate::records;
+use super::{Fragment, arguments, attempt_of, is_from_outside, lost, malformed, noted_progress, result};
 use crate::state::layout::{
     self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, SHARD_FLOORS, TIMER, VERSION_FIELD, is_closed,
     is_record_page, page_key, parse_page_key, read_counter,
@@ -41,34 +40,29 @@ pub(crate) fn read_chunk(
     root: &Path,
     args: &Payload,
 ) -> Result<Payload, Rejection> {
-    let Read { snapshot, from, without } = arguments(args)?;
+    let Read { snapshot, from } = arguments(args)?;
     let attempt = attempt_of(&snapshot)?;
     let mut cursor: Cursor =
         from.map(|from| postcard::from_bytes(&from)).transpose().map_err(malformed)?.unwrap_or_default();
     let index = state.snapshots.iter().position(|it| it.attempt == attempt && it.prefix.contains(root));
     let index = index.ok_or_else(lost)?;
-    let extent = Extent { root: state.snapshots[index].prefix.clone(), without };
+    let extent = Extent::subtree(state.snapshots[index].prefix.clone());
     let (subtree, mut chunk, mut room) = (state.map.subtree(root), Chunk::default(), CHUNK_BYTES);
     // Pages can be listed only once they are committed. The reader comes again after this answer's commit.
     let is_ready =
         reads.status(attempt) == SnapshotStatus::Readable && state.log.committed >= state.snapshots[index].batch;
     if is_ready && cursor.page.is_empty() {
         chunk.parts.extend(expiry_part(state, root));
+        (chunk.beyond, chunk.beyond_shards) =
+            subtree.holes.iter().map(|hole| (hole.prefix.clone(), hole.shard.0)).unzip();
     }
     for _ in (0..PAGES_PER_CHUNK).filter(|_| is_ready) {
         if cursor.unfinished.is_none() {
             let Some(page) = page_after(state, index, root, &cursor.page) else {
-                let holes = subtree.holes.into_iter().map(|hole| hole.prefix);
-                chunk.beyond = holes.filter(|hole| extent.contains(hole)).collect();
+                state.snapshots[index].listings.remove(root);
                 return Ok(result(&chunk));
             };
             cursor.page = page;
-            let mut left_out = extent.without.iter().map(|kind| format!("/{kind}:").into_bytes());
-            if let Some(prefix) = left_out.find(|prefix| cursor.page.starts_with(prefix)) {
-                // No name starts with this byte, so the next page is of another kind.
-                cursor.page = [prefix, vec![u8::MAX]].concat();
-                continue;
-            }
         }
         if let Some((part, version)) = read_page(state, index, &subtree, &extent, &mut cursor, &mut room)? {
             if let Some((kind, _)) = part.context.last().filter(|_| part.exists) {
@@ -100,22 +94,23 @@ fn expiry_part(state: &State, root: &Path) -> Option<Part> {
 }
 
 fn page_after(state: &mut State, snapshot: usize, root: &Path, after: &[u8]) -> Option<Vec<u8>> {
-    let prefix = page_key(root).into_vec();
-    if let Some(next) = state.snapshots[snapshot].listing.following(&prefix, after) {
+    if let Some(next) = state.snapshots[snapshot].listings.get(root).and_then(|listing| listing.following(after)) {
         return next.cloned();
     }
+    let prefix = page_key(root).into_vec();
     let keys = state.committed.some_keys(&prefix, Some(after).filter(|after| !after.is_empty()), KEYS_AT_ONCE);
     let SomeKeys { mut keys, may_be_more } = state.checked(keys);
     let last = keys.last().filter(|_| may_be_more).cloned();
     // A page that has been erased since the cut is no longer listed, but it was copied first.
-    let Snapshot { before, records_before, listing, .. } = &mut state.snapshots[snapshot];
+    let Snapshot { before, records_before, listings, .. } = &mut state.snapshots[snapshot];
     let copied = before.keys().filter(|path| root.contains(path)).map(|path| page_key(path).into_vec());
     let copied = copied.chain(records_before.keys().filter(|key| key.starts_with(&prefix)).map(|key| key.to_vec()));
     keys.extend(copied.filter(|key| after < key.as_slice() && last.as_ref().is_none_or(|last| key <= last)));
     keys.sort();
     keys.dedup();
-    *listing = Listing { prefix, after: after.into(), keys, reaches_end: last.is_none() };
-    listing.keys.first().cloned()
+    let first = keys.first().cloned();
+    listings.insert(root.clone(), Listing { after: after.into(), keys, reaches_end: last.is_none() });
+    first
 }
 
 /// Also returns the version of the state in that page.
@@ -171,8 +166,7 @@ fn copy_cells(
     room: &mut usize,
     part: &mut Part,
 ) -> Option<Place> {
-    let owner = part.context.clone();
-    for (key, value) in cells.scan_from(&first).filter(|(key, _)| is_backed_up(extent, &owner, key)) {
+    for (key, value) in cells.scan_from(&first).filter(|(key, _)| is_backed_up(extent, key)) {
         let rest = value.get(offset..).unwrap_or_default();
         let taken = &rest[..rest.len().min(*room)];
         let is_last = taken.len() == rest.len();
@@ -193,11 +187,8 @@ fn copy_cells(
     None
 }
 
-/// A sender outside the subtree is not restored with it, and would number its follow-ups from a lower clock.
-fn is_backed_up(extent: &Extent, owner: &Path, key: &[u8]) -> bool {
-    !layout::is_never_backed_up(key)
-        && !lists_outside(extent, owner, key)
-        && records::sender_of(key).is_none_or(|sender| extent.contains(sender))
+fn is_backed_up(extent: &Extent, key: &[u8]) -> bool {
+    !layout::is_never_backed_up(key) && !is_from_outside(extent, key)
 }
 
 #[cfg(test)]

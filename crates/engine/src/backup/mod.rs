@@ -17,13 +17,13 @@ use loom_protocol::{CallError, Caller, Encoding, ErrorCode, Path, Payload, Rejec
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::export::read_chunk;
-use crate::limits;
 use crate::message::{AdminOp, AttemptId, Purpose};
 use crate::state::layout::{
     self, CHILD, DEAD_LETTER, DEAD_LETTER_TALLY, DeadLetterTally, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP,
     ORPHANED_TASK, RESTORING, TASK, TIMER,
 };
 use crate::task::TaskKey;
+use crate::{limits, records};
 
 /// The version of [`Fragment`] and of the cells within. A release that raises it must still import the earlier ones.
 pub(crate) const LAYOUT: u32 = 5;
@@ -54,7 +54,8 @@ pub(crate) fn fragments<'a>(part: &'a Part, extent: &Extent) -> Result<Vec<Fragm
         if !fragment.is_possible() || lists_outside(extent, &part.context, fragment.key) {
             return Err(malformed(format!("no backup has such a cell as one of {}", part.context)));
         }
-        fragments.push(fragment);
+        // A subtree may have been cut out of a larger backup.
+        fragments.extend(Some(fragment).filter(|fragment| !is_from_outside(extent, fragment.key)));
         rest = later;
     }
     Ok(fragments)
@@ -81,6 +82,12 @@ impl Fragment<'_> {
             _ => true,
         }
     }
+}
+
+/// Whether this cell has the retry records of a sender outside the extent. That sender is not restored with it, and
+/// would number its follow-ups from a lower clock.
+fn is_from_outside(extent: &Extent, key: &[u8]) -> bool {
+    records::sender_of(key).is_some_and(|sender| !extent.contains(sender))
 }
 
 /// Whether this cell of `owner` lists a child that the extent leaves out.

@@ -1,9 +1,7 @@
 //! What a backup remembers of a snapshot's keys from one chunk to the next.
 
 /// The keys of all the snapshot's pages in one stretch, and perhaps of others.
-#[derive(Default)]
 pub(crate) struct Listing {
-    pub(crate) prefix: Vec<u8>,
     pub(crate) after: Vec<u8>,
     pub(crate) keys: Vec<Vec<u8>>,
     pub(crate) reaches_end: bool,
@@ -11,9 +9,8 @@ pub(crate) struct Listing {
 
 impl Listing {
     /// `None` if this listing can't tell which page follows.
-    pub(crate) fn following(&self, prefix: &[u8], after: &[u8]) -> Option<Option<&Vec<u8>>> {
+    pub(crate) fn following(&self, after: &[u8]) -> Option<Option<&Vec<u8>>> {
         let next = self.keys.get(self.keys.partition_point(|key| key.as_slice() <= after));
-        (self.prefix == prefix && self.after.as_slice() <= after && (next.is_some() || self.reaches_end))
-            .then_some(next)
+        (self.after.as_slice() <= after && (next.is_some() || self.reaches_end)).then_some(next)
     }
 }

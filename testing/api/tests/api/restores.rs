@@ -887,21 +887,6 @@ fn a_sound_record_is_not_taken_for_the_rest_of_a_long_value_that_has_ended() {
     }
 }
 
-/// Ada changes town between the two backups.
-#[test]
-#[should_panic(expected = "restore-5")]
-fn an_event_that_spans_two_files_is_restored_in_both_or_in_neither() {
-    let mut world = World::with_towns(&["a", "b"]);
-    world.run("/", "bear", json!({ "citizen": ADA }));
-    let b = world.back_up("/town:b");
-    world.run("/", "resettle", json!({"name": "ada", "from": "/town:a", "to": "/town:b"}));
-    let parts = [world.back_up("/town:a"), b].concat();
-    assert!(
-        parts.iter().any(|part| part.exists && part.context.as_str().ends_with("ada")),
-        "restore-5: Ada is in neither"
-    );
-}
-
 #[loom::context(version = 2)]
 struct Realm {
     keeps: Children<Keep>,

@@ -67,15 +67,15 @@ impl BackupTaker {
         if let Some((backup, subtrees)) = &mut self.current {
             let Chunk { parts, next, beyond, .. } = result.to_value().expect(expect);
             backup.chunks.push(parts);
-            subtrees.pop_if(|_| next.is_none());
-            subtrees.extend(beyond);
+            let reading = subtrees.pop().filter(|_| next.is_some());
+            subtrees.extend(beyond.into_iter().chain(reading));
             from = next;
         }
         let begin = || (Backup { opened: result.to_value().expect(expect), chunks: Vec::new() }, vec![Path::root()]);
         let (backup, subtrees) = self.current.get_or_insert_with(begin);
         match subtrees.last().cloned() {
             Some(subtree) => {
-                let read = Read { snapshot: backup.opened.snapshot.clone(), from, without: Vec::new() };
+                let read = Read { snapshot: backup.opened.snapshot.clone(), from };
                 self.ask(cluster, subtree, backup::READ, &read);
             }
             None => self.rest(cluster),

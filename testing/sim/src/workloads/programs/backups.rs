@@ -14,7 +14,7 @@ pub(super) fn copy(source: &mut Standalone, destination: &mut Standalone) {
     let mut parts: Vec<Part> = Vec::new();
     let mut reads = vec![(Path::root(), None)];
     while let Some((subtree, from)) = reads.pop() {
-        let read = Read { snapshot: snapshot.clone(), from, without: Vec::new() };
+        let read = Read { snapshot: snapshot.clone(), from };
         let chunk: Chunk = send(source, &subtree, backup::READ, &read);
         parts.extend(chunk.parts);
         reads.extend(chunk.beyond.into_iter().map(|beyond| (beyond, None)));

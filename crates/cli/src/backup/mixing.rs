@@ -1,0 +1,62 @@
+//! Keeps a cluster from being put together out of backups of different moments.
+//!
+//! Each backup is exact as of its own stamp. Of an event between two stamps, one file has the effects and the other
+//! lacks them, so a payment from one region to another could come back at both ends or at neither.
+
+use anyhow::{Result, bail};
+use loom_client::{Path, Session};
+use loom_protocol::backup::{self, Claim, Progress, Source};
+use serde::de::IgnoredAny;
+
+use super::call;
+use crate::screen::Screen;
+
+/// Notes the source of a restore that has its note, and refuses it if the cluster has a subtree of another moment.
+///
+/// Two files that can't be shown to be of one cluster are let in if the operator agrees.
+pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, screen: Screen) -> Result<()> {
+    let claim = Claim { root: source.extent.root.clone(), source: Some(source.clone()) };
+    let mut mixed = Vec::new();
+    for other in call::<Vec<Source>>(session, &Path::root(), backup::CLAIM, &claim).await? {
+        if other.stamp != source.stamp
+            && !undoes_deletion(source, &other)
+            && is_there(session, &other.extent.root).await?
+        {
+            mixed.push(other);
+        }
+    }
+    let differ = |other: &Source| {
+        format!(
+            "this backup has the stamp {}, and {} was restored from one with the stamp {}. An event between the two \
+             would be lost or doubled",
+            source.stamp, other.extent.root, other.stamp
+        )
+    };
+    if let Some(other) = mixed.iter().find(|other| other.cluster.is_some() && other.cluster == source.cluster) {
+        bail!("{}. Restore one backup of `/`, or take each subtree out of it with --context", differ(other));
+    }
+    match mixed.first().map(|other| format!("The stamps differ: {}, if it touched both.", differ(other))) {
+        Some(warning) if has_agreed => eprintln!("{warning}"),
+        Some(warning) => screen.confirm(&warning)?,
+        None => {}
+    }
+    Ok(())
+}
+
+/// Takes back the claim of a restore that was refused.
+pub(super) async fn release(session: &Session, root: &Path) -> Result<()> {
+    let claim = Claim { root: root.clone(), source: None };
+    call::<IgnoredAny>(session, &Path::root(), backup::CLAIM, &claim).await.map(drop)
+}
+
+/// Whether `source` brings back from an older backup what has been deleted within `other`, as a cluster's own backup may.
+fn undoes_deletion(source: &Source, other: &Source) -> bool {
+    other.cluster == source.cluster && other.extent.contains(&source.extent.root) && source.stamp < other.stamp
+}
+
+/// Whether a restored subtree still exists, or is still being loaded.
+async fn is_there(session: &Session, root: &Path) -> Result<bool> {
+    // Its note goes only once it exists, so the note is asked for first.
+    let progress: Option<Progress> = call(session, root, backup::PROGRESS, &()).await?;
+    Ok(progress.is_some() || call(session, root, backup::PROBE, &()).await?)
+}

@@ -1,0 +1,132 @@
+//! A backup as a restore reads it: checked whole first, read several times, and perhaps cut down to one subtree.
+
+use std::fs::File;
+use std::io::{self, BufReader, Seek};
+
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::ProgressBar;
+use loom_client::Path;
+use loom_protocol::backup::Part;
+use loom_protocol::schema::Kind;
+
+use super::file::{Header, Reader, Totals};
+
+/// What is to be restored of a verified file.
+pub(super) struct Selection {
+    file: File,
+    /// The file's own.
+    whole: Header,
+    /// The header that a backup of just the selection would have.
+    pub(super) header: Header,
+    pub(super) totals: Totals,
+    pub(super) kinds: Vec<Kind>,
+}
+
+/// Opens a backup so that it can be read again. `-` stands for standard input.
+pub(super) fn open(path: &std::path::Path) -> Result<File> {
+    let mut file = File::open(if path == "-" { "/dev/stdin".as_ref() } else { path })?;
+    if file.metadata()?.is_file() {
+        return Ok(file);
+    }
+    let mut copy = tempfile::tempfile().context("can't make a temporary file; TMPDIR says where")?;
+    io::copy(&mut file, &mut copy)?;
+    copy.rewind()?;
+    Ok(copy)
+}
+
+impl Selection {
+    /// Selects the subtree of `root`, or else all that the file holds.
+    pub(super) fn verify(file: File, root: Option<Path>, bar: &ProgressBar) -> Result<Self> {
+        let (mut reader, whole) = Reader::new(BufReader::new(bar.wrap_read(&file)))?;
+        let (extent, mut totals) = (whole.extent(), Totals::default());
+        let header = match root.filter(|root| *root != whole.root) {
+            Some(root) => Header { root, without: Vec::new(), ..whole.clone() },
+            None => whole.clone(),
+        };
+        while let Some(parts) = reader.chunk()? {
+            if let Some(Part { context, .. }) = parts.iter().find(|part| !extent.contains(&part.context)) {
+                bail!("it says that it holds {}, but has a part of {context}", whole.contents());
+            }
+            totals.add(&within(&header.root, parts));
+        }
+        let is_there = header == whole || (extent.contains(&header.root) && totals.contexts > 0);
+        ensure!(is_there, "it holds {}, and has no context {}", whole.contents(), header.root);
+        let kinds = reader.kinds;
+        Ok(Self { file, whole, header, totals, kinds })
+    }
+
+    /// Reads the selected parts from the start, a chunk at a time.
+    pub(super) fn chunks(&self, bar: &ProgressBar) -> Result<impl Iterator<Item = Result<Vec<Part>>>> {
+        let mut file = &self.file;
+        file.rewind()?;
+        let (mut reader, header) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
+        ensure!(header == self.whole, "the file changed while it was read");
+        Ok(std::iter::from_fn(move || reader.chunk().transpose()).map(|parts| Ok(within(&self.header.root, parts?))))
+    }
+}
+
+/// The calls that have expired at an owner of `root` have expired in the subtree too, so those parts are taken along.
+fn within(root: &Path, parts: Vec<Part>) -> Vec<Part> {
+    let select = |part: Part| match root.contains(&part.context) {
+        true => Some(part),
+        false if part.context.contains(root) && part.is_expiry() => Some(Part { context: root.clone(), ..part }),
+        false => None,
+    };
+    parts.into_iter().filter_map(select).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+    use crate::backup::file::Writer;
+
+    fn part(context: &str, cells: &[u8]) -> Part {
+        Part {
+            context: context.parse().unwrap(),
+            exists: cells.is_empty(),
+            sleeps: false,
+            cells: cells.to_vec().into(),
+        }
+    }
+
+    fn select(root: &str, without: &[&str], parts: Vec<Part>, selected: Option<&str>) -> Result<Vec<Part>> {
+        let header = json!({
+            "root": root, "without": without, "stamp": {"clock": 0, "shard": 0}, "at": 1, "layout": 1, "application": "a"
+        });
+        let mut file = tempfile::tempfile().unwrap();
+        let mut writer = Writer::new(&file, serde_json::from_value(header).unwrap()).unwrap();
+        writer.chunk(parts).unwrap();
+        writer.finish().unwrap();
+        file.rewind().unwrap();
+        let bar = ProgressBar::hidden();
+        let selection = Selection::verify(file, selected.map(|root| root.parse().unwrap()), &bar)?;
+        Ok(selection.chunks(&bar)?.collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    #[test]
+    fn a_file_with_a_part_outside_its_root_is_refused() {
+        let is_sound = |root, without: &[&str], context| select(root, without, vec![part(context, &[])], None).is_ok();
+        assert!(is_sound("/a:new", &[], "/a:new/b:c") && is_sound("/", &["a"], "/b:a"));
+        assert!(
+            !is_sound("/a:new", &[], "/a:newer") && !is_sound("/a:new", &[], "/") && !is_sound("/", &["a"], "/a:b")
+        );
+    }
+
+    #[test]
+    fn a_subtree_takes_along_what_has_expired_at_its_owners() {
+        let expiry = [1, Part::EXPIRY_KEY, 1, 9, 1];
+        let world = || {
+            vec![
+                part("/", &expiry),
+                part("/", &[2, 0, 2]),
+                part("/a:2", &expiry),
+                part("/a:1", &[]),
+                part("/a:10", &[]),
+            ]
+        };
+        assert_eq!(select("/", &[], world(), Some("/a:1")).unwrap(), [part("/a:1", &expiry), part("/a:1", &[])]);
+        assert!(select("/", &[], world(), Some("/a:3")).unwrap_err().to_string().contains("no context /a:3"));
+    }
+}
