@@ -417,6 +417,7 @@ impl Standalone {
                 records: Default::default(),
                 memory: crate::MemoryLimits::NONE,
                 seed: shard.0,
+                secret: loom_units::Secret::default(),
             };
             self.busy.insert(self.shards.len());
             self.shards.push(Shard::open(self.now, settings, self.layout));

@@ -74,13 +74,14 @@ impl<C> Cx<C> {
         self.scope.now_ms()
     }
 
-    /// How many periods the timer that caused this event has [skipped](Timer::every) since it last fired. It is the same
-    /// in every context that the event calls, and zero in any other event.
+    /// How many periods the timer that caused this event has [skipped](Timer::every), or has lost to a handler that
+    /// failed, since its last event ended. It is the same in every context that the event calls, and zero in any other event.
     pub fn missed_periods(&self) -> u64 {
         self.scope.missed_periods()
     }
 
-    /// 64 random bits, the same however often the handler is run. Not for secrets.
+    /// 64 random bits, the same however often the handler is run. No caller can work them out from others that it has seen.
+    /// An event's numbers all come from 64 secret bits, which is too few for a cryptographic key.
     pub fn random(&self) -> u64 {
         self.scope.random()
     }

@@ -227,6 +227,7 @@ impl Post for Alarm<'_> {
             args,
             by_later_clock: None,
             never_skips: false,
+            failed_periods: 0,
         };
         match self.when {
             When::At(due) => self.scope.set_timer(self.name, &loom_engine::Timer { due, ..timer }),

@@ -113,6 +113,16 @@ pub struct Now {
     pub unix_ms: u64,
 }
 
+/// A key that never leaves its process. A node takes it from the operating system, and a simulation chooses its own.
+#[derive(Clone, Copy, Default)]
+pub struct Secret(pub [u8; 16]);
+
+impl std::fmt::Debug for Secret {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Secret(..)")
+    }
+}
+
 /// A small seeded generator (SplitMix64). Not for secrets.
 #[derive(Clone, Debug)]
 pub struct Random(pub u64);

@@ -1,4 +1,5 @@
-//! Keeps the follow-ups that were rejected and that no handler took back, until an operator retries or discards them.
+//! Keeps the follow-ups that were rejected and that no handler took back, and the timers whose handlers failed, until an
+//! operator retries or discards them.
 //!
 //! A dead letter is a cell at its sender's address, so it fails over, moves and is backed up with the follow-ups. Its
 //! number is the `seq` that it had. A retry turns it back into a follow-up with a new number, in one batch, so
@@ -171,20 +172,47 @@ impl DeadLetters {
         let returned = if undelivered.event == RETURNED { undelivered.args.to_value().ok() } else { None };
         let pending = core.state.pages[slot].cells.get(key).and_then(|cell| Pending::decode(cell).ok());
         let caller = pending.as_ref().map_or(0, |pending| pending.caller);
-        let (Undelivered { to, event, args, mut rejection, has_handler }, why, redirect) = match returned {
+        let (Undelivered { to, event, args, rejection, has_handler }, why, redirect) = match returned {
             Some(original) => (original, undelivered.rejection.message.as_str(), None),
             None => (undelivered.clone(), why, pending.and_then(|pending| pending.redirect)),
         };
         let id = DeadLetterId { sender: core.state.pages[slot].path.clone(), number: split_key(key).1 };
         tracing::warn!(%id, %to, event, code = %rejection.code, rejection.message, why, "a rejected follow-up is kept as a dead letter");
-        let pending = Pending { redirect, ..Pending::new(FollowUp { to, method: event, args }, has_handler) };
+        let pending = Pending { redirect, caller, ..Pending::new(FollowUp { to, method: event, args }, has_handler) };
+        self.store(core, slot, id.number, pending, rejection, why);
+    }
+
+    /// Keeps the event of the timer `name`, whose handler has failed, as a follow-up to its own context.
+    pub(crate) fn keep_timer(
+        &mut self,
+        core: &mut Core,
+        slot: Slot,
+        name: &str,
+        event: FollowUp,
+        rejection: Rejection,
+    ) {
+        let id = DeadLetterId { sender: event.to.clone(), number: core.state.tick().clock };
+        tracing::warn!(%id, timer = name, event = event.method, rejection.message, "a failed timer is kept as a dead letter");
+        self.store(core, slot, id.number, Pending::new(event, false), rejection, &format!("it was the timer `{name}`"));
+    }
+
+    fn store(
+        &mut self,
+        core: &mut Core,
+        slot: Slot,
+        number: u64,
+        pending: Pending,
+        mut rejection: Rejection,
+        why: &str,
+    ) {
         // No limit held these when the follow-up was sent.
         let dead = DeadLetterTally::from_cell(core.state.pages[slot].cells.get(DEAD_LETTER_TALLY)).bytes;
         let most = if dead < limits::DEAD_LETTER_BYTES { LISTED_BYTES } else { BRIEF_BYTES };
         rejection.message.truncate(rejection.message.floor_char_boundary(most));
         let why = why[..why.floor_char_boundary(most)].to_owned();
+        let caller = pending.caller;
         let stored = encode(&(Stored { pending, rejection, why, at_ms: core.now.unix_ms }, caller));
-        self.write(&mut core.state, slot, id.number, Some(&stored));
+        self.write(&mut core.state, slot, number, Some(&stored));
     }
 
     /// Stores or removes one, with all that is derived from it.

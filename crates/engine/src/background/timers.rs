@@ -45,6 +45,9 @@ pub struct Timer {
     /// If it repeats, whether it fires for each period that it has missed. Otherwise it skips them.
     #[serde(deserialize_with = "default_if_absent")]
     pub never_skips: bool,
+    /// If it repeats, the periods since its handler last succeeded, which the next event is told as missed.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub failed_periods: u64,
 }
 
 /// Timers that were stored before they had their last fields end without them.
@@ -96,10 +99,15 @@ impl Timer {
         true
     }
 
+    /// How many periods its event is told as missed: those that it skips, and those whose events failed.
+    pub(crate) fn missed_periods(&self, reached_ms: u64, later_ms: u64) -> u64 {
+        self.skipped_periods(reached_ms, later_ms).saturating_add(self.failed_periods)
+    }
+
     /// How many periods it skips if it fires at `reached_ms`. That must be a time which has certainly been reached, or a
     /// clock that is wrongly ahead would silence the timer for as long as its error. Nor does it skip more than have
     /// passed by the later clock, which shows `later_ms`, since the earlier one may have jumped.
-    pub(crate) fn missed_periods(&self, reached_ms: u64, later_ms: u64) -> u64 {
+    fn skipped_periods(&self, reached_ms: u64, later_ms: u64) -> u64 {
         let Some(every) = self.every.filter(|_| !self.never_skips) else { return 0 };
         let wait = self.by_later_clock.as_ref().filter(|wait| has_begun(wait, later_ms));
         let by_later_clock = wait.map(|wait| later_ms.saturating_sub(wait.end));
@@ -109,12 +117,12 @@ impl Timer {
     /// What is left of it once it has fired at this event.
     pub(crate) fn next(self, event: &EventFacts) -> Option<Self> {
         let every = self.every?.max(1);
-        let skipped_ms = every.saturating_mul(event.missed_periods);
+        let skipped_ms = every.saturating_mul(event.missed_periods.saturating_sub(self.failed_periods));
         let period_after =
             |due: u64| due.saturating_add(skipped_ms)..due.saturating_add(skipped_ms).saturating_add(every);
         let wait = self.by_later_clock.filter(|_| event.maybe_later_ms > SLIGHT_MS);
         let by_later_clock = wait.map(|wait| period_after(wait.end));
-        Some(Self { due: period_after(self.due).end, by_later_clock, ..self })
+        Some(Self { due: period_after(self.due).end, by_later_clock, failed_periods: 0, ..self })
     }
 }
 
@@ -148,10 +156,15 @@ impl TimerEntry {
         &self.name
     }
 
+    /// The key of its timer's cell.
+    pub(crate) fn cell(&self) -> Key {
+        join(&[TIMER, self.name.as_bytes()])
+    }
+
     /// The timer in the page at `slot`, if it is still set for this time. If not, the entry is erased.
     pub(crate) fn read_timer(&self, state: &mut State, slot: Slot) -> Option<Timer> {
         let cells = &state.pages[slot].cells;
-        let cell = cells.get(&join(&[TIMER, self.name.as_bytes()])).filter(|_| cells.get(DORMANT).is_none());
+        let cell = cells.get(&self.cell()).filter(|_| cells.get(DORMANT).is_none());
         let timer = cell.and_then(|timer| decode::<Timer>(timer).ok()).filter(|timer| timer.due.max(1) == self.due);
         if timer.is_none() {
             self.erase(&mut state.log);

@@ -5,7 +5,7 @@ use loom_protocol::{Encoding, ErrorCode, Outcome, Payload, Rejection};
 use loom_units::Moment;
 use serde_bytes::ByteBuf;
 
-use super::Executor;
+use super::{Executor, failed_timers};
 use crate::backup::{LAYOUT, LEASE, arguments, attempt_of, lost, read_chunk, result, snapshot_id};
 use crate::core::Core;
 use crate::job::{Job, Origin};
@@ -63,13 +63,16 @@ impl Executor {
             Ok(bytes) => Outcome::Ok(stamp, Payload { encoding, bytes }),
             Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
         };
-        let Parts { core, background, outgoing_moves, .. } = parts;
         if let Outcome::Rejected(_, why) = &outcome
             && why.code == "handler_failed"
         {
-            self.failure_log.note(core.now.moment, &job.to, &job.method, &why.message);
-            core.counts.handler_failures += 1;
+            self.failure_log.note(parts.core.now.moment, &job.to, &job.method, &why.message);
+            parts.core.counts.handler_failures += 1;
+            if let Origin::Timer(entry) = &job.origin {
+                failed_timers::keep(parts, &job, slot, entry, why);
+            }
         }
+        let Parts { core, background, outgoing_moves, .. } = parts;
         match (&job.origin, &outcome) {
             (Origin::Call(call), _) => background.reclaimer.remember(core, slot, &call.id, &outcome),
             (Origin::Admin { reply_to, operation }, Outcome::Ok(..)) => {

@@ -260,7 +260,7 @@ impl Shard {
     /// Takes a backup, and runs `meanwhile` after each chunk.
     fn back_up(&mut self, mut meanwhile: impl FnMut(&mut Self)) -> Vec<Import> {
         let Opened { snapshot, stamp, .. } = self.operate(backup::OPEN, &()).to_value().unwrap();
-        let (mut read, mut imports) = (Read { snapshot, from: None, without: Vec::new() }, Vec::new());
+        let (mut read, mut imports) = (Read { snapshot, from: None }, Vec::new());
         loop {
             let Chunk { parts, next, .. } = self.operate(backup::READ, &read).to_value().unwrap();
             imports.push(Import { stamp, parts, restore: Restore::default() });
@@ -297,6 +297,7 @@ fn open(now: Now, term: Term, records: RecordLimits, retry_window: Duration, sto
         records,
         memory: crate::MemoryLimits { resident_bytes: 4 << 20, ..crate::MemoryLimits::NONE },
         seed: term.0,
+        secret: loom_units::Secret::default(),
     };
     Engine::open(now, settings, Box::new(store.clone())).unwrap()
 }

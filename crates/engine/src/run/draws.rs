@@ -2,12 +2,16 @@
 //!
 //! Each context has a stream of its own within the event, so its numbers don't depend on where it lives, nor on what
 //! runs beside it. A draw is not undone by an error: a method that is tried again gets new numbers.
+//!
+//! Players see these numbers, so both steps are keyed functions that can't be run backwards: from a node's secret to an
+//! event's seed, and from that seed to each number.
 
 use std::collections::BTreeMap;
+use std::hash::Hasher;
 use std::ops::Bound;
 
 use loom_protocol::Path;
-use loom_units::{Random, stable_hash};
+use siphasher::sip::SipHasher24;
 
 use crate::message::DrawCounts;
 
@@ -34,10 +38,12 @@ impl Draws {
 
     /// The next number of `context`, in the event that has this seed.
     pub(super) fn draw(&mut self, seed: u64, context: Path) -> u64 {
-        let stream = Random(seed ^ stable_hash(context.as_str().as_bytes())).next_u64();
+        let mut stream = SipHasher24::new_with_keys(seed, 0);
+        stream.write(context.as_str().as_bytes());
         let count = self.0.entry(context).or_default();
         *count = Count { drawn: count.drawn + 1, has_risen: true };
-        Random(stream.wrapping_add(count.drawn)).next_u64()
+        stream.write(&count.drawn.to_le_bytes());
+        stream.finish()
     }
 
     /// Takes in what a call to another shard has drawn.

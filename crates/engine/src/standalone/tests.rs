@@ -62,6 +62,7 @@ impl Application for Obliging {
                     args: args.clone(),
                     by_later_clock: None,
                     never_skips: false,
+                    failed_periods: 0,
                 };
                 (0..limits::TIMERS).for_each(|number| scope.set_timer(&number.to_string(), &timer));
                 Vec::new()
@@ -94,6 +95,7 @@ impl Application for Obliging {
                         args: self::args(&0),
                         by_later_clock: None,
                         never_skips: false,
+                        failed_periods: 0,
                     };
                     scope.set_timer(&number.to_string(), &timer);
                 }
@@ -343,6 +345,7 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
                 records: crate::RecordLimits::default(),
                 memory: crate::MemoryLimits::NONE,
                 seed: 0,
+                secret: loom_units::Secret::default(),
             };
             world.shards[0].engine =
                 Engine::open(world.now, settings, Box::new(world.shards[0].pages.clone())).unwrap();

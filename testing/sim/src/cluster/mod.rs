@@ -156,7 +156,7 @@ impl Cluster {
             forced_schema: None,
             name,
         };
-        let settings = NodeSettings { identity, tuning: self.tuning.clone() };
+        let settings = NodeSettings { identity, tuning: self.tuning.clone(), secret: loom_units::Secret::default() };
         let conduct = self.machines.first().map(|first| first.conduct.at_same_pace()).unwrap_or_default();
         self.machines.push(Machine {
             id: NodeId::of(&settings.identity.name),

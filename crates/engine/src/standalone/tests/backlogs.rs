@@ -42,6 +42,7 @@ fn fail_over(world: &mut Standalone) -> Rc<Cell<usize>> {
         records: crate::RecordLimits::default(),
         memory: crate::MemoryLimits::NONE,
         seed: 0,
+        secret: loom_units::Secret::default(),
     };
     let listed = Rc::default();
     let pages = Counting(world.shards[0].pages.clone(), Rc::clone(&listed));

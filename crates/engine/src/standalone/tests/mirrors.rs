@@ -13,7 +13,7 @@ fn a_view_that_was_copied_during_a_restore_shows_the_subtree_once_its_owner_list
     let child = Path::root().child("kind", "saved").unwrap();
     commit(&mut old, "create", 0);
     let Opened { snapshot, stamp, .. } = operate(&mut old, &child, backup::OPEN, &()).to_value().unwrap();
-    let read = Read { snapshot, from: None, without: Vec::new() };
+    let read = Read { snapshot, from: None };
     let Chunk { parts, .. } = operate(&mut old, &child, backup::READ, &read).to_value().unwrap();
 
     operate(&mut new, &child, backup::IMPORT, &Import { stamp, parts, restore: Default::default() });

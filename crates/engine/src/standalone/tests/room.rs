@@ -13,7 +13,15 @@ fn a_timer_that_is_too_large_for_the_disks_fires_as_soon_as_it_fits() {
     let mut world = world_of(|scope, method, bytes| match method {
         "start" => {
             let (method, args) = ("store".into(), args(&bytes));
-            let timer = Timer { due: 0, every: None, method, args, by_later_clock: None, never_skips: false };
+            let timer = Timer {
+                due: 0,
+                every: None,
+                method,
+                args,
+                by_later_clock: None,
+                never_skips: false,
+                failed_periods: 0,
+            };
             scope.set_timer_after("store", 100, timer);
         }
         _ => scope.put(FieldId::of("field"), &[], &vec![0; bytes as usize]),
@@ -229,7 +237,15 @@ fn the_tasks_that_timers_start_are_bounded_too() {
     let mut world = world_of(|scope, method, number| match method {
         "order" => {
             let (method, args) = ("start".into(), args(&0));
-            let timer = Timer { due: 0, every: None, method, args, by_later_clock: None, never_skips: false };
+            let timer = Timer {
+                due: 0,
+                every: None,
+                method,
+                args,
+                by_later_clock: None,
+                never_skips: false,
+                failed_periods: 0,
+            };
             scope.set_timer_after(&number.to_string(), 100, timer);
         }
         _ => _ = scope.start_task("task", &[]),
@@ -252,7 +268,15 @@ fn world_with_tasks_ordered_by(method: &str, layout: Layout) -> Standalone {
         "create" => assert!(scope.create_child("kind", "0")),
         "set" => {
             let (method, args) = ("pass".into(), args(&0));
-            let timer = Timer { due: 0, every: None, method, args, by_later_clock: None, never_skips: false };
+            let timer = Timer {
+                due: 0,
+                every: None,
+                method,
+                args,
+                by_later_clock: None,
+                never_skips: false,
+                failed_periods: 0,
+            };
             scope.set_timer_after(&number.to_string(), 100, timer);
         }
         "send" => scope.send(&Path::root().child("kind", "0").unwrap(), "start", args(&0).bytes, false),
