@@ -36,12 +36,9 @@ pub(crate) fn check() -> Result<()> {
 
     let outside = tempfile::tempdir()?;
     let project = outside.path().join("chat");
-    // With `--workspace`, this is the build that the other checks use.
-    run(&mut cargo("build --quiet --locked --workspace --bin loom"))?;
-    output_of(Command::new(target.join("debug/loom")).arg("new").arg(&project).arg("--source").arg(&packages))?;
+    output_of(Command::new(loom_command(&target)?).arg("new").arg(&project).arg("--source").arg(&packages))?;
 
-    // The test of `loom new` builds here too, so other people's crates are compiled once for both.
-    let built = target.join("tmp/new-project");
+    let built = target.join("tmp/packages");
     build(&project, &built)?;
     let tarball = install_typescript_client(&packages, outside.path())?;
 
@@ -58,6 +55,15 @@ pub(crate) fn check() -> Result<()> {
 
     println!("The packages in {} passed in {} s.", packages.display(), start.elapsed().as_secs());
     Ok(())
+}
+
+/// The checkout's `loom`. `LOOM_BINS` may name a folder in which it has been built already.
+fn loom_command(target: &Path) -> Result<PathBuf> {
+    if let Some(folder) = std::env::var_os("LOOM_BINS") {
+        return Ok(Path::new(&folder).join("loom"));
+    }
+    run(&mut cargo("build --quiet --locked --workspace --bin loom"))?;
+    Ok(target.join("debug/loom"))
 }
 
 fn make_packages(workspace: &Value, packages: &Path) -> Result<()> {
@@ -89,6 +95,8 @@ fn build(project: &Path, built: &Path) -> Result<()> {
     let in_project = |arguments| {
         let mut cargo = cargo(arguments);
         cargo.args(["--offline", "--quiet"]).current_dir(project).env("CARGO_TARGET_DIR", built);
+        // This checks what the packages contain. The test of `loom new` builds with the project's own profile.
+        cargo.args(["--config", "profile.dev.debug=0", "--config", r#"profile.dev.package."*".opt-level=0"#]);
         cargo
     };
     let tree = output_of(&mut in_project("tree --no-default-features --prefix none --no-dedupe"))?;
@@ -103,14 +111,9 @@ fn build(project: &Path, built: &Path) -> Result<()> {
 
     // The copy starts from the lock file of `loom-runtime`, which leaves the command's own dependencies open.
     fs::copy("Cargo.lock", project.join("vendor/loom/Cargo.lock"))?;
-    // With the project's profile, what the two have in common is not compiled twice.
-    let manifest = fs::read_to_string(project.join("Cargo.toml"))?;
-    let profile = manifest.split("\n\n").find(|table| table.contains("[profile.dev]")).unwrap_or_default();
-    let mut workspace = fs::OpenOptions::new().append(true).open(project.join("vendor/loom/Cargo.toml"))?;
-    writeln!(workspace, "{profile}")?;
 
     // Without the node, crates have other features, so there is little to share, and this can run meanwhile.
-    let mut rules = in_project("test --no-default-features --bin chat --config profile.dev.opt-level=0");
+    let mut rules = in_project("test --no-default-features --bin chat");
     rules.env("CARGO_TARGET_DIR", project.join("target"));
     std::thread::scope(|threads| {
         let tested = threads.spawn(|| run(&mut rules));

@@ -40,6 +40,9 @@ fn a_new_project_builds_passes_its_test_and_serves_from_five_nodes() {
     assert!(cargo("test").contains("1 passed"));
     cargo("build");
 
+    let help = Command::new(target.join("debug/my-chat")).arg("--help").env("MIMALLOC_VERBOSE", "1").output().unwrap();
+    assert!(String::from_utf8_lossy(&help.stderr).contains("mimalloc: "), "it has another allocator than Emberfall");
+
     let mut dev = Command::new(target.join("debug/my-chat"));
     let mut dev = Running(dev.args(["dev", "--port", "0"]).stdout(Stdio::piped()).spawn().unwrap());
     let mut lines = BufReader::new(dev.0.stdout.take().unwrap()).lines().map(Result::unwrap);
@@ -47,6 +50,20 @@ fn a_new_project_builds_passes_its_test_and_serves_from_five_nodes() {
     let call = |arguments: &[&str]| succeed(loom().env("LOOM_ADDRESS", &address).arg("call").args(arguments));
     call(&["/", "open", r#"{"room": "lobby"}"#]);
     assert_eq!(call(&["/room:lobby", "say", r#"{"name": "ada", "text": "hello"}"#]).trim(), "1");
+}
+
+#[test]
+fn a_new_projects_release_build_has_the_settings_of_looms_own() {
+    let parent = tempfile::tempdir().unwrap();
+    succeed(loom().args(["new", "chat", "--no-vendor"]).current_dir(&parent));
+    let [project, workspace] =
+        [parent.path().join("chat"), Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")].map(|folder| {
+            let manifest: toml::Table = std::fs::read_to_string(folder.join("Cargo.toml")).unwrap().parse().unwrap();
+            let mut profile = manifest["profile"]["release"].as_table().unwrap().clone();
+            profile.entry("panic").or_insert("unwind".into());
+            profile
+        });
+    assert_eq!(project, workspace);
 }
 
 /// The packages that a project is built from, each with its folder unless it comes from the registry.

@@ -75,6 +75,11 @@ struct Arguments {
     command: Command,
 }
 
+// Clippy sees this workspace with all features at once, and some of its programs set an allocator themselves.
+#[cfg(all(feature = "mimalloc", not(clippy)))]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// The whole `main` of the application whose root is an `R`.
 pub fn main<R: Root>() -> ExitCode {
     Arguments::parse().command.run::<R>()
