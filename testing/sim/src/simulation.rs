@@ -424,11 +424,18 @@ impl<W: Workload> Simulation<W> {
         self.insist("status", json!({}), |answer| answer.body["ready"] == true).map(drop)
     }
 
+    /// No repair can be faster than its link, so time in which a slow link is full does not count. A cluster that
+    /// idles gains nothing by that, and one that sends the same again and again gains only one disk's worth.
     fn await_calm(&mut self) -> Result<(), Violation> {
-        let deadline = self.cluster.time() + PATIENCE;
+        const STEP: Duration = ms(200);
+        let (deadline, most_excused) = (self.cluster.time() + PATIENCE, self.cluster.time_to_send_a_disk());
+        let mut excused = Duration::ZERO;
         while let Some(unrest) = self.cluster.unrest() {
-            demand("leftovers", self.cluster.time() < deadline, || unrest)?;
-            self.run_for(ms(200))?;
+            demand("leftovers", self.cluster.time() < deadline + excused.min(most_excused), || unrest)?;
+            if self.cluster.has_full_link_for(STEP) {
+                excused += STEP;
+            }
+            self.run_for(STEP)?;
         }
         Ok(())
     }

@@ -112,6 +112,17 @@ impl Cluster {
         self.network.rate = Some(bytes_per_second);
     }
 
+    /// How long a link with a limited rate needs to carry all that the fullest disk holds.
+    pub(crate) fn time_to_send_a_disk(&self) -> Duration {
+        let fullest = (0..self.size()).map(|node| self.disk_bytes(node)).max().unwrap_or(0);
+        self.network.rate.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(fullest as f64 / rate as f64))
+    }
+
+    /// Whether some link with a limited rate has enough to send for all of the coming `time`.
+    pub(crate) fn has_full_link_for(&self, time: Duration) -> bool {
+        self.network.sent_at.values().any(|&sent_at| sent_at >= self.time() + time)
+    }
+
     pub(super) fn send_packet(
         &mut self,
         (from, from_lane): (usize, usize),
