@@ -7,7 +7,7 @@ ARG BINARY
 WORKDIR /source
 COPY . .
 RUN --mount=type=cache,target=/usr/local/cargo/registry --mount=type=cache,target=/source/target \
-    cargo build --release --locked --bin "${BINARY:?name the binary with --build-arg BINARY=NAME}" \
+    cargo build --release --locked --workspace --bin "${BINARY:?name the binary with --build-arg BINARY=NAME}" \
     && strip --strip-debug -o /application "target/release/$BINARY" \
     && mkdir /empty
 

@@ -15,7 +15,7 @@ concurrency:
 jobs:
   checks:
     runs-on: ubuntu-latest
-    timeout-minutes: 120
+    timeout-minutes: 240
     container:
       # The oldest compiler that Loom supports. The recorded compiler errors are in its words.
       image: rust:1.95.0-bookworm
@@ -26,18 +26,28 @@ jobs:
       - uses: actions/setup-node@v4
         with:
           node-version: 20
+      - uses: actions/setup-dotnet@v4
+        with:
+          dotnet-version: 8.0.x
+      - run: cargo install --locked cargo-deny@0.22.3
       - run: rustup component add clippy rustfmt
+      # The checkout belongs to another user than the container's, and the linters ask Git for its files.
+      - run: git config --global --add safe.directory "$PWD"
       # Vite does not install with the npm that comes with Node 20.
       - run: npm install --global npm@11
       - run: bash .ci/run
+      - uses: actions/upload-artifact@v4
+        if: failure()
+        with:
+          name: logs
+          path: target/ci
 
-  dependencies:
+  advisories:
     runs-on: ubuntu-latest
     container: rust:1.95.0-bookworm
     steps:
       - uses: actions/checkout@v4
       - run: cargo install --locked cargo-deny@0.22.3
-      - run: cargo deny check bans licenses sources
       # An advisory can appear on any day, and is no fault of the change that happens to be next.
       - run: cargo deny check advisories
         continue-on-error: true

@@ -1,7 +1,6 @@
 """Builds the `loom` command, the shims, and those applications that the chosen checks need: Emberfall, or any in `apps/`.
 All of it goes to `repro/` in the checkout's target folder."""
 
-import fcntl
 import json
 import os
 import re
@@ -35,23 +34,27 @@ def quoted_words(module):
     return set(re.findall(r'"(\w+)"', source)).union(*map(quoted_words, imported))
 
 
-def build(modules):
-    """Builds for the checks in these modules. Returns the folder that holds the programs and the shims."""
-    metadata = output_of("cargo", "metadata", "--format-version=1", "--no-deps", "--manifest-path", ROOT / "Cargo.toml")
-    target = Path(json.loads(metadata)["target_directory"]) / "repro"
+def programs_for(modules):
+    """The names of the programs that the checks in these modules run."""
     words = set().union(*map(quoted_words, modules))
-    apps = sorted((HERE / "apps").glob("*.rs"))
+    apps = sorted(app.stem for app in (HERE / "apps").glob("*.rs"))
+    return ["loom", *(name for name in ("emberfall", *apps) if name in words)]
 
-    programs = target / "release"
-    programs.mkdir(parents=True, exist_ok=True)
-    with open(target / "lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        cargo = ["cargo", "build", "--release", "--quiet", "--locked", "--workspace", "--target-dir", target]
-        cargo += ["--config", 'profile.release.lto="off"', "--config", "profile.release.debug=0"]
-        needed = [name for name in ("emberfall", *(app.stem for app in apps)) if name in words]
-        output_of(*cargo, "--manifest-path", ROOT / "Cargo.toml", *(f"--bin={name}" for name in ("loom", *needed)))
-        for source in (HERE / "shims").glob("*.c"):
-            fresh = programs / f"{source.stem}.new"
+
+def build_shims(programs):
+    for source in (HERE / "shims").glob("*.c"):
+        shim, fresh = programs / f"{source.stem}.so", programs / f"{source.stem}.{os.getpid()}"
+        if not shim.exists() or shim.stat().st_mtime < source.stat().st_mtime:
             output_of(os.environ.get("CC", "cc"), "-O2", "-shared", "-fPIC", "-o", fresh, source, "-ldl")
-            fresh.replace(programs / f"{source.stem}.so")  # Another run may have the old one loaded.
-    return programs
+            fresh.replace(shim)  # Another run may have the old one loaded.
+
+
+def build_programs(names):
+    """Returns the folder that holds them."""
+    manifest = ["--manifest-path", ROOT / "Cargo.toml"]
+    metadata = output_of("cargo", "metadata", "--format-version=1", "--no-deps", *manifest)
+    target = Path(json.loads(metadata)["target_directory"]) / "repro"
+    cargo = ["cargo", "build", "--release", "--quiet", "--locked", "--workspace", "--target-dir", target, *manifest]
+    cargo += ["--config", 'profile.release.lto="off"', "--config", "profile.release.debug=0"]
+    output_of(*cargo, *(f"--bin={name}" for name in names))
+    return target / "release"

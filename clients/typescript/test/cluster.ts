@@ -2,6 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 
 export interface Cluster {
@@ -26,8 +27,10 @@ export async function startCluster(application = "emberfall"): Promise<Cluster> 
   return { nodes, stop: () => (dev.kill("SIGINT"), exited) };
 }
 
+/** `LOOM_BINS` may name a folder in which it has been built already. */
 export function build(application: string): string {
-  const command = ["build", "--quiet", "--bin", application, "--message-format", "json"];
+  if (process.env.LOOM_BINS) return join(process.env.LOOM_BINS, application);
+  const command = ["build", "--quiet", "--workspace", "--bin", application, "--message-format", "json"];
   const lines = execFileSync("cargo", command, { encoding: "utf8", maxBuffer: 1 << 26 })
     .trim()
     .split("\n");

@@ -1,6 +1,6 @@
 //! Measures the runner itself: a server that answers every call at once, and does nothing else.
 //!
-//!     cargo run --release --example echo -- 127.0.0.1:7900
+//!     cargo run --release --package emberfall-play --example echo -- 127.0.0.1:7900
 //!     target/release/emberfall play scenarios/full-peak.toml --cluster 127.0.0.1:7900 --no-check
 //!
 //! Whatever latency that shows is the runner's own.

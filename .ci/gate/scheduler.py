@@ -1,0 +1,187 @@
+"""Runs steps side by side, each as soon as what it needs is there.
+
+A step that only computes shares all cores with others. A step that holds real nodes to promises about waiting can't
+do so on a starved machine. So it starts once the sharing has ended, and gets cores of its own.
+"""
+
+import contextlib
+import dataclasses
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+POLL_S = 0.1
+# A step that takes this long on 32 cores is hung. With fewer cores it gets more time in proportion.
+HUNG_AFTER_S = 1800
+SHOWN_LINES = 120
+MEMORY = Path("/dev/shm")
+MIN_FREE_MEMORY_BYTES = 16 << 30
+
+
+@dataclasses.dataclass(frozen=True)
+class Step:
+    name: str
+    command: str
+    """For `bash`, in the top folder."""
+    after: tuple[str, ...] = ()
+    """The steps that must have passed."""
+    seconds: int = 0
+    """About how long it takes. This only decides the order: the longest steps start first."""
+    cores: int = 0
+    """How many it has to itself. With 0, it shares all of them at the priority `nice`."""
+    nice: int = 10
+    judges_time: bool = False
+    on_disk: bool = False
+    """Keeps its temporary files out of memory although it judges time."""
+    audit: Callable[[str], str | None] = lambda _: None
+    """Given the output of a command that has succeeded, says what is wrong with it all the same."""
+    then: Callable[[], Iterable["Step"]] = tuple
+    """Gives the steps that can only be known once this one has passed."""
+
+
+@dataclasses.dataclass(frozen=True)
+class Result:
+    step: Step
+    fault: str | None
+    began_s: float = 0
+    wall_s: float = 0
+    cpu_s: float = 0
+
+
+@dataclasses.dataclass(frozen=True)
+class Running:
+    step: Step
+    process: "subprocess.Popen[bytes]"
+    own_cores: list[int]
+    temporary: str
+    began: float
+
+
+class Scheduler:
+    def __init__(self, steps: Iterable[Step], logs: Path, is_chosen: Callable[[str], bool]) -> None:
+        """Steps that are not chosen are left out, unless a chosen one needs them."""
+        self.logs = logs
+        self.is_chosen = is_chosen
+        self.cores = sorted(os.sched_getaffinity(0))
+        self.known: dict[str, Step] = {}
+        self.waiting: dict[str, Step] = {}
+        self.running: dict[str, Running] = {}
+        self.results: dict[str, Result] = {}
+        self.began = time.monotonic()
+        self.add(steps)
+
+    def add(self, steps: Iterable[Step]) -> None:
+        for step in steps:
+            assert step.name not in self.known, f"two steps are named {step.name}"
+            assert step.cores or not step.judges_time, f"{step.name} judges time, so it needs cores"
+            self.known[step.name] = step
+        for name in filter(self.is_chosen, self.known):
+            self.choose(name)
+
+    def choose(self, name: str) -> None:
+        if name not in self.waiting and name not in self.running and name not in self.results:
+            self.waiting[name] = self.known[name]
+            for needed in self.known[name].after:
+                self.choose(needed)
+
+    def run(self) -> list[Result]:
+        try:
+            while self.waiting or self.running:
+                before = len(self.waiting)
+                self.start_what_can()
+                assert self.running or len(self.waiting) < before, f"these wait for each other: {list(self.waiting)}"
+                time.sleep(POLL_S)
+                for running in list(self.running.values()):
+                    self.poll(running)
+        finally:
+            for running in self.running.values():
+                clean_up(running)
+        return list(self.results.values())
+
+    def log_of(self, step: Step) -> Path:
+        return self.logs / f"{step.name}.log"
+
+    def start_what_can(self) -> None:
+        for step in sorted(self.waiting.values(), key=lambda step: -step.seconds):
+            if failed := [name for name in step.after if name in self.results and self.results[name].fault]:
+                del self.waiting[step.name]
+                self.record(Result(step, f"it needs {failed[0]}, so it was not run"))
+            elif all(name in self.results for name in step.after) and (cores := self.cores_for(step)):
+                del self.waiting[step.name]
+                self.start(step, cores)
+
+    def cores_for(self, step: Step) -> list[int]:
+        """None, if the step has to wait."""
+        sharing = sum(not running.step.cores for running in self.running.values())
+        if not step.cores:
+            # The bound keeps a small machine from running out of memory.
+            return self.cores if sharing < max(2, len(self.cores) // 2) else []
+        if step.judges_time and (sharing or any(not other.cores for other in self.waiting.values())):
+            return []
+        taken = {core for running in self.running.values() for core in running.own_cores}
+        free = [core for core in self.cores if core not in taken]
+        wanted = min(step.cores, len(self.cores))
+        return free[:wanted] if len(free) >= wanted else []
+
+    def start(self, step: Step, cores: list[int]) -> None:
+        def confine() -> None:
+            os.sched_setaffinity(0, cores)
+            os.nice(0 if step.cores else step.nice)
+
+        # Cores can be shared out, but a disk can't: one step's writes would delay the flushes of all others.
+        in_memory = step.judges_time and not step.on_disk and can_work_in_memory()
+        temporary = tempfile.mkdtemp(prefix="ci", dir=MEMORY if in_memory else None)
+        os.chmod(temporary, 0o755)  # Some tests run nodes as another user.
+        script = self.log_of(step).with_suffix(".sh")
+        script.write_text(f"{step.command}\n")
+        with self.log_of(step).open("w") as log:
+            process = subprocess.Popen(
+                ["bash", "-euo", "pipefail", script],
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
+                env=os.environ | {"TMPDIR": temporary},
+                process_group=0,
+                preexec_fn=confine,
+            )
+        self.running[step.name] = Running(step, process, cores if step.cores else [], temporary, time.monotonic())
+
+    def poll(self, running: Running) -> None:
+        step, wall_s = running.step, time.monotonic() - running.began
+        is_hung = wall_s > HUNG_AFTER_S * max(1, 32 / len(self.cores))
+        if is_hung:
+            os.killpg(running.process.pid, signal.SIGKILL)
+        ended, status, usage = os.wait4(running.process.pid, 0 if is_hung else os.WNOHANG)
+        if not ended:
+            return
+        code = running.process.returncode = os.waitstatus_to_exitcode(status)
+        clean_up(self.running.pop(step.name))
+        output = self.log_of(step).read_text(errors="replace")
+        fault = "it hung" if is_hung else f"it exited with {code}" if code else step.audit(output)
+        self.record(Result(step, fault, running.began - self.began, wall_s, usage.ru_utime + usage.ru_stime))
+        if fault:
+            print("".join(f"    | {line[:400]}\n" for line in output.splitlines()[-SHOWN_LINES:]), flush=True)
+        else:
+            self.add(step.then())
+
+    def record(self, result: Result) -> None:
+        self.results[result.step.name] = result
+        verdict = f"FAILED: {result.fault}" if result.fault else f"ok in {result.wall_s:.0f} s"
+        print(f"{time.monotonic() - self.began:4.0f} s  {result.step.name}: {verdict}", flush=True)
+
+
+def can_work_in_memory() -> bool:
+    """Tests also keep programs among their temporary files, and a container's /dev/shm is small and runs none."""
+    return shutil.disk_usage(MEMORY).free > MIN_FREE_MEMORY_BYTES and not os.statvfs(MEMORY).f_flag & os.ST_NOEXEC
+
+
+def clean_up(running: Running) -> None:
+    """Ends whatever the step has left behind, which would otherwise compete with the next step on its cores."""
+    with contextlib.suppress(ProcessLookupError):
+        os.killpg(running.process.pid, signal.SIGKILL)
+    shutil.rmtree(running.temporary, ignore_errors=True)

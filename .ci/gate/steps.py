@@ -1,0 +1,144 @@
+"""The steps of CI. Commands that compile at the same time have target folders of their own, since Cargo locks each."""
+
+import json
+import os
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+from gate import rust_tests
+from gate.rust_tests import Share
+from gate.scheduler import Step
+
+TARGET = Path("target").resolve()
+ENVIRONMENT = {
+    "CARGO_TARGET_DIR": str(TARGET),
+    "CARGO_INCREMENTAL": "0",
+    "CARGO_TERM_COLOR": "never",
+    "PYTHONDONTWRITEBYTECODE": "1",
+    # With this, no later step builds a program again.
+    "LOOM_BINS": str(TARGET / "debug"),
+}
+TOOLS = f"{os.pathsep}{TARGET}/conda/bin"
+
+# Most steps wait for the build, so it goes first. The simulator's many threads must not hold up any compiler.
+FIRST, COMPILING, LAST = 0, 5, 19
+
+
+def all_steps() -> list[Step]:
+    return [*installing(), *building(), *linting(), *planted_bugs(), *on_real_nodes(), *guards()]
+
+
+def installing() -> Iterator[Step]:
+    for what in ("crates", "debian", "npm", "conda"):
+        yield Step(f"install-{what}", f".ci/install {what}", nice=FIRST)
+    yield Step("install-python", ".ci/install python", ("install-debian",), nice=FIRST)
+
+
+def building() -> Iterator[Step]:
+    metadata = json.loads(subprocess.check_output(["cargo", "metadata", "--no-deps", "--format-version=1"]))
+    programs = {program for needed in programs_of_guards().values() for program in needed}
+    for package in metadata["packages"]:
+        if package["name"] != "loom-repro-apps":
+            programs.update(target["name"] for target in package["targets"] if "bin" in target["kind"])
+    # Beside the tests, the programs get the same features as those, so that no library is compiled twice.
+    build = rust_tests.test_command().replace("cargo test", "cargo build").replace("--no-fail-fast", "--keep-going")
+    build += " --tests --examples " + " ".join(f"--bin={program}" for program in sorted(programs))
+    # The compiler's output must not still be on its way to the disk while nodes wait for their flushes.
+    yield Step("build", f"{build}\nsync", ("install-crates",), 200, nice=FIRST, then=rust_test_steps)
+
+    release = "cargo build --release --locked --bin emberfall --target-dir target/for-release"
+    yield Step("build-release", release, ("install-crates",), 190, nice=COMPILING)
+
+
+def linting() -> Iterator[Step]:
+    clippy = "cargo clippy --workspace --all-targets --all-features --locked --target-dir target/for-clippy"
+    yield Step("lint-rust", f"cargo fmt --all --check\n{clippy} -- -D warnings", ("install-crates",), 100)
+    yield Step("lint-cycles", "target/debug/xtask cycles", ("build",))
+    yield Step("lint-docs", "target/debug/xtask docs", ("build",))
+    # Advisories are left out: their database is no package, and a new one is no fault of the change at hand.
+    yield Step("lint-dependencies", "cargo deny check bans licenses sources", ("install-crates", "install-conda"))
+    yield Step("lint-python", "python3 .ci/lint python", ("install-python",))
+    yield Step("lint-typescript", "python3 .ci/lint typescript", ("install-npm",))
+    yield Step("lint-csharp", "python3 .ci/lint csharp", ("install-conda",))
+    yield Step("own-tests", "python3 -m unittest discover --start-directory .ci/tests --top-level-directory .ci")
+
+
+def rust_test_steps() -> Iterator[Step]:
+    """A program that is not named here runs in `test-rest`, on cores of its own."""
+
+    def computing(program: str, seconds: int, flags: str = "") -> Share:
+        return Share(program, Step(f"test-{program}", flags, seconds=seconds, nice=LAST))
+
+    def timed(program: str, seconds: int, cores: int, parts: int = 1) -> Share:
+        step = Step(f"test-{program}", "", ("install-debian",), seconds, cores, judges_time=True)
+        return Share(program, step, parts=parts)
+
+    long_watch = Step("test-node-long-watch", "", seconds=190, cores=2, judges_time=True)
+    shares = [
+        # Each of these is one long simulation, or a chain of compilers. They end while others judge time.
+        Share("levels", Step("test-levels-files", "", seconds=400, cores=1), "^files_level_off"),
+        Share("new", Step("test-new", "", seconds=180, cores=6)),
+        # Each test of these two has a thread for every core.
+        computing("seeds", 150, "--test-threads 3"),
+        computing("placement", 30),
+        computing("levels", 100),
+        computing("mistakes", 100),
+        computing("scripts", 90),
+        computing("cluster", 50),
+        computing("api", 20),
+        computing("group", 10),
+        computing("emberfall_check", 10),
+        computing("storm", 10),
+        Share("node", long_watch, "a_timer_that_overflows_its_stack_stops_its_node_only_once"),
+        timed("node", 120, cores=6, parts=2),
+        timed("play", 80, cores=6, parts=2),
+        timed("upheaval", 40, cores=6),
+        timed("commands", 30, cores=4),
+    ]
+    # The tests of storage are among these, and want a real disk.
+    rest = Step("test-rest", "", ("install-debian",), 170, cores=6, judges_time=True, on_disk=True)
+    return rust_tests.divide(rust_tests.list_programs(), shares, rest)
+
+
+def planted_bugs() -> Iterator[Step]:
+    """The checks can fail: each deliberate bug must be caught."""
+    tests = "cargo test --locked --package loom-sim --package loom-replica --features loom-sim/planted"
+    tests += " --target-dir target/for-planted --no-fail-fast --test planted --test group --test scripts"
+    yield Step("build-planted", f"{tests} --no-run", ("install-crates",), 180, nice=COMPILING)
+    yield Step("test-planted", f"{tests} planted", ("build-planted",), 160)
+
+
+def on_real_nodes() -> Iterator[Step]:
+    release = TARGET / "for-release/release/emberfall"
+
+    # The black-box checker judges real nodes through faults, and then falsified copies of that record.
+    blackbox = f'python3 -m testing.blackbox run "$TMPDIR/run" --seconds 26 --rate 600 --binary "{release}"\n'
+    blackbox += 'python3 -m testing.blackbox falsify "$TMPDIR/run"'
+    yield Step("blackbox", blackbox, ("build-release",), 60, cores=8, judges_time=True)
+
+    # The guide's application is built from the packages alone, and called by the packaged clients.
+    yield Step("packages", "target/debug/xtask packages", ("build", "install-npm"), 170, cores=6)
+
+    # These drive real Chromium. This step, `packages` and `clients` take turns, for they all use the client's `dist`.
+    browser = ("install-npm", "install-debian")
+    tests = "npm --prefix clients/typescript test -- --no-file-parallelism"
+    yield Step("typescript", tests, ("build", "packages", *browser), 175, cores=4, judges_time=True)
+    tests = f'EMBERFALL="{release}" npm --prefix dashboard test -- --no-file-parallelism'
+    yield Step("dashboard", tests, ("build-release", *browser), 90, cores=6, judges_time=True)
+
+    # All four clients play the same scripts, and then together on real nodes that fail.
+    suite = "target/python/bin/python -m testing.clients"
+    yield Step("clients", suite, ("build", "typescript", "install-python"), 130, cores=6, judges_time=True)
+
+
+def programs_of_guards() -> dict[str, list[str]]:
+    listed = subprocess.check_output(["testing/repro/run", "--guards", "--list"], text=True)
+    return {guard: programs for guard, *programs in map(str.split, listed.splitlines())}
+
+
+def guards() -> Iterator[Step]:
+    """Power is cut under the real log, and random programs run on real nodes (testing/repro/README.md)."""
+    for guard in programs_of_guards():
+        command = f"testing/repro/run --programs target/debug {guard}"
+        yield Step(f"guard-{guard}", command, ("build",), 70, cores=4, judges_time=True)

@@ -1,0 +1,70 @@
+"""CI must turn red when it should, and must run every test once."""
+
+import contextlib
+import io
+import os
+import shlex
+import tempfile
+import unittest
+from pathlib import Path
+from unittest import mock
+
+from gate import rust_tests
+from gate.rust_tests import Program, Share
+from gate.scheduler import Scheduler, Step
+
+
+def run(*steps, is_chosen=lambda _: True):
+    with tempfile.TemporaryDirectory() as logs, contextlib.redirect_stdout(io.StringIO()):
+        results = Scheduler(steps, Path(logs), is_chosen).run()
+        return {it.step.name: it for it in results}, {log.stem: log.read_text() for log in Path(logs).glob("*.log")}
+
+
+class Scheduling(unittest.TestCase):
+    def test_a_failure_stops_only_the_steps_that_need_it(self):
+        results, logs = run(Step("a", "false\ntrue"), Step("b", "true", ("a",)), Step("c", "true"))
+        self.assertEqual({name for name, result in results.items() if result.fault}, {"a", "b"})
+        self.assertEqual(set(logs), {"a", "c"})
+
+    def test_an_audit_fails_a_step_that_exited_well(self):
+        results, _ = run(Step("a", "echo odd", audit=str.strip))
+        self.assertEqual(results["a"].fault, "odd")
+
+    def test_a_chosen_step_brings_only_what_it_needs(self):
+        steps = Step("a", "true"), Step("b", "true", ("a",)), Step("c", "true")
+        self.assertEqual(set(run(*steps, is_chosen="b".__eq__)[0]), {"a", "b"})
+
+    def test_steps_that_judge_time_wait_for_quiet_and_share_no_core(self):
+        show = "grep Cpus_allowed_list /proc/self/status"
+        timed = [Step(name, show, cores=1, judges_time=True) for name in "ab"[: len(os.sched_getaffinity(0))]]
+        results, logs = run(*timed, Step("build", "true", then=lambda: [Step("busy", "sleep 0.3")]))
+        for step in timed:
+            self.assertGreater(results[step.name].began_s, results["busy"].began_s + 0.3)
+        self.assertEqual(len({logs[step.name] for step in timed}), len(timed))
+
+
+@mock.patch.dict(os.environ, RUST_TESTS="cargo test")
+class Dividing(unittest.TestCase):
+    slow = Program("slow", "--test=slow", "slow-1", frozenset({"a", "b", "c", "namesake"}))
+    other = Program("other", "--lib", "other-2", frozenset({"d", "namesake"}))
+
+    def steps(self):
+        shares = [Share("slow", Step("first", ""), "^a"), Share("slow", Step("slow", ""), parts=2)]
+        return list(rust_tests.divide([self.slow, self.other], shares, Step("rest", "")))
+
+    def test_each_test_is_in_one_step(self):
+        *apart, rest = (shlex.split(step.command) for step in self.steps())
+        for program in (self.slow, self.other):
+            for test in program.tests:
+                runs = sum(program.selector in words and test in words for words in apart) + (test not in rest)
+                self.assertEqual(runs, 1, test)
+
+    def test_a_step_that_ran_too_few_or_too_many_tests_fails(self):
+        def output(heading, passed, left_out):
+            return f"   {heading}\nok. {passed} passed; 0 failed; 0 ignored; 0 measured; {left_out} filtered out\n"
+
+        audit, running = self.steps()[0].audit, "Running tests/slow.rs (target/debug/deps/slow-1)"
+        self.assertIsNone(audit(output(running, 1, 3)))
+        for wrong in "", output(running, 0, 4), output(running, 2, 2), output(running.replace("-1", "-9"), 1, 3):
+            self.assertIsNotNone(audit(wrong))
+        self.assertIsNotNone(audit(output(running, 1, 3) + output("Doc-tests loom", 0, 5)))
