@@ -105,6 +105,11 @@ impl Standalone {
         for shard in &mut self.shards {
             shard.engine.parts.core.builds = self.builds.clone();
         }
+        if self.builds.names_to_list().is_some() {
+            let root = self.owner(&Path::root());
+            self.wake(root);
+            self.settle();
+        }
     }
 
     /// Admits and runs one event, then every follow-up that it leads to.

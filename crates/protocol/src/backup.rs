@@ -53,7 +53,7 @@ pub const REJOIN: &str = "loom.restore.rejoin";
 /// gives the positions of the rest too.
 pub const WAKE: &str = "loom.restore.wake";
 
-/// Sent to `/` with an [`Enlist`], takes the unique name of a context that is restored without the directory of names.
+/// Sent to `/` with an [`Enlist`], takes the unique name of a context, or lists another, that is restored without the directory of names.
 /// Rejects with `name_taken` if another path has it, or with [`UNSETTLED`].
 pub const ENLIST: &str = "loom.enlist";
 /// The rejection while something that a deleted context has sent is still on its way. It passes by itself.
@@ -482,4 +482,6 @@ pub enum EnlistStep {
     Confirm,
     /// Frees a name that is only reserved.
     Release,
+    /// Lists a findable context whose name is not unique. It is never rejected for its name, and may be repeated.
+    List,
 }

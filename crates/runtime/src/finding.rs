@@ -6,20 +6,25 @@
 //! the old path and adds one to the new. Sums don't depend on order, and need neither clocks nor generations.
 //!
 //! An entry must not become empty while changes are on their way, though those of a round trip add up to nothing. So all
-//! that take from one path's count come from [one sender](relist_leaving), in order. The earliest change that is missing then leaves a
+//! changes to one path's count come from [one sender](Passage), in order. The earliest change that is missing then leaves a
 //! count at its path which no other can take off. A parcel has a [path of its own](in_transit) for this, since anyone may attach it.
+//!
+//! A context whose name is not unique may be missing from the directory, until a [`walk`] or a restore lists it. So the count of its
+//! path stays between zero and one: listing it twice does no harm, and nor does striking off one that was never listed.
 //!
 //! What the directory says is a hint, a moment old. A client confirms it with [`HERE`], and follows `moved_to`.
 //!
 //! A [unique](crate::unique) name also has an *alias*: an address beneath its bucket, which forwards follow-ups to one of
 //! the entry's paths. If the context has left that path, they go after it from there, as any follow-up does.
 
+pub(crate) mod walk;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use loom_engine::{CallKind, FieldId, FindableKinds, Parcel, Reach, Scope};
 pub(crate) use loom_protocol::backup::RELIST;
 use loom_protocol::backup::{DIRECTORY_KIND, DIRECTORY_PREFIX, Enlist, EnlistStep, Restore, UNSETTLED};
-use loom_protocol::{Path, Payload, Rejection};
+use loom_protocol::{CallError, ErrorCode, Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 
 use crate::cell::Cell;
@@ -36,8 +41,8 @@ pub(crate) const FIND: &str = "loom.find";
 pub(crate) const HERE: &str = "loom.here";
 /// Asks a context on another shard for [`findable_within`].
 pub(crate) const WITHIN: &str = "loom.within";
-/// Asks an owner on another shard for its part of [`relist_leaving`].
-pub(crate) const LEAVE: &str = "loom.leave";
+/// Asks an owner on another shard for its part of a [`Passage`].
+pub(crate) const PASS: &str = "loom.pass";
 /// Asks a bucket on another shard for [`claim`].
 pub(crate) const CLAIM: &str = "loom.claim";
 /// Asks an address on another shard to become a context, for [`EnlistStep::Create`].
@@ -75,11 +80,16 @@ struct Relisting {
     to: Option<Path>,
 }
 
-/// The arguments of [`LEAVE`]: the contexts at these suffixes of the owner's path are now at those of `to`.
+/// The contexts at some suffixes of one path have gone to those of another, or have come from there.
+///
+/// Each change is sent by the direct owner of its context. The call is passed down the tree, so that a subtree on another shard
+/// takes one call, however many owners it has. These are the arguments of [`PASS`].
 #[derive(Serialize, Deserialize)]
-struct Leaving {
+struct Passage {
     suffixes: Vec<String>,
-    to: Option<Path>,
+    /// None if they are deleted or created.
+    other: Option<Path>,
+    has_arrived: bool,
 }
 
 /// The arguments of the methods that are about one path.
@@ -118,8 +128,11 @@ pub(crate) fn bucket_of(path: &Path) -> Path {
 }
 
 fn bucket(key: &str) -> Path {
-    let number = Name::from(loom_units::stable_hash(key.as_bytes()) % BUCKETS);
-    Path::root().child(DIRECTORY_KIND, &number).expect("a number is a name")
+    numbered_bucket(loom_units::stable_hash(key.as_bytes()) % BUCKETS)
+}
+
+fn numbered_bucket(number: u64) -> Path {
+    Path::root().child(DIRECTORY_KIND, &Name::from(number)).expect("a number is a name")
 }
 
 pub(crate) fn is_bucket(path: &Path) -> bool {
@@ -164,6 +177,16 @@ pub(crate) fn enlist(root: &Scope, args: &Payload, create_owner: impl Fn(&Scope,
     let Reach::Here(bucket) = root.reach(&bucket_of(&path)) else { fail(root, "an event ran away from its home") };
     if let Some(Err(superseded)) = by.as_ref().map(|by| bucket.admit_latest_run(by)) {
         return Ok(Err(superseded));
+    }
+    if step == EnlistStep::List {
+        list_here(&bucket, &path);
+        create_if_missing(&bucket, Some(&path));
+        // An owner that the restore has not loaded may have yet to tell the directory that it deleted a context there.
+        if let Some(owner) = path.parent().filter(|owner| by.is_none_or(|by| !by.extent.contains(owner))) {
+            let suffixes = vec![format!("/{}", key_of(&path))];
+            Passage { suffixes, other: None, has_arrived: true }.hand_to(root, &owner);
+        }
+        return Ok(Ok(vec![EMPTY_MAP]));
     }
     if step == EnlistStep::Create {
         let Some(by) = &by else { fail(root, "only a restore creates an owner") };
@@ -247,6 +270,17 @@ fn claim_here(bucket: &Scope, path: &Path) -> bool {
     true
 }
 
+/// Lists a context whose name is not unique, unless it is listed.
+fn list_here(bucket: &Scope, path: &Path) {
+    let key = key_of(path);
+    let cell = Cell::new(bucket, ENTRIES, key.as_bytes());
+    let mut entry: Entry = cell.read().unwrap_or_default();
+    if entry.get(path).is_none_or(|count| *count < 1) {
+        entry.insert(path.clone(), 1);
+        cell.write(&entry);
+    }
+}
+
 /// Only the root can create a bucket. It is sent a change to one of the bucket's names that changes no count.
 fn create_if_missing(bucket: &Scope, path: Option<&Path>) {
     if !bucket.exists(&bucket.path()) {
@@ -275,50 +309,61 @@ pub(crate) fn point_at_alias(alias: &Scope, args: &Payload) -> Invocation {
     Ok(Ok(encode(&())))
 }
 
-/// Tells the directory that the contexts at these `suffixes` of one path are now at those of another.
-pub(crate) fn relist(scope: &Scope, suffixes: &[String], from: Option<&Path>, to: Option<&Path>) {
-    for suffix in suffixes {
-        let extend = |path| extended(path, suffix);
-        let relisting = Relisting { from: from.and_then(extend), to: to.and_then(extend) };
-        scope.send(&bucket(&relisting.key()), RELIST, encode(&relisting), false);
-    }
+/// Tells the directory that the contexts at these `suffixes` of a child's path are now at those of `to`, or are deleted.
+pub(crate) fn relist_leaving(owner: &Scope, suffixes: &[String], child: &Path, to: Option<&Path>) {
+    Passage { suffixes: suffixes.to_vec(), other: to.cloned(), has_arrived: false }.send_for(owner, child);
 }
 
-/// The same, when the child at `from` is detached or deleted. Each change is sent by the direct owner of its context.
-///
-/// The call is passed down the tree, so that a subtree on another shard takes one call, however many owners it has.
-pub(crate) fn relist_leaving(scope: &Scope, suffixes: &[String], from: &Path, to: Option<&Path>) {
-    let (own, beneath): (Vec<_>, Vec<_>) = suffixes.iter().cloned().partition(String::is_empty);
-    relist(scope, &own, Some(from), to);
-    if !beneath.is_empty() {
-        let leaving = Leaving { suffixes: beneath, to: to.cloned() };
-        match Link::new(scope, scope.reach(from)) {
-            Link::Here(child) => child.call_here(CallKind::OneWay, || leaving.send(&child)),
-            Link::Elsewhere(child) => child.call_one_way(LEAVE, encode(&leaving)),
-        }
-    }
+/// The same, when they have come from those of `from`, or are new.
+pub(crate) fn relist_arriving(owner: &Scope, suffixes: &[String], child: &Path, from: Option<&Path>) {
+    Passage { suffixes: suffixes.to_vec(), other: from.cloned(), has_arrived: true }.send_for(owner, child);
 }
 
-/// Runs [`LEAVE`], at an address that its context may have left already.
-pub(crate) fn leave_at_owner(owner: &Scope, args: &Payload) -> Invocation {
-    decode_arguments::<Leaving>(args)?.send(owner);
+/// Runs [`PASS`], at an address that its context may have left already.
+pub(crate) fn pass_at_owner(owner: &Scope, args: &Payload) -> Invocation {
+    decode_arguments::<Passage>(args)?.send_within(owner);
     Ok(Ok(encode(&())))
 }
 
 fn extended(path: &Path, suffix: &str) -> Option<Path> {
-    Path::try_from([path.as_str(), suffix].concat()).ok()
+    Path::try_from([if path.is_root() { "" } else { path.as_str() }, suffix].concat()).ok()
 }
 
-impl Leaving {
-    fn send(&self, owner: &Scope) {
+impl Passage {
+    /// The suffixes are those of the path of `child`.
+    fn send_for(mut self, owner: &Scope, child: &Path) {
+        if self.suffixes.extract_if(.., |suffix| suffix.is_empty()).count() > 0 {
+            let (here, there) = (Some(child.clone()), self.other.clone());
+            let relisting = if self.has_arrived {
+                Relisting { from: there, to: here }
+            } else {
+                Relisting { from: here, to: there }
+            };
+            owner.send(&bucket_of(child), RELIST, encode(&relisting), false);
+        }
+        if !self.suffixes.is_empty() {
+            self.hand_to(owner, child);
+        }
+    }
+
+    /// The suffixes are those of the path of `owner`, which lies within `scope`.
+    fn hand_to(&self, scope: &Scope, owner: &Path) {
+        match Link::new(scope, scope.reach(owner)) {
+            Link::Here(owner) => owner.call_here(CallKind::OneWay, || self.send_within(&owner)),
+            Link::Elsewhere(owner) => owner.call_one_way(PASS, encode(self)),
+        }
+    }
+
+    fn send_within(&self, owner: &Scope) {
         let mut by_child = BTreeMap::<&str, Vec<String>>::new();
         for suffix in &self.suffixes {
             let end = suffix.match_indices('/').nth(1).map_or(suffix.len(), |(slash, _)| slash);
             by_child.entry(&suffix[..end]).or_default().push(suffix[end..].into());
         }
         for (child, suffixes) in by_child {
-            let Some(from) = extended(&owner.path(), child) else { continue };
-            relist_leaving(owner, &suffixes, &from, self.to.as_ref().and_then(|to| extended(to, child)).as_ref());
+            let Some(path) = extended(&owner.path(), child) else { continue };
+            let other = self.other.as_ref().and_then(|other| extended(other, child));
+            Self { suffixes, other, has_arrived: self.has_arrived }.send_for(owner, &path);
         }
     }
 }
@@ -332,19 +377,20 @@ impl Relisting {
         let key = self.key();
         let cell = Cell::new(bucket, ENTRIES, key.as_bytes());
         let mut entry: Entry = cell.take().unwrap_or_default();
+        // Only a unique name has an alias, for as long as it has an entry.
+        let forwards_to: Option<Path> = Cell::new(bucket, ALIASES, key.as_bytes()).read();
         if self.from != self.to {
             end_reservation(bucket, &key);
-        }
-        for (path, change) in [(self.from, -1), (self.to, 1)] {
-            if let Some(path) = path {
-                *entry.entry(path).or_default() += change;
+            for (path, change) in self.from.map(|from| (from, -1)).into_iter().chain(self.to.map(|to| (to, 1))) {
+                let is_sum = forwards_to.is_some() || path.as_str().starts_with(IN_TRANSIT);
+                let count = entry.entry(path).or_default();
+                *count = if is_sum { *count + change } else { change.max(0) };
             }
         }
         entry.retain(|_, count| *count != 0);
         if !entry.is_empty() {
             cell.write(&entry);
         }
-        let forwards_to: Option<Path> = Cell::new(bucket, ALIASES, key.as_bytes()).read();
         if forwards_to.is_some_and(|path| entry.get(&path).is_none_or(|count| *count < 0)) {
             point_alias(bucket, &key, entry.iter().find(|(_, count)| **count > 0).map(|(path, _)| path));
         }
@@ -375,6 +421,13 @@ pub(crate) fn find(root: &Scope, args: &Payload) -> Invocation {
     let wanted: Wanted = decode_arguments(args)?;
     root.begin(true);
     let Reach::Here(bucket) = root.reach(&wanted.bucket()) else { fail(root, "a search ran away from its home") };
+    if root.may_be_unlisted(&wanted.kind) && !walk::listed_kinds(&bucket).contains(&*wanted.kind) {
+        let why = format!("`{}` has become findable, and its older contexts are still being listed", wanted.kind);
+        return Err(CallError {
+            after_ms: Some(walk::COME_BACK_AFTER_MS),
+            ..CallError::new(ErrorCode::Unavailable, why)
+        });
+    }
     let entry: Entry = Cell::new(&bucket, ENTRIES, wanted.key().as_bytes()).read().unwrap_or_default();
     Ok(Ok(encode(&Found { paths: hints(&entry).collect() })))
 }

@@ -69,7 +69,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             args.renamed || was == is,
             "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
         );
-        let Remembered { build, .. } = cluster.operator()?.get("stored-schema", &[]).await?;
+        let Remembered { build, kinds: remembered, .. } = cluster.operator()?.get("stored-schema", &[]).await?;
         let differences = build.differences(kinds);
         ensure!(
             differences.is_empty()
@@ -81,7 +81,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         let session = cluster.client(Encoding::Binary).await?.session();
         let Progress { restore, stage, .. } = where_to_begin(&session, header, args.resume).await?;
         let loader = Loader { session, selection: &selection, header, restore, resumes: stage > Stage::Checking };
-        let findings = loader.vet(&build, progress("Vetting")).await?;
+        let findings = loader.vet(&build, &[&remembered[..], kinds].concat(), progress("Vetting")).await?;
         if stage <= Stage::Naming {
             // A cluster's own backup only undoes a deletion.
             let is_own = header.cluster.is_some() && header.cluster == cluster_id(&cluster.operator()?).await?;
@@ -163,6 +163,8 @@ struct Findings {
     unique: Vec<Path>,
     /// The owners with unique names that exist already. One that leaves meanwhile must not be created again.
     present: Vec<Path>,
+    /// The other findable contexts and owners, which must be listed for the same reason.
+    findable: Vec<Path>,
     /// See [`Vetted::forwarding`].
     forwarding: BTreeSet<Path>,
     /// The addresses beneath the root, chunk by chunk.
@@ -190,7 +192,7 @@ impl Loader<'_> {
     }
 
     /// Changes nothing, unless it resumes.
-    async fn vet(&self, build: &Build, bar: ProgressBar) -> Result<Findings> {
+    async fn vet(&self, build: &Build, all_kinds: &[Kind], bar: ProgressBar) -> Result<Findings> {
         let (session, extent) = (&self.session, &self.restore.extent);
         let check = Check::Extent { layout: self.header.layout, extent: extent.clone() };
         if self.resumes {
@@ -204,10 +206,17 @@ impl Loader<'_> {
         let needs_name = |path: &Path| {
             !extent.is_whole() && path.last().and_then(|(kind, _)| build.kind(kind)).is_some_and(|kind| kind.unique)
         };
+        // Once any build has made a kind findable, all keep it listed.
+        let findable =
+            BTreeSet::from_iter(all_kinds.iter().filter(|kind| kind.findable).map(|kind| kind.name.as_str()));
+        let needs_listing = |path: &Path| {
+            !extent.is_whole() && !needs_name(path) && path.last().is_some_and(|(kind, _)| findable.contains(kind))
+        };
         let (mut findings, mut continued) = (Findings::default(), Vec::<Unfinished>::new());
         for parts in self.selection.chunks(&bar)? {
             let parts = parts?;
             let contexts = parts.iter().filter(|part| part.exists).map(|part| part.context.clone());
+            findings.findable.extend(contexts.clone().filter(needs_listing));
             findings.unique.extend(contexts.filter(needs_name));
             let addresses = parts.iter().map(|part| &part.context).filter(|path| **path != extent.root);
             findings.within.push(addresses.cloned().collect());
@@ -225,6 +234,7 @@ impl Loader<'_> {
             };
             spread(parts, vet).await?;
         }
+        findings.findable.extend(self.owners().filter(needs_listing));
         for owner in self.owners().filter(needs_name) {
             if call::<bool>(session, &owner, backup::PROBE, &()).await? {
                 findings.present.push(owner);
@@ -340,7 +350,7 @@ impl Loader<'_> {
     /// Returns false if a resumed restore finds that the subtree has left since it was loaded.
     async fn load(
         &self,
-        Findings { unique, mut present, forwarding, .. }: Findings,
+        Findings { unique, mut present, mut findable, forwarding, .. }: Findings,
         from: Stage,
         bar: ProgressBar,
     ) -> Result<bool> {
@@ -383,6 +393,7 @@ impl Loader<'_> {
             self.note(Some(Stage::Listing)).await?;
             // A context that is listed may leave, and its name would seem reserved until the directory had heard of that.
             self.enlist(&loaded, EnlistStep::Confirm).await?;
+            self.enlist(&findable, EnlistStep::List).await?;
             present.extend(once_settled(async || self.reserve_for_missing_owners(&missing).await).await?);
             missing.retain(|owner| !present.contains(owner));
             // The steps below would meet an outer restore's note only after those beneath an owner that it has loaded.
@@ -405,6 +416,9 @@ impl Loader<'_> {
                 call::<IgnoredAny>(session, &owner, event, &self.step(child)).await?;
                 child = owner;
             }
+            // An owner that was deleted meanwhile has just been created again.
+            findable.retain(|path| !self.header.root.contains(path));
+            self.enlist(&findable, EnlistStep::List).await?;
             // An interrupted run of an earlier build may have created those, and left their names reserved.
             self.enlist(if self.resumes { &present } else { &[] }, EnlistStep::Confirm).await?;
             self.note(Some(Stage::Waking)).await?;

@@ -9,6 +9,7 @@ mod inn;
 mod mint;
 mod old_backup;
 mod paused;
+mod restored_names;
 mod shell;
 mod subtrees;
 mod tasks;
@@ -36,6 +37,7 @@ fn main() -> ExitCode {
     if matches!(std::env::args().nth(1).as_deref(), Some("node" | "stored-schema")) {
         return match std::env::var(APPLICATION).as_deref() {
             Ok("archive") => loom::main::<loom_test_apps::archive::Archive>(),
+            Ok("port") => loom::main::<restored_names::Port>(),
             Ok("attic") => loom::main::<loom_test_apps::attic::Attic>(),
             Ok("cellar") => loom::main::<loom_test_apps::cellar::Cellar>(),
             Ok("caravan") => loom::main::<loom_test_apps::caravan::Caravan>(),
@@ -109,6 +111,7 @@ fn main() -> ExitCode {
         old_backup::one_of_format_5_is_restored_with_all_that_it_held,
         old_backup::values_of_every_form_come_back_from_a_salvaged_world,
         old_backup::a_set_of_regions_is_restored_once_the_operator_has_been_told_of_its_stamps,
+        restored_names::a_deleted_subtree_is_found_again_and_is_struck_off_when_it_is_deleted_once_more,
         tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
         tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];

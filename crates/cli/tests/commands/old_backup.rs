@@ -65,6 +65,8 @@ pub(crate) fn a_set_of_regions_is_restored_once_the_operator_has_been_told_of_it
         shell.ends_with(1, &restore(name), "The stamps differ");
         shell.says(&format!("{} --yes", restore(name)), "Restored");
     }
+    shell.says("find toy top", "/chest:a/toy:top");
+    shell.says("find toy kite", "/chest:b/toy:kite");
     check_attic(&shell);
 }
 

@@ -76,6 +76,9 @@ impl Executor {
         match (&job.origin, &outcome) {
             (Origin::Call(call), _) => background.reclaimer.remember(core, slot, &call.id, &outcome),
             (Origin::Admin { reply_to, operation }, Outcome::Ok(..)) => {
+                if **operation == AdminOp::ListNames {
+                    self.listing.note_step(&job.args, &outcome);
+                }
                 if let AdminOp::Move { to, why } = &**operation {
                     outgoing_moves.start_for_operator(core, job.to.clone(), *to, why.clone(), *reply_to);
                     return self.retire(parts, job);

@@ -1,6 +1,7 @@
 //! The authoring API, each part through a small application of its own, on the real engine in memory.
 
 mod awkward_decoders;
+mod becoming_findable;
 mod conversions;
 mod destructors;
 mod determinism;
