@@ -42,8 +42,13 @@ to wait for the walk, or the walk would need a snapshot, which no failover survi
 A subtree's restore lists each findable context before its owner lists it. For the root of the subtree and its owners, the owner's
 address also sends the change, since the follow-up of an earlier deletion may still be on its way from there.
 
-A subtree that an earlier release has restored is not found again: nothing records that restore.
+Nothing records the restores of an earlier release. So a cluster whose shard of `/` is of such a release walks all its findable kinds
+once, while `find` goes on answering. That does not reach a cluster that was itself restored from a backup of such a one.
 
 ## Tests
+
+The simulator found what I had missed: a new node admits a `find`, and an old leader of the bucket answered it from half a directory,
+since to its own build the kind was not findable at all. It now says `unavailable` too. With sums in place of bounded counts, a
+tenant whose floor had left and come back was denied.
 
 `becoming_findable.rs`, in the simulator's scripts and among the API's tests, and `restored_names.rs` among the commands'.

@@ -416,12 +416,13 @@ pub(crate) fn relist_at_root(root: &Scope, args: &Payload) -> Invocation {
     Ok(Ok(vec![EMPTY_MAP]))
 }
 
-/// Runs [`FIND`] for the root, at the bucket's shard.
-pub(crate) fn find(root: &Scope, args: &Payload) -> Invocation {
+/// Runs [`FIND`] for the root, at the bucket's shard. A later build may have admitted it for a kind that this one `leaves_out`.
+pub(crate) fn find(root: &Scope, args: &Payload, leaves_out: impl Fn(&str) -> bool) -> Invocation {
     let wanted: Wanted = decode_arguments(args)?;
     root.begin(true);
     let Reach::Here(bucket) = root.reach(&wanted.bucket()) else { fail(root, "a search ran away from its home") };
-    if root.may_be_unlisted(&wanted.kind) && !walk::listed_kinds(&bucket).contains(&*wanted.kind) {
+    let may_be_unlisted = leaves_out(&wanted.kind) || root.may_be_unlisted(&wanted.kind);
+    if may_be_unlisted && !walk::listed_kinds(&bucket).contains(&*wanted.kind) {
         let why = format!("`{}` has become findable, and its older contexts are still being listed", wanted.kind);
         return Err(CallError {
             after_ms: Some(walk::COME_BACK_AFTER_MS),

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loom_protocol::schema::{Build, Kind};
+use loom_protocol::{Encoding, Payload};
 use serde::{Deserialize, Serialize};
 
 /// The root's method that lists some more contexts of the [`FindableKinds`] that are its arguments. It gives whether all are listed.
@@ -33,11 +34,25 @@ impl FindableKinds {
         Some(of(remembered)).filter(|all| *all != of(&[]))
     }
 
-    /// Those of this build that another has had without listing them. A `unique` kind has always been listed.
+    /// Those whose names are not unique, and that some build has had without listing them.
     pub(super) fn unlisted(own: &Build, remembered: &[Kind]) -> Self {
         let was_left_out = |kind: &Kind| remembered.iter().any(|other| other.name == kind.name && !is_listed(other));
-        let unlisted = own.kinds.iter().filter(|kind| kind.findable && !kind.unique && was_left_out(kind));
-        Self::of(unlisted, own.kinds.iter().chain(remembered))
+        Self::not_unique(own, remembered, was_left_out)
+    }
+
+    /// Those of all builds whose names are not unique, if they are `wanted`. A `unique` kind has always been listed.
+    pub(super) fn not_unique(own: &Build, remembered: &[Kind], wanted: impl Fn(&Kind) -> bool) -> Self {
+        let all = own.kinds.iter().chain(remembered);
+        let is_unique = |kind: &Kind| own.kind(&kind.name).unwrap_or(kind).unique;
+        Self::of(all.clone().filter(|kind| kind.findable && !is_unique(kind) && wanted(kind)), all)
+    }
+
+    /// These as the arguments of [`LIST_NAMES`]. None if there are none, or while one of the `running` kinds leaves some out.
+    pub(super) fn to_list(&self, running: &[&Kind]) -> Option<Payload> {
+        // Such a build lists them too, but only once it has heard that it must.
+        let leaves_some_out = |kind: &&Kind| self.is_findable(&kind.name) && !is_listed(kind);
+        let is_due = !self.findable.is_empty() && !running.iter().any(leaves_some_out);
+        is_due.then(|| Payload::from_value(Encoding::Binary, self).expect("names can be encoded"))
     }
 
     fn of<'a>(listed: impl Iterator<Item = &'a Kind>, owners: impl Iterator<Item = &'a Kind> + Clone) -> Self {
@@ -51,11 +66,6 @@ impl FindableKinds {
             }
         }
         kinds
-    }
-
-    /// Whether `other` is one of these kinds, as a build has it that lists its contexts only once it has heard that it must.
-    pub(super) fn is_left_out_by(&self, other: &Kind) -> bool {
-        self.is_findable(&other.name) && !is_listed(other)
     }
 
     /// Their names.

@@ -40,7 +40,8 @@ impl Executor {
     #[inline]
     pub(crate) fn list_names(&mut self, parts: &mut Parts) -> bool {
         let (core, listing) = (&mut parts.core, &mut self.listing);
-        let Some(args) = core.builds.names_to_list().filter(|args| listing.finished.as_ref() != Some(args)) else {
+        let due = core.builds.names_to_list(core.kinds.is_of_earlier_release);
+        let Some(args) = due.filter(|args| listing.finished.as_ref() != Some(args)) else {
             return false;
         };
         let is_running = listing.step.is_some_and(|job| self.jobs.get_mut(job).is_some());
