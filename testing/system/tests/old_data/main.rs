@@ -1,6 +1,7 @@
 //! Data directories of earlier releases must open with everything in them. `README.md` tells what they hold.
 
 mod attic;
+mod names;
 
 use std::fmt::Debug;
 use std::path::Path;

@@ -188,6 +188,27 @@ def make_cellar():
         (OUT / "answers.json").write_text(json.dumps({"calls": cluster.calls}))
 
 
-MAKERS = {"archive": make_archive, "attic": make_attic, "cellar": make_cellar}
+def make_harbor():
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(1, Path(folder), "harbor")
+        try:
+            cluster.start()
+            time.sleep(3)
+            cluster.ask("/v1/init", {"tolerate": 0})
+            cluster.call("/", "open", dock="east")
+            cluster.call("/dock:east", "launch", ship="ark")
+            backup = Path(folder) / "east.backup"
+            loom = [LOOM, f"--address={cluster.host}:7700"]
+            subprocess.run([*loom, "backup", backup, "--context=/dock:east"], env=cluster.variables, check=True)
+            cluster.call("/", "demolish", dock="east")
+            subprocess.run([*loom, "restore", backup], env=cluster.variables, check=True)
+            time.sleep(1)
+            cluster.call("/", "loom.find", kind="ship", name="ark")
+        finally:
+            cluster.kill()
+        cluster.pack("restored-subtree")
+
+
+MAKERS = {"archive": make_archive, "attic": make_attic, "cellar": make_cellar, "harbor": make_harbor}
 with ThreadPoolExecutor() as pool:
     list(pool.map(lambda application: MAKERS[application](), sys.argv[4:]))
