@@ -3,7 +3,6 @@
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Role, is_name, name_of_subject};
 use loom_units::stable_hash;
 
-use crate::Address;
 use crate::members::Names;
 
 /// What an access rule sees as `caller`: who is asking, and at which context.
@@ -75,8 +74,6 @@ pub fn permit(allowed: bool, event: &str) -> Result<(), CallError> {
     note = "if this event has been deployed, give it a new name along with the new argument"
 )]
 pub trait Home: AsRef<Path> {}
-
-impl<C> Home for Address<C> {}
 
 /// The home that an event names, if that lies beneath its target.
 pub fn home(caller: Applicant<'_>, wanted: &impl Home) -> Option<Path> {

@@ -12,7 +12,7 @@ use loom_client::{Encoding, Error, Path, Session};
 use loom_protocol::backup::{
     self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Source, Stage, Step, Unfinished, Vet, Vetted,
 };
-use loom_protocol::schema::{Build, Remembered, explain};
+use loom_protocol::schema::{Build, Kind, Remembered, explain};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 

@@ -111,6 +111,8 @@ impl<C> AsRef<Path> for Address<C> {
     }
 }
 
+impl<C> crate::access::Home for Address<C> {}
+
 impl<C> Clone for Address<C> {
     fn clone(&self) -> Self {
         Self::trusted(self.0.clone())
