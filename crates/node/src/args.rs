@@ -1,6 +1,6 @@
 //! The `node` command line. Each setting comes from a flag, or else the environment, or else the TOML file.
 
-use std::num::{NonZeroU64, NonZeroUsize};
+use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
 use anyhow::Context;
@@ -120,6 +120,9 @@ pub struct NodeArgs {
     /// How long an event's id is remembered, in seconds [default: 600]
     #[arg(long, env = "LOOM_RETRY_WINDOW", value_name = "SECONDS")]
     pub retry_window: Option<u32>,
+    /// How soon deleted and overwritten data leaves the disks, in seconds [default: 86400]
+    #[arg(long, env = "LOOM_ERASE_WITHIN", value_name = "SECONDS")]
+    pub erase_within: Option<NonZeroU32>,
     /// How much one player's unacknowledged results may take on one shard, in MiB [default: 64]
     #[arg(long, env = "LOOM_PLAYER_RECORDS_MIB", value_name = "MIB")]
     pub player_records_mib: Option<NonZeroU64>,
@@ -181,6 +184,7 @@ impl NodeArgs {
             resident_mib: self.resident_mib.or(file.resident_mib),
             pending_mib: self.pending_mib.or(file.pending_mib),
             retry_window: self.retry_window.or(file.retry_window),
+            erase_within: self.erase_within.or(file.erase_within),
             player_records_mib: self.player_records_mib.or(file.player_records_mib),
             server_records_mib: self.server_records_mib.or(file.server_records_mib),
             force_schema: self.force_schema.or(file.force_schema),

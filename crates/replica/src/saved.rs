@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ancestry::Ancestry;
 use crate::lineages::Lineages;
 use crate::log::Position;
+use crate::renewal::Renewal;
 use crate::{FlushMark, Members, RecoveryStatus, SegmentId};
 
 const FORMAT_VERSION: u8 = 1;
@@ -84,6 +85,8 @@ pub(crate) struct Manifest {
     pub(crate) public_page: Bytes,
     /// As of that entry. Manifests from before data format 5 end without it.
     pub(crate) lineages: Lineages,
+    /// Manifests from before data format 6 end without it.
+    pub(crate) renewal: Renewal,
 }
 
 impl Manifest {
@@ -93,8 +96,8 @@ impl Manifest {
     }
 
     pub(crate) fn from_fields(fields: &[u8]) -> Option<Self> {
-        // The zero is an empty list for a manifest that ends without lineages, and is not read otherwise.
-        postcard::from_bytes(&[fields, &[0]].concat()).ok()
+        // The zeros are the defaults of the fields that an earlier format lacks, and are not read otherwise.
+        postcard::from_bytes(&[fields, &[0; 6]].concat()).ok()
     }
 }
 

@@ -21,6 +21,9 @@ pub struct Settings {
     pub checkpoint_log_bytes: usize,
     /// Or when the oldest of those writes is about this old.
     pub checkpoint_age: Duration,
+    /// What has been erased is in none of a running shard's entries and segments after seven eighths of this. The rest is for
+    /// the disk, to give up the room of trimmed entries.
+    pub erase_within: Duration,
     /// The pace of a checkpoint while nothing else is written, counted before compression. Writes make it faster.
     pub image_bytes_per_second: usize,
     /// The most checkpointed log that a leader keeps for a lagging follower; for one that is sent a snapshot, four
@@ -39,6 +42,16 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// See [`crate::renewal`], which takes three of these.
+    pub(crate) fn renewal_period(&self) -> Duration {
+        self.erase_within / 4
+    }
+
+    /// The longest that a write waits for a checkpoint, and that a leader keeps old entries or segments for a follower.
+    pub(crate) fn longest_holdover(&self) -> Duration {
+        self.erase_within / 32
+    }
+
     /// What a follower with enough credit may be sent at once, however little it has lately acknowledged.
     pub(crate) fn least_window(&self) -> usize {
         4 * self.message_bytes
@@ -55,6 +68,7 @@ impl Default for Settings {
             tail_bytes: 512 << 20,
             checkpoint_log_bytes: 64 << 20,
             checkpoint_age: Duration::from_secs(60),
+            erase_within: Duration::from_secs(24 * 3600),
             image_bytes_per_second: 32 << 20,
             retained_log_bytes: 1 << 30,
             message_bytes: 256 << 10,

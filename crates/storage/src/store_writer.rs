@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use loom_replica::{Completion, Outcome, PageJob, SetAside};
 use loom_units::ShardId;
 
+use crate::log_renewal::LogRenewal;
 use crate::shared::{RETRY_INTERVAL, Shared};
 use crate::store::Unflushed;
 
@@ -36,6 +37,8 @@ pub(crate) struct StoreWriter {
     next_shrink: Instant,
     /// How many batches the log had written when it was last shrunk. Without another, nothing more can have been trimmed.
     shrunk_at_flushes: Option<u64>,
+    /// Only at the thread that recycles the log's files, which has no queues.
+    renewal: Option<LogRenewal>,
 }
 
 /// One shard's open jobs.
@@ -46,7 +49,7 @@ struct Queue {
 }
 
 impl StoreWriter {
-    pub(crate) fn new(shared: Arc<Shared>, purge_spacing: Duration) -> Self {
+    pub(crate) fn new(shared: Arc<Shared>, purge_spacing: Duration, renewal: Option<LogRenewal>) -> Self {
         Self {
             shared,
             queues: VecDeque::new(),
@@ -56,22 +59,27 @@ impl StoreWriter {
             next_reclaim: Instant::now(),
             next_shrink: Instant::now(),
             shrunk_at_flushes: None,
+            renewal,
         }
     }
 
     pub(crate) fn run(mut self, inbox: &Receiver<Request>) {
         loop {
+            if let Some(renewal) = self.renewal.as_mut().filter(|renewal| renewal.due <= Instant::now()) {
+                renewal.run(&self.shared);
+            }
             let now = Instant::now();
             let next = self.queues.iter().map(|queue| queue.retry_at.max(now)).enumerate().min_by_key(|(_, due)| *due);
-            let request = match next {
-                Some((_, due)) => inbox.recv_timeout(due - now),
+            let request = match next.map(|(_, due)| due).or(self.renewal.as_ref().map(|renewal| renewal.due)) {
+                Some(due) => inbox.recv_timeout(due - now),
                 None => inbox.recv().map_err(RecvTimeoutError::from),
             };
             match (request, next) {
                 _ if self.shared.is_stopping() => return,
                 (Ok(request), _) => self.accept(request),
                 (Err(RecvTimeoutError::Timeout), Some((place, _))) => self.take_turn(place),
-                (Err(_), _) => return,
+                (Err(RecvTimeoutError::Timeout), None) => {}
+                (Err(RecvTimeoutError::Disconnected), _) => return,
             }
         }
     }

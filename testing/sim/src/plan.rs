@@ -64,6 +64,7 @@ impl Shape {
         replicas.checkpoint_log_bytes = random.pick(&[200, 2 << 10, 16 << 10]);
         replicas.checkpoint_age = ms(random.pick(&[300, 3000, 60_000]));
         replicas.scrub_rest = replicas.checkpoint_age;
+        replicas.erase_within = replicas.checkpoint_age * 32;
         replicas.retained_log_bytes = random.pick(&[500, 8 << 10, 1 << 20]);
         // Five replicas share it. With 80 KiB, each has a backlog of 2 KiB, and gives credit for 8.
         replicas.memory_bytes = random.pick(&[80 << 10, 40 << 20]);

@@ -4,6 +4,7 @@ mod backups;
 mod dead_letters;
 mod deploys;
 mod destinations;
+mod erasure;
 mod everyday;
 mod inn;
 mod mint;
@@ -72,6 +73,7 @@ fn main() -> ExitCode {
         destinations::a_backup_goes_through_a_pipe_and_comes_back_through_one,
         destinations::a_backup_that_its_reader_drops_has_failed,
         destinations::a_backup_goes_where_a_link_or_a_named_pipe_leads,
+        erasure::erased_data_leaves_backups_and_the_files_of_idle_nodes,
         everyday::a_cluster_is_founded_played_and_looked_into,
         everyday::a_caller_can_be_any_player,
         everyday::contexts_and_nodes_are_rearranged,

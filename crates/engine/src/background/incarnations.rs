@@ -108,12 +108,13 @@ impl Incarnations {
         Incarnation { number, first, end }
     }
 
-    /// Forgets the ends from before the Unix ms `cutoff`.
-    pub(super) fn sweep(mut self, state: &mut State, slot: Slot, cutoff: u64) {
+    /// Forgets the ends from before the Unix ms `cutoff`. An idle shard's clock stands still, and `old_below` makes up for that.
+    pub(super) fn sweep(mut self, state: &mut State, slot: Slot, cutoff: u64, old_below: u64) {
         let oldest = self.oldest;
         for _ in (self.oldest..self.current).take(MAX_FORGOTTEN_AT_ONCE) {
             let Record { unix_ms, shard_clock, .. } = record(state, slot, self.oldest);
-            if unix_ms >= cutoff || Duration::from_nanos(state.totals.clock.saturating_sub(shard_clock)) < KEPT_FOR {
+            let age = Duration::from_nanos(state.totals.clock.saturating_sub(shard_clock));
+            if unix_ms >= cutoff || age < KEPT_FOR && shard_clock >= old_below {
                 break;
             }
             self.forget_oldest(state, slot);

@@ -9,6 +9,7 @@ use loom_protocol::Path;
 use loom_units::Moment;
 use serde::{Deserialize, Serialize};
 
+use super::ageing::life_of_outputs;
 use super::forwarding::{Forwarding, forget_earlier};
 use super::incarnations::Incarnations;
 use super::outputs::Outputs;
@@ -119,7 +120,7 @@ impl Sweep {
         let since_pass_began = progress.led.saturating_sub(progress.pass_began);
         if self.pass.is_none()
             && since_pass_began >= window / 2
-            && now.moment - core.last_activity < since_pass_began + window * 2
+            && now.moment - core.last_activity < since_pass_began + window + 2 * life_of_outputs(window)
         {
             self.pass = Some(Scan::new(&core.state, page_key(&Path::root())));
             (progress.pass_began, progress.met) = (progress.led, (progress.met.1, 0));
@@ -178,7 +179,7 @@ fn sweep_page(
         outputs.sweep(core, slot, chunk);
     }
     if chunk.is_none() {
-        Incarnations::load(&mut core.state, slot).sweep(&mut core.state, slot, cutoff);
+        Incarnations::load(&mut core.state, slot).sweep(&mut core.state, slot, cutoff, outputs.old_below(&path));
         reclaimer.forget_records(core, slot, slot, cutoff, effort);
     }
     if chunk.is_none() && core.state.pages[slot].cells.get(DORMANT).is_none() {

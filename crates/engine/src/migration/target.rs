@@ -274,6 +274,7 @@ impl IncomingMoves {
             state.change_balance(account, 0, *bytes);
         }
         background.reclaimer.note_moved_in(&subtree.prefix);
+        background.outputs.note_moved_in(core.now.moment, &subtree.prefix);
         snapshot_reads.spoil_snapshots(core, &subtree.prefix);
 
         let route = Route { prefix: subtree.prefix, shard: core.shard, epoch: stamp.clock };

@@ -46,6 +46,8 @@ pub(super) struct Store {
     bytes_through: VecDeque<u64>,
     /// What each saved manifest covers that the log has not been trimmed to.
     untrimmed: VecDeque<LogIndex>,
+    /// Since when the first of those has waited for a follower.
+    retained_since: Option<Moment>,
     /// Since when the log has had entries that no manifest covers.
     first_change: Option<Moment>,
 }
@@ -69,6 +71,7 @@ impl Store {
             image_entries: VecDeque::new(),
             bytes_through: [0].into(),
             untrimmed: VecDeque::new(),
+            retained_since: None,
             first_change: None,
         }
     }
@@ -233,6 +236,7 @@ impl Replica {
 
     pub(super) fn poll_store(&mut self, now: Moment) {
         self.write_segments();
+        self.abandon_stalled_snapshots(now);
         self.remove_dead_segments();
         self.trim(now);
         let peers = self.lead.iter().flat_map(|lead| &lead.peers);
@@ -289,7 +293,7 @@ impl Replica {
         }
     }
 
-    /// Trims to the latest manifest that no follower is behind, or that one is too far behind to wait for.
+    /// Trims to the latest manifest that no follower is behind, or that one is too far or too long behind to wait for.
     fn trim(&mut self, now: Moment) {
         let store = &mut self.store;
         let mut compaction_index = None;
@@ -297,12 +301,15 @@ impl Replica {
             let retained = store.bytes_after(store.first_measured) - store.bytes_after(newest);
             let allowed = self.host.budget.retained_log_bytes(&self.host.settings);
             let keeping_up = self.lead.as_ref().map_or(LogIndex::NONE, |lead| lead.recent_commits[0]);
+            // The entries may hold what has been erased.
+            let is_overdue = now - *store.retained_since.get_or_insert(now) > self.host.settings.longest_holdover();
             let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
                 let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base.covers.index);
                 // Even a full disk waits for a follower that is only a moment behind.
                 let may_wait = self.host.budget.may_retain_log() || peer.matched >= keeping_up;
                 holds < index
                     && may_wait
+                    && (!is_overdue || peer.snapshot.is_some())
                     && !peer.needs_snapshot()
                     && retained
                         <= peer
@@ -313,6 +320,7 @@ impl Replica {
                 break;
             }
             store.untrimmed.pop_front();
+            store.retained_since.take_if(|_| !is_overdue || store.untrimmed.is_empty());
             store.bytes_through.drain(..index.entries_since(store.first_measured) as usize);
             store.first_measured = index;
             compaction_index = Some(index);

@@ -229,7 +229,8 @@ fn the_formats_stay_as_they_are() {
     let id = SegmentId { term: Term(4), number: 5 };
     let segments = vec![saved::SegmentFile { id, index_offset: 6, bytes: 7 }];
     let (entry, covers, public_page, lineages) = (at(8, 10), at(8, 9), "p".into(), Lineages::default());
-    let mut manifest = saved::Manifest { entry, covers, members, segments, public_page, lineages };
+    let mut manifest =
+        saved::Manifest { entry, covers, members, segments, public_page, lineages, renewal: Default::default() };
     // An earlier build's manifests have no lineages, and are still read: as records, and as entries.
     let fields = [8, 10, 8, 9, 1, 1, 2, 1, 3, 0, 1, 4, 5, 6, 7, 1, b'p'];
     let record = saved::Manifest::decode(&[&[1][..], &fields].concat()).unwrap();

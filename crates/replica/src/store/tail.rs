@@ -129,6 +129,10 @@ impl Tail {
         self.bytes
     }
 
+    pub(super) fn has_pages(&self) -> bool {
+        !self.pages.is_empty()
+    }
+
     pub(crate) fn key(&self, place: Place) -> &[u8] {
         self.pages[place as usize].key.of(&self.batches)
     }

@@ -53,6 +53,8 @@ pub(crate) struct Log {
     opened: RwLock<Option<Opened>>,
     /// Held by the thread that does that.
     recovery: Mutex<()>,
+    /// Held during a write, and during the steps of a renewal that the engine can't take beside one.
+    writing: Mutex<()>,
 }
 
 struct Opened {
@@ -120,7 +122,13 @@ impl Log {
             start()
         })?;
         let purge_bytes = files_per_lane * file_bytes * lanes as u64;
-        Ok(Self { config, purge_bytes, opened: RwLock::new(Some(opened)), recovery: Mutex::new(()) })
+        Ok(Self {
+            config,
+            purge_bytes,
+            opened: RwLock::new(Some(opened)),
+            recovery: Mutex::new(()),
+            writing: Mutex::new(()),
+        })
     }
 
     /// The number of the last batch that the disk has. A write that has failed may be there all the same.
@@ -132,6 +140,7 @@ impl Log {
     pub(crate) fn write(&self, jobs: &[Job], serial: u64) -> Result<usize, DiskError> {
         // `LogFiles` flushes it.
         self.change(|opened| {
+            let _writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
             let written = encode(opened, jobs, serial).and_then(|mut batch| opened.engine.write(&mut batch, false));
             written.map_err(|error| DiskError::Unavailable(error.to_string()))
         })
@@ -167,6 +176,29 @@ impl Log {
                 // It panics at any failure, which then costs a recovery.
                 engine.purge_manager().must_rewrite_rewrite_queue();
             }
+            remove_purged()
+        })
+    }
+
+    /// Copies all that is live to new files, and removes the others and the spares. Then no file has an entry that was trimmed before.
+    pub(crate) fn renew(&self) -> Result<(), DiskError> {
+        self.change(|Opened { engine, files }| {
+            let remove_purged = || files.remove_purged(0).map_err(|error| classify(&error));
+            // The next file must not be a spare, which keeps its old bytes until they are written over.
+            remove_purged()?;
+            // These calls panic at any failure, which then costs a recovery.
+            let purges = engine.purge_manager();
+            purges.must_rewrite_rewrite_queue();
+            // Unlike a purge, this call would remove a file whose first batch is still on its way into the engine's index. So
+            // only its copying runs beside writes. The first time it ends after it has begun a new file.
+            let writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
+            let last_old_file = files.extent().flushed[APPEND].file;
+            purges.must_rewrite_append_queue(None, Some(1));
+            drop(writing);
+            purges.must_rewrite_append_queue(Some(last_old_file), Some(2));
+            let writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
+            purges.must_rewrite_append_queue(Some(last_old_file), None);
+            drop(writing);
             remove_purged()
         })
     }

@@ -130,6 +130,12 @@ impl Platter {
         self.log_bytes() + files.map(|file| file.bytes.len() as u64).sum::<u64>()
     }
 
+    pub(crate) fn holds(&self, marker: &[u8]) -> bool {
+        let entries = self.image.logs.values().flat_map(|log| &log.entries).map(|entry| &entry.data[..]);
+        let files = self.image.stores.values().flat_map(|store| store.segments.values()).map(|file| &file.bytes[..]);
+        entries.chain(files).any(|bytes| bytes.windows(marker.len()).any(|window| window == marker))
+    }
+
     /// Takes all waiting jobs into one flush, unless one is under way or there are none.
     pub(crate) fn begin_flush(&mut self) -> bool {
         let begins = self.flushing.is_empty() && !self.waiting.is_empty();

@@ -46,6 +46,11 @@ impl Cluster {
         self.machines[node].disk.borrow().used_bytes()
     }
 
+    /// Whether one of the node's entries or segments has these bytes, as it is stored.
+    pub fn disk_holds(&self, node: usize, marker: &[u8]) -> bool {
+        self.machines[node].disk.borrow().holds(marker)
+    }
+
     /// How often the node has been started.
     pub(crate) fn generation(&self, node: usize) -> u32 {
         self.machines[node].generation
