@@ -50,12 +50,12 @@ services:
     ports: ["127.0.0.1:7704:7700"]
     volumes: ["n4:/var/lib/loom", "keys:/etc/loom/keys:ro"]
 
-  # Founds the cluster, unless it is founded, and ends.
+  # Founds the cluster, unless it is founded, puts its id among the keys, and ends.
   init:
     <<: *image
-    command: ["init", "--address", "n0:7700", "--nodes", "5"]
+    command: ["init", "--address", "n0:7700", "--nodes", "5", "--save-id"]
     environment: { LOOM_KEYS: /etc/loom/keys }
-    volumes: ["keys:/etc/loom/keys:ro"]
+    volumes: ["keys:/etc/loom/keys"]
     depends_on: [n0, n1, n2, n3, n4]
 
   # Run by hand: once to make the keys, and again for each token.

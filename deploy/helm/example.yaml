@@ -1,4 +1,4 @@
-# Made by deploy/helm/render, from the chart whose digest is 5be3aa3175f00e58.
+# Made by deploy/helm/render, from the chart whose digest is 16afc7a0aa0a613e.
 ---
 # Source: loom/templates/network-policy.yaml
 # Anyone may reach the client port, and only this release's nodes the peer port.
@@ -64,7 +64,6 @@ spec:
   ports:
     - { name: clients, port: 7700, targetPort: clients }
     - { name: peers, port: 7800, targetPort: peers }
-
 ---
 # Source: loom/templates/services.yaml
 # Takes clients to any node that is ready.

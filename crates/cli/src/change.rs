@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::{Args, ValueEnum};
-use loom_client::Path;
+use loom_client::{Operator, Path};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -25,6 +25,15 @@ pub(crate) async fn init(args: InitArgs, cluster: &Connection, screen: Screen) -
     let operator = cluster.operator()?;
     let spinner = screen.spinner("Founding the cluster".into());
     operator.init(Some(args.tolerate)).await?;
+    let status = await_readiness(&operator).await?;
+    drop(spinner);
+    screen.show(&status, |status| {
+        format!("The cluster is ready, with {} nodes.\n{}", rows(&status["nodes"]).len(), id_advice(status))
+    })
+}
+
+/// Returns the status of a cluster that has just been founded.
+pub(crate) async fn await_readiness(operator: &Operator) -> Result<Value> {
     let ready = async {
         loop {
             match operator.get::<Value>("status", &[]).await {
@@ -33,9 +42,15 @@ pub(crate) async fn init(args: InitArgs, cluster: &Connection, screen: Screen) -
             }
         }
     };
-    let status = timeout(READY_TIMEOUT, ready).await.context("founded, but not yet ready; `loom status` says why")?;
-    drop(spinner);
-    screen.show(&status, |status| format!("The cluster is ready, with {} nodes.", rows(&status["nodes"]).len()))
+    timeout(READY_TIMEOUT, ready).await.context("founded, but not yet ready; `loom status` says why")
+}
+
+/// What to do with the id in a cluster's status.
+pub(crate) fn id_advice(status: &Value) -> String {
+    format!(
+        "Its id is {}. Give that to every node, as --cluster or as `cluster.id` among its keys. Secure nodes need it to serve players.",
+        status["cluster"].as_str().unwrap_or_default()
+    )
 }
 
 pub(crate) async fn move_context(context: &Path, node: &str, cluster: &Connection, screen: Screen) -> Result<()> {

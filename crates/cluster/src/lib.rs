@@ -7,6 +7,7 @@
 //! - A [`ReplicaPlacer`] at each shard's leader decides where its replicas and its leadership should be.
 //! - A [`Balancer`] beside it decides which of its contexts should move to which other shard.
 //! - [`Overview`] is what a directory says about the health of the whole.
+//! - A node's [`Standing`] tells its cluster from any other, a copy included.
 
 mod balancer;
 mod directory;
@@ -15,6 +16,7 @@ mod overview;
 mod placer;
 mod record;
 mod ring;
+mod standing;
 
 pub use balancer::{Balancer, Decline, Heat, Holdings, Move, Offer, Sample, Why};
 pub use directory::{Cursor, Directory};
@@ -22,3 +24,4 @@ pub use membership::{Action, FormerCluster, Identity, InitError, Membership, Mes
 pub use overview::{Advice, Capacity, NodeSummary, Overview, ShardState, ShardSummary};
 pub use placer::{ReplicaPlacer, Step};
 pub use record::*;
+pub use standing::{Estrangement, ShardStanding, Standing};

@@ -170,7 +170,7 @@ impl<'a> ShardSummary<'a> {
     /// the cluster config asks for, that is less than it promised.
     fn spare_machines(&self, directory: &Directory) -> usize {
         let nodes = self.healthy.iter().filter_map(|&id| directory.node(id));
-        let machines: BTreeSet<_> = nodes.map(|node| &node.machine).collect();
+        let machines: BTreeSet<_> = nodes.map(|node| node.failure_unit()).collect();
         machines.len().saturating_sub(self.record.members.len() / 2 + 1)
     }
 }
@@ -209,7 +209,7 @@ impl Capacity {
             if node.takes_work() {
                 cores += node.lanes;
                 smallest = smallest.min(node.lanes);
-                machines.insert(&node.machine);
+                machines.insert(node.failure_unit());
             }
         }
         let for_load = f32::max(cores_used / COMFORTABLE_CPU, memory_used / COMFORTABLE_MEMORY).ceil() as usize;

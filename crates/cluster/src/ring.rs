@@ -89,8 +89,8 @@ impl<'a> Spread<'a> {
             }
             until = until.min(counts_until);
             let machines = zones.entry(node.zone.as_deref()).or_default();
-            if machines.len() < replicas && !machines.contains(&node.machine.as_str()) {
-                machines.push(&node.machine);
+            if machines.len() < replicas && !machines.contains(&node.failure_unit()) {
+                machines.push(node.failure_unit());
             }
         }
         let has_room = |cap: &usize| zones.values().map(|machines| machines.len().min(*cap)).sum::<usize>() >= replicas;
@@ -102,7 +102,7 @@ impl<'a> Spread<'a> {
     pub(crate) fn admits(&self, others: impl Iterator<Item = NodeId>, node: &NodeRecord) -> bool {
         let mut in_zone = 0;
         for other in others.filter_map(|other| self.directory.node(other)) {
-            if other.machine == node.machine {
+            if other.failure_unit() == node.failure_unit() {
                 return false;
             }
             in_zone += usize::from(other.zone == node.zone);

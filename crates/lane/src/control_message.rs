@@ -1,6 +1,6 @@
 //! What one lane's control says to another's.
 
-use loom_cluster::RuleRecord;
+use loom_cluster::{GateRecord, RuleRecord};
 use loom_engine::{DeadLetterId, DeadLetterListing, TaskListing, TaskRef};
 use loom_protocol::Path;
 use loom_units::{GenerationId, NodeId, ShardId, Term};
@@ -58,6 +58,8 @@ pub(crate) enum Question {
     DeadLetters { subtree: Path, after: Option<DeadLetterId>, limit: usize },
     Why(WhyQuestion),
     ParkedTasks { subtree: Path, after: Option<TaskRef>, limit: usize },
+    // Asks only that the lane go by this record before it answers.
+    Gate(GateRecord),
 }
 
 /// One row of a lane's answer.

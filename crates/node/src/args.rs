@@ -33,10 +33,15 @@ pub struct NodeArgs {
     /// Some nodes' peer addresses. This node's own may be among them.
     #[arg(long, env = "LOOM_SEEDS", value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Vec<String>,
+    /// The cluster's id, as `init` printed it. With it, a node founds no cluster and joins no other, even if its disk is empty.
+    /// A secure node needs it to serve players [default: `cluster.id` among the keys]
+    #[arg(long, env = "LOOM_CLUSTER", value_name = "ID")]
+    pub cluster: Option<String>,
     /// The host that others dial [default: the one listened on, or the host name if that is a wildcard]
     #[arg(long, env = "LOOM_ADVERTISE", value_name = "HOST")]
     pub advertise: Option<String>,
-    /// The unit of failure: no two replicas of anything share one [default: the host name]
+    /// The unit of failure: no two replicas of anything share one [default: the running kernel, which all containers on a host
+    /// share]
     #[arg(long, env = "LOOM_MACHINE", value_name = "LABEL")]
     pub machine: Option<String>,
     /// A larger unit of failure. With three or more zones, a whole one may be lost.
@@ -156,6 +161,7 @@ impl NodeArgs {
             listen: self.listen.or(file.listen),
             peer_listen: self.peer_listen.or(file.peer_listen),
             seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
+            cluster: self.cluster.or(file.cluster),
             advertise: self.advertise.or(file.advertise),
             machine: self.machine.or(file.machine),
             zone: self.zone.or(file.zone),

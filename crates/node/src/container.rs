@@ -11,13 +11,14 @@ use http_body_util::{BodyExt, Full};
 use hyper::Request;
 use hyper_util::rt::TokioIo;
 use loom_keys::{Tls, TokenArgs};
+use loom_lane::ClusterId;
 use loom_net::Resolver;
 use loom_protocol::Role;
 use rustls::ClientConfig;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
-use crate::stream;
+use crate::{cluster_id, stream};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 /// For a question. A node gives `init` up after 25 s, and says why.
@@ -57,6 +58,9 @@ pub struct InitArgs {
     /// How long to keep trying, in seconds.
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     wait: u32,
+    /// Writes the cluster's id into `cluster.id` in --keys, for nodes that share that folder.
+    #[arg(long, requires = "keys")]
+    save_id: bool,
 }
 
 /// Asks a node for one of its health checks, and fails unless that passes.
@@ -76,8 +80,10 @@ impl InitArgs {
         let mut obstacle = String::new();
         let attempts = async {
             loop {
-                let Err(error) = self.attempt(&port, self.token()?.as_deref()).await else { return Ok(()) };
-                let error = format!("{error:#}");
+                let error = match self.attempt(&port, self.token()?.as_deref()).await {
+                    Ok(cluster) => return Ok(cluster),
+                    Err(error) => format!("{error:#}"),
+                };
                 if error != obstacle {
                     eprintln!("waiting: {error}");
                     obstacle = error;
@@ -86,8 +92,18 @@ impl InitArgs {
             }
         };
         let outcome = block_on(async { timeout(Duration::from_secs(self.wait.into()), attempts).await })?;
-        outcome.unwrap_or_else(|_| Err(anyhow!("gave up after {} s: {obstacle}", self.wait)))?;
+        let cluster = outcome.unwrap_or_else(|_| Err(anyhow!("gave up after {} s: {obstacle}", self.wait)))?;
         println!("The cluster is ready.");
+        if let Some(keys) = &self.target.keys {
+            if self.save_id {
+                let file = keys.join(cluster_id::FILE);
+                cluster_id::write(&file, cluster).with_context(|| format!("can't write {}", file.display()))?;
+            } else {
+                println!(
+                    "Its id is {cluster}. Give that to every node, as --cluster or as `cluster.id` among its keys."
+                );
+            }
+        }
         Ok(())
     }
 
@@ -107,21 +123,26 @@ impl InitArgs {
         }
     }
 
-    /// Takes the next step, and passes once the cluster is ready. Nodes refuse a second founding, so any number of
+    /// Takes the next step, and returns the cluster's id once that is ready. Nodes refuse a second founding, so any number of
     /// these may run at any time.
-    async fn attempt(&self, port: &ClientPort, token: Option<&str>) -> anyhow::Result<()> {
+    async fn attempt(&self, port: &ClientPort, token: Option<&str>) -> anyhow::Result<ClusterId> {
         let status: Value = serde_json::from_str(&port.request("/v1/status", token, None).await?)?;
         if status["founded"] == true {
-            ensure!(status["ready"] == true, "the cluster is founded, but not ready");
-            return Ok(());
+            return id_if_ready(&status);
         }
         let met = status["nodes"].as_array().into_iter().flatten().filter(|node| node["state"] == "up").count();
         ensure!(met >= self.nodes, "{met} of {} nodes have met", self.nodes);
         let answer = port.request("/v1/init", token, Some(json!({"tolerate": self.tolerate}))).await?;
         println!("The cluster was founded, with {met} nodes.");
-        ensure!(serde_json::from_str::<Value>(&answer)?["ready"] == true, "the cluster is founded, but not ready");
-        Ok(())
+        id_if_ready(&serde_json::from_str(&answer)?)
     }
+}
+
+/// From a node's `status`, or its answer to `init`.
+fn id_if_ready(answer: &Value) -> anyhow::Result<ClusterId> {
+    let advice = answer["advice"][0].as_str().map(|advice| format!(". {advice}")).unwrap_or_default();
+    ensure!(answer["ready"] == true && answer["restoring"] != true, "the cluster is founded, but not ready{advice}");
+    answer["cluster"].as_str().unwrap_or_default().parse().map_err(anyhow::Error::msg)
 }
 
 impl ProbeArgs {

@@ -24,6 +24,10 @@ pub(crate) enum Input {
     Outbound(Packet),
     Linked(Box<Established>),
     DialFailed(Channel, DialFailure),
+    /// This process of another node's is no longer admitted.
+    Unlink(NodeId, GenerationId),
+    /// The node's settings now name its cluster.
+    ClusterIdFound,
     News(LinkNews),
     FaultsChanged,
     /// The flush of the log that the next completions come from.

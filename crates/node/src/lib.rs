@@ -16,8 +16,10 @@ mod addresses;
 mod args;
 mod clients;
 mod clock;
+mod cluster_id;
 mod config;
 mod container;
+mod copies;
 mod drain;
 mod failed_dials;
 mod faults;
@@ -47,5 +49,6 @@ mod worker;
 
 pub use args::NodeArgs;
 pub use container::{InitArgs, ProbeArgs};
+pub use copies::ForkArgs;
 pub use loom_keys::{KeysArgs, TokenArgs};
 pub use process::run;

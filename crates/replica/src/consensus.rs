@@ -147,8 +147,15 @@ impl Consensus {
         self.raft.raft_log.commit_to(committed.0);
     }
 
-    /// Finds the lineages that the stored entries beyond the commit index name. The others are found as they are applied.
+    /// Finds the lineages that the stored entries beyond the commit index name, and every branch. The others are found as they are
+    /// applied.
     pub(crate) fn restore_lineages(&mut self) -> Result<(), DiskError> {
+        // A branch is the first entry of its term.
+        for start in self.log().term_starts(self.committed()) {
+            for entry in self.log().read(start, start, 1)? {
+                self.note_lineages(&entry);
+            }
+        }
         let (mut searched, last) = (self.committed(), self.log().last().index);
         while searched < last {
             for entry in self.log().read(searched.next(), last, SEARCH_BYTES)? {

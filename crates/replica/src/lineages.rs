@@ -4,7 +4,11 @@ use loom_units::{LogIndex, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Members;
+use crate::history::Branch;
 use crate::log::Position;
+
+/// No node has this id. An entry that names a lineage for it is a [`Branch`], and that lineage is its id.
+pub(crate) const BRANCH: NodeId = NodeId(0);
 
 /// The entry that let a node rejoin, and the lineage that it names. No other of that node's lineages counts after it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,7 +17,7 @@ pub(crate) struct Rejoined {
     pub(crate) lineage: u64,
 }
 
-/// The latest of those for each node.
+/// The latest of those for each node, and every branch.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Lineages(Vec<(NodeId, Rejoined)>);
 
@@ -25,13 +29,17 @@ impl Lineages {
     /// Takes in what the entry at this position says.
     pub(crate) fn add(&mut self, at: Position, lineages: &[(NodeId, u64)]) {
         for &(node, lineage) in lineages {
-            self.0.retain(|(known, _)| *known != node);
+            self.0.retain(|(known, _)| *known != node || node == BRANCH);
             self.0.push((node, Rejoined { at, lineage }));
         }
     }
 
     pub(crate) fn keep_only(&mut self, members: &Members) {
-        self.0.retain(|(node, _)| members.contains(*node));
+        self.0.retain(|(node, _)| members.contains(*node) || *node == BRANCH);
+    }
+
+    pub(crate) fn branches(&self) -> impl Iterator<Item = Branch> {
+        branches_among(&self.0)
     }
 }
 
@@ -52,6 +60,11 @@ impl LoggedLineages {
         later.find(|(named, _)| *named == node).map(|(_, rejoined)| *rejoined)
     }
 
+    /// The branches after the index `after`, up to `last`.
+    pub(crate) fn branches_within(&self, after: LogIndex, last: LogIndex) -> impl Iterator<Item = Branch> {
+        branches_among(&self.0).filter(move |branch| after < branch.at.index && branch.at.index <= last)
+    }
+
     pub(crate) fn has_any_after(&self, index: LogIndex) -> bool {
         self.0.last().is_some_and(|(_, rejoined)| rejoined.at.index > index)
     }
@@ -59,4 +72,9 @@ impl LoggedLineages {
     pub(crate) fn trim(&mut self, index: LogIndex) {
         self.0.retain(|(_, rejoined)| rejoined.at.index > index);
     }
+}
+
+fn branches_among(named: &[(NodeId, Rejoined)]) -> impl Iterator<Item = Branch> {
+    let branches = named.iter().filter(|(node, _)| *node == BRANCH);
+    branches.map(|&(_, Rejoined { at, lineage })| Branch { at, id: lineage })
 }

@@ -78,6 +78,11 @@ impl Log {
         self.terms[0].index
     }
 
+    /// The index of each entry up to `last` that begins a term.
+    pub(crate) fn term_starts(&self, last: LogIndex) -> Vec<LogIndex> {
+        self.terms[1..].iter().map(|start| start.index).take_while(|&index| index <= last).collect()
+    }
+
     pub(crate) fn last(&self) -> Position {
         Position { term: self.terms[self.terms.len() - 1].term, index: self.last_index }
     }

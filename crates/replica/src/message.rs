@@ -7,6 +7,7 @@ use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::budget::{Fullness, Room};
+use crate::history::Tip;
 use crate::lineages::Rejoined;
 use crate::log::Position;
 use crate::saved::Manifest;
@@ -26,6 +27,8 @@ pub struct Message {
     pub(crate) recovery_status: RecoveryStatus,
     /// That of the sender's flush mark. It is the same throughout a generation.
     pub(crate) lineage: u64,
+    /// Where the sender's history ends.
+    pub(crate) tip: Tip,
     pub(crate) body: Body,
 }
 

@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use loom_units::{GenerationId, Moment, NodeId, Term};
 
+use crate::history::Tip;
 use crate::log::Position;
 use crate::message::{Body, Message, NO_GENERATION};
 use crate::{Members, RecoveryStatus};
@@ -154,9 +155,15 @@ impl Outbox {
         self.ready.len() > before
     }
 
-    pub(crate) fn deliver(&mut self, recovery_status: RecoveryStatus, lineage: u64, out: &mut Vec<(NodeId, Message)>) {
+    pub(crate) fn deliver(
+        &mut self,
+        recovery_status: RecoveryStatus,
+        lineage: u64,
+        tip: Tip,
+        out: &mut Vec<(NodeId, Message)>,
+    ) {
         out.extend(self.ready.drain(..).map(|Envelope { to, to_generation, term, body }| {
-            (to, Message { from_generation: self.generation, to_generation, term, recovery_status, lineage, body })
+            (to, Message { from_generation: self.generation, to_generation, term, recovery_status, lineage, tip, body })
         }));
     }
 }

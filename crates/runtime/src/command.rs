@@ -39,6 +39,8 @@ pub enum Command {
     Token(loom_node::TokenArgs),
     /// Found a cluster once its first nodes have met, unless it is founded
     Init(loom_node::InitArgs),
+    /// Make a copy of a node's data directory part of a new cluster
+    Fork(loom_node::ForkArgs),
     /// Ask a node for one of its health checks
     Probe(loom_node::ProbeArgs),
 }
@@ -56,6 +58,7 @@ impl Command {
             Self::Keys(args) => args.run(),
             Self::Token(args) => args.run(),
             Self::Init(args) => args.run(),
+            Self::Fork(args) => args.run(),
             Self::Probe(args) => args.run(),
         };
         result.map_or_else(

@@ -114,7 +114,7 @@ impl DataDirectory {
 }
 
 /// Replaces one of the directory's files, atomically and durably.
-fn replace(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
+pub(crate) fn replace(directory: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     let path = directory.join(name);
     let draft = path.with_extension("new");
     let mut file = File::create(&draft)?;
@@ -174,7 +174,7 @@ fn take_lock(path: &Path) -> io::Result<Option<File>> {
 }
 
 /// The format and the node's name, unless the file is damaged.
-fn parse_identity(bytes: &[u8]) -> Option<(String, String)> {
+pub(crate) fn parse_identity(bytes: &[u8]) -> Option<(String, String)> {
     let text = str::from_utf8(bytes).ok()?;
     let mut values = text.lines().filter_map(|line| Some(line.split_once(' ')?.1));
     let (format, node) = (values.next()?, values.next()?);

@@ -11,9 +11,12 @@ keysSecret: ""
 # How many nodes. A cluster needs 2 x `tolerate` + 1.
 replicas: 5
 
+# The cluster's id, which the founding prints. Until it is set, the nodes serve only operators. Set it with --set-string.
+cluster: ""
+
 founding:
-  # When the job runs that founds the cluster: on `install` only, `always` or `never`. It leaves a founded cluster alone.
-  when: install
+  # Whether a job founds the cluster while `cluster` is empty. Turn it off to have `loom restore` found it.
+  job: true
   # How many machines may be lost at once. It is fixed by the founding.
   tolerate: 2
   # Without `token.secret` among the keys: the name of a Secret whose `token` is an operator's.

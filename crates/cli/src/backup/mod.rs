@@ -2,6 +2,7 @@
 
 mod destination;
 mod file;
+mod founding;
 mod mixing;
 mod pieces;
 mod restore;

@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 
 use super::file::Header;
 use super::selection::{self, Selection};
-use super::{call, cluster_id, mixing, summary};
+use super::{call, cluster_id, founding, mixing, summary};
 use crate::connection::Connection;
 use crate::screen::Screen;
 
@@ -50,6 +50,9 @@ pub(crate) struct RestoreArgs {
     /// Don't ask before adding it to subtrees of another stamp, if it is from 0.1.0 or they are of another cluster
     #[arg(long, short)]
     yes: bool,
+    /// If the restore founds the cluster: how many machines may be lost at once
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=2))]
+    tolerate: u8,
 }
 
 pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Screen) -> Result<()> {
@@ -62,6 +65,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     let selection = selection.with_context(|| format!("{name} can't be restored"))?;
     let Selection { header, totals, kinds, .. } = &selection;
 
+    let mut id_advice = String::new();
     if !args.check {
         let schema: Value = cluster.operator()?.get("schema", &[]).await?;
         let (was, is) = (&header.application, schema["title"].as_str().unwrap_or_default());
@@ -69,6 +73,10 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             args.renamed || was == is,
             "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
         );
+        let is_whole_world = founding::is_whole_world(&header.extent());
+        if is_whole_world {
+            founding::found(&cluster.operator()?, args.tolerate).await?;
+        }
         let Remembered { build, kinds: remembered, .. } = cluster.operator()?.get("stored-schema", &[]).await?;
         let differences = build.differences(kinds);
         ensure!(
@@ -93,6 +101,9 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             loader.begin(&findings, claim).await?;
         }
         let load = async {
+            if is_whole_world {
+                founding::close(&cluster.operator()?).await?;
+            }
             cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
             loader.load(findings, stage.max(Stage::Loading), progress("Restoring")).await
         };
@@ -104,11 +115,18 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             "{} has been deleted or moved since it was loaded; to load it anew, run this without --resume",
             header.root
         );
+        if is_whole_world {
+            id_advice = format!("\n{}", founding::open(&cluster.operator()?).await?);
+        }
     }
     screen.show(&summary(header, totals), |_| {
         let taken = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(header.at));
         let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
-        format!("{opening} {} with {} contexts, as of {taken}.", header.contents(), HumanCount(totals.contexts))
+        format!(
+            "{opening} {} with {} contexts, as of {taken}.{id_advice}",
+            header.contents(),
+            HumanCount(totals.contexts)
+        )
     })
 }
 

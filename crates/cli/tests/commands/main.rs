@@ -6,6 +6,7 @@ mod deploys;
 mod destinations;
 mod erasure;
 mod everyday;
+mod founding;
 mod inn;
 mod mint;
 mod old_backup;
@@ -78,6 +79,8 @@ fn main() -> ExitCode {
         everyday::a_caller_can_be_any_player,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,
+        founding::a_restore_founds_a_cluster_that_serves_nobody_until_it_ends,
+        founding::a_restore_closes_a_cluster_that_init_has_founded_unless_it_is_refused,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
         subtrees::regions_are_taken_out_of_a_world,
         subtrees::a_cluster_is_not_put_together_from_two_stamps,

@@ -15,7 +15,7 @@ use super::message::{Body, FoundingVote};
 use super::seeds::Seeds;
 use super::state::State;
 use crate::ring::Spread;
-use crate::{ClusterConfig, ClusterId, Record, ShardRecord};
+use crate::{ClusterConfig, ClusterId, GateRecord, Record, ShardRecord};
 
 const RETRY: Duration = Duration::from_millis(50);
 const REMINDER: Duration = Duration::from_millis(250);
@@ -38,9 +38,16 @@ pub enum InitError {
     #[error(
         "This node belongs to a cluster that is already founded, but its log was damaged or removed. It rejoins by \
          itself once it meets a node with an intact disk. If there is none, keep the files in each data directory's \
-         `set-aside`, start the nodes with empty data directories, and run `loom init` and `loom restore`."
+         `set-aside`, start the nodes with empty data directories and without the cluster's id, and run `loom restore`."
     )]
     LogLost,
+    /// This node's settings name a cluster, which it has not met since its data directory was emptied.
+    #[error(
+        "This node belongs to the cluster {0}, and joins it once it meets one of its nodes. If that cluster is gone for \
+         good, take its id from every node: --cluster, and `cluster.id` and `joined` among the keys. Then restart them, \
+         and run `loom restore` or `loom init`."
+    )]
+    HasId(ClusterId),
     /// Too few machines have met.
     #[error(
         "{needed} machines are needed, and {met} have met. Start more nodes, each with its own --machine, or tolerate fewer losses"
@@ -72,6 +79,7 @@ pub(super) struct Founding {
 #[derive(Debug)]
 struct Request {
     tolerate: u8,
+    is_for_restore: bool,
     since: Moment,
     proposal: Option<Proposal>,
 }
@@ -84,14 +92,14 @@ struct Proposal {
 
 impl Founding {
     /// Begins an `init`, unless one is under way.
-    pub(super) fn request(&mut self, now: Moment, tolerate: u8) {
-        self.request.get_or_insert(Request { tolerate, since: now, proposal: None });
+    pub(super) fn request(&mut self, now: Moment, tolerate: u8, is_for_restore: bool) {
+        self.request.get_or_insert(Request { tolerate, is_for_restore, since: now, proposal: None });
         self.next_step = now;
     }
 
     /// Some node belongs to a cluster, and its config will reach us soon unless every log is lost.
     pub(super) fn heard_of_cluster(&mut self, state: &mut State) {
-        let error = if state.has_lost_log() { InitError::LogLost } else { InitError::AlreadyFounded };
+        let error = state.awaited_cluster().unwrap_or(InitError::AlreadyFounded);
         self.end(state, Err(error));
     }
 
@@ -178,7 +186,11 @@ impl Founding {
             assert!(!state.is_founded(), "a node that has known a cluster founds no other");
             assert_eq!(members[0], state.id, "a shard's founder is its first member");
             let root_shard = ShardId::draw(&mut state.random, LaneKey::FIRST);
-            // The root's record goes first, so that no node has the cluster config without it.
+            // These two go first, so that no node has the cluster config without them.
+            state.learn(
+                now,
+                Record::Gate(GateRecord { version: 1, is_restoring: request.is_for_restore, needs_id: true }),
+            );
             state.learn(now, Record::Shard(ShardRecord::founding(root_shard, state.id, members)));
             state.learn(
                 now,

@@ -19,13 +19,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::schema::{Build, Kind, SchemaId};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now};
+use loom_replica::History;
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
 
 pub use founding::InitError;
 pub use message::Message;
 
 use crate::record::LANES;
-use crate::{ClusterId, Date, Directory, Health, Place, Record, RuleRecord, ShardRecord};
+use crate::{
+    ClusterId, Date, Directory, GateRecord, Health, HistoryRecord, Place, Record, RuleRecord, ShardRecord, Standing,
+};
 use founding::Founding;
 use link::Link;
 use lost::Declarations;
@@ -65,6 +68,10 @@ pub struct Identity {
     pub build: Arc<Build>,
     /// A stored schema with which it may join, whatever the cluster remembers.
     pub forced_schema: Option<SchemaId>,
+    /// The cluster that its settings name. They outlive its disk, so it founds none and joins no other, even if that is empty.
+    pub cluster: Option<ClusterId>,
+    /// The id of the new cluster that an operator has made of its disk, which is a copy.
+    pub fork: Option<ClusterId>,
 }
 
 /// The cluster that a node belonged to before this start. Its disk remembers that even when the log is lost.
@@ -165,6 +172,19 @@ impl Membership {
         self.state.has_lost_log()
     }
 
+    /// Why such a node founds nothing.
+    pub fn awaited_cluster(&self) -> Option<InitError> {
+        self.state.awaited_cluster()
+    }
+
+    /// What gossip has told this lane of its cluster's histories, unless that is the same as when it last set `version`.
+    pub fn standing_since(&self, now: Moment, version: &mut Option<(u64, bool)>) -> Option<Standing> {
+        let is_isolated = self.is_isolated(now);
+        let latest = (self.directory().news(), is_isolated);
+        (version.replace(latest) != Some(latest))
+            .then(|| Standing::of(self.state.cluster(), self.directory(), is_isolated))
+    }
+
     /// What this lane knows of the cluster.
     pub fn directory(&self) -> &Directory {
         &self.state.directory
@@ -198,8 +218,29 @@ impl Membership {
     /// Tries to found the cluster. [`Action::InitEnded`] follows, once for all calls made in the meantime.
     pub fn init(&mut self, now: Moment, tolerate: u8) {
         if let Some(speaker) = &mut self.speaker {
-            speaker.founding.request(now, tolerate);
+            speaker.founding.request(now, tolerate, false);
         }
+    }
+
+    /// The same for a cluster that serves nobody until a restore has ended.
+    pub fn init_for_restore(&mut self, now: Moment, tolerate: u8) {
+        if let Some(speaker) = &mut self.speaker {
+            speaker.founding.request(now, tolerate, true);
+        }
+    }
+
+    /// Tells the cluster whether the whole world is being restored, and returns the record that says so.
+    pub fn set_restoring(&mut self, now: Moment, is_restoring: bool) -> GateRecord {
+        let gate = self.directory().gate();
+        if gate.is_restoring != is_restoring {
+            self.handle_gate(now, GateRecord { version: gate.version.saturating_add(1), is_restoring, ..gate });
+        }
+        self.directory().gate()
+    }
+
+    /// Such a record, which has come ahead of gossip.
+    pub fn handle_gate(&mut self, now: Moment, gate: GateRecord) {
+        self.state.learn(now, Record::Gate(gate));
     }
 
     /// Tells the cluster that this node is giving up its work. Only a restart undoes it.
@@ -242,6 +283,18 @@ impl Membership {
     pub fn publish_shard(&mut self, now: Moment, record: ShardRecord) {
         assert!(record.is_founded() && record.counter > 0, "not a leader's record: {record:?}");
         self.state.learn(now, Record::Shard(record));
+    }
+
+    /// Tells the cluster what a shard has committed that this lane has begun to serve.
+    pub fn publish_history(&mut self, now: Moment, shard: ShardId, history: History) {
+        self.state.learn(now, Record::History(HistoryRecord { shard, history }));
+    }
+
+    /// A node of another cluster answered an [`Action::Greet`]. It has run for `uptime`, and is `in_company` if it has met its own.
+    pub fn handle_other_cluster(&mut self, now: Moment, address: &str, in_company: bool, uptime: Duration) {
+        if let Some(speaker) = &mut self.speaker {
+            speaker.seeds.turned_away_at(now, address, in_company, uptime, &self.state);
+        }
     }
 
     /// Someone answered an [`Action::Greet`].

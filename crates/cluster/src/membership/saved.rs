@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Action;
 use super::state::State;
-use crate::{Cursor, Date, Health, Load, NodeRecord, Record, ShardRecord};
+use crate::{ClusterConfig, Cursor, Date, Health, Load, NodeRecord, Record, ShardRecord};
 
 const FORMAT: u8 = 2;
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
@@ -45,7 +45,18 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
         let date = started.plus_ms(unix_ms.saturating_sub_unsigned(state.started_unix_ms));
         state.saved_lives.insert(node, (generation, date.min(started)));
     }
+    let is_of_original =
+        |record: &Record| matches!(record, Record::Config(config) if Some(config.cluster) != state.fork);
+    let fork = state.fork.filter(|_| saved.records.iter().any(is_of_original));
     for record in saved.records {
+        let record = match (record, fork) {
+            (Record::Config(config), Some(cluster)) => Record::Config(ClusterConfig { cluster, ..config }),
+            // The original's nodes are there.
+            (Record::Node(node), Some(_)) => {
+                Record::Node(NodeRecord { peer_address: String::new(), client_address: String::new(), ..node })
+            }
+            (record, _) => record,
+        };
         // Addresses and members are worth remembering. Who was well is not, so all of it ranks below any live record.
         // Nor is who was lost: the node may have come back since, and then have writes that only it can vouch for.
         let record = match record {

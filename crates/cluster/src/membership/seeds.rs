@@ -97,11 +97,24 @@ impl Seeds {
     /// A node of another cluster has turned us away.
     pub(super) fn turned_away(&mut self, now: Moment, from: NodeId, in_company: bool, uptime: Duration, state: &State) {
         // Only a seed can show that this node is in the wrong cluster.
-        let Some(seed) = self.seeds.iter().find(|seed| seed.node == Some(from)) else { return };
+        if let Some(seed) = self.seeds.iter().find(|seed| seed.node == Some(from)) {
+            self.turned_away_at(now, &seed.address.clone(), in_company, uptime, state);
+        }
+    }
+
+    /// The same for the seed at this address.
+    pub(super) fn turned_away_at(
+        &mut self,
+        now: Moment,
+        seed: &str,
+        in_company: bool,
+        uptime: Duration,
+        state: &State,
+    ) {
         let our_uptime = now - state.started;
         let is_senior = uptime > our_uptime + SENIORITY;
         if is_senior || (in_company && !self.in_company && uptime + SENIORITY > our_uptime) {
-            self.foreign.get_or_insert_with(|| (now + DOUBT, seed.address.clone()));
+            self.foreign.get_or_insert_with(|| (now + DOUBT, seed.to_owned()));
         }
     }
 

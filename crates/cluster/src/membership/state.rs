@@ -7,13 +7,8 @@ use loom_protocol::schema::{Build, SchemaId};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, Random};
 
 use super::message::{Body, Message};
-use super::{Action, FormerCluster, Identity};
+use super::{Action, FormerCluster, Identity, InitError};
 use crate::{ClusterId, Date, Directory, Health, NodeRecord, Record};
-
-/// A dead process leaves a few records in flight. One that outbids us this often is alive.
-const OUTBIDS_OF_A_TWIN: u32 = 8;
-/// Of two nodes with one name, the one that started this recently gives way.
-const NEWCOMER_FOR: std::time::Duration = std::time::Duration::from_secs(10);
 
 #[derive(Debug)]
 pub(super) struct State {
@@ -34,6 +29,9 @@ pub(super) struct State {
     pub(super) last_heard: Moment,
     /// What the disk said at the start, apart from the saved directory.
     pub(super) former: Option<FormerCluster>,
+    /// See [`Identity::cluster`] and [`Identity::fork`].
+    pub(super) given: Option<ClusterId>,
+    pub(super) fork: Option<ClusterId>,
     /// Whether the directory has the cluster config, and all that the cluster knew when we joined.
     pub(super) settled: bool,
     /// What this node's build stores, and the id of that.
@@ -42,8 +40,6 @@ pub(super) struct State {
     pub(super) random: Random,
     /// Emptied by the driver after every turn.
     pub(super) actions: VecDeque<Action>,
-    /// The generation that last outbid our own record, and how many times.
-    rival: (GenerationId, u32),
 }
 
 impl State {
@@ -70,25 +66,34 @@ impl State {
             saved_lives: BTreeMap::new(),
             last_heard: now.moment,
             former: None,
+            given: identity.cluster,
+            fork: identity.fork,
             settled: false,
             build: identity.build.clone(),
             schema: identity.build.id(),
             actions: VecDeque::new(),
-            rival: (GenerationId::default(), 0),
         }
     }
 
     pub(super) fn cluster(&self) -> Option<ClusterId> {
-        self.directory.config().map(|config| config.cluster).or(self.former.and_then(|former| former.id))
+        let former = self.fork.or(self.former.and_then(|former| former.id));
+        self.directory.config().map(|config| config.cluster).or(former).or(self.given)
     }
 
     /// Whether this node has ever known a cluster, even if it can't tell which.
     pub(super) fn is_founded(&self) -> bool {
-        self.directory.config().is_some() || self.former.is_some()
+        self.directory.config().is_some() || self.former.is_some() || self.given.is_some()
     }
 
+    /// Whether it belongs to a cluster of which it knows nothing else.
     pub(super) fn has_lost_log(&self) -> bool {
-        self.directory.config().is_none() && self.former.is_some()
+        self.directory.config().is_none() && self.is_founded()
+    }
+
+    /// Why such a node founds nothing.
+    pub(super) fn awaited_cluster(&self) -> Option<InitError> {
+        let given = self.given.filter(|_| self.former.is_none());
+        self.has_lost_log().then(|| given.map_or(InitError::LogLost, InitError::HasId))
     }
 
     pub(super) fn has_passed_schema_check(&self) -> bool {
@@ -173,7 +178,9 @@ impl State {
                 return self.refute(now, node);
             }
             let known = self.directory.node(id);
-            if known.is_none_or(|known| known.rank() < node.rank() && known.peer_address != node.peer_address) {
+            let is_new =
+                known.is_none_or(|known| known.rank() < node.rank() && known.peer_address != node.peer_address);
+            if is_new && !node.peer_address.is_empty() {
                 self.actions.push_back(Action::LearnAddress(id, node.peer_address.clone()));
             }
             // A node that returns below its last version is outranked by the record of its earlier life.
@@ -190,16 +197,6 @@ impl State {
     fn refute(&mut self, now: Moment, heard: &NodeRecord) {
         if heard.rank() <= self.own.rank() {
             return;
-        }
-        if heard.generation != self.own.generation && heard.is_up() && heard.peer_address != self.own.peer_address {
-            self.rival =
-                (heard.generation, if self.rival.0 == heard.generation { self.rival.1.saturating_add(1) } else { 1 });
-            if self.rival.1 == OUTBIDS_OF_A_TWIN && now - self.started < NEWCOMER_FOR {
-                self.actions.push_back(Action::Halt(format!(
-                    "the node at {} is already called `{}`. Give this one another --name",
-                    heard.peer_address, heard.name
-                )));
-            }
         }
         if self.own.schema != Some(self.schema) {
             self.own.schema = heard.schema.or(self.own.schema);

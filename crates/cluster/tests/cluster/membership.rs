@@ -92,11 +92,12 @@ fn a_wiped_node_founds_nothing() {
     assert!(all_up(&network));
 }
 
-/// It can't be mended: by all that they can see, they are new, and one seed is not up yet.
+/// By all that their disks and the network show, they are new, and one seed is not up yet. Only their settings tell.
 #[test]
-#[should_panic(expected = "cluster-5")]
 fn wiped_nodes_with_most_of_the_seeds_found_nothing_while_all_others_are_out_of_reach() {
     let mut network = Network::founded(10, 1);
+    let cluster = network.directory(0).config().unwrap().cluster;
+    network.nodes.iter_mut().for_each(|node| node.identity.cluster = Some(cluster));
     let wiped = [0, 1, 3, 4, 5];
     network.parted = wiped.into();
     wiped.into_iter().for_each(|node| network.nodes[node].lanes.clear());
@@ -105,7 +106,45 @@ fn wiped_nodes_with_most_of_the_seeds_found_nothing_while_all_others_are_out_of_
     network.run(2.0);
     network.init(1, 2);
     network.run(5.0);
-    assert_ne!(network.nodes[1].inits, [Ok(())], "cluster-5: there are two clusters");
+    assert_eq!(network.nodes[1].inits, [Err(InitError::HasId(cluster))]);
+    network.parted.clear();
+    network.run(5.0);
+    assert!(all_up(&network) && network.directories().all(|it| it.config().is_some_and(|it| it.cluster == cluster)));
+}
+
+#[test]
+fn no_lane_knows_a_cluster_that_was_founded_for_a_restore_without_knowing_that() {
+    let mut network = Network::start(1, 7, 2);
+    network.loss_percent = 20;
+    network.run(3.0);
+    let now = network.now;
+    network.nodes[0].lanes[0].init_for_restore(now, 2);
+    for _ in 0..800 {
+        network.run(0.01);
+        assert!(network.directories().all(|it| it.config().is_none() || it.gate().is_restoring));
+    }
+    assert!(network.directories().all(|it| it.gate().is_restoring));
+    let now = network.now;
+    network.nodes[3].lanes[0].set_restoring(now, false);
+    network.run(8.0);
+    (0..7).for_each(|node| network.restart(node));
+    assert!((0..7).all(|node| network.directory(node).gate().needs_id && !network.directory(node).gate().is_restoring));
+}
+
+#[test]
+fn containers_on_one_kernel_count_as_one_machine() {
+    for (kernels, outcome) in [(2, Err(InitError::TooFewMachines { met: 2, needed: 5 })), (5, Ok(()))] {
+        let mut network = Network::start(1, 5, 1);
+        for node in 0..5 {
+            let (host_name, boot_id) = (format!("container{node}"), (node as u64 % kernels) << 32);
+            network.nodes[node].identity.machine = loom_cluster::NodeRecord::default_machine(&host_name, boot_id);
+            network.restart(node);
+        }
+        network.run(2.0);
+        network.init(0, 2);
+        network.run(3.0);
+        assert_eq!(network.nodes[0].inits, [outcome]);
+    }
 }
 
 #[test]

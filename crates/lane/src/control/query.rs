@@ -72,6 +72,7 @@ impl ClusterQuery {
             Question::Tree { context, limit, .. } => self.tree(context, *limit, names),
             Question::Top { limit } => json!({ "top": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
             Question::Waits { limit } => json!({ "waits": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
+            Question::Gate(gate) => json!({ "restoring": gate.is_restoring }),
             Question::Moves => json!({ "moves": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::Failovers => json!({ "failovers": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::DeadLetters { limit, .. } => self.dead_letters(*limit),

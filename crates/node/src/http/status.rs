@@ -17,4 +17,6 @@ pub(super) fn complete(node: &Node, status: &mut Value) {
         advice.insert(0, first.into());
     }
     status["unreachable"] = json!(unreachable);
+    node.refusals.complete_status(status);
+    node.config.cluster.complete_status(status);
 }

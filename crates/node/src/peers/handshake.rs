@@ -1,13 +1,17 @@
-//! What two nodes say first. The dialler speaks, and the other answers in the same form.
+//! What two nodes say first. The dialler speaks, and the other answers in the same form, with its
+//! [verdict](super::admission). Unless that is a refusal, the dialler then gives its own.
 //!
 //! `LOOM`, the sender's version as a little-endian `u16`, then a [`Frame::Hello`]. The first six bytes will never
 //! change, so that any two versions can tell why they can't work together.
 
 use std::io;
 use std::num::NonZeroUsize;
+use std::time::Duration;
 
 use loom_engine::Quarantine;
+use loom_lane::{Estrangement, Standing};
 use loom_units::{GenerationId, NodeId};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -17,9 +21,9 @@ const MAGIC: [u8; 4] = *b"LOOM";
 /// The version of all that nodes say to each other. A release that raises it must still understand, and be understood
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
 ///
-/// There were no versions 2, 4, 6, 8, 10 and 12. Skipping one keeps out the version before it, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 13;
-const MAX_HELLO_BYTES: usize = 4 << 10;
+/// There were no versions 2, 4, 6, 8, 10, 12 and 14. Skipping one keeps out the version before it, whose packets this build can't read.
+pub(crate) const VERSION: u16 = 15;
+const MAX_HELLO_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Hello {
@@ -29,6 +33,25 @@ pub(crate) struct Hello {
     pub(crate) peer_address: String,
     pub(crate) purpose: Purpose,
     pub(crate) lanes: NonZeroUsize,
+    pub(crate) uptime: Duration,
+    /// Whether it has met any node that it works with.
+    pub(crate) in_company: bool,
+    pub(crate) standing: Standing,
+    /// Only in an answer.
+    pub(crate) refusal: Option<Refusal>,
+}
+
+/// Why a node will not work with another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Refusal {
+    Estranged(Estrangement),
+    /// The process at this peer address holds the other's name, and has run for so long.
+    Namesake {
+        address: String,
+        uptime: Duration,
+    },
+    /// The refuser has just started, and has missed a recovery election of the other's. It hears that from its own cluster first.
+    Unvouched,
 }
 
 /// Why a connection was dialled. The answer repeats it.
@@ -46,6 +69,8 @@ pub(crate) enum Purpose {
     Busy { lane: usize },
     /// Only to pass on a [ban](crate::quarantines).
     Ban { fingerprint: u64, program: u64 },
+    /// Only to learn whether the holder of a name still runs. Nobody is judged.
+    Probe,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +84,14 @@ pub(crate) enum BadHandshake {
          so upgrade the whole cluster one version at a time"
     )]
     Version(u16),
+    #[error("{why}")]
+    Refused {
+        why: String,
+        /// If it is of another cluster: whether it is in company, and its uptime.
+        other_cluster: Option<(bool, Duration)>,
+    },
+    #[error("another node was admitted meanwhile, against which it must be judged")]
+    Overtaken,
 }
 
 impl Hello {
@@ -84,17 +117,31 @@ impl Hello {
         if version.abs_diff(VERSION) > 1 {
             return Err(BadHandshake::Version(version));
         }
-
-        let mut header = [0; HEADER_BYTES];
-        stream.read_exact(&mut header).await?;
-        let length = frame::body_length(&header, MAX_HELLO_BYTES).map_err(|_| BadHandshake::Stranger)?;
-        let mut bytes = header.to_vec();
-        bytes.resize(HEADER_BYTES + length, 0);
-        stream.read_exact(&mut bytes[HEADER_BYTES..]).await?;
-        let Ok(Some((Frame::Hello(body), _))) = Frame::decode(&bytes) else { return Err(BadHandshake::Stranger) };
-        let hello = postcard::from_bytes::<Self>(body).ok();
-        hello.filter(|hello| loom_protocol::is_name(&hello.name)).ok_or(BadHandshake::Stranger)
+        let hello: Self = read_frame(stream).await?;
+        loom_protocol::is_name(&hello.name).then_some(hello).ok_or(BadHandshake::Stranger)
     }
+}
+
+pub(crate) async fn write_verdict(stream: &mut (impl AsyncWrite + Unpin), verdict: &Option<Refusal>) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    Frame::Hello(&postcard::to_stdvec(verdict).expect("a verdict can be encoded")).encode(&mut bytes);
+    stream.write_all(&bytes).await?;
+    stream.flush().await
+}
+
+pub(crate) async fn read_verdict(stream: &mut (impl AsyncRead + Unpin)) -> Result<Option<Refusal>, BadHandshake> {
+    read_frame(stream).await
+}
+
+async fn read_frame<T: DeserializeOwned>(stream: &mut (impl AsyncRead + Unpin)) -> Result<T, BadHandshake> {
+    let mut header = [0; HEADER_BYTES];
+    stream.read_exact(&mut header).await?;
+    let length = frame::body_length(&header, MAX_HELLO_BYTES).map_err(|_| BadHandshake::Stranger)?;
+    let mut bytes = header.to_vec();
+    bytes.resize(HEADER_BYTES + length, 0);
+    stream.read_exact(&mut bytes[HEADER_BYTES..]).await?;
+    let Ok(Some((Frame::Hello(body), _))) = Frame::decode(&bytes) else { return Err(BadHandshake::Stranger) };
+    postcard::from_bytes(body).map_err(|_| BadHandshake::Stranger)
 }
 
 #[cfg(test)]
@@ -103,13 +150,17 @@ mod tests {
 
     fn hello() -> Hello {
         let (name, peer_address, lanes) = ("n1".into(), "a:1".into(), NonZeroUsize::MIN);
-        Hello { name, generation: GenerationId(9), peer_address, purpose: Purpose::Greeting, lanes }
+        let standing = Standing { cluster: Some(loom_lane::ClusterId(7)), ..Standing::default() };
+        let (generation, purpose, uptime) = (GenerationId(9), Purpose::Greeting, Duration::from_secs(5));
+        let refusal = Some(Refusal::Estranged(Estrangement::Diverged(loom_units::ShardId(8))));
+        Hello { name, generation, peer_address, purpose, lanes, uptime, in_company: true, standing, refusal }
     }
 
     #[test]
     fn the_format_is_pinned() {
-        let header = [10, 0, 0, 0, 178, 224, 155, 193, 0, 0];
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x0d\0"[..], &header, b"\x02n1\x09\x03a:1\x01\x01"].concat());
+        let header = [20, 0, 0, 0, 2, 243, 159, 94, 0, 0];
+        let body = b"\x02n1\x09\x03a:1\x01\x01\x05\0\x01\x01\x07\0\x01\0\x02\x08";
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x0f\0"[..], &header, body].concat());
     }
 
     #[tokio::test]

@@ -213,6 +213,7 @@ impl Disorder {
             term,
             recovery_status: statuses[self.random.below(3) as usize],
             lineage: 1,
+            tip: Default::default(),
             body: self.body(term),
         };
         self.replica.handle_message(self.now, NodeId(2 + self.random.below(3)), message);

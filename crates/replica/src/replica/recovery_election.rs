@@ -329,6 +329,7 @@ impl Replica {
             let voters = recovery_election.named.iter().filter_map(|node| self.outbox.contact(*node));
             let mut lineages: Vec<_> = voters.map(|contact| (contact.node, contact.lineage)).collect();
             lineages.push((self.host.node, self.writer.lineage()));
+            lineages.extend(self.new_branch());
             recovery_election.named.push(self.host.node);
             self.consensus.win_recovery_election(payload::encode_lineages(&lineages));
             self.take_lead(now, recovery_election.named);

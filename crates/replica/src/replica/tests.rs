@@ -9,6 +9,7 @@ use bytes::Bytes;
 use loom_units::{GenerationId, LogIndex, Moment, NodeId, ShardId, Term};
 
 use super::Replica;
+use crate::history::{Branch, Tip};
 use crate::lineages::Lineages;
 use crate::log::Position;
 use crate::message::{Append, Body, Message, Succession};
@@ -81,6 +82,7 @@ impl Bench {
             term: Term(term),
             recovery_status: RecoveryStatus::Trusted,
             lineage: 7,
+            tip: Default::default(),
             body,
         };
         self.replica.handle_message(self.now, NodeId(2), message);
@@ -255,9 +257,13 @@ fn the_formats_stay_as_they_are() {
         term: Term(3),
         recovery_status: RecoveryStatus::Unverified,
         lineage: 9,
+        tip: Tip { branch: Branch { at: at(10, 11), id: 12 }, committed: at(13, 14) },
         body,
     };
-    assert_eq!(postcard::to_stdvec(&message).unwrap(), [1, 2, 3, 1, 9, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0]);
+    assert_eq!(
+        postcard::to_stdvec(&message).unwrap(),
+        [1, 2, 3, 1, 9, 10, 11, 12, 13, 14, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0]
+    );
 }
 
 /// Stores nothing, and can't read its log just now.

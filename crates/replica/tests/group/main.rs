@@ -1,5 +1,6 @@
 //! Whole groups of replicas on a simulated clock, network and disk.
 
+mod copies;
 mod disk;
 mod elections;
 mod lineages;

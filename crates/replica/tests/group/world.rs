@@ -1,6 +1,7 @@
 //! One shard's replicas, their surroundings, and the promises that are checked all the time.
 
 mod checks;
+mod copying;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -73,6 +74,8 @@ pub(crate) struct World {
     /// How many replicas the cluster is said to take for healthy, if that is not the leader's latest count.
     pub(crate) hearsay: Option<usize>,
     pub(crate) sent: BTreeMap<&'static str, u64>,
+    /// While this is set, it gets each message that is sent, with its sender and receiver.
+    pub(crate) overheard: Option<Vec<(usize, usize, Vec<u8>)>>,
     /// The latest membership that any replica has applied.
     pub(crate) members: Members,
     /// By index and term.
@@ -136,6 +139,7 @@ impl World {
             longest_message: usize::MAX,
             hearsay: None,
             sent: BTreeMap::new(),
+            overheard: None,
             members: Members::default(),
             confirmed: BTreeSet::new(),
             leaders: BTreeMap::new(),
@@ -479,6 +483,9 @@ impl World {
 
     fn send(&mut self, from: usize, to: usize, message: &Message) {
         *self.sent.entry(message.name()).or_default() += 1;
+        if let Some(overheard) = &mut self.overheard {
+            overheard.push((from, to, postcard::to_stdvec(message).unwrap()));
+        }
         let (random, percent) = (&mut self.random, self.unreliability);
         if (self.loses)(from, to, message.name()) || random.below(100) < percent {
             return;

@@ -1,8 +1,4 @@
-{{- $when := .Values.founding.when }}
-{{- if not (has $when (list "install" "always" "never")) }}
-{{- fail "founding.when is install, always or never" }}
-{{- end }}
-{{- if or (eq $when "always") (and (eq $when "install") .Release.IsInstall) -}}
+{{- if and .Values.founding.job (not .Values.cluster) -}}
 # This is no hook: with --wait, a hook would wait for ready pods, and they for the hook.
 apiVersion: batch/v1
 kind: Job

@@ -58,6 +58,9 @@ spec:
             {{- end }}
             - { name: LOOM_ADVERTISE, value: "$(LOOM_NAME).{{ include "loom.domain" . }}" }
             - { name: LOOM_SEEDS, value: {{ include "loom.seeds" . | quote }} }
+            {{- with .Values.cluster }}
+            - { name: LOOM_CLUSTER, value: {{ quote . }} }
+            {{- end }}
             - { name: LOOM_LISTEN, value: "0.0.0.0:7700" }
             - { name: LOOM_PEER_LISTEN, value: "0.0.0.0:7800" }
             - { name: LOOM_DATA, value: /var/lib/loom/data }

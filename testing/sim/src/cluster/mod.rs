@@ -153,6 +153,8 @@ impl Cluster {
             lanes,
             generation: GenerationId(0),
             build: Arc::default(),
+            cluster: None,
+            fork: None,
             forced_schema: None,
             name,
         };

@@ -44,6 +44,8 @@ fn it_comes_up_goes_down_and_comes_up_with_its_data() {
         let mut init = start("init");
         assert!(init.succeeds());
         assert_eq!(init.log().contains("was founded"), round == 1);
+        let id = std::fs::read_to_string(engine.volume("keys").join("cluster.id")).unwrap();
+        assert_eq!(outsider.status(&engine.address(0))["cluster"], id.trim());
         eventually("all to be healthy", || names.iter().all(|name| is_healthy(name)));
         assert_eq!(outsider.caller(vec![engine.address(0)]).count(), round);
 

@@ -3,8 +3,10 @@
 mod attacks;
 mod bad_input;
 mod budgets;
+mod copies;
 mod damage;
 mod extremes;
+mod founding;
 mod handlers;
 mod health;
 mod hogs;

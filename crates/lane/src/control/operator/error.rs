@@ -29,7 +29,7 @@ impl ApiError {
 impl From<InitError> for ApiError {
     fn from(error: InitError) -> Self {
         let (status, code) = match error {
-            InitError::AlreadyFounded | InitError::LogLost => (409, "already_founded"),
+            InitError::AlreadyFounded | InitError::LogLost | InitError::HasId(_) => (409, "already_founded"),
             InitError::TooFewMachines { .. } => (412, "too_few_machines"),
             InitError::SeedsSilent(_) => (412, "seeds_silent"),
             InitError::Contested => (503, "unavailable"),

@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 use super::failing_disks::FailingDisks;
 use super::query::ClusterQuery;
 use super::{Effect, name_of};
-use crate::control_message::{Message, Row, TaskId};
+use crate::control_message::{Message, Question, Row, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use drain::Drain;
 use error::ApiError;
@@ -175,9 +175,9 @@ impl OperatorApi {
         let (work, limit) = match request {
             Request::Status => {
                 let (directory, me, isolated) = (directory.clone(), self.me, membership.is_isolated(now));
-                let has_lost_log = membership.has_lost_log();
+                let awaited_cluster = membership.awaited_cluster();
                 let failing = self.failing_disks.nodes(now, &directory);
-                let report = move || status::status(&directory, me, isolated, has_lost_log, &failing);
+                let report = move || status::status(&directory, me, isolated, awaited_cluster, &failing);
                 effects.push(Effect::Report(id, Box::new(report)));
                 return Ok(None);
             }
@@ -185,8 +185,12 @@ impl OperatorApi {
                 return Err(ApiError::new(429, "overloaded", "too many operators' requests are open at this node"));
             }
             Request::Init { .. } if directory.config().is_some() => return Err(InitError::AlreadyFounded.into()),
-            Request::Init { tolerate } => {
-                membership.init(now, tolerate);
+            Request::Init { tolerate, is_for_restore } => {
+                if is_for_restore {
+                    membership.init_for_restore(now, tolerate);
+                } else {
+                    membership.init(now, tolerate);
+                }
                 (Work::Init(None), INIT_LIMIT)
             }
             Request::Query { question, whole_cluster } => {
@@ -197,8 +201,14 @@ impl OperatorApi {
             _ if directory.config().is_none() => {
                 return Err(ApiError::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
             }
-            Request::StoredSchema | Request::RememberKinds(_) if !membership.is_settled() => {
+            Request::Restoring(_) | Request::StoredSchema | Request::RememberKinds(_) if !membership.is_settled() => {
                 return Err(ApiError::unavailable("this node has only just started. Try again"));
+            }
+            Request::Restoring(is_restoring) => {
+                let question = Question::Gate(membership.set_restoring(now, is_restoring));
+                let directory = membership.directory();
+                let asked = directory.nodes().filter(|(_, node)| node.is_up());
+                (Work::Query(ClusterQuery::begin(task_id, question, asked, directory, effects)), QUERY_LIMIT)
             }
             Request::StoredSchema => {
                 let (directory, build) = (directory.clone(), membership.build().clone());
@@ -265,7 +275,8 @@ impl Task {
                 let serving = overview.shards.iter().filter(|shard| shard.state == ShardState::Serving).count();
                 let lanes: usize = directory.nodes().filter(|(_, node)| node.is_up()).map(|(_, node)| node.lanes).sum();
                 let is_done = is_late || (overview.ready && serving >= lanes);
-                is_done.then(|| json!({ "ready": overview.ready, "tolerates": overview.tolerates }))
+                let cluster = directory.config().map(|config| config.cluster.to_string());
+                is_done.then(|| json!({ "ready": overview.ready, "tolerates": overview.tolerates, "cluster": cluster }))
             }
             Work::Where(context, state) => {
                 send_once(state, context, AdminOp::Locate)?.and_then(|(shard, _)| status::placement(directory, shard))

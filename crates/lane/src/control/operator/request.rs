@@ -26,7 +26,8 @@ const LONGEST_LOOK_BACK: u64 = 300;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Request {
-    Init { tolerate: u8 },
+    Init { tolerate: u8, is_for_restore: bool },
+    Restoring(bool),
     Status,
     Where(Path),
     Inspect { context: Path, as_stored: bool },
@@ -53,7 +54,11 @@ impl TryFrom<&OperatorRequest> for Request {
         let query = |question| Self::Query { question, whole_cluster: true };
         let list_length = || arguments.number("limit", DEFAULT_LIST, LONGEST_LIST).map(|limit| limit as usize);
         Ok(match (request.changes, request.endpoint.as_str()) {
-            (true, "init") => Self::Init { tolerate: arguments.number("tolerate", DEFAULT_TOLERATE, 2)? as u8 },
+            (true, "init") => Self::Init {
+                tolerate: arguments.number("tolerate", DEFAULT_TOLERATE, 2)? as u8,
+                is_for_restore: !arguments.0["restoring"].is_null() && arguments.flag("restoring")?,
+            },
+            (true, "restoring") => Self::Restoring(arguments.flag("restoring")?),
             (true, "move") => Self::Move { context: arguments.path("context")?, node: arguments.text("node")?.into() },
             (true, "drain") => Self::Drain(arguments.text("node")?.into()),
             (true, "lost") => Self::Lost(arguments.text("node")?.into()),
@@ -136,6 +141,10 @@ struct Arguments<'a>(&'a Value);
 impl Arguments<'_> {
     fn text(&self, name: &str) -> Result<&str, ApiError> {
         self.0[name].as_str().ok_or_else(|| ApiError::bad_request(format!("`{name}` must be given, as a string")))
+    }
+
+    fn flag(&self, name: &str) -> Result<bool, ApiError> {
+        self.0[name].as_bool().ok_or_else(|| ApiError::bad_request(format!("`{name}` must be true or false")))
     }
 
     fn path(&self, name: &str) -> Result<Path, ApiError> {

@@ -13,7 +13,7 @@ pub(super) fn status(
     directory: &Directory,
     me: NodeId,
     isolated: bool,
-    has_lost_log: bool,
+    awaited_cluster: Option<InitError>,
     failing_disks: &[NodeId],
 ) -> Value {
     let overview = Overview::of(directory);
@@ -49,17 +49,18 @@ pub(super) fn status(
     });
     let awaited: Vec<_> = overview.awaited.iter().filter_map(|&id| directory.node(id)).collect();
     let capacity = overview.capacity;
-    let advice = if has_lost_log {
-        vec![InitError::LogLost.to_string()]
+    let advice = if let Some(why) = &awaited_cluster {
+        vec![why.to_string()]
     } else {
         advice(directory, &overview, &awaited, failing_disks, isolated)
     };
     json!({
         "ready": overview.ready && !isolated,
         "tolerates": if isolated { 0 } else { overview.tolerates },
-        "founded": config.is_some() || has_lost_log,
+        "founded": config.is_some() || awaited_cluster.is_some(),
+        "restoring": directory.gate().is_restoring,
         "tolerate": config.map(|config| config.tolerate),
-        "cluster": config.map(|config| format!("{:016x}", config.cluster.0)),
+        "cluster": config.map(|config| config.cluster.to_string()),
         "node": name_of(directory, me),
         "nodes": nodes.collect::<Vec<_>>(),
         "shards": overview.shards.iter().map(|summary| shard(directory, summary)).collect::<Vec<_>>(),
@@ -174,6 +175,13 @@ fn advice(
              their links work, too many disks are empty or old. Put the right ones back if you can. {LAST_RESORT}"
         ));
     }
+    if directory.gate().is_restoring {
+        advice.push(
+            "The world is being restored, and no calls are served until that ends. If `loom restore` has stopped, run it \
+             again. To serve the world as it is, post {\"restoring\":false} to /v1/restoring."
+                .into(),
+        );
+    }
     if overview.capacity.advice == Advice::NeedsMore && overview.ready {
         advice.push("The cluster is short of machines. Start more nodes; they join by themselves.".into());
     }
@@ -263,7 +271,7 @@ mod tests {
             let record = NodeRecord { machine: name.clone(), name, health, lanes: 1, ..NodeRecord::default() };
             directory.merge(Moment(0), Record::Node(record));
         }
-        status(&directory, leader, false, false, &[])["advice"].to_string()
+        status(&directory, leader, false, None, &[])["advice"].to_string()
     }
 
     #[test]

@@ -1,0 +1,58 @@
+//! Keeps callers out while a whole world is restored. In a cluster that the restore founds itself, none ever sees the world
+//! empty or half loaded.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use loom_client::Operator;
+use loom_protocol::backup::Extent;
+use serde_json::{Value, json};
+
+use super::PATIENCE;
+use crate::change::{await_readiness, id_advice};
+
+const ASK_EVERY: Duration = Duration::from_millis(100);
+
+/// Whether a file has every context. A rescued world's lacks only Loom's own directory of names, which the restore rebuilds.
+pub(super) fn is_whole_world(extent: &Extent) -> bool {
+    extent.root.is_root() && extent.without.iter().all(|kind| kind.starts_with("loom."))
+}
+
+/// Founds a cluster that serves nobody, unless there is one already.
+pub(super) async fn found(operator: &Operator, tolerate: u8) -> Result<()> {
+    let status: Value = operator.get("status", &[]).await?;
+    if status["cluster"].is_null() {
+        let founded = operator.post::<Value>("init", &json!({ "tolerate": tolerate, "restoring": true })).await;
+        founded.context("no cluster could be founded for the restore")?;
+        await_readiness(operator).await?;
+    }
+    Ok(())
+}
+
+/// Returns once no running node serves any call but the restore's.
+pub(super) async fn close(operator: &Operator) -> Result<()> {
+    set_restoring(operator, true).await.context("callers can't be kept out")
+}
+
+/// Lets callers in. Returns what the operator is to do with the cluster's id.
+pub(super) async fn open(operator: &Operator) -> Result<String> {
+    let advice =
+        "the world is restored, but may still be closed. To open it, post {\"restoring\":false} to /v1/restoring";
+    set_restoring(operator, false).await.context(advice)?;
+    Ok(id_advice(&operator.get("status", &[]).await?))
+}
+
+async fn set_restoring(operator: &Operator, is_restoring: bool) -> Result<()> {
+    let start = Instant::now();
+    loop {
+        let told = async {
+            let answer: Value = operator.post("restoring", &json!({ "restoring": is_restoring })).await?;
+            ensure!(answer["missing"] == json!([]), "these nodes do not answer: {}", answer["missing"]);
+            Ok(())
+        };
+        match told.await {
+            Err(_) if start.elapsed() < PATIENCE => tokio::time::sleep(ASK_EVERY).await,
+            outcome => return outcome,
+        }
+    }
+}

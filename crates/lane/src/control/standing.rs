@@ -1,0 +1,34 @@
+//! What a lane knows of its cluster's identity, for the handshakes of its node.
+
+use std::collections::BTreeMap;
+
+use loom_cluster::{ShardStanding, Standing};
+use loom_units::{LogIndex, Moment, ShardId};
+
+use crate::Lane;
+
+impl Lane {
+    /// The shard that every node of the cluster knows of.
+    pub fn root_shard(&self) -> Option<ShardId> {
+        self.control.directory().root_shard()
+    }
+
+    /// See [`loom_cluster::Membership::standing_since`]. Only the first lane knows the cluster before it hears of it.
+    pub fn gossiped_standing(&self, now: Moment, version: &mut Option<(u64, bool)>) -> Option<Standing> {
+        self.control.membership.standing_since(now, version)
+    }
+
+    /// What this lane's replicas have committed, unless that is nothing.
+    pub fn replica_standings(&self, now: Moment) -> BTreeMap<ShardId, ShardStanding> {
+        let standings = self.replicas().map(|replica| {
+            (replica.shard(), ShardStanding { history: replica.history(), served_term: replica.served_term(now) })
+        });
+        standings.filter(|(_, standing)| standing.history.index() > LogIndex::NONE).collect()
+    }
+
+    /// Whether this is a secure node whose settings don't name its cluster. Every lane is told.
+    pub fn handle_lack_of_id(&mut self, lacks_id: bool) {
+        self.gateway.lacks_id = lacks_id;
+        self.gateway.follow_gate(self.control.directory());
+    }
+}

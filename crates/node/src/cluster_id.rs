@@ -1,0 +1,144 @@
+//! The cluster's id among a node's settings.
+//!
+//! A node with an empty disk looks just like a new one, so wiped nodes could found a second cluster beside the first. A node
+//! that has an id founds none. And a secure node serves players only once it has one, so every node that has served a player
+//! has. It is `--cluster`, or `cluster.id` among the keys, or else what the node itself has noted there, if it may write there.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::{Context, anyhow, ensure};
+use loom_lane::ClusterId;
+use parking_lot::Mutex;
+use serde_json::Value;
+
+use crate::inbox::Input;
+use crate::node::Node;
+
+/// The file among the keys.
+pub(crate) const FILE: &str = "cluster.id";
+/// The folder there for nodes' own notes. Nodes of several clusters may share their keys, so each has a file in it.
+const NOTES: &str = "joined";
+const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct ClusterSetting {
+    /// By the operator.
+    given: Option<ClusterId>,
+    /// By this node, in an earlier run.
+    noted: Option<ClusterId>,
+    /// The operator's file and this node's own, if it is secure.
+    files: Option<[PathBuf; 2]>,
+    lacks_id: AtomicBool,
+    /// What the operator should do about that, and whether players are turned away until then.
+    advice: Mutex<Option<(String, bool)>>,
+}
+
+impl ClusterSetting {
+    pub(crate) fn read(
+        flag: Option<&str>,
+        keys: Option<&Path>,
+        name: &str,
+        peer_address: &str,
+    ) -> anyhow::Result<Self> {
+        let files = keys.map(|keys| [keys.join(FILE), keys.join(NOTES).join(format!("{name}@{peer_address}"))]);
+        let (in_file, noted) = match &files {
+            Some([file, note]) => (read(file)?, read(note)?),
+            None => (None, None),
+        };
+        // A container's variable is empty until the id is known.
+        let flag = flag.map(str::trim).filter(|flag| !flag.is_empty());
+        let given = flag.map(str::parse).transpose().map_err(|why| anyhow!("--cluster is malformed: {why}"))?;
+        Ok(Self { given: given.or(in_file), noted, files, lacks_id: AtomicBool::new(false), advice: Mutex::default() })
+    }
+
+    /// Compares it with the cluster of the data directory, and returns the one that the node is bound to.
+    pub(crate) fn bind(&self, data: &Path, of_data: Option<ClusterId>) -> anyhow::Result<Option<ClusterId>> {
+        if let Some((given, found)) = self.given.zip(of_data) {
+            ensure!(
+                given == found,
+                "{} belongs to the cluster {found}, but --cluster, or {FILE} among the keys, says {given}. Correct that, or \
+                 give the right --data. Nothing was changed",
+                data.display()
+            );
+        }
+        // A note follows the directory, as after a fork.
+        let id = self.given.or(self.noted.filter(|&noted| of_data.is_none_or(|found| found == noted)));
+        self.lacks_id.store(self.files.is_some() && id.is_none(), Relaxed);
+        Ok(id)
+    }
+
+    pub(crate) fn lacks_id(&self) -> bool {
+        self.lacks_id.load(Relaxed)
+    }
+
+    pub(crate) fn complete_status(&self, status: &mut Value) {
+        let advice = self.advice.lock().clone();
+        status["operators_only"] = advice.as_ref().is_some_and(|&(_, is_needed)| is_needed).into();
+        if let Some(((advice, _), all)) = advice.zip(status["advice"].as_array_mut()) {
+            all.push(advice.into());
+        }
+    }
+}
+
+/// The node has joined `cluster`. If its settings lack that id, this notes it, or else asks for it and waits.
+pub(crate) async fn obtain(node: Arc<Node>, cluster: ClusterId, is_needed: bool) {
+    let setting = &node.config.cluster;
+    let Some([file, note]) = setting.files.clone().filter(|_| setting.lacks_id()) else { return };
+    let remedy = format!("give every node --cluster {cluster}, or write {cluster} into {}", file.display());
+    if blocking(move || write(&note, cluster)).await.is_ok() {
+        tracing::info!(
+            "noted the cluster's id among the keys. For a machine that is set up anew to know it too, {remedy}"
+        );
+    } else {
+        let advice = if is_needed {
+            format!("This node serves only operators until its settings name its cluster: {remedy}")
+        } else {
+            format!(
+                "This node's settings don't name its cluster, so with an empty disk it could found another: {remedy}"
+            )
+        };
+        tracing::warn!("{advice}");
+        *setting.advice.lock() = Some((advice, is_needed));
+        while !is_given(&file, cluster).await {
+            tokio::time::sleep(LOOK_INTERVAL).await;
+        }
+        tracing::info!(%cluster, "found the cluster's id among the keys");
+    }
+    setting.lacks_id.store(false, Relaxed);
+    node.tell_lanes(|| Input::ClusterIdFound);
+    *setting.advice.lock() = None;
+}
+
+async fn is_given(file: &Path, cluster: ClusterId) -> bool {
+    let file = file.to_owned();
+    blocking(move || read(&file)).await.is_ok_and(|id| id == Some(cluster))
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> anyhow::Result<T> + Send + 'static) -> anyhow::Result<T> {
+    tokio::task::spawn_blocking(work).await?
+}
+
+fn read(file: &Path) -> anyhow::Result<Option<ClusterId>> {
+    let text = match fs::read_to_string(file) {
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => return Ok(None),
+        text => text.with_context(|| format!("can't read {}", file.display()))?,
+    };
+    let id = text.trim_start_matches('\u{feff}').trim().parse();
+    id.map(Some).map_err(|why| anyhow!("{} is malformed: {why}", file.display()))
+}
+
+/// Atomically and durably.
+pub(crate) fn write(file: &Path, cluster: ClusterId) -> anyhow::Result<()> {
+    let folder = file.parent().context("the file is in no folder")?;
+    fs::create_dir_all(folder)?;
+    let draft = folder.join(format!(".{:016x}", rand::random::<u64>()));
+    let mut written = File::create(&draft)?;
+    writeln!(written, "{cluster}")?;
+    written.sync_all()?;
+    fs::rename(draft, file)?;
+    Ok(File::open(folder)?.sync_all()?)
+}

@@ -1,0 +1,80 @@
+//! Copied data directories: the check that keeps one from starting beside its original, and the `fork` command, which makes
+//! a new cluster of them.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use loom_lane::ClusterId;
+use loom_storage::Provenance;
+
+use crate::config::Config;
+use crate::peers;
+
+/// Makes a copy of a node's data directory part of a new cluster, which never talks to the original.
+///
+/// Run it on the copy of each node's directory, with the same --label, before any of them starts. Then start them under their
+/// old names, with seeds of their own.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ForkArgs {
+    /// The copy. Never give the original: it would leave its cluster.
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// What tells the new cluster from other copies of the same one, such as `staging`.
+    #[arg(long)]
+    label: String,
+}
+
+impl ForkArgs {
+    /// Runs the command.
+    pub fn run(&self) -> anyhow::Result<()> {
+        let (data, label) = (self.data.display(), &self.label);
+        ensure!(loom_protocol::is_name(label), "a label is 1 to 64 of `A-Z a-z 0-9 _ . -`");
+        let node = Provenance::owner(&self.data).with_context(|| format!("can't read {data}"))?;
+        let node = node.with_context(|| format!("{data} is not a node's data directory"))?;
+        let id =
+            Provenance::open(&self.data, &node)?.make_fork(label).with_context(|| format!("can't change {data}"))?;
+        let id = ClusterId(id.with_context(|| format!("{data} names no cluster. Empty it, and it joins any"))?);
+        println!(
+            "{data} is now {node} of the new cluster {id}.\n\
+             Fork the other copies with the same label. Start each with the new cluster's --seeds, and with --cluster {id}."
+        );
+        Ok(())
+    }
+}
+
+/// Fails if the data directory is a copy whose original runs, or was once found running. Returns the directory's cluster.
+pub(crate) async fn check(config: &mut Config) -> anyhow::Result<Option<ClusterId>> {
+    let provenance = Provenance::open(&config.data, &config.settings.identity.name)?;
+    let data = config.data.display().to_string();
+    let unreadable = || format!("can't use {data}");
+    let cluster = provenance.cluster().with_context(unreadable)?.map(ClusterId);
+    let last_address = provenance.last_address().with_context(unreadable)?;
+    let mut original = provenance.original().with_context(unreadable)?;
+    if let (None, Some(cluster), Some(address)) = (&original, cluster, &last_address)
+        && peers::is_name_held_at(config, cluster, address).await
+    {
+        // Or else a supervisor would start it again and again, until the original happened to be down.
+        if let Err(error) = provenance.set_original(address) {
+            tracing::warn!(%error, "can't mark the data directory as a copy");
+        }
+        original = Some(address.clone());
+    }
+    let identity = &config.settings.identity;
+    if let Some(address) = original {
+        bail!(
+            "{data} is a copy of the data directory of {}, which was found running at {address}. To add a machine, give it \
+             another --name and an empty directory. To make a new cluster of copies, run `fork --data {data} --label LABEL` on \
+             each. If that node is gone for good and this copy is to replace it, remove {data}/copy",
+            identity.name
+        );
+    }
+    if last_address.as_ref() != Some(&identity.peer_address)
+        && let Err(error) = provenance.set_last_address(&identity.peer_address)
+    {
+        tracing::warn!(%error, "can't note this node's address in its data directory");
+    }
+    let fork = provenance.fork().with_context(unreadable)?;
+    Arc::make_mut(&mut config.settings).identity.fork = fork.map(|(id, _)| ClusterId(id));
+    Ok(cluster)
+}

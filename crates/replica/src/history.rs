@@ -1,0 +1,128 @@
+//! Tells a shard's history from that of a copy of its disks.
+//!
+//! Copied disks have no rollback guard, so they can begin to commit only through a recovery election. The first entry of
+//! each is therefore a *branch*, with a random id, and what follows it is a *timeline*. A shard commits one entry at each
+//! index, and its terms never fall. So a replica that has committed past another's branch, and lacks it, is not of the same
+//! shard. That rests on committed entries alone, and no honest group can show it.
+
+use loom_units::{LogIndex, Term};
+use serde::{Deserialize, Serialize};
+
+use crate::log::Position;
+
+/// The first entry of a recovery election. The default stands for the shard's founding.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Branch {
+    pub(crate) at: Position,
+    pub(crate) id: u64,
+}
+
+/// Where a history ends.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tip {
+    pub(crate) branch: Branch,
+    pub(crate) committed: Position,
+}
+
+/// What one holder knows a shard to have committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Oldest first.
+    pub(crate) branches: Vec<Branch>,
+    pub(crate) committed: Position,
+}
+
+/// How another history stands to one's own. Of two findings, the greater counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kinship {
+    /// It ends on one of our timelines.
+    Shared,
+    /// It ends on a timeline that may yet become ours.
+    Ahead,
+    /// The same, but we still have a leader from before that. An idle original keeps its leader, and a laggard soon loses it.
+    Contested,
+    /// Each has committed what the other never will.
+    Diverged,
+}
+
+impl History {
+    /// The index of its last entry.
+    pub fn index(&self) -> LogIndex {
+        self.committed.index
+    }
+
+    /// Whether it has more entries than an earlier history of the same shard.
+    pub fn is_beyond(&self, other: &Self) -> bool {
+        self.committed > other.committed
+    }
+
+    /// How many recovery elections it has been through.
+    pub fn branch_count(&self) -> usize {
+        self.branches.len()
+    }
+
+    /// How `other` stands to it, if its holder has a leader of `served_term`. Only both ways together find every divergence.
+    pub fn judge(&self, served_term: Option<Term>, other: &Self) -> Kinship {
+        let tip = Tip { branch: other.branches.last().copied().unwrap_or_default(), committed: other.committed };
+        tip.judged_by(self.branches.iter().copied(), self.committed, served_term)
+    }
+}
+
+impl Tip {
+    pub(crate) fn judged_by(
+        self,
+        branches: impl Iterator<Item = Branch>,
+        committed: Position,
+        served_term: Option<Term>,
+    ) -> Kinship {
+        // Earlier releases could salvage a shard, which gave up committed entries. Eras decide between such histories.
+        if self.committed.term.era() != committed.term.era() {
+            return Kinship::Shared;
+        }
+        let mut onwards = std::iter::once(Branch::default()).chain(branches).skip_while(|own| *own != self.branch);
+        match (onwards.next(), onwards.next()) {
+            (Some(_), Some(next)) if next.is_passed_by(self.committed) => Kinship::Diverged,
+            (Some(_), _) => Kinship::Shared,
+            (None, _) if self.branch.is_passed_by(committed) => Kinship::Diverged,
+            (None, _) if served_term.is_some_and(|term| term < self.branch.at.term) => Kinship::Contested,
+            (None, _) => Kinship::Ahead,
+        }
+    }
+}
+
+impl Branch {
+    fn is_passed_by(self, committed: Position) -> bool {
+        committed.index >= self.at.index || committed.term > self.at.term
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn history(branches: &[(u64, u64, u64)], (term, index): (u64, u64)) -> History {
+        let at = |term, index| Position { term: Term(term), index: LogIndex(index) };
+        let branches = branches.iter().map(|&(term, index, id)| Branch { at: at(term, index), id }).collect();
+        History { branches, committed: at(term, index) }
+    }
+
+    #[test]
+    fn histories_have_diverged_once_each_has_committed_its_own() {
+        use Kinship::{Ahead, Contested, Diverged, Shared};
+        let copy = history(&[(3, 11, 70), (9, 500, 71)], (9, 600));
+        for (other, served_term, found) in [
+            (copy.clone(), Some(9), [Shared, Shared]),
+            (history(&[], (0, 0)), None, [Ahead, Shared]),
+            (history(&[(3, 11, 70)], (8, 499)), None, [Ahead, Shared]),
+            // One that follows the present leader, and has yet to catch up.
+            (history(&[], (2, 10)), Some(9), [Ahead, Shared]),
+            (history(&[], (2, 10)), Some(2), [Contested, Shared]),
+            (history(&[], (2, 11)), None, [Ahead, Diverged]),
+            (history(&[], (4, 10)), None, [Ahead, Diverged]),
+            (history(&[(3, 11, 80)], (3, 11)), None, [Ahead, Diverged]),
+            (history(&[(3, 11, 70), (9, 500, 81)], (9, 500)), None, [Diverged, Diverged]),
+        ] {
+            assert_eq!([other.judge(served_term.map(Term), &copy), copy.judge(None, &other)], found, "{other:?}");
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Nodes that are started from copies of a cluster's disks, and clusters that merely have its names.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+
+use loom_local::{LocalCluster, Options};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{Fixture, PROGRAM, eventually};
+
+const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+
+fn original() -> Fixture {
+    let fixture = Fixture::insecure(5);
+    assert_eq!(fixture.socket(0, "first").count(), 1);
+    fixture
+}
+
+/// A folder with copies of all data directories, as of one moment.
+fn snapshots(cluster: &mut LocalCluster) -> TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    let running = cluster.running();
+    running.iter().for_each(|&node| cluster.pause(node));
+    for node in ALL {
+        // It waits until the node is still.
+        drop(cluster.copy_disk(node).unwrap());
+        let copied = Command::new("cp").arg("-a").arg(cluster.data_directory(node)).arg(folder.path()).status();
+        assert!(copied.unwrap().success());
+    }
+    running.iter().for_each(|&node| cluster.resume(node));
+    cluster.await_health().unwrap();
+    folder
+}
+
+fn start_on(folder: &Path) -> Fixture {
+    let options = Options { data_folder: Some(folder.into()), ..Options::new(PROGRAM) };
+    let mut cluster = LocalCluster::start_unfounded(options).unwrap();
+    cluster.await_health().unwrap();
+    Fixture { cluster, keys: None }
+}
+
+/// A copy that has been used while its original was down, and so never found it. Both run afterwards.
+fn with_a_copy(original: &mut Fixture, meanwhile: impl FnOnce(&Fixture)) -> (TempDir, Fixture) {
+    let folder = snapshots(&mut original.cluster);
+    meanwhile(original);
+    original.cluster.kill_all(&ALL);
+    let mut copy = start_on(folder.path());
+    for (round, count) in (2..5).enumerate() {
+        assert_eq!(copy.socket(0, &format!("test{round}")).count(), count);
+        ALL.iter().for_each(|&node| copy.cluster.power_off(node).unwrap());
+        copy.cluster.restart_all(&ALL).unwrap();
+    }
+    copy.cluster.await_health().unwrap();
+    original.cluster.restart_all(&ALL).unwrap();
+    original.cluster.await_health().unwrap();
+    (folder, copy)
+}
+
+fn seeds_of(cluster: &LocalCluster) -> String {
+    format!("--seeds={}", ALL.map(|node| cluster.peer_address(node)).join(","))
+}
+
+/// Runs a node on another machine until it exits with an error, and returns what it has said.
+fn refused_start(data: &Path, name: &str, seeds: &str) -> String {
+    let machine = tempfile::tempdir().unwrap();
+    let log = machine.path().join("log");
+    let mut command = Command::new(PROGRAM);
+    command.args(["node", "--insecure", "--cores=1", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", seeds]);
+    command.args(["--name", name, "--data"]).arg(data).env("LOOM_WITNESS_DIR", machine.path().join("guard"));
+    let mut node = Running(command.stderr(File::create(&log).unwrap()).spawn().unwrap());
+    eventually("the node to give way", || node.0.try_wait().unwrap().is_some());
+    assert!(!node.0.wait().unwrap().success());
+    fs::read_to_string(log).unwrap()
+}
+
+struct Running(std::process::Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ended_already = (self.0.kill(), self.0.wait());
+    }
+}
+
+fn status(fixture: &Fixture, node: usize) -> Value {
+    fixture.cluster.operator().get(&fixture.cluster.address(node), "/v1/status").unwrap()
+}
+
+fn refuses(fixture: &Fixture, why: &str) -> bool {
+    let says = |node| status(fixture, node)["advice"].to_string().contains(why) && fixture.log(node).contains(why);
+    fixture.cluster.running().into_iter().any(says)
+}
+
+/// No node has exited or has taken a stranger's address, and the root has counted so far.
+#[track_caller]
+fn assert_unharmed(fixture: &mut Fixture, count: i64) {
+    assert_eq!(fixture.cluster.take_exits(), []);
+    for node in fixture.cluster.running() {
+        for listed in status(fixture, node)["nodes"].as_array().unwrap() {
+            assert!(fixture.cluster.addresses().iter().any(|own| listed["address"] == *own), "n{node} lists {listed}");
+        }
+        assert!(!fixture.log(node).contains("gives up its contents"));
+    }
+    assert_eq!(fixture.socket(0, &format!("after{count}")).count(), count + 1);
+}
+
+fn fork(data: &Path, label: &str) -> Output {
+    Command::new(PROGRAM).args(["fork", "--label", label, "--data"]).arg(data).output().unwrap()
+}
+
+fn directory(folder: &TempDir, node: usize) -> PathBuf {
+    folder.path().join(format!("n{node}"))
+}
+
+#[test]
+fn copies_that_have_found_their_originals_running_never_start() {
+    let mut original = original();
+    let folder = snapshots(&mut original.cluster);
+    for are_originals_down in [false, true] {
+        if are_originals_down {
+            original.cluster.kill_all(&ALL);
+        }
+        for node in ALL {
+            let said = refused_start(&directory(&folder, node), &format!("n{node}"), &seeds_of(&original.cluster));
+            assert!(said.contains(&original.cluster.peer_address(node)) && said.contains("fork --data"), "{said}");
+        }
+    }
+    original.cluster.restart_all(&ALL).unwrap();
+    assert_unharmed(&mut original, 1);
+}
+
+#[test]
+fn a_second_claimant_of_the_leaders_name_gives_way_before_any_of_its_packets_counts() {
+    let mut original = original();
+    let folder = snapshots(&mut original.cluster);
+    let leader = original.cluster.host_of("/").unwrap();
+    let (name, data) = (original.cluster.name(leader), directory(&folder, leader));
+    for is_empty in [false, true] {
+        // Without this file it can't find its original by itself, and the others must refuse it.
+        fs::remove_file(data.join("address")).unwrap();
+        if is_empty {
+            fs::remove_dir_all(&data).unwrap();
+        }
+        let other = (leader + 1) % 5;
+        let said = refused_start(&data, &name, &format!("--seeds={}", original.cluster.peer_address(other)));
+        assert!(
+            said.contains(&format!("{} is already called `{name}`", original.cluster.peer_address(leader))),
+            "{said}"
+        );
+    }
+    assert!(refuses(&original, "has that name"));
+    assert!(!original.log(leader).contains("neither votes nor acknowledges"));
+    assert_unharmed(&mut original, 1);
+    original.cluster.await_health().unwrap();
+}
+
+#[test]
+fn a_copy_that_is_ahead_is_refused_even_under_the_name_of_a_node_that_is_down() {
+    let mut original = original();
+    let (_folder, mut copy) =
+        with_a_copy(&mut original, |original| assert_eq!(original.socket(0, "second").count(), 2));
+    original.cluster.kill_all(&[3, 4]);
+    copy.cluster.options_mut().flags = vec![seeds_of(&original.cluster)];
+    copy.cluster.kill_all(&ALL);
+    copy.cluster.restart_all(&[3, 4]).unwrap();
+    eventually("both sides to tell", || [&original, &copy].iter().all(|side| refuses(side, "another history")));
+    assert_unharmed(&mut original, 2);
+
+    // The real nodes come back, and both sides lose power.
+    copy.cluster.restart_all(&ALL).unwrap();
+    for side in [&mut original, &mut copy] {
+        ALL.iter().for_each(|&node| side.cluster.power_off(node).unwrap());
+        side.cluster.restart_all(&ALL).unwrap();
+    }
+    for (side, count) in [(&mut original, 3), (&mut copy, 4)] {
+        side.cluster.await_health().unwrap();
+        assert_unharmed(side, count);
+    }
+}
+
+#[test]
+fn a_new_node_that_meets_a_cluster_and_its_copy_joins_only_one() {
+    let mut original = original();
+    let (_folder, mut copy) = with_a_copy(&mut original, |_| ());
+    original.cluster.options_mut().flags = vec![seeds_of(&copy.cluster)];
+    let new = original.cluster.join().unwrap();
+    eventually("it to join one side", || status(&original, new)["ready"] == true);
+    eventually("it to refuse the other", || status(&original, new)["refused"][0].is_object());
+    let listed = status(&original, new)["nodes"].take();
+    let is_of = |side: &Fixture| ALL.iter().all(|&node| listed[node]["address"] == side.cluster.address(node));
+    assert!(is_of(&original) || is_of(&copy), "{listed}");
+    for (side, count) in [(&mut original, 2), (&mut copy, 5)] {
+        assert_eq!(side.socket(0, "last").count(), count);
+        assert!(ALL.iter().all(|&node| status(side, 0)["nodes"][node]["address"] == side.cluster.address(node)));
+    }
+}
+
+#[test]
+fn another_cluster_with_the_same_names_is_refused() {
+    let (mut production, mut staging) = (original(), original());
+    staging.cluster.options_mut().flags = vec![seeds_of(&production.cluster)];
+    staging.cluster.kill_all(&ALL);
+    // Its own seeds are still among its flags, so it has no reason to stop.
+    staging.cluster.restart_all(&ALL).unwrap();
+    let id = status(&staging, 0)["cluster"].take();
+    eventually("the refusal", || refuses(&production, &format!("another cluster, {}", id.as_str().unwrap())));
+    assert_unharmed(&mut production, 1);
+
+    staging.cluster.kill(0);
+    let said = refused_start(&staging.cluster.data_directory(0), "n0", &seeds_of(&production.cluster));
+    assert!(said.contains("belongs to another cluster than the seed"), "{said}");
+    assert_unharmed(&mut production, 2);
+}
+
+#[test]
+fn forked_copies_are_a_new_cluster_with_the_same_data() {
+    let mut original = original();
+    let folder = snapshots(&mut original.cluster);
+    assert!(refused_start(&directory(&folder, 0), "n0", &seeds_of(&original.cluster)).contains("is a copy"));
+    for (data, why) in [(original.cluster.data_directory(0), "in use"), (folder.path().into(), "not a node's")] {
+        let refusal = fork(&data, "staging");
+        assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains(why), "{refusal:?}");
+    }
+    // To repeat it changes nothing.
+    let said =
+        [0, 0, 1, 2, 3, 4].map(|node| String::from_utf8(fork(&directory(&folder, node), "staging").stdout).unwrap());
+
+    let mut staging = start_on(folder.path());
+    let id = status(&staging, 0)["cluster"].take();
+    assert!(said.iter().all(|said| said.contains(id.as_str().unwrap())) && id != status(&original, 0)["cluster"]);
+    assert_unharmed(&mut staging, 1);
+    staging.cluster.wipe(1).unwrap();
+    staging.cluster.restart_all(&ALL).unwrap();
+    staging.cluster.await_health().unwrap();
+    assert_unharmed(&mut staging, 2);
+    assert_unharmed(&mut original, 1);
+    assert!(!refuses(&original, "another cluster"), "a fork forgets the original's addresses");
+}
+
+#[test]
+fn a_whole_cluster_may_move_to_other_machines_with_its_disks() {
+    let mut original = original();
+    original.cluster.kill_all(&ALL);
+    let mut moved = start_on(original.cluster.folder());
+    assert_unharmed(&mut moved, 1);
+}

@@ -1,0 +1,83 @@
+//! A secure node serves players only once its settings name its cluster, and then founds no other.
+
+use std::fs;
+
+use loom_local::{Access, LocalCluster, Options};
+use loom_protocol::Role;
+use serde_json::{Value, json};
+
+use crate::support::{Fixture, Keys, PROGRAM, code, eventually};
+
+/// One founded node, which can't write among its keys.
+fn with_read_only_keys() -> Fixture {
+    let keys = Keys::new();
+    // Root ignores permissions.
+    fs::write(keys.folder.path().join("joined"), "").unwrap();
+    let authority = fs::read_to_string(loom_keys::authority_certificate(keys.folder.path())).unwrap();
+    let access = Some(Access { authority, token: keys.token("admin", Role::Operator) });
+    let flags = vec![format!("--keys={}", keys.folder.path().display())];
+    let options = Options { nodes: 1, cores: 2, flags, access, allow_faults: false, ..Options::new(PROGRAM) };
+    Fixture { cluster: LocalCluster::start(options).unwrap(), keys: Some(keys) }
+}
+
+fn status(fixture: &Fixture) -> Value {
+    fixture.cluster.operator().get(&fixture.cluster.address(0), "/v1/status").unwrap()
+}
+
+fn assert_that_it_founds_nothing_once_wiped(fixture: &mut Fixture, id: &str) {
+    fixture.cluster.wipe(0).unwrap();
+    fixture.cluster.power_off(0).unwrap();
+    fixture.cluster.restart(0).unwrap();
+    let init =
+        fixture.cluster.operator().request(&fixture.cluster.address(0), "/v1/init", Some(&json!({"tolerate": 0})));
+    let (status, why) = init.unwrap();
+    assert!(status == 409 && why.contains(id), "{status}: {why}");
+}
+
+#[test]
+fn a_node_without_an_id_serves_only_operators_until_it_is_given_one() {
+    let mut fixture = with_read_only_keys();
+    eventually("the advice", || status(&fixture)["operators_only"] == true);
+    let id = status(&fixture)["cluster"].as_str().unwrap().to_owned();
+    let remedy = format!("--cluster {id}");
+    assert!(status(&fixture)["advice"].to_string().contains(&remedy) && fixture.log(0).contains(&remedy));
+    let mut server = fixture.socket(0, "server");
+    let call = server.prepare("/", "count", json!({}));
+    server.send(&call);
+    assert_eq!(code(&server.next().unwrap()), "unavailable");
+    let operator = fixture.keys().token("admin", Role::Operator);
+    assert_eq!(fixture.try_socket(0, Some(&operator)).unwrap().count(), 1);
+
+    fs::write(fixture.keys().folder.path().join("cluster.id"), format!("\u{feff}{id}\r\n")).unwrap();
+    assert_eq!(server.settle(&call).unwrap()["ok"], 2);
+    eventually("the advice to end", || status(&fixture)["operators_only"] == false);
+    assert_that_it_founds_nothing_once_wiped(&mut fixture, &id);
+}
+
+#[test]
+fn a_node_that_may_write_among_its_keys_notes_its_id_there() {
+    let mut fixture = Fixture::secure(1, &[]);
+    assert_eq!(fixture.socket(0, "server").count(), 1);
+    let id = status(&fixture)["cluster"].as_str().unwrap().to_owned();
+    assert_that_it_founds_nothing_once_wiped(&mut fixture, &id);
+
+    fs::remove_dir_all(fixture.keys().folder.path().join("joined")).unwrap();
+    fixture.cluster.restart(0).unwrap();
+    fixture.cluster.init().unwrap();
+    assert_eq!(fixture.socket(0, "server").count(), 1);
+}
+
+#[test]
+fn a_node_refuses_a_malformed_id_and_the_directory_of_another_cluster() {
+    let mut fixture = with_read_only_keys();
+    let (id, flags) =
+        (status(&fixture)["cluster"].as_str().unwrap().to_owned(), fixture.cluster.options_mut().flags.clone());
+    let mut start_with = |id: &str| {
+        fixture.cluster.options_mut().flags = [&flags[..], &[format!("--cluster={id}")]].concat();
+        fixture.cluster.restart(0).map_err(|error| format!("{error:#}"))
+    };
+    assert!(start_with("production").unwrap_err().contains("16 hexadecimal digits"));
+    assert!(start_with("00000000000000ff").unwrap_err().contains(&format!("belongs to the cluster {id}")));
+    start_with(&id).unwrap();
+    assert_eq!(fixture.socket(0, "server").count(), 1);
+}
