@@ -26,7 +26,7 @@ FIRST, COMPILING, LAST = 0, 5, 19
 
 
 def all_steps() -> list[Step]:
-    return [*installing(), *building(), *linting(), *planted_bugs(), *on_real_nodes(), *guards()]
+    return [*installing(), *building(), *linting(), *planted_bugs(), *libraries(), *on_real_nodes(), *guards()]
 
 
 def installing() -> Iterator[Step]:
@@ -107,6 +107,13 @@ def planted_bugs() -> Iterator[Step]:
     tests += " --target-dir target/for-planted --no-fail-fast --test planted --test group --test scripts"
     yield Step("build-planted", f"{tests} --no-run", ("install-crates",), 180, nice=COMPILING)
     yield Step("test-planted", f"{tests} planted", ("build-planted",), 160)
+
+
+def libraries() -> Iterator[Step]:
+    """The types of other libraries are behind features, which no program of the workspace turns on."""
+    tests = "cargo test --locked --package loom-runtime --test libraries --target-dir target/for-libraries"
+    tests += " --no-default-features --features chrono,glam,indexmap,rust_decimal,time,uuid"
+    yield Step("test-libraries", f"CARGO_PROFILE_DEV_OPT_LEVEL=0 {tests}", ("install-crates",), 60, nice=COMPILING)
 
 
 def on_real_nodes() -> Iterator[Step]:

@@ -49,9 +49,8 @@ async def for_awkward_types(languages):
             await generate("csharp", "a/new/folder/Awkward.cs")
             program = await compile_csharp("RoundTrip.exe", folder / "Awkward.cs", HERE / "typed/RoundTrip.cs")
             (folder / "read.json").write_text(json.dumps(samples))
-            (folder / "subtle.json").write_text(json.dumps(printed["subtle"]))
             async with asyncio.timeout(120):
-                await run("mono", program, "read.json", "written.json", "subtle.json", cwd=folder)
+                await run("mono", program, "read.json", "written.json", cwd=folder)
             written = json.loads((folder / "written.json").read_text())
             expect(written == samples, f"C# read\n{samples}\nand wrote\n{written}")
             await run("mono", await compile_csharp("Nulls.exe", folder / "Awkward.cs", HERE / "typed/Nulls.cs"))

@@ -9,7 +9,6 @@ mod events;
 mod home;
 mod members;
 mod method;
-mod round_trip;
 mod rule;
 mod task;
 mod view;
@@ -89,14 +88,26 @@ pub fn task(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(item, |item| task::expand(options.into(), &item))
 }
 
-/// Makes a struct or enum fit to be an argument, a result, an output or a stored value.
+/// Makes a struct or enum `loom::Data`: fit to be an argument, a result, an output or a stored value. Its fields must be data too.
 ///
-/// It derives `Clone`, `Debug`, `PartialEq`, `Serialize`, `Deserialize` and `JsonSchema`, so `#[serde(..)]` applies.
-/// Options with which a value would not be read back as it was written, such as `skip`, are errors.
+/// It derives `Clone`, `Debug`, `PartialEq`, `Serialize`, `Deserialize` and `JsonSchema`. Only the `#[serde(..)]` options with which
+/// every value comes back as it was compile:
+///
+/// | option | condition |
+/// | --- | --- |
+/// | `rename`, `rename_all`, `rename_all_fields`, `alias` | No name is used twice, and the name that is written is also read. |
+/// | `default`, `transparent`, `deny_unknown_fields`, `bound`, `expecting` | |
+/// | `tag` with `content` | |
+/// | `tag` alone | A variant holds nothing, named members, or one struct. No 128-bit integer is anywhere within. |
+/// | `skip_serializing_if` | With `default`, and with `Option::is_none`, `Not::not`, or the `is_empty` of a string or a collection. |
+/// | `skip` | On a `PhantomData`. |
+///
+/// With `#[loom::data(check = FUNCTION)]`, a client's call is a `bad_request` if the function refuses a value anywhere in its arguments.
+/// The function takes `&Self`, and returns a `bool` or a `Result<(), impl Display>`. It runs after the event's `allow` rule.
+/// Stored values, and those that contexts pass to each other, are not checked. So a stricter check never makes state unreadable.
 #[proc_macro_attribute]
 pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
-    syn::parse_macro_input!(options as syn::parse::Nothing);
-    expand(item, |item| Ok(data::data(item)))
+    expand(item, |item| data::expand(options.into(), item))
 }
 
 /// Makes an enum the reasons for which events are rejected.
@@ -108,25 +119,11 @@ pub fn refusal(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(item, |item| Ok(data::refusal(&item)))
 }
 
-/// Says whether a `#[loom::data]` type is exact. Only a derive sees an item after its `cfg` and `cfg_attr` are applied.
+/// Checks and describes a `#[loom::data]` type. Only a derive sees an item after its `cfg` and `cfg_attr` are applied.
 #[doc(hidden)]
-#[proc_macro_derive(Exact, attributes(serde))]
+#[proc_macro_derive(Exact, attributes(serde, loom_check))]
 pub fn exact(item: TokenStream) -> TokenStream {
-    expand(item, |item| Ok(round_trip::exact(item)))
-}
-
-/// Says under which names a `#[loom::data]` struct stores its members.
-#[doc(hidden)]
-#[proc_macro_derive(StoredNames, attributes(serde))]
-pub fn stored_names(item: TokenStream) -> TokenStream {
-    expand(item, |item| Ok(members::stored_names(&item)))
-}
-
-/// Compares two values of a `#[loom::data]` type field by field.
-#[doc(hidden)]
-#[proc_macro_derive(Compare)]
-pub fn compare(item: TokenStream) -> TokenStream {
-    expand(item, |item| Ok(round_trip::compare(item)))
+    expand(item, |item| Ok(data::exact(&item)))
 }
 
 fn expand<T: syn::parse::Parse>(

@@ -10,8 +10,6 @@ use syn::parse::Parser;
 use syn::spanned::Spanned;
 use syn::{Error, FnArg, Ident, ItemFn, LitInt, LitStr, Result, ReturnType, Type};
 
-use crate::round_trip::round_trip;
-
 const LONGEST_MS: u64 = 3653 * 86_400_000;
 
 pub(crate) fn expand(options: TokenStream, function: &ItemFn) -> Result<TokenStream> {
@@ -53,7 +51,6 @@ pub(crate) fn expand(options: TokenStream, function: &ItemFn) -> Result<TokenStr
     }
     let output = quote_spanned!(returns.span()=> <#returns as ::loom::generated::TaskResult>::Output);
     let run = quote_spanned!(ident.span()=> #ident(__task, __input));
-    let round_trips = [quote!(Self::Input), quote!(Self::Output)].map(|ty| round_trip(&ty));
     let conditions = crate::conditions(&function.attrs);
     let description = format!("Stands for the task [`{ident}()`].");
     Ok(quote! {
@@ -70,10 +67,6 @@ pub(crate) fn expand(options: TokenStream, function: &ItemFn) -> Result<TokenStr
             type Output = #output;
             const NAME: &'static str = #name;
             #constants
-
-            fn round_trips() -> (::loom::generated::RoundTrip<Self::Input>, ::loom::generated::RoundTrip<Self::Output>) {
-                (#(#round_trips),*)
-            }
 
             fn run(
                 __task: &::loom::Task,

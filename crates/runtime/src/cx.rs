@@ -165,7 +165,7 @@ impl<C> Cx<C> {
     where
         C: Declared,
     {
-        F::bind(&self.scope, FieldId::of(name), crate::doubt::by_schema())
+        F::bind(&self.scope, FieldId::of(name))
     }
 }
 

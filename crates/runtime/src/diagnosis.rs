@@ -1,36 +1,12 @@
 //! Traits that exist only to make the compiler explain a mistake.
 
-use schemars::JsonSchema;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
-
-/// What may pass between a client and an event.
-#[diagnostic::on_unimplemented(
-    message = "`{Self}` can't be an argument or a result of an event",
-    label = "it must be data",
-    note = "put `#[loom::data]` on its struct or enum, and on each of yours inside it"
-)]
-pub trait Data: Serialize + DeserializeOwned + JsonSchema {}
-
-#[diagnostic::do_not_recommend]
-impl<T: Serialize + DeserializeOwned + JsonSchema> Data for T {}
-
-/// What may pass between contexts, which needs no schema.
-#[diagnostic::on_unimplemented(
-    message = "`{Self}` can't be an argument or a result of a handler",
-    label = "it must be data",
-    note = "put `#[loom::data]` on its struct or enum, and on each of yours inside it"
-)]
-pub trait InternalData: Serialize + DeserializeOwned {}
-
-#[diagnostic::do_not_recommend]
-impl<T: Serialize + DeserializeOwned> InternalData for T {}
+use crate::data::{Data, Exact};
 
 /// Compiles only for [`Data`].
 pub const fn check_data<T: Data>() {}
 
-/// Compiles only for [`InternalData`].
-pub const fn check_internal_data<T: InternalData>() {}
+/// Compiles only for [`Exact`].
+pub const fn check_internal_data<T: Exact>() {}
 
 /// Names a type by way of a constant that has checked it. If the check does not compile, the compiler knows nothing of
 /// the type so named, and keeps quiet about the half dozen other places where it would not do.

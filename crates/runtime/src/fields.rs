@@ -20,7 +20,6 @@ pub use recent::Recent;
 pub use value::Value;
 
 use crate::context::FieldVisitor;
-use crate::likeness::{Compare, Likeness, RoundTrip};
 
 /// How many entries of a collection `inspect` shows.
 const MAX_INSPECTED: usize = 1_000;
@@ -40,27 +39,17 @@ const MAX_INSPECTED: usize = 1_000;
 /// ```
 #[diagnostic::on_unimplemented(
     message = "`{Self}` can't be a field of the context `{C}`",
-    note = "a field is a `Value<T>`, a `Map<K, V>`, a `Counter`, a `Recent<T, N>`, `Children<T>` or `Outputs<T>`"
+    note = "a field is a `Value<T>`, a `Map<K, V>`, a `Counter`, a `Recent<T, N>`, `Children<T>` or `Outputs<T>`",
+    note = "what it holds must be `loom::Data`: put `#[loom::data]` on your struct or enum, or keep it in a `loom::Raw`"
 )]
 pub trait Field<C> {
     /// What the field stands for, if that is something of which a context has only one.
     const SLOT: Option<&str> = None;
 
-    /// What it stores of the author's.
     #[doc(hidden)]
-    type Stored: serde::Serialize + schemars::JsonSchema;
-
-    #[doc(hidden)]
-    fn bind(scope: &Scope, id: FieldId, round_trip: RoundTrip<Self::Stored>) -> Self;
+    fn bind(scope: &Scope, id: FieldId) -> Self;
     #[doc(hidden)]
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>);
-}
-
-/// A parcel is exact, and no `#[loom::data]` type, whose attributes might change one, can hold it.
-impl<C> Compare for Parcel<C> {
-    fn compare(&self, _: &Self) -> Likeness {
-        Likeness::Same
-    }
 }
 
 /// The start of a long list of names, and how many are left out.

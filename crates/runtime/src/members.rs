@@ -1,11 +1,17 @@
 //! Which entries of a stored struct a closure can reach. A member may be stored under any name, also under another's.
 
+use loom_units::stable_hash;
+
 /// Members' names in the source, each with that of its entry.
 pub type Names = &'static [(&'static str, &'static str)];
 
-/// A struct whose serde attributes are known. Written by `#[loom::data]`.
+/// A struct with named members. Written by `#[loom::data]`.
+#[diagnostic::on_unimplemented(
+    message = "a variant of an internally tagged enum can't hold a `{Self}`, since the tag is written among its members",
+    note = "let it hold a `#[loom::data]` struct with named members, or give the variant named members of its own"
+)]
 pub trait StoredNames {
-    /// Those of the members that have an entry of their own.
+    /// Those of all its members.
     const NAMES: Names;
     /// Those of the members that every value must have, and under that name alone. Only such a member can be a `home`.
     const PLAIN: Names;
@@ -14,6 +20,19 @@ pub trait StoredNames {
 impl<T: StoredNames> StoredNames for Box<T> {
     const NAMES: Names = T::NAMES;
     const PLAIN: Names = T::PLAIN;
+}
+
+/// Compiles only if the members of a `T` can be written beside the `tag` of an enum.
+pub const fn check_beside_tag<T: StoredNames>(tag: &str) {
+    let mut names = T::NAMES;
+    while let [(_, name), rest @ ..] = names {
+        let is_tag = stable_hash(name.as_bytes()) == stable_hash(tag.as_bytes());
+        assert!(
+            !is_tag,
+            "a variant holds a struct that has a member with the name of the enum's tag: rename one of them"
+        );
+        names = rest;
+    }
 }
 
 /// For a field whose values have no [`StoredNames`]. The field's inherent function wins where there is one.

@@ -8,56 +8,31 @@ use std::time::Duration;
 
 use loom_engine::Scope;
 use loom_protocol::{Encoding, Path, Payload};
-use schemars::JsonSchema;
-use serde::de::DeserializeOwned;
 
-use crate::Context;
-use crate::encoding::{Unchanged, read_back_arguments};
+use crate::data::Exact;
+use crate::{Context, Data};
 
 /// Takes a call, and delivers it.
 pub trait Post {
     /// What the sender gets for a method that returns an `R`.
     type Answer<R>;
 
-    /// Delivers one call, whose receiver reads the arguments as an `A`. `are_unchanged` compares those with what was given.
-    fn post<A: DeserializeOwned, R: DeserializeOwned>(
-        self,
-        method: &'static str,
-        args: Vec<u8>,
-        are_unchanged: impl FnOnce(&A) -> Unchanged,
-    ) -> Self::Answer<R>;
+    /// Delivers one call.
+    fn post<R: Exact>(self, method: &'static str, args: Vec<u8>) -> Self::Answer<R>;
 }
 
-/// A [`Post`] that takes a `T` as an argument. One that stores it needs its schema, so that a deploy can be held to that.
-///
-/// ```compile_fail,E0277
-/// # use loom::prelude::*;
-/// #[derive(loom::serde::Serialize, loom::serde::Deserialize)]
-/// #[serde(crate = "loom::serde")]
-/// struct Coins(u32);
-///
-/// #[loom::context]
-/// struct Bank {}
-///
-/// #[loom::events]
-/// impl Bank {
-///     #[internal]
-///     fn pay(&self, cx: &Cx<Self>, sum: Coins) {
-///         cx.send(&cx.address()).pay(sum);
-///     }
-/// }
-/// ```
+/// A [`Post`] that takes a `T` as an argument. One that stores it needs [`Data`], so that a deploy can be held to its form.
 #[diagnostic::on_unimplemented(
     message = "`{T}` can't be an argument of a follow-up or a timer",
-    note = "those are stored, so it needs a schema: put `#[loom::data]` on it, or derive `JsonSchema`"
+    note = "those are stored, and this may only pass between an owner and its children"
 )]
 pub trait Carries<T> {}
 
 #[diagnostic::do_not_recommend]
-impl<T: JsonSchema> Carries<T> for FollowUp<'_> {}
+impl<T: Data> Carries<T> for FollowUp<'_> {}
 
 #[diagnostic::do_not_recommend]
-impl<T: JsonSchema> Carries<T> for Alarm<'_> {}
+impl<T: Data> Carries<T> for Alarm<'_> {}
 
 /// Sends a call once the running event has committed. See [`Cx::send`](crate::Cx::send).
 ///
@@ -88,15 +63,8 @@ pub struct FollowUp<'a> {
 impl Post for FollowUp<'_> {
     type Answer<R> = ();
 
-    fn post<A: DeserializeOwned, R: DeserializeOwned>(
-        self,
-        method: &'static str,
-        args: Vec<u8>,
-        are_unchanged: impl FnOnce(&A) -> Unchanged,
-    ) {
-        let args = Payload { encoding: Encoding::Binary, bytes: args };
-        read_back_arguments(self.scope, method, &args, are_unchanged);
-        self.scope.send(&self.to, method, args.bytes, (self.handles_rejection)(&self.to, method));
+    fn post<R: Exact>(self, method: &'static str, args: Vec<u8>) {
+        self.scope.send(&self.to, method, args, (self.handles_rejection)(&self.to, method));
     }
 }
 
@@ -211,14 +179,8 @@ pub struct Alarm<'a> {
 impl Post for Alarm<'_> {
     type Answer<R> = ();
 
-    fn post<A: DeserializeOwned, R: DeserializeOwned>(
-        self,
-        method: &'static str,
-        args: Vec<u8>,
-        are_unchanged: impl FnOnce(&A) -> Unchanged,
-    ) {
+    fn post<R: Exact>(self, method: &'static str, args: Vec<u8>) {
         let args = Payload { encoding: Encoding::Binary, bytes: args };
-        read_back_arguments(self.scope, method, &args, are_unchanged);
         self.scope.check_sent_copy(&self.scope.path(), method, &args.bytes);
         let timer = loom_engine::Timer {
             due: 0,

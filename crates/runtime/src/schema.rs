@@ -1,27 +1,24 @@
 //! Describes an application's contexts and events with JSON Schema, for generated clients and for tools.
 
 use loom_engine::{FieldId, Scope};
-use schemars::{JsonSchema, Schema, SchemaGenerator};
-use serde::de::DeserializeOwned;
+use schemars::{Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 
 use crate::context::{EventSchemas, FieldVisitor};
-use crate::hidden_checks::with_doubts;
 use crate::view::ViewBuilder;
-use crate::{Context, Root};
+use crate::{Context, Data, Root};
 
 /// The answer to `GET /v1/schema`.
 pub(crate) fn describe<R: Root>() -> String {
-    let document = with_doubts(|generator| {
-        let mut contexts = Map::new();
-        describe_context::<R>(generator, &mut contexts);
-        crate::view::mark_kept_fields_optional(&mut contexts);
-        json!({
-            "$schema": "https://json-schema.org/draft/2020-12/schema",
-            "title": std::any::type_name::<R>().split("::").next(),
-            "root": R::KIND,
-            "contexts": contexts,
-        })
+    let (mut generator, mut contexts) = (SchemaGenerator::default(), Map::new());
+    describe_context::<R>(&mut generator, &mut contexts);
+    crate::view::mark_kept_fields_optional(&mut contexts);
+    let document = json!({
+        "$schema": "https://json-schema.org/draft/2020-12/schema",
+        "title": std::any::type_name::<R>().split("::").next(),
+        "root": R::KIND,
+        "contexts": contexts,
+        "$defs": generator.take_definitions(true),
     });
     document.to_string()
 }
@@ -62,12 +59,7 @@ struct FieldSchemas<'a> {
 }
 
 impl<C> FieldVisitor<C> for FieldSchemas<'_> {
-    fn data<K: JsonSchema, V: JsonSchema + DeserializeOwned>(
-        &mut self,
-        name: &'static str,
-        shape: &'static str,
-        _: fn(&Scope, FieldId) -> Value,
-    ) {
+    fn data<K: Data, V: Data>(&mut self, name: &'static str, shape: &'static str, _: fn(&Scope, FieldId) -> Value) {
         self.shapes.insert(name.to_owned(), shape.into());
     }
 
@@ -77,8 +69,8 @@ impl<C> FieldVisitor<C> for FieldSchemas<'_> {
         describe_context::<T>(self.generator, self.contexts);
     }
 
-    fn outputs<T: JsonSchema>(&mut self, name: &'static str) {
+    fn outputs<T: Data>(&mut self, name: &'static str) {
         self.shapes.insert(name.to_owned(), "outputs".into());
-        self.outputs = Some(self.generator.subschema_for::<T>());
+        self.outputs = Some(self.generator.subschema_for::<T::Schema>());
     }
 }

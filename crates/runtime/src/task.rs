@@ -5,13 +5,10 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 use loom_engine::{Scope, TASK_FINISHED, TaskFuture, TaskRef, TaskSpec, TryEnding};
-use loom_protocol::{CallError, ErrorCode, Path, Payload, Rejection};
-use schemars::JsonSchema;
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use loom_protocol::{CallError, ErrorCode, Path, Payload};
 
-use crate::encoding::{decode, decode_unchanged, encode, recode};
-use crate::likeness::RoundTrip;
+use crate::Data;
+use crate::encoding::{decode, encode, recode};
 use crate::unable::check_arguments;
 
 /// A kind of task. Written by [`#[loom::task]`](macro@crate::task), for a type that has the function's name.
@@ -29,9 +26,9 @@ use crate::unable::check_arguments;
 #[diagnostic::on_unimplemented(message = "`{Self}` is not a task", note = "put `#[loom::task]` on its `async fn`")]
 pub trait TaskKind: 'static {
     /// What it is started with.
-    type Input: Serialize + DeserializeOwned + JsonSchema + Send;
+    type Input: Data + Send;
     /// Its result.
-    type Output: Serialize + DeserializeOwned + JsonSchema;
+    type Output: Data;
 
     /// Its name, under which it is stored.
     const NAME: &str;
@@ -43,11 +40,6 @@ pub trait TaskKind: 'static {
     const BACKOFF: Duration = Duration::from_secs(1);
     /// How long after its start it is parked, if it has no result.
     const DEADLINE: Duration = Duration::from_secs(3600);
-
-    #[doc(hidden)]
-    fn round_trips() -> (RoundTrip<Self::Input>, RoundTrip<Self::Output>) {
-        (crate::doubt::by_schema(), crate::doubt::by_schema())
-    }
 
     /// Makes one try.
     fn run(task: &Task, input: Self::Input) -> impl Future<Output = Result<Self::Output, Retry>> + Send;
@@ -206,23 +198,12 @@ impl TaskKinds {
 }
 
 pub(crate) fn start<T: TaskKind>(scope: &Scope, input: &T::Input) -> String {
-    match encode_checked(input, &T::round_trips().0) {
-        Ok(input) => scope.start_task(T::NAME, &input).to_string(),
-        Err(error) => {
-            let message = format!("the input of `{}` could not be read back: {error}", T::NAME);
-            scope.abort(Rejection::new("handler_failed", message))
-        }
-    }
+    scope.start_task(T::NAME, &encode_part(input)).to_string()
 }
 
-/// Encodes an input or a result, if it is read back the same from among the arguments of an `#[on_finished]` method.
-fn encode_checked<T: Serialize + DeserializeOwned>(value: &T, round_trip: &RoundTrip<T>) -> Result<Vec<u8>, String> {
-    let array = encode(&(value,));
-    let bytes = &array[1..];
-    if let Some(comparison) = round_trip.comparison() {
-        decode_unchanged(value, bytes, comparison)?;
-    }
-    Ok(bytes.to_vec())
+/// Encodes an input or a result, with room for the level that the arguments of an `#[on_finished]` method add.
+fn encode_part(value: &impl Data) -> Vec<u8> {
+    encode(&(value,)).split_off(1)
 }
 
 fn try_once<T: TaskKind>(task: TaskRef, input: Vec<u8>) -> TaskFuture {
@@ -237,9 +218,8 @@ fn try_once<T: TaskKind>(task: TaskRef, input: Vec<u8>) -> TaskFuture {
 }
 
 pub(crate) fn ending<T: TaskKind>(result: Result<T::Output, Retry>) -> TryEnding {
-    match result.map(|output| encode_checked(&output, &T::round_trips().1)) {
-        Ok(Ok(output)) => TryEnding::Finished(output),
-        Ok(Err(error)) => TryEnding::GaveUp(format!("its result could not be read back: {error}")),
+    match result {
+        Ok(output) => TryEnding::Finished(encode_part(&output)),
         Err(Retry { why, least_pause: Some(least_pause) }) => TryEnding::Failed { why, least_pause },
         Err(Retry { why, least_pause: None }) => TryEnding::GaveUp(why),
     }

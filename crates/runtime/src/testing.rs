@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 pub use serde_json::{Value, json};
 
 pub use self::tasks::OpenTask;
-use crate::encoding::Unchanged;
+use crate::data::Exact;
 use crate::encoding::decode;
 use crate::invocation::Mode;
 use crate::post::Post;
@@ -149,8 +149,7 @@ impl<R: Root> Sandbox<R> {
     #[track_caller]
     fn inspect_by(&self, method: &'static str, context: &str) -> Value {
         let direct = Direct { engine: &self.engine, to: parse(context) };
-        serde_json::from_str(&direct.post::<(), String>(method, Vec::new(), |()| Ok(())))
-            .expect("an application inspects in JSON")
+        serde_json::from_str(&direct.post::<String>(method, Vec::new())).expect("an application inspects in JSON")
     }
 
     /// The follow-ups that were rejected and not handled, as `loom dead-letters --json` shows them.
@@ -276,12 +275,7 @@ impl<T> crate::post::Carries<T> for Checked<'_> {}
 impl Post for Checked<'_> {
     type Answer<T> = Result<T, Declined>;
 
-    fn post<A: DeserializeOwned, T: DeserializeOwned>(
-        self,
-        method: &'static str,
-        args: Vec<u8>,
-        _: impl FnOnce(&A) -> Unchanged,
-    ) -> Self::Answer<T> {
+    fn post<T: Exact>(self, method: &'static str, args: Vec<u8>) -> Self::Answer<T> {
         self.direct.run(&self.caller, method, args)
     }
 }
@@ -314,12 +308,7 @@ impl<T> crate::post::Carries<T> for Direct<'_> {}
 impl Post for Direct<'_> {
     type Answer<T> = T;
 
-    fn post<A: DeserializeOwned, T: DeserializeOwned>(
-        self,
-        method: &'static str,
-        args: Vec<u8>,
-        _: impl FnOnce(&A) -> Unchanged,
-    ) -> T {
+    fn post<T: Exact>(self, method: &'static str, args: Vec<u8>) -> T {
         self.run(&tester(), method, args).unwrap_or_else(|declined| panic!("`{method}` at {}: {declined}", self.to))
     }
 }

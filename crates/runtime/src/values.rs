@@ -6,8 +6,13 @@ use std::ops::Deref;
 use std::str::FromStr;
 
 use compact_str::CompactString;
+use loom_protocol::schema::Type;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Serialize};
+
+use crate::data::{Exact, KeyForm, Types, plain, text};
+
+const NAME_PATTERN: &str = "^[A-Za-z0-9_.-]{1,64}$";
 
 /// What may name a context: 1 to 64 of `A-Z a-z 0-9 _ . -`. Up to 24 bytes take no allocation.
 ///
@@ -178,6 +183,21 @@ macro_rules! has_schema {
     };
 }
 
-has_schema!([] Name, { "type": "string", "pattern": "^[A-Za-z0-9_.-]{1,64}$" });
+has_schema!([] Name, { "type": "string", "pattern": NAME_PATTERN });
 has_schema!([const MAX: usize] Text<MAX>, { "type": "string", "maxLength": MAX });
 has_schema!([const MIN: i64, const MAX: i64] Bounded<MIN, MAX>, { "type": "integer", "minimum": MIN, "maximum": MAX });
+
+plain! {
+    Name => text(None, Some(NAME_PATTERN));
+    [const MAX: usize] Text<MAX> => text(Some(MAX as u64), None);
+}
+
+impl<const MIN: i64, const MAX: i64> Exact for Bounded<MIN, MAX> {
+    type Schema = Self;
+
+    const KEY_FORM: KeyForm = i64::KEY_FORM;
+
+    fn describe(_: &mut Types) -> Type {
+        Type::Integer { min: MIN.into(), max: MAX.into() }
+    }
+}

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use loom_engine::{FieldId, Group, KindView, Shown, ViewField, ViewShape};
 use loom_protocol::schema::{self, Kind};
-use schemars::{JsonSchema, Schema, SchemaGenerator};
+use schemars::{Schema, SchemaGenerator};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
+use crate::Data;
 use crate::encoding::{decode, try_encode_public};
 
 /// An author's function from a value to its groups.
@@ -134,11 +135,11 @@ impl ViewBuilder {
 
     pub(crate) fn add_value<T>(&mut self, name: &'static str, audience: &Audience<T>)
     where
-        T: Serialize + DeserializeOwned + JsonSchema + Default + 'static,
+        T: Data + Default,
     {
         let groups = audience.groups();
         let show = move |_: &[u8], bytes: Option<&[u8]>| shown("", &read_or_default::<T>(bytes)?, groups);
-        self.add(name, audience, ViewShape::Value(Arc::new(show)), Some(SchemaGenerator::subschema_for::<T>));
+        self.add(name, audience, ViewShape::Value(Arc::new(show)), Some(SchemaGenerator::subschema_for::<T::Schema>));
     }
 }
 

@@ -51,22 +51,7 @@ pub enum Mark {
 /// Timers and follow-ups that read this are postponed while the archive is closed.
 #[loom::data]
 #[derive(Default)]
-#[serde(try_from = "u8", into = "u8")]
-pub struct Latch;
-
-impl TryFrom<u8> for Latch {
-    type Error = &'static str;
-
-    fn try_from(_: u8) -> Result<Self, Self::Error> {
-        if is_closed() { Err("the archive is closed") } else { Ok(Self) }
-    }
-}
-
-impl From<Latch> for u8 {
-    fn from(_: Latch) -> Self {
-        1
-    }
-}
+pub struct Latch(u8);
 
 /// Is tried for as long as the archive is closed.
 #[loom::task(concurrency = 4, timeout = "10s", backoff = "1s", deadline = "1h")]
@@ -171,11 +156,15 @@ impl Wing {
 
     #[internal]
     fn fit_latch(&self) {
-        self.latch.set(Latch);
+        self.latch.set(Latch(1));
     }
 
     #[internal]
-    fn note(&self, what: String) {
+    fn note(&self, cx: &Cx<Self>, what: String) {
+        if is_closed() {
+            // A latch is no text, so this build can't read it.
+            cx.former::<Value<String>>("latch").get();
+        }
         self.latch.get();
         self.done.update(&what, |times| *times += 1);
     }

@@ -5,11 +5,13 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
+use loom::Raw;
 use loom::prelude::*;
+use loom::serde::{Deserialize, Serialize};
 
-/// An untagged enum.
-#[loom::data]
-#[serde(untagged)]
+/// An untagged enum, which is kept in a [`Raw`].
+#[derive(Serialize, Deserialize)]
+#[serde(crate = "loom::serde", untagged)]
 pub enum Label {
     /// A number.
     Number(u32),
@@ -35,39 +37,23 @@ pub enum Shape {
     Flat,
 }
 
-/// What [`Parcelled`] flattens.
+/// A struct whose last two members were a flattened struct.
 #[loom::data]
-pub struct Size {
+pub struct Parcelled {
+    sender: String,
     width: u32,
     height: u32,
 }
 
-/// A struct with a flattened member.
-#[loom::data]
-pub struct Parcelled {
-    sender: String,
-    #[serde(flatten)]
-    size: Size,
-}
-
-/// A number that is checked when it is read.
-#[loom::data]
+/// A number that had a `try_from`.
+#[loom::data(check = |percent: &Percent| percent.0 <= 100)]
 #[derive(Default)]
-#[serde(try_from = "u8")]
 pub struct Percent(u8);
-
-impl TryFrom<u8> for Percent {
-    type Error = &'static str;
-
-    fn try_from(number: u8) -> Result<Self, Self::Error> {
-        if number <= 100 { Ok(Self(number)) } else { Err("that is over a hundred") }
-    }
-}
 
 /// All that is put in a chest at once, and read from it.
 #[loom::data]
 pub struct Things {
-    labels: Vec<Label>,
+    labels: Vec<Raw>,
     shapes: Vec<Shape>,
     parcel: Option<Parcelled>,
     stock: HashMap<u32, String>,
@@ -85,7 +71,7 @@ pub struct Attic {
 /// Stores one value of each form.
 #[loom::context(owner = Attic, placement = Apart)]
 pub struct Chest {
-    labels: Value<Vec<Label>>,
+    labels: Value<Vec<Raw>>,
     shapes: Value<Vec<Shape>>,
     parcel: Value<Option<Parcelled>>,
     stock: Value<HashMap<u32, String>>,
@@ -93,7 +79,7 @@ pub struct Chest {
     wear: Value<Percent>,
     coins: Counter,
     /// What timers have brought, by the timer's name.
-    reminders: Map<String, Label>,
+    reminders: Map<String, Raw>,
     toys: Children<Toy>,
 }
 
@@ -141,7 +127,7 @@ impl Chest {
 
     /// Creates a toy, and sets a timer of the same name whose argument is an untagged enum.
     #[event]
-    pub fn keep(&self, cx: &Cx<Self>, toy: Name, label: Label) {
+    pub fn keep(&self, cx: &Cx<Self>, toy: Name, label: Raw) {
         self.toys.get_or_create(&toy).play();
         cx.timer(&toy).after(Duration::from_secs(3600)).remind(toy.to_string(), label);
     }
@@ -161,7 +147,7 @@ impl Chest {
 
     /// What timers have brought.
     #[event(read_only)]
-    pub fn reminders(&self) -> Vec<(String, Label)> {
+    pub fn reminders(&self) -> Vec<(String, Raw)> {
         self.reminders.entries()
     }
 
@@ -174,8 +160,9 @@ impl Chest {
     }
 
     #[internal]
-    fn remind(&self, name: String, label: Label) {
-        self.reminders.insert(&name, label);
+    fn remind(&self, name: String, label: Raw) {
+        let label: Label = label.decode().expect("a timer holds a label");
+        self.reminders.insert(&name, Raw::encode(&label).expect("a label can be written"));
     }
 }
 

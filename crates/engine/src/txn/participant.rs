@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_pages::{ShortValue, Write, size_of_cell};
+use loom_pages::{Write, size_of_cell};
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, ShardId};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use super::abort_at;
 use crate::background::Background;
 use crate::core::Core;
 use crate::message::{AttemptId, BetweenShards, IntentId, IntentRef, Priority, Resolution};
-use crate::state::layout::{EMIT_LOCK, FieldId, INTENTS_PAGE, Key, decode, encode, puts};
+use crate::state::layout::{COUNTER_BYTES, EMIT_LOCK, FieldId, INTENTS_PAGE, Key, decode, encode, puts};
 use crate::state::{Access, Blocker, Damaged, Holder, Kind, OldestIntents, Pending, Slot, State, Subtree, read_table};
 
 const QUERY_AFTER: Duration = Duration::from_millis(100);
@@ -67,7 +67,7 @@ impl Intent {
         self.effects.iter().map(|(page, kind, key, value)| {
             let bytes = match kind {
                 Kind::Put => size_of_cell(key, value),
-                Kind::Add => size_of_cell(key, &[0; size_of::<ShortValue>()]),
+                Kind::Add => size_of_cell(key, &[0; COUNTER_BYTES]),
                 Kind::Fill => puts(value).map(|(key, value)| size_of_cell(key, value)).sum(),
                 Kind::Remove | Kind::Clear | Kind::Emit | Kind::Send | Kind::End => 0,
             };

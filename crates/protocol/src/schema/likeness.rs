@@ -53,7 +53,7 @@ impl Kind {
         outline.each_type(|part| match part {
             Type::Struct(members) => members.values_mut().for_each(|member| member.names = OtherNames::default()),
             Type::Variant(name, _) => *part = Type::of_variant(name.clone(), OtherNames::default()),
-            Type::Map { integer, named, .. } => (*integer, *named) = (None, None),
+            Type::Map { integer, named, key, .. } => (*integer, *named, *key) = (None, None, None),
             _ => {}
         });
         (outline.has_viewers, outline.converts) = Default::default();

@@ -66,9 +66,12 @@ pub enum Type {
         /// The type of its keys, if they are integers whose range is known.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         integer: Option<Box<Type>>,
-        /// The same by the name of its Rust type. That is narrower where another variant of an untagged enum takes wider keys.
+        /// What earlier releases recorded beside that. It is only written again as it was read.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         named: Option<Box<Type>>,
+        /// The exact type of its keys, unless the pattern says all. Earlier releases recorded none.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        key: Option<Box<Type>>,
     },
     /// An enum or an option.
     OneOf(Vec<Type>),
@@ -268,12 +271,11 @@ impl<'a> Comparison<'a> {
                 min <= old_min && allows(*max, *old_max) && (*was_set || !is_set)
             }
             (
-                Type::Map { keys, value, integer, named },
-                Type::Map { keys: old_keys, value: old_value, integer: old_integer, named: old_named },
+                Type::Map { keys, value, integer, key, .. },
+                Type::Map { keys: old_keys, value: old_value, integer: old_integer, key: old_key, .. },
             ) => {
                 self.reads(value, old_value, &format!("{place}[]"))?;
-                let named = named.as_ref().zip(old_named.as_ref()).filter(|(new, old)| rivals(new) == rivals(old));
-                let ranges = [integer.as_ref().zip(old_integer.as_ref()), named];
+                let ranges = [integer.as_ref().zip(old_integer.as_ref()), key.as_ref().zip(old_key.as_ref())];
                 keys == old_keys && ranges.into_iter().flatten().all(|(new, old)| self.reads(new, old, place).is_ok())
             }
             (Type::Tuple(parts), Type::Tuple(old_parts)) if parts.len() == old_parts.len() => {
@@ -355,13 +357,6 @@ impl<'a> Comparison<'a> {
     }
 }
 
-/// Where a map's keys can't be told from those of other variants, they are a tuple of them all. This says which of its parts are
-/// known. If that has changed, so have the variants, and the parts can't be paired.
-fn rivals(keys: &Type) -> Option<Vec<bool>> {
-    let Type::Tuple(all) = keys else { return None };
-    Some(all.iter().map(|keys| *keys != Type::Any).collect())
-}
-
 /// Whether two structs have different tags, or no member in common.
 fn is_other_variant(new: &Type, old: &Type) -> bool {
     let (Type::Struct(members), Type::Struct(old_members)) = (new, old) else { return false };
@@ -423,7 +418,7 @@ impl fmt::Display for Type {
                 });
                 write!(f, "{{ {} }}", shown.collect::<Vec<_>>().join(", "))
             }
-            Self::Map { named: Some(keys), value, .. } | Self::Map { integer: Some(keys), value, .. } => {
+            Self::Map { key: Some(keys), value, .. } | Self::Map { integer: Some(keys), value, .. } => {
                 write!(f, "a map from {keys} to {value}")
             }
             Self::Map { keys: Some(keys), value, .. } => write!(f, "a map from {keys} to {value}"),

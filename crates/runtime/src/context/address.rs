@@ -9,8 +9,8 @@ use loom_protocol::Path;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::data::{plain, text};
 use crate::encoding::is_making_up;
-use crate::likeness::{Compare, Likeness};
 use crate::{Context, Name, OwnedBy, Root};
 
 /// The path of a context of type `C`, which may or may not exist. As an argument, any other path is a `bad_request`.
@@ -127,12 +127,6 @@ impl<C> PartialEq for Address<C> {
 
 impl<C> Eq for Address<C> {}
 
-impl<C> Compare for Address<C> {
-    fn compare(&self, other: &Self) -> Likeness {
-        Likeness::of(self == other)
-    }
-}
-
 impl<C> fmt::Display for Address<C> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)
@@ -158,6 +152,10 @@ impl<'de, C: Context> Deserialize<'de> for Address<C> {
         }
         Path::deserialize(deserializer)?.try_into().map_err(serde::de::Error::custom)
     }
+}
+
+plain! {
+    [C: Context] Address<C> => text(None, Some(&format!("{}-address", C::KIND)));
 }
 
 impl<C: Context> JsonSchema for Address<C> {

@@ -2,12 +2,10 @@
 
 use loom_engine::{FieldId, Scope};
 use loom_protocol::message_pack::{Token, Tokens};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 
-use crate::Context;
 use crate::context::FieldVisitor;
 use crate::encoding::recode;
+use crate::{Context, Data};
 
 type IsWhole = fn(&[u8], &[u8]) -> bool;
 
@@ -39,7 +37,7 @@ impl<C> FieldVisitor<C> for Reader {
 }
 
 /// Whether `stored` is a `T`, and has no member that would be missing once that is written again.
-pub(crate) fn is_whole<T: Serialize + DeserializeOwned>(stored: &[u8]) -> bool {
+pub(crate) fn is_whole<T: Data>(stored: &[u8]) -> bool {
     recode::<T>(stored).is_some_and(|read| {
         let mut read = keys(&read);
         read.sort_unstable();

@@ -10,7 +10,7 @@ pub struct EventSchemas<'a> {
 }
 
 impl EventSchemas<'_> {
-    /// Adds an event whose arguments are an `A`. `returns` gives its result's schema and its rejections' codes.
+    /// Adds an event whose arguments have the schema of an `A`. `returns` gives its result's schema and its rejections' codes.
     pub fn add<A: JsonSchema>(
         &mut self,
         name: &str,

@@ -60,16 +60,13 @@ fn too_deep<E: de::Error>(_: TooDeep) -> E {
     E::custom("the value nests too deeply")
 }
 
-/// Decodes a boxed field that a type may reach without taking any input, as the only field of an untagged variant.
+/// Decodes a boxed field that a type may reach without taking any input, as the only field of a struct.
 ///
-/// For untagged, internally tagged and flattened types, serde decodes from a buffer of its own, out of a [`Guard`]'s
-/// sight. So `#[loom::data]` has such fields count their own nesting.
+/// Serde decodes a tagged enum from a buffer of its own, out of a [`Guard`]'s sight. So `#[loom::data]` has such fields count
+/// their own nesting.
 pub fn decode_boxed<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<T, D::Error> {
     thread_local! {
         static OPEN: Cell<u16> = const { Cell::new(0) };
-        /// Set from when the limit is met until the outermost field ends. An untagged enum would otherwise try each
-        /// of its variants again at every level.
-        static GAVE_UP: Cell<bool> = const { Cell::new(false) };
     }
 
     struct Open;
@@ -81,8 +78,7 @@ pub fn decode_boxed<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer
     }
 
     let open = OPEN.get();
-    GAVE_UP.set(open == READ_DEPTH || (open > 0 && GAVE_UP.get()));
-    if GAVE_UP.get() {
+    if open == READ_DEPTH {
         return Err(too_deep(TooDeep));
     }
     OPEN.set(open + 1);

@@ -1,6 +1,5 @@
 //! The decoder of MessagePack. It sets no bound on its own recursion, and so is used only inside a `Guard`.
 
-use std::cell::RefCell;
 use std::fmt::Display;
 
 use loom_protocol::message_pack::{SOME, Token, Tokens};
@@ -18,22 +17,8 @@ pub(crate) struct ReadError(Box<Box<str>>);
 impl de::Error for ReadError {
     #[cold]
     fn custom<T: Display>(reason: T) -> Self {
-        let reason = reason.to_string();
-        // It may be gone as a thread ends.
-        let _ = OVERHEARD.try_with(|all| all.borrow_mut().iter_mut().for_each(|all| all.push(reason.clone())));
-        Self(Box::new(reason.into()))
+        Self(Box::new(reason.to_string().into()))
     }
-}
-
-thread_local! {
-    static OVERHEARD: RefCell<Option<Vec<String>>> = const { RefCell::new(None) };
-}
-
-/// All the errors that are made during `decode`, also those that an untagged enum drops. That must not panic.
-pub(crate) fn overhear(decode: impl FnOnce()) -> Vec<String> {
-    OVERHEARD.set(Some(Vec::new()));
-    decode();
-    OVERHEARD.take().unwrap_or_default()
 }
 
 type Read<T> = Result<T, ReadError>;
@@ -44,17 +29,29 @@ fn malformed(reason: &str) -> ReadError {
 }
 
 /// Reads one value after another.
-pub(super) struct Decoder<'de>(Tokens<'de>);
+pub(super) struct Decoder<'de> {
+    tokens: Tokens<'de>,
+    pub(super) notes: Notes,
+}
+
+/// The signs that a value may lack something of its bytes.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Notes {
+    /// Whether a part was passed over, or was read without a word of its type.
+    pub(crate) has_read_untyped: bool,
+    /// How many items its lists, sets and maps were given.
+    pub(crate) items: usize,
+}
 
 impl<'de> Decoder<'de> {
     #[inline]
     pub(super) fn new(bytes: &'de [u8]) -> Self {
-        Self(Tokens::new(bytes))
+        Self { tokens: Tokens::new(bytes), notes: Notes::default() }
     }
 
     #[inline(always)]
     fn token(&mut self) -> Read<Token<'de>> {
-        self.0.read().ok_or_else(|| malformed("the value is cut short"))
+        self.tokens.read().ok_or_else(|| malformed("the value is cut short"))
     }
 
     #[inline(always)]
@@ -85,54 +82,100 @@ impl<'de> Decoder<'de> {
         if items.left == 0 { Ok(value) } else { Err(de::Error::invalid_length(length as usize, &"fewer items")) }
     }
 
+    #[inline]
+    fn next<V: Visitor<'de>>(&mut self, visitor: V) -> Read<V::Value> {
+        let token = self.token()?;
+        self.visit(token, visitor)
+    }
+
+    #[inline]
+    fn sequence<V: Visitor<'de>>(&mut self, visitor: V) -> Read<V::Value> {
+        match self.token()? {
+            Token::Bytes(bytes) => SeqDeserializer::new(bytes.iter().copied()).deserialize_any(visitor),
+            token => self.visit(token, visitor),
+        }
+    }
+
+    /// Notes the length of the collection that comes next.
+    #[inline]
+    fn count_items(&mut self) {
+        if let Some(Token::Array(length) | Token::Map(length)) = self.tokens.clone().read() {
+            self.notes.items += length as usize;
+        }
+    }
+
     /// Reads an integer of 128 bits, if it is in the form of its sixteen bytes.
     fn wide_integer(&mut self) -> Read<Option<u128>> {
-        match self.0.clone().read() {
+        match self.tokens.clone().read() {
             Some(Token::Bytes(_) | Token::Array(_)) => Ok(Some(u128::from_be_bytes(Deserialize::deserialize(self)?))),
             _ => Ok(None),
         }
     }
 }
 
+macro_rules! reads_what_comes {
+    ($($method:ident)*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+            self.next(visitor)
+        }
+    )*};
+}
+
 impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     type Error = ReadError;
 
-    serde::forward_to_deserialize_any! {
-        bool u8 u16 u32 u64 i8 i16 i32 i64 f32 f64 char str string bytes byte_buf unit map struct identifier
+    reads_what_comes! {
+        deserialize_bool deserialize_f32 deserialize_f64 deserialize_unit deserialize_identifier
+        deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64
+        deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64
+        deserialize_char deserialize_str deserialize_string deserialize_bytes deserialize_byte_buf
     }
 
     #[inline]
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        let token = self.token()?;
-        self.visit(token, visitor)
+        self.notes.has_read_untyped = true;
+        self.next(visitor)
+    }
+
+    #[inline]
+    fn deserialize_struct<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Read<V::Value> {
+        self.next(visitor)
+    }
+
+    #[inline]
+    fn deserialize_map<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
+        self.count_items();
+        self.next(visitor)
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        self.0.skip().ok_or_else(|| malformed("the value is cut short"))?;
+        self.notes.has_read_untyped = true;
+        self.tokens.skip().ok_or_else(|| malformed("the value is cut short"))?;
         visitor.visit_unit()
     }
 
     fn deserialize_u128<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
         match self.wide_integer()? {
             Some(number) => visitor.visit_u128(number),
-            None => self.deserialize_any(visitor),
+            None => self.next(visitor),
         }
     }
 
     fn deserialize_i128<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
         match self.wide_integer()? {
             Some(number) => visitor.visit_i128(number as i128),
-            None => self.deserialize_any(visitor),
+            None => self.next(visitor),
         }
     }
 
     #[inline]
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        if self.0.peek() == Some(Marker::Null.to_u8()) {
+        if self.tokens.peek() == Some(Marker::Null.to_u8()) {
             self.token()?;
             return visitor.visit_none();
         }
-        if self.0.peek() == Some(SOME) {
+        if self.tokens.peek() == Some(SOME) {
             self.token()?;
         }
         visitor.visit_some(self)
@@ -148,35 +191,33 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de> {
     #[inline]
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &'static str, visitor: V) -> Read<V::Value> {
         // A `RawValue` is written as a struct, but asks for a newtype.
-        if name == RAW_JSON { self.deserialize_any(visitor) } else { visitor.visit_newtype_struct(self) }
+        if name == RAW_JSON { self.next(visitor) } else { visitor.visit_newtype_struct(self) }
     }
 
     #[inline]
     fn deserialize_seq<V: Visitor<'de>>(self, visitor: V) -> Read<V::Value> {
-        match self.token()? {
-            Token::Bytes(bytes) => SeqDeserializer::new(bytes.iter().copied()).deserialize_any(visitor),
-            token => self.visit(token, visitor),
-        }
+        self.count_items();
+        self.sequence(visitor)
     }
 
     #[inline]
     fn deserialize_tuple<V: Visitor<'de>>(self, _: usize, visitor: V) -> Read<V::Value> {
-        self.deserialize_seq(visitor)
+        self.sequence(visitor)
     }
 
     #[inline]
     fn deserialize_tuple_struct<V: Visitor<'de>>(self, _: &'static str, _: usize, visitor: V) -> Read<V::Value> {
-        self.deserialize_seq(visitor)
+        self.sequence(visitor)
     }
 
     #[inline]
     fn deserialize_enum<V: Visitor<'de>>(self, _: &str, _: &[&str], visitor: V) -> Read<V::Value> {
-        let start = self.0;
+        let start = self.tokens;
         let has_contents = match self.token()? {
             Token::Map(1) => true,
             Token::Map(length) => return Err(de::Error::invalid_length(length as usize, &"one variant")),
             _ => {
-                self.0 = start;
+                self.tokens = start;
                 false
             }
         };
@@ -203,7 +244,7 @@ impl<'de> de::SeqAccess<'de> for Items<'_, 'de> {
     #[inline]
     fn size_hint(&self) -> Option<usize> {
         // The length is only a claim. Each item takes a byte, so no room is set aside for more than there can be.
-        Some(self.decoder.0.bytes_left().min(self.left as usize))
+        Some(self.decoder.tokens.bytes_left().min(self.left as usize))
     }
 }
 
@@ -268,11 +309,11 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de> {
 
     #[inline]
     fn tuple_variant<V: Visitor<'de>>(self, _: usize, visitor: V) -> Read<V::Value> {
-        self.contents()?.deserialize_seq(visitor)
+        self.contents()?.sequence(visitor)
     }
 
     #[inline]
     fn struct_variant<V: Visitor<'de>>(self, _: &'static [&'static str], visitor: V) -> Read<V::Value> {
-        self.contents()?.deserialize_any(visitor)
+        self.contents()?.next(visitor)
     }
 }

@@ -4,16 +4,13 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use loom_engine::ViewShape;
-use schemars::{JsonSchema, SchemaGenerator};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use schemars::SchemaGenerator;
 
-use super::counter::Sum;
 use super::{Children, Counter, Key, Map, Recent, Value};
 use crate::view::{Audience, GroupsOf, ViewBuilder, Visible, read, shown};
-use crate::{Context, Name};
+use crate::{Context, Data, Name};
 
-impl<T: Serialize + DeserializeOwned + JsonSchema + Default + 'static> Visible for Value<T> {
+impl<T: Data + Default> Visible for Value<T> {
     type Entry = T;
 
     fn show(name: &'static str, audience: Audience<T>, builder: &mut ViewBuilder) {
@@ -26,22 +23,22 @@ impl Visible for Counter {
 
     fn show(name: &'static str, audience: Audience<i64>, builder: &mut ViewBuilder) {
         let groups = audience.groups();
-        let show = move |_: &[u8], bytes: Option<&[u8]>| shown("", &bytes.map_or(Some(Sum(0)), read)?.0, groups);
+        let show = move |_: &[u8], bytes: Option<&[u8]>| shown("", &bytes.map_or(Some(0), read::<i64>)?, groups);
         builder.add(name, &audience, ViewShape::Value(Arc::new(show)), Some(SchemaGenerator::subschema_for::<i64>));
     }
 }
 
-impl<K: Key + 'static, V: Serialize + DeserializeOwned + JsonSchema + 'static> Visible for Map<K, V> {
+impl<K: Key + 'static, V: Data> Visible for Map<K, V> {
     type Entry = V;
 
     fn show(name: &'static str, audience: Audience<V>, builder: &mut ViewBuilder) {
         let groups = audience.groups();
         let show = move |key: &[u8], bytes: Option<&[u8]>| shown(K::from_bytes(key)?, &read::<V>(bytes?)?, groups);
-        builder.add(name, &audience, ViewShape::Map(Arc::new(show)), Some(SchemaGenerator::subschema_for::<V>));
+        builder.add(name, &audience, ViewShape::Map(Arc::new(show)), Some(SchemaGenerator::subschema_for::<V::Schema>));
     }
 }
 
-impl<T: Serialize + DeserializeOwned + JsonSchema + 'static, const N: u32> Visible for Recent<T, N> {
+impl<T: Data, const N: u32> Visible for Recent<T, N> {
     type Entry = T;
 
     fn show(name: &'static str, audience: Audience<T>, builder: &mut ViewBuilder) {
@@ -51,7 +48,7 @@ impl<T: Serialize + DeserializeOwned + JsonSchema + 'static, const N: u32> Visib
             shown(number, &entry, groups)
         };
         let shape = ViewShape::Recent(N.into(), Arc::new(show));
-        builder.add(name, &audience, shape, Some(SchemaGenerator::subschema_for::<T>));
+        builder.add(name, &audience, shape, Some(SchemaGenerator::subschema_for::<T::Schema>));
     }
 }
 
@@ -64,7 +61,7 @@ impl<T: Context> Visible for Children<T> {
     }
 }
 
-impl<V: DeserializeOwned + 'static> Map<Name, V> {
+impl<V: Data> Map<Name, V> {
     /// Makes this field the context's viewers' map.
     #[doc(hidden)]
     pub fn mark_viewers(name: &str, groups: GroupsOf<V>, builder: &mut ViewBuilder) {
@@ -72,7 +69,7 @@ impl<V: DeserializeOwned + 'static> Map<Name, V> {
     }
 }
 
-impl<T: DeserializeOwned + Default + 'static> Value<T> {
+impl<T: Data + Default> Value<T> {
     /// Has this field say who sees the context in its owner's view.
     #[doc(hidden)]
     pub fn mark_groups(name: &str, groups: GroupsOf<T>, builder: &mut ViewBuilder) {

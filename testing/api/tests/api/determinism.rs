@@ -34,62 +34,25 @@ struct Manifest {
     order: Vec<u32>,
 }
 
-#[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+#[loom::data]
+#[serde(transparent)]
 struct Labels {
-    #[serde(flatten)]
     all: HashMap<String, u32>,
 }
 
 #[loom::data]
 #[serde(tag = "is")]
 enum Tagged {
-    Table(HashMap<String, u32>),
-}
-
-/// A map that keeps its order, and is written just as a flattened hash table is.
-#[derive(schemars::JsonSchema)]
-struct Queue(#[schemars(with = "HashMap<String, u32>")] Vec<(String, u32)>);
-
-impl serde::Serialize for Queue {
-    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        to.collect_map(self.0.iter().cloned())
-    }
-}
-
-impl<'de> serde::Deserialize<'de> for Queue {
-    fn deserialize<D: serde::Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        struct Entries;
-
-        impl<'de> serde::de::Visitor<'de> for Entries {
-            type Value = Queue;
-
-            fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                f.write_str("a map")
-            }
-
-            fn visit_map<A: serde::de::MapAccess<'de>>(self, mut entries: A) -> Result<Queue, A::Error> {
-                std::iter::from_fn(|| entries.next_entry().transpose()).collect::<Result<_, _>>().map(Queue)
-            }
-        }
-
-        from.deserialize_map(Entries)
-    }
-}
-
-#[derive(serde::Serialize, serde::Deserialize)]
-struct Berths {
-    #[serde(flatten)]
-    queue: Queue,
+    Table { table: HashMap<String, u32> },
 }
 
 #[loom::events]
 impl Port {
     #[event]
-    fn moor(&self, entries: u32) -> (Vec<u32>, u32) {
+    fn moor(&self, entries: u32) -> u32 {
         let table = || (0..entries).map(|entry| (format!("e{entry}"), 1)).collect();
-        let queue = Queue([3, 1, 2].map(|berth| (format!("b{berth}"), berth)).into());
-        let tables = Vec::from_iter((0..100).map(|_| Tagged::Table(table())));
-        self.ships.get_or_create(&crate::name("a")).moor(Berths { queue }, &tables)
+        let tables = Vec::from_iter((0..100).map(|_| Tagged::Table { table: table() }));
+        self.ships.get_or_create(&crate::name("a")).moor(&tables)
     }
 
     #[event]
@@ -141,9 +104,8 @@ impl Port {
 #[loom::events]
 impl Ship {
     #[internal]
-    fn moor(&self, berths: Berths, tables: &[Tagged]) -> (Vec<u32>, u32) {
-        let sum = tables.iter().flat_map(|Tagged::Table(table)| table.values()).sum();
-        (berths.queue.0.into_iter().map(|(_, berth)| berth).collect(), sum)
+    fn moor(&self, tables: &[Tagged]) -> u32 {
+        tables.iter().flat_map(|Tagged::Table { table }| table.values()).sum()
     }
 
     #[internal]
@@ -226,25 +188,21 @@ fn check_in_every_placement(event: &str, name: &str) {
 }
 
 #[test]
-fn a_flattened_hash_table_can_be_passed_to_another_shard() {
+fn a_wrapped_hash_table_can_be_passed_to_another_shard() {
     check_in_every_placement("label", "labels");
 }
 
 #[test]
-fn so_can_many_in_tagged_variants_and_a_flattened_map_beside_them_keeps_its_order() {
+fn so_can_many_in_tagged_variants() {
     for (entries, port) in [(2, Sandbox::<Port>::together()), (2, Sandbox::new()), (20, Sandbox::new())] {
-        assert_eq!(port.call("/", "moor", json!({"entries": entries})).unwrap(), json!([[3, 1, 2], 100 * entries]));
+        assert_eq!(port.call("/", "moor", json!({"entries": entries})).unwrap(), json!(100 * entries));
     }
 }
 
 #[test]
-#[should_panic(expected = "engine-8")]
 fn so_can_a_small_one_in_each_of_many_calls() {
     assert_eq!(Sandbox::<Port>::together().call("/", "label_often", json!({})).unwrap(), json!(200));
-    match Sandbox::<Port>::new().call("/", "label_often", json!({})) {
-        Err(declined) if declined.message.contains("not deterministic") => panic!("engine-8: {declined:?}"),
-        answer => assert_eq!(answer.unwrap(), json!(200)),
-    }
+    assert_eq!(Sandbox::<Port>::new().call("/", "label_often", json!({})).unwrap(), json!(200));
 }
 
 #[test]

@@ -69,21 +69,12 @@ fn fields_start_empty_keep_what_is_written_and_can_be_emptied() {
 }
 
 #[test]
-fn a_counter_wraps_at_both_ends() {
-    let shelf = Sandbox::<Shelf>::new();
-    assert_eq!(
-        [i64::MAX, 1, -1, 2].map(|count| shelf.root().sell(count)),
-        [i64::MAX, i64::MIN, i64::MAX, i64::MIN + 1]
-    );
-}
-
-#[test]
-fn a_sum_that_an_earlier_release_left_beyond_the_upper_end_is_read_as_wrapped() {
+fn a_sum_that_an_earlier_release_left_beyond_the_upper_end_is_read_exactly() {
     let shelf = Sandbox::<Shelf>::new();
     shelf.root().feign_old_sum();
-    assert_eq!(shelf.root().sell(0), i64::MIN);
-    assert_eq!(shelf.inspect("/")["sold"], i64::MIN);
-    assert_eq!(shelf.view("/"), Ok(json!({"sold": i64::MIN})));
+    assert_eq!(shelf.inspect("/")["sold"], json!({"out_of_range": "9223372036854775808"}));
+    assert_eq!(shelf.root().sell(-1), i64::MAX);
+    assert_eq!(shelf.view("/"), Ok(json!({"sold": i64::MAX})));
 }
 
 #[test]

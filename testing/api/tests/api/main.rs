@@ -1,14 +1,14 @@
 //! The authoring API, each part through a small application of its own, on the real engine in memory.
 
-mod awkward_decoders;
 mod becoming_findable;
+mod checks;
 mod conversions;
+mod counters;
 mod destructors;
 mod determinism;
 mod evolution;
 mod failing_timers;
 mod fields;
-mod foreign_enums;
 mod forwarding;
 mod handlers;
 mod identity;
@@ -17,11 +17,11 @@ mod large_intents;
 mod late_changes;
 mod later;
 mod limits;
-mod lossy;
 mod nesting;
 mod old_gateways;
 mod placement;
 mod randomness;
+mod recorded_forms;
 mod renamed_members;
 mod restores;
 mod rollouts;
@@ -30,6 +30,7 @@ mod stored_schema;
 mod tasks;
 mod ticks;
 mod tree;
+mod unread_parts;
 mod values;
 mod views;
 

@@ -13,7 +13,8 @@ macro_rules! builds {
         mod $name {
             use loom::prelude::*;
 
-            #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+            #[loom::data]
+            #[derive(Default)]
             struct Purse {
                 coins: u32,
                 $($members)*
@@ -68,65 +69,42 @@ fn purse(gems: u32) -> Value {
     json!({"coins": 0, "gems": gems})
 }
 
-macro_rules! with_swapped_names {
-    ($test:ident, earns: $earns:literal, $($attribute:tt)*) => {
-        #[test]
-        fn $test() {
-            builds!({ #[serde(default)] gems: u32 } {
-                $($attribute)*
-                struct Hero {
-                    #[serde(rename = "level")]
-                    purse: Purse,
-                    #[serde(rename = "purse")]
-                    level: u32,
-                }
-            } { self:
-                "empty" => self.hero.update(|hero| hero.purse = Purse::default()),
-                "copy" => self.hero.update(|hero| hero.purse = self.spare.get()),
-                "earn" => self.hero.update(|hero| hero.level += 1),
-            });
-            let run = |gems, how| {
-                is_confirmed::<old::Camp, new::Camp>(&json!({"level": purse(gems), "purse": 1}), &purse(7), how)
-            };
-            assert_eq!([run(0, "copy"), run(5, "empty"), run(5, "earn")], [false, false, $earns]);
-        }
-    };
-}
-
-with_swapped_names!(a_member_is_not_taken_for_the_one_whose_name_it_is_stored_under, earns: true,
-    #[loom::data] #[derive(Default)]);
-
-with_swapped_names!(nor_is_it_in_a_struct_whose_attributes_are_not_known, earns: false,
-    #[derive(Default, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]);
-
 #[test]
-fn a_flattened_or_transparent_member_is_not_taken_for_one_of_its_own() {
-    macro_rules! check {
-        ($($hero:item)*) => {{
-            builds!({ #[serde(default)] gems: u32 } { $($hero)* } { self:
-                "empty" => self.hero.update(|hero| hero.coins = Purse::default()),
-                "copy" => self.hero.update(|hero| hero.coins = self.spare.get()),
-            });
-            is_confirmed::<old::Camp, new::Camp>(&purse(5), &purse(0), "empty");
-            is_confirmed::<old::Camp, new::Camp>(&purse(0), &purse(7), "copy");
-        }};
-    }
-    check!(
+fn a_member_is_not_taken_for_the_one_whose_name_it_is_stored_under() {
+    builds!({ #[serde(default)] gems: u32 } {
         #[loom::data]
         #[derive(Default)]
         struct Hero {
-            #[serde(flatten)]
-            coins: Purse,
+            #[serde(rename = "level")]
+            purse: Purse,
+            #[serde(rename = "purse")]
+            level: u32,
         }
-    );
-    check!(
+    } { self:
+        "empty" => self.hero.update(|hero| hero.purse = Purse::default()),
+        "copy" => self.hero.update(|hero| hero.purse = self.spare.get()),
+        "earn" => self.hero.update(|hero| hero.level += 1),
+    });
+    let run =
+        |gems, how| is_confirmed::<old::Camp, new::Camp>(&json!({"level": purse(gems), "purse": 1}), &purse(7), how);
+    assert_eq!([run(0, "copy"), run(5, "empty"), run(5, "earn")], [false, false, true]);
+}
+
+#[test]
+fn a_transparent_member_is_not_taken_for_one_of_its_own() {
+    builds!({ #[serde(default)] gems: u32 } {
         #[loom::data]
         #[derive(Default)]
         #[serde(transparent)]
         struct Hero {
             coins: Purse,
         }
-    );
+    } { self:
+        "empty" => self.hero.update(|hero| hero.coins = Purse::default()),
+        "copy" => self.hero.update(|hero| hero.coins = self.spare.get()),
+    });
+    is_confirmed::<old::Camp, new::Camp>(&purse(5), &purse(0), "empty");
+    is_confirmed::<old::Camp, new::Camp>(&purse(0), &purse(7), "copy");
 }
 
 #[test]
@@ -239,7 +217,7 @@ fn a_name_that_only_an_earlier_version_wrote_holds_nothing_up() {
 }
 
 #[test]
-fn a_clients_new_member_is_not_hidden_within_one_that_the_old_build_leaves_out_or_renames() {
+fn a_clients_new_member_is_not_hidden_within_one_that_the_old_build_renames() {
     macro_rules! check {
         ($spelling:literal, $($attribute:tt)*) => {{
             builds!({ #[serde(default)] gems: u32 } {
@@ -248,13 +226,6 @@ fn a_clients_new_member_is_not_hidden_within_one_that_the_old_build_leaves_out_o
                 struct Hero {
                     #[serde(default, $($attribute)*)]
                     purse: Purse,
-                }
-
-                impl Purse {
-                    #[allow(dead_code)]
-                    fn is_empty(&self) -> bool {
-                        *self == Self::default()
-                    }
                 }
             } { self:
                 "empty" => self.hero.set(Hero::default()),
@@ -265,7 +236,6 @@ fn a_clients_new_member_is_not_hidden_within_one_that_the_old_build_leaves_out_o
             fill(json!({$spelling: purse(5)})).unwrap_err();
         }};
     }
-    check!("purse", skip_serializing_if = "Purse::is_empty");
     check!("spare", alias = "spare");
 }
 
@@ -376,7 +346,7 @@ fn an_application_with_other_names_takes_over_what_it_stored_before_schemas_had_
 }
 
 #[test]
-fn each_member_has_its_own_names_wherever_it_is_and_no_client_sees_them() {
+fn each_member_has_its_own_names_wherever_it_is() {
     #[allow(dead_code)]
     mod awkward {
         use std::collections::BTreeMap;
@@ -390,7 +360,7 @@ fn each_member_has_its_own_names_wherever_it_is_and_no_client_sees_them() {
             any: serde_json::Value,
             #[serde(rename = "kind")]
             r#type: T,
-            #[serde(with = "BTreeMap::<u8, Pet>", alias = "of_pets")]
+            #[serde(alias = "of_pets")]
             pets: BTreeMap<u8, Pet>,
             #[cfg(any())]
             #[serde(alias = "of_absent")]
@@ -399,7 +369,6 @@ fn each_member_has_its_own_names_wherever_it_is_and_no_client_sees_them() {
             last_one: Option<Box<Pet>>,
             #[serde(rename(deserialize = "in"), rename(serialize = "out"), alias = "out")]
             apart: u8,
-            #[serde(flatten)]
             mood: Option<Mood>,
         }
 
@@ -416,7 +385,6 @@ fn each_member_has_its_own_names_wherever_it_is_and_no_client_sees_them() {
         }
 
         #[loom::data]
-        #[serde(untagged)]
         enum Mood {
             Glad {
                 #[serde(alias = "of_joy")]
@@ -455,20 +423,6 @@ fn each_member_has_its_own_names_wherever_it_is_and_no_client_sees_them() {
         "read": ["last_one", "lastOne", ["lastOne"]],
     });
     assert_eq!(found, expected);
-    assert!(!application.schema().contains("x-loom-names"));
-}
-
-/// No macro of Loom's sees this `Purse`.
-#[test]
-fn the_aliases_of_a_struct_that_is_derived_by_hand_count_too() {
-    builds!({ #[serde(default, alias = "jewels")] gems: u32 } {
-        type Hero = Purse;
-    } { self:
-        "empty" => self.hero.set(Hero::default()),
-    });
-    let camp = Sandbox::<new::Camp>::new().force_upgrade::<old::Camp>();
-    let outcome = camp.call("/", "fill", json!({"hero": {"coins": 0, "jewels": 5}, "spare": purse(0)}));
-    assert!(outcome.is_err(), "a build that knows of no gems has confirmed the call");
 }
 
 /// The check's verdict on a field's change from one type to another.
@@ -513,13 +467,14 @@ macro_rules! verdicts {
     (@ $name:ident, [$($names:tt)*], $held:ty, [$($before:tt)*] { $($members:tt)* }) => {
         #[allow(dead_code)]
         mod $name {
-            #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+            #[loom::data]
+            #[derive(Eq, PartialOrd, Ord)]
             $($before)* Thing {
                 #[serde($($names)*)]
                 $($members)*
             }
 
-            #[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+            #[loom::data]
             #[serde(tag = "is")]
             pub(super) enum Tagged<T> {
                 Just { it: T },
@@ -540,15 +495,13 @@ fn the_alias_under_which_a_variant_or_a_member_of_any_struct_was_written_may_not
         verdicts!(Thing, [pub(super) enum] { Lives(u8), Other }),
         verdicts!(Thing, [#[serde(tag = "is")] pub(super) enum] { Lives { left: u8 }, Other }),
         verdicts!(Thing, [#[serde(tag = "is", content = "of")] pub(super) enum] { Lives(u8), Other }),
+        verdicts!(Tagged<Thing>, [pub(super) enum] { Lives, Other(u8) }),
     ];
-    assert_eq!(all, [[true, true, false, true]; 7]);
-    // Serde shows no aliases there.
-    let [same, _, dropped, added] = verdicts!(Tagged<Thing>, [pub(super) enum] { Lives, Other(u8) });
-    assert_eq!([same, dropped, added], [true, false, true]);
+    assert_eq!(all, [[true, true, false, true]; 8]);
 }
 
 #[test]
-fn nor_may_that_of_a_member_of_a_struct_that_is_derived_by_hand_within_a_tagged_enum() {
+fn nor_may_that_of_a_member_of_a_struct_within_a_tagged_enum() {
     let all = [
         verdicts!(Tagged<Thing>, [pub(super) struct] { lives: Option<u8>, age: u8 }),
         verdicts!(Tagged<Thing>, [pub(super) struct] { lives: u8 }),
@@ -558,17 +511,15 @@ fn nor_may_that_of_a_member_of_a_struct_that_is_derived_by_hand_within_a_tagged_
             years: u8
         }),
     ];
-    assert_eq!(all.map(|[same, _, dropped, added]| [same, dropped, added]), [[true, false, true]; 3]);
+    assert_eq!(all, [[true, true, false, true]; 3]);
 }
 
-/// Serde decodes what is in such an enum from a buffer of its own, and tells no names.
 #[test]
-#[should_panic(expected = "features-1")]
-fn an_alias_counts_in_a_struct_that_is_derived_by_hand_within_a_tagged_enum() {
+fn an_alias_counts_in_a_struct_within_a_tagged_enum() {
     macro_rules! build {
         ($name:ident { $($members:tt)* }) => {
             mod $name {
-                #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+                #[loom::data]
                 struct Purse {
                     coins: u32,
                     $($members)*
@@ -600,7 +551,7 @@ fn an_alias_counts_in_a_struct_that_is_derived_by_hand_within_a_tagged_enum() {
     });
     let camp = Sandbox::<new::Camp>::new().force_upgrade::<old::Camp>();
     let outcome = camp.call("/", "give", json!({"gift": {"is": "Money", "purse": {"coins": 0, "jewels": 5}}}));
-    assert!(outcome.is_err(), "features-1: a build that knows of no gems has confirmed the call");
+    assert!(outcome.is_err(), "a build that knows of no gems has confirmed the call");
 }
 
 #[test]
@@ -622,19 +573,6 @@ fn nor_may_one_within_cfg_attr() {
     thing!(Kept, #[serde(alias = "years")] #[cfg_attr(any(test, unix), serde(alias = "souls"))]);
     thing!(Dropped, #[cfg_attr(not(test), serde(alias = "souls"))]);
     assert_eq!([is_let_in!(Written => Kept), is_let_in!(Written => Dropped)], [true, false]);
-}
-
-/// An earlier release recorded the schema of `plain` for both, so it is only in the stored bytes that they differ.
-#[test]
-#[should_panic(expected = "features-1")]
-fn nor_may_it_be_dropped_by_the_first_build_that_records_names() {
-    with_pet!(named, (version = 1), [rename(serialize = "souls"), alias = "souls"], { pet: Pet },);
-    with_pet!(plain, (version = 1), [], { pet: Pet },);
-
-    let mut recorded = loom::application::<named::Camp>().stored_schema();
-    recorded.kinds[0].each_member(|_, member| member.names = Default::default());
-    let differences = loom::application::<plain::Camp>().stored_schema().differences(&recorded.kinds);
-    assert!(!differences.is_empty(), "features-1: a build that would erase the pet's lives was let in");
 }
 
 macro_rules! with_lives {

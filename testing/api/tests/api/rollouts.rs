@@ -40,12 +40,7 @@ macro_rules! build {
             #[loom::data]
             #[serde(tag = "is")]
             enum Tagged {
-                Purse { coins: u32, #[serde(flatten)] rest: Rest },
-            }
-
-            #[loom::data]
-            struct Rest {
-                $($members)*
+                Purse(Purse),
             }
 
             #[loom::data]
@@ -65,7 +60,6 @@ macro_rules! build {
             #[serde(rename_all = "camelCase")]
             struct Pouch {
                 times_opened: u32,
-                #[serde(flatten)]
                 purse: Purse,
             }
 
@@ -170,7 +164,7 @@ macro_rules! build {
                         "method" => self.purse.update(|purse| purse.reset()),
                         "part" => self.chest.update(|chest| chest.best = Purse::default()),
                         "item" => self.chest.update(|chest| chest.list[0].reset()),
-                        "flattened" => self.pouch.update(|pouch| pouch.purse = Purse::default()),
+                        "nested" => self.pouch.update(|pouch| pouch.purse = Purse::default()),
                         "renamed" => self.pouch.update(|pouch| pouch.times_opened += 1),
                         "swap" => self.chest.update(|chest| std::mem::swap(&mut chest.best, &mut chest.list[0])),
                         "assign" => self.purse.update(|purse| *purse = Purse::default()),
@@ -449,7 +443,8 @@ fn an_item_of_a_set_is_not_taken_for_another() {
             mod $name {
                 use loom::prelude::*;
 
-                #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+                #[loom::data]
+                #[derive(Eq, PartialOrd, Ord)]
                 pub(super) struct Ring {
                     $($members)*
                     #[serde(skip_serializing_if = "Option::is_none")]
@@ -485,7 +480,7 @@ fn an_item_of_a_set_is_not_taken_for_another() {
     assert_eq!(hand.upgrade::<new::Hand>().inspect("/")["rings"], rings);
 }
 
-/// Two members have one name, and the schema has the default of only one.
+/// Two members have one name, and different defaults.
 #[test]
 fn a_member_is_not_taken_to_have_the_default_of_its_namesake() {
     macro_rules! build {
@@ -526,9 +521,8 @@ fn a_member_is_not_taken_to_have_the_default_of_its_namesake() {
         };
     }
     build!(old {});
-    build!(new { #[serde(default = "three", skip_serializing_if = "is_three")] lives: u8 }
+    build!(new { #[serde(default = "three")] lives: u8 }
         fn three() -> u8 { 3 }
-        fn is_three(lives: &u8) -> bool { *lives == 3 }
     );
 
     let camp = Sandbox::<new::Camp>::new();
@@ -584,7 +578,7 @@ fn nor_does_a_changed_copy_within_the_same_value() {
 /// With no coins, a purse that is emptied looks unchanged to the old build. With one, so does one that is copied over.
 #[test]
 fn whatever_the_old_build_confirms_is_what_the_new_one_would_have_done() {
-    let changes = ["set", "assign", "reset", "method", "part", "item", "flattened", "renamed", "swap", "sort", "open"];
+    let changes = ["set", "assign", "reset", "method", "part", "item", "nested", "renamed", "swap", "sort", "open"];
     let copies = ["changed within", "read within", "over"];
     let mut wrong = Vec::new();
     for (event, how) in changes.map(|how| ("change", how)).into_iter().chain(copies.map(|how| ("copy", how))) {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use loom::prelude::*;
-use loom::testing::{Sandbox, json};
+use loom::testing::Sandbox;
 use loom_protocol::schema::{Build, Type};
 
 /// A root type with these options and fields.
@@ -284,187 +284,19 @@ fn arguments_that_may_be_stored_change_only_as_fields_may() {
 
 #[test]
 #[expect(unused_variables, reason = "these methods are only compared")]
-fn an_argument_that_may_be_stored_may_not_lose_its_schema() {
-    #[loom::data]
-    struct Coins(u32);
-
-    #[derive(serde::Serialize, serde::Deserialize)]
-    struct Words(String);
-
-    let verdict =
-        methods!({ #[internal] fn pay(&self, sum: Coins) {} } => () { #[internal] fn pay(&self, sum: Words) {} });
-    assert!(verdict.is_err(), "the build is let in");
-}
-
-#[test]
-#[expect(unused_variables, reason = "these methods are only compared")]
 fn the_integer_keys_of_an_argument_may_not_narrow() {
     let verdict = methods!({ #[internal] fn pay(&self, sums: BTreeMap<u64, u8>) {} }
         => () { #[internal] fn pay(&self, sums: BTreeMap<u8, u8>) {} });
     assert!(verdict.is_err(), "the build is let in");
 }
 
-#[test]
-fn the_integer_keys_within_an_untagged_enum_may_not_narrow() {
-    #[loom::data]
-    #[serde(untagged)]
-    enum Slots<K: Ord> {
-        Count(u8),
-        Each(BTreeMap<K, u8>),
-    }
-
-    let verdict = verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>);
-    assert!(verdict.is_err(), "the build is let in");
-    assert_eq!(verdict!(Map<Name, Slots<u8>> => Map<Name, Slots<u16>>), Ok(()));
-    assert!(verdict!(Map<Name, (Slots<i32>, bool)> => Map<Name, (Slots<i16>, bool)>).is_err());
-}
-
-#[test]
-fn nor_may_those_in_an_untagged_variant_that_also_needs_an_address() {
-    #[loom::context]
-    struct Vault {}
-
-    #[loom::events]
-    impl Vault {}
-
-    #[loom::data]
-    #[serde(untagged)]
-    enum Slots<K: Ord> {
-        Some { vault: Address<Vault>, slots: BTreeMap<K, u8> },
-        None,
-    }
-
-    let verdict = verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>);
-    assert!(verdict.is_err(), "the build is let in");
-}
-
-#[test]
-fn nor_may_those_beside_a_deep_address_or_beside_or_beneath_text_of_a_usual_form() {
-    use std::net::IpAddr;
-
-    #[loom::data]
-    #[serde(untagged)]
-    enum Slots<K: Ord> {
-        Some { drawer: Address<Drawer>, host: IpAddr, digest: [u8; 4], slots: BTreeMap<K, u8> },
-        None,
-    }
-
-    #[loom::context]
-    struct Wide {
-        chests: Children<Chest>,
-        slots: Map<Name, Slots<u64>>,
-        by_host: Value<BTreeMap<IpAddr, BTreeMap<u64, u8>>>,
-    }
-
-    #[loom::context]
-    struct NarrowBeside {
-        chests: Children<Chest>,
-        slots: Map<Name, Slots<u32>>,
-        by_host: Value<BTreeMap<IpAddr, BTreeMap<u64, u8>>>,
-    }
-
-    #[loom::context]
-    struct NarrowBeneath {
-        chests: Children<Chest>,
-        slots: Map<Name, Slots<u64>>,
-        by_host: Value<BTreeMap<IpAddr, BTreeMap<u32, u8>>>,
-    }
-
-    #[loom::context(owner = [Wide, NarrowBeside, NarrowBeneath])]
-    struct Chest {
-        drawers: Children<Drawer>,
-    }
-
-    #[loom::context(owner = Chest)]
-    struct Drawer {}
-
-    #[loom::events]
-    impl Wide {}
-
-    #[loom::events]
-    impl NarrowBeside {}
-
-    #[loom::events]
-    impl NarrowBeneath {}
-
-    #[loom::events]
-    impl Chest {}
-
-    #[loom::events]
-    impl Drawer {}
-
-    assert_refused(Sandbox::<Wide>::together().check_build::<NarrowBeside>(), "slots");
-    assert_refused(Sandbox::<Wide>::together().check_build::<NarrowBeneath>(), "by_host");
-    assert!(Sandbox::<NarrowBeside>::together().check_build::<Wide>().is_ok());
-    assert!(Sandbox::<NarrowBeneath>::together().check_build::<Wide>().is_ok());
-}
-
-#[test]
-fn nor_may_those_in_an_array_within_an_untagged_variant() {
-    #[loom::data]
-    #[serde(untagged)]
-    enum Slots<K: Ord> {
-        Some { hands: [BTreeMap<K, u8>; 2] },
-        None,
-    }
-
-    assert!(verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>).is_err(), "the build is let in");
-    assert_eq!(verdict!(Map<Name, Slots<u8>> => Map<Name, Slots<u64>>), Ok(()));
-}
-
-#[test]
-fn an_untagged_enum_may_gain_a_variant_with_other_text_keys_and_narrower_integer_keys() {
-    use std::net::IpAddr;
-
-    #[loom::data]
-    #[serde(untagged)]
-    enum Before {
-        ByHost(BTreeMap<IpAddr, BTreeMap<u64, u8>>),
-        None,
-    }
-
-    #[loom::data]
-    #[serde(untagged)]
-    enum After {
-        ByHost(BTreeMap<IpAddr, BTreeMap<u64, u8>>),
-        None,
-        ByName(BTreeMap<String, BTreeMap<u8, u8>>),
-    }
-
-    let verdict = verdict!(Map<Name, Before> => Map<Name, After>);
-    assert!(verdict.is_ok(), "a harmless build is refused");
-}
-
-/// Text of a form that no schema names.
-#[loom::data]
+#[loom::data(check = |colour: &Colour| colour.0.starts_with('#'))]
 #[derive(Eq, PartialOrd, Ord)]
-#[serde(try_from = "String")]
 struct Colour(String);
-
-impl TryFrom<String> for Colour {
-    type Error = &'static str;
-
-    fn try_from(text: String) -> Result<Self, Self::Error> {
-        if text.starts_with('#') { Ok(Self(text)) } else { Err("that is no colour") }
-    }
-}
-
-#[test]
-fn nor_may_those_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form() {
-    #[loom::data]
-    #[serde(untagged)]
-    enum Slots<K: Ord> {
-        Some { colour: Colour, slots: BTreeMap<K, u8> },
-        None,
-    }
-
-    let verdict = verdict!(Map<Name, Slots<u64>> => Map<Name, Slots<u8>>);
-    assert!(verdict.is_err(), "the build is let in");
-}
 
 #[test]
 #[expect(unused_variables, reason = "these methods are only compared")]
-fn nor_may_those_beneath_a_key_of_such_a_form() {
+fn nor_may_those_beneath_a_key_with_a_check() {
     type Dyed<K> = BTreeMap<Colour, (Item<BTreeMap<i8, u8>>, Option<Vec<HashMap<K, u8>>>, BTreeMap<u16, u8>)>;
 
     #[loom::data]
@@ -481,7 +313,6 @@ fn nor_may_those_beneath_a_key_of_such_a_form() {
     let verdict = methods!({ #[internal] fn dye(&self, all: Dyed<u64>) {} }
         => () { #[internal] fn dye(&self, all: Dyed<u32>) {} });
     assert_refused(verdict, "was a map from u64");
-    assert!(!schemars::schema_for!(Wardrobe<u8>).as_value().to_string().contains("loom"), "others see the marks");
 }
 
 #[test]
@@ -497,8 +328,8 @@ fn nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there() {
 }
 
 #[test]
-fn nor_may_those_in_a_type_that_is_transparent_or_derived_by_hand_there() {
-    #[derive(serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
+fn nor_may_those_in_a_type_that_is_transparent_there() {
+    #[loom::data]
     struct Wardrobe<K: Ord> {
         dyed: BTreeMap<Colour, Hooks<K>>,
     }
@@ -508,22 +339,6 @@ fn nor_may_those_in_a_type_that_is_transparent_or_derived_by_hand_there() {
     struct Hooks<K: Ord>(BTreeMap<K, u8>);
 
     assert_refused(verdict!(Map<u32, Wardrobe<i32>> => Map<u32, Wardrobe<i16>>), "was a map from i32");
-}
-
-#[test]
-fn nor_may_wrapped_ones_in_an_untagged_variant_that_also_needs_text_of_the_applications_own_form() {
-    #[loom::data]
-    #[derive(Eq, PartialOrd, Ord)]
-    struct Slot<K>(K);
-
-    #[loom::data]
-    #[serde(untagged)]
-    enum Slots<K: Ord> {
-        Some { colour: Colour, slots: BTreeMap<Slot<K>, u8> },
-        None,
-    }
-
-    assert!(verdict!(Map<u32, Slots<u64>> => Map<u32, Slots<u8>>).is_err(), "the build is let in");
 }
 
 #[test]
@@ -610,66 +425,6 @@ fn a_kind_that_was_recorded_before_methods_were_is_read_and_taken_over() {
     assert_eq!(loom::application::<Same>().stored_schema().differences([&kind]), []);
 }
 
-/// An earlier checkout knew a range only by trying keys, and then the second variant answers for the first.
-#[loom::data]
-#[serde(untagged)]
-enum Shelves<K: Ord> {
-    Few(BTreeMap<K, u32>),
-    Many(BTreeMap<u64, u8>),
-}
-
-#[test]
-fn an_unchanged_application_keeps_its_schema_though_an_earlier_checkout_recorded_too_wide_a_range() {
-    root!(Same() { f: Map<u32, Shelves<u8>> });
-
-    let integer = |max: u64| json!({"integer": {"min": 0, "max": max}});
-    let map = |max| json!({"map": {"keys": r"^\d+$", "value": integer(max), "integer": integer(u64::MAX)}});
-    let recorded = json!({
-        "name": "/",
-        "version": 1,
-        "fields": {"f": {"shape": "map", "key": integer(u32::MAX.into()), "value": {"named": "Shelves"}}},
-        "types": {"Shelves": {"one_of": [map(u32::MAX.into()), map(255)]}},
-        "audiences": {"f": "nobody"},
-    });
-    let recorded = [serde_json::from_value(recorded).unwrap()];
-    let mut build = loom::application::<Same>().stored_schema();
-    assert_eq!(build.differences(&recorded), []);
-    assert!(follows::<Same>(&Build { kinds: recorded.to_vec() }, &[]));
-    // It has only gained the ranges by name.
-    build.kinds[0].each_type(|part| {
-        if let Type::Map { named, .. } = part {
-            *named = None;
-        }
-    });
-    assert_eq!(build.kinds, recorded);
-}
-
-#[test]
-fn the_keys_of_a_variant_may_not_narrow_though_another_variant_has_wider_ones() {
-    let verdict = verdict!(Map<u32, Shelves<u16>> => Map<u32, Shelves<u8>>);
-    assert!(verdict.is_err(), "the build is let in");
-    assert!(verdict!(Map<u32, Shelves<u64>> => Map<u32, Shelves<u32>>).is_err());
-    assert_eq!(verdict!(Map<u32, Shelves<u8>> => Map<u32, Shelves<u16>>), Ok(()));
-}
-
-#[test]
-fn nor_may_they_if_they_are_wrapped() {
-    #[loom::data]
-    #[derive(Eq, PartialOrd, Ord)]
-    struct Slot<K>(K);
-
-    let verdict = verdict!(Map<u32, Shelves<Slot<u16>>> => Map<u32, Shelves<Slot<u8>>>);
-    assert!(verdict.is_err(), "the build is let in");
-}
-
-/// No macro of Loom's sees these types.
-macro_rules! by_hand {
-    ($($item:item)*) => {$(
-        #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize, schemars::JsonSchema)]
-        $item
-    )*};
-}
-
 /// Checks that the keys `K` of this type may widen or stay, and not narrow.
 macro_rules! assert_keys_are_compared {
     ($value:ty) => {{
@@ -682,199 +437,30 @@ macro_rules! assert_keys_are_compared {
     }};
 }
 
-by_hand! {
-    #[serde(transparent)]
-    struct Peg<K>(K);
-}
-
 #[test]
-fn nor_may_they_in_any_type_that_serde_buffers() {
-    by_hand! {
-        #[serde(untagged)]
-        enum Rivals<K: Ord> {
-            Names(BTreeMap<String, u8>),
-            Least(BTreeMap<u8, bool>),
-            Few(BTreeMap<Peg<K>, u32>),
-            Many(BTreeMap<u64, u8>),
-        }
-
-        #[serde(untagged)]
-        enum Beside<K: Ord> {
-            Wide { colour: Colour, slots: Vec<BTreeMap<u64, bool>> },
-            Some { colour: Colour, slots: Vec<BTreeMap<K, u8>> },
-        }
-
-        #[serde(untagged)]
-        enum Hosts<K: Ord> {
-            ByHost(BTreeMap<std::net::IpAddr, BTreeMap<K, u8>>),
-            ByName(BTreeMap<String, BTreeMap<u64, bool>>),
-        }
-
-        #[serde(tag = "sort")]
-        enum Tagged<K: Ord> {
-            Wide { slots: Rivals<u64> },
-            Some { colour: Colour, slots: Rivals<K> },
-        }
-
-        struct Flat<K: Ord> {
-            size: u8,
-            #[serde(flatten)]
-            slots: BTreeMap<K, u8>,
-        }
-
-        struct Spread<K: Ord> {
-            size: u8,
-            #[serde(flatten)]
-            slots: Beside<K>,
-        }
-    }
-
-    assert_keys_are_compared!(Rivals<K>);
-    assert_keys_are_compared!(Beside<K>);
-    assert_keys_are_compared!(Hosts<K>);
-    assert_keys_are_compared!(Tagged<K>);
-    assert_keys_are_compared!(Flat<K>);
-    assert_keys_are_compared!(Spread<K>);
-    assert_keys_are_compared!(BTreeMap<Colour, Rivals<K>>);
-}
-
-#[test]
-#[should_panic(expected = "narrowed-integer-keys")]
-fn nor_may_they_beneath_a_key_that_cannot_be_guessed_there() {
-    by_hand! {
-        #[serde(untagged)]
-        enum Slots<K: Ord> {
-            Some(BTreeMap<Colour, BTreeMap<K, u8>>),
-            None,
-        }
-    }
-
-    let verdict = verdict!(Map<u32, Slots<u64>> => Map<u32, Slots<u8>>);
-    assert!(verdict.is_err(), "narrowed-integer-keys: the build is let in");
-}
-
-#[test]
-fn an_untagged_enum_may_gain_a_variant_with_narrower_keys_that_no_name_shows() {
-    by_hand! {
-        #[serde(untagged)]
-        enum Before {
-            ByHost(BTreeMap<std::net::IpAddr, BTreeMap<Peg<u64>, u8>>),
-            Many(BTreeMap<Peg<u32>, u8>),
-        }
-
-        #[serde(untagged)]
-        enum After {
-            Few(BTreeMap<Peg<u8>, bool>),
-            ByHost(BTreeMap<std::net::IpAddr, BTreeMap<Peg<u64>, u8>>),
-            Many(BTreeMap<Peg<u32>, u8>),
-            ByName(BTreeMap<String, BTreeMap<Peg<u8>, u8>>),
-        }
-    }
-
-    assert_eq!(verdict!(Map<u32, Before> => Map<u32, After>), Ok(()));
-}
-
-#[test]
-fn an_untagged_enum_may_gain_a_tuple_whose_complaint_cannot_be_told_from_the_others() {
-    by_hand! {
-        #[serde(untagged)]
-        enum Before {
-            Small(u8, BTreeMap<u32, u8>),
-            Large(u16, BTreeMap<u32, u8>),
-        }
-
-        #[serde(untagged)]
-        enum After<K: Ord> {
-            Small(u8, BTreeMap<K, u8>),
-            Large(u16, BTreeMap<u32, i8>),
-            Named(String, BTreeMap<u32, u8>),
-            Larger(u16, BTreeMap<u32, u8>),
-        }
-    }
-
-    assert_eq!(verdict!(Map<u32, Before> => Map<u32, After<u32>>), Ok(()));
-    assert_keys_are_compared!(After<K>);
-}
-
-#[test]
-fn an_untagged_enum_may_gain_a_variant_whose_text_keys_are_of_another_form() {
-    by_hand! {
-        #[serde(untagged)]
-        enum Before {
-            Four(BTreeMap<std::net::Ipv4Addr, BTreeMap<u64, u8>>),
-        }
-
-        #[serde(untagged)]
-        enum After {
-            Four(BTreeMap<std::net::Ipv4Addr, BTreeMap<u64, u8>>),
-            Six(BTreeMap<std::net::Ipv6Addr, BTreeMap<u8, u8>>),
-        }
-    }
-
-    assert_eq!(verdict!(Map<u32, Before> => Map<u32, After>), Ok(()));
-}
-
-#[test]
-fn the_keys_in_a_type_of_looms_may_not_narrow_though_no_decoder_can_be_brought_to_them() {
+fn keys_may_not_narrow_however_they_are_wrapped_and_wherever_their_map_is() {
     #[loom::data]
     #[derive(Eq, PartialOrd, Ord)]
     struct Slot<K>(K);
 
-    type Aliased<K> = BTreeMap<Slot<K>, u8>;
-
     #[loom::data]
-    #[serde(untagged)]
-    enum Beneath<K: Ord> {
-        Some(BTreeMap<Colour, BTreeMap<K, u8>>),
-        None,
-    }
+    #[derive(Eq, PartialOrd, Ord)]
+    #[serde(transparent)]
+    struct Peg<K>(K);
 
-    #[loom::data]
-    #[serde(untagged)]
-    enum After<K: Ord> {
-        Some(Colour, Aliased<K>),
-        None,
-    }
-
-    #[loom::data]
-    struct Flat<K: Ord> {
-        colour: Colour,
-        #[serde(flatten)]
-        slots: BTreeMap<K, u8>,
-    }
-
-    #[loom::data]
-    #[serde(tag = "sort")]
-    enum Tagged<K: Ord> {
-        Some {
-            colour: Colour,
-            #[serde(flatten)]
-            slots: BTreeMap<K, u8>,
-        },
-        None,
-    }
-
-    by_hand! {
-        #[serde(untagged)]
-        enum Unseen<K: Ord> {
-            Some(BTreeMap<Colour, BTreeMap<K, u8>>),
-            None,
-        }
-    }
-
-    assert_keys_are_compared!(Unseen<Slot<Slot<K>>>);
-    assert_keys_are_compared!(Beneath<Slot<K>>);
-    assert_keys_are_compared!(Beneath<Peg<K>>);
-    assert_keys_are_compared!(Beneath<Slot<Slot<K>>>);
-    assert_keys_are_compared!(After<K>);
-    assert_keys_are_compared!((Colour, Aliased<K>));
-    assert_keys_are_compared!(Flat<K>);
-    assert_keys_are_compared!(Flat<Peg<K>>);
-    assert_keys_are_compared!(Tagged<K>);
+    assert_keys_are_compared!(Tagged<BTreeMap<Colour, BTreeMap<Slot<Peg<K>>, u8>>>);
+    assert_keys_are_compared!([BTreeMap<std::net::IpAddr, HashMap<K, u8>>; 2]);
+    assert_keys_are_compared!(BTreeMap<(Name, Option<K>), u8>);
 }
 
 #[test]
-fn fields_with_any_attributes_can_be_marked_with_their_keys() {
+fn nor_may_keys_of_text_or_of_a_range() {
+    assert_refused(verdict!(Value<BTreeMap<String, u8>> => Value<BTreeMap<Text<8>, u8>>), "was a map from text to u8");
+    assert_refused(verdict!(Value<BTreeMap<u64, u8>> => Value<BTreeMap<Bounded<0, 9>, u8>>), "was a map from u64");
+}
+
+#[test]
+fn fields_may_have_any_attributes_of_schemars() {
     #[loom::data]
     enum Odd<const N: usize> {
         #[schemars(with = "BTreeMap<u8, u8>")]
@@ -920,8 +506,8 @@ fn an_application_follows_itself_though_an_earlier_checkout_recorded_less_of_it(
 
     let mut recorded = loom::application::<Same>().stored_schema();
     recorded.kinds[0].each_type(|part| {
-        if let Type::Map { integer, named, .. } = part {
-            (*integer, *named) = (None, None);
+        if let Type::Map { integer, key, .. } = part {
+            (*integer, *key) = (None, None);
         }
     });
     assert!(follows::<Same>(&recorded, &[]));
@@ -963,35 +549,4 @@ fn so_it_does_with_other_aliases_unless_something_may_be_stored_under_one_that_i
     for other in [loom::application::<Renamed>(), loom::application::<Written>()] {
         assert!(!follows::<Stones>(&running, &[other.stored_schema()]));
     }
-}
-
-#[test]
-fn a_type_is_described_though_its_decoder_passes_over_errors() {
-    use serde::de::{Deserializer, SeqAccess, Visitor};
-
-    struct Lenient;
-
-    impl<'de> Visitor<'de> for Lenient {
-        type Value = Vec<Skin>;
-
-        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-            f.write_str("skins")
-        }
-
-        fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<Vec<Skin>, A::Error> {
-            Ok(std::iter::from_fn(|| items.next_element().transpose()).flatten().collect())
-        }
-    }
-
-    fn lenient<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Skin>, D::Error> {
-        from.deserialize_seq(Lenient)
-    }
-
-    #[loom::data]
-    struct Wardrobe {
-        #[serde(deserialize_with = "lenient")]
-        skins: Vec<Skin>,
-    }
-
-    assert_eq!(verdict!(Map<u32, Wardrobe> => Map<u32, Wardrobe>), Ok(()));
 }

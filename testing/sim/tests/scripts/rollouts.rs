@@ -1153,17 +1153,8 @@ fn a_retry_is_not_denied_by_a_build_of_the_same_schema_that_is_stricter() -> Ver
                     coins: u32,
                 }
 
-                #[loom::data]
-                #[serde(try_from = "u8")]
+                #[loom::data(check = |floor: &Floor| floor.0 <= $most)]
                 struct Floor(u8);
-
-                impl TryFrom<u8> for Floor {
-                    type Error = &'static str;
-
-                    fn try_from(floor: u8) -> Result<Self, Self::Error> {
-                        if floor <= $most { Ok(Self(floor)) } else { Err("too high") }
-                    }
-                }
 
                 #[loom::context(retired = ["plan"])]
                 pub(super) struct Town {

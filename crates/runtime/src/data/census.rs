@@ -1,0 +1,185 @@
+//! Finds what a stored value has that its reader would drop.
+//!
+//! Serde passes over an unknown member, merges equal keys, and makes null of what JSON lacks, all in silence. The decoder notes cheaply
+//! whether any of that may have happened. Only then are the bytes compared with the reader's [`Type`].
+
+use std::any::TypeId;
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use loom_protocol::message_pack::{Token, Tokens};
+use loom_protocol::schema::{Member, Type};
+
+use super::{Exact, Types, Walk};
+use crate::encoding::{decode_noting, rewrite};
+
+/// More options and newtypes than the decoder takes within one another.
+const MAX_REFERENCES: u8 = 128;
+
+/// A stored value as one build has read it.
+pub(crate) struct Reading<T> {
+    pub(crate) value: T,
+    /// The names of the members that were passed over.
+    pub(crate) unknown: Vec<String>,
+}
+
+/// Reads a cell. Fails if anything but members of structs would be missing from the value.
+#[inline]
+pub(crate) fn read_stored<T: Exact>(bytes: &[u8]) -> Result<Reading<T>, String> {
+    let (value, notes) = decode_noting::<T>(bytes).map_err(|error| error.to_string())?;
+    let may_lack_something = notes.has_read_untyped || (notes.items > 1 && Walk::items_in(&value) < notes.items);
+    let unknown = if may_lack_something { compare(bytes, &value)? } else { Vec::new() };
+    Ok(Reading { value, unknown })
+}
+
+#[cold]
+fn compare<T: Exact>(bytes: &[u8], value: &T) -> Result<Vec<String>, String> {
+    let described = Described::of::<T>();
+    let stored = described.census(bytes);
+    if stored.keys > 1 || stored.beyond_json > 0 {
+        let kept = described.census(&rewrite(value).unwrap_or_default());
+        if kept.keys < stored.keys {
+            return Err("a set or a map has keys that this build takes for the same".to_owned());
+        } else if kept.beyond_json < stored.beyond_json {
+            return Err("it has a value that JSON lacks: read it as a `loom::Raw`".to_owned());
+        }
+    }
+    Ok(stored.unknown)
+}
+
+struct Described {
+    top: Type,
+    types: BTreeMap<String, Type>,
+}
+
+/// What is in the bytes of a value.
+#[derive(Default)]
+struct Census {
+    unknown: Vec<String>,
+    /// Those of its sets and maps.
+    keys: usize,
+    /// Its `Some(None)`s, NaNs and infinities, where the type takes any value.
+    beyond_json: usize,
+}
+
+impl Census {
+    fn add_any(&mut self, value: &[u8]) {
+        let mut tokens = Tokens::new(value);
+        while let Some(token) = tokens.read() {
+            match token {
+                Token::Map(entries) => self.keys += entries as usize,
+                Token::Some => self.beyond_json += 1,
+                Token::F32(number) if !number.is_finite() => self.beyond_json += 1,
+                Token::F64(number) if !number.is_finite() => self.beyond_json += 1,
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Described {
+    fn of<T: Exact>() -> Rc<Self> {
+        thread_local! {
+            static KNOWN: RefCell<BTreeMap<TypeId, Rc<Described>>> = const { RefCell::new(BTreeMap::new()) };
+        }
+        KNOWN.with_borrow(|known| known.get(&TypeId::of::<T>()).cloned()).unwrap_or_else(|| {
+            let mut types = Types::default();
+            let described = Rc::new(Self { top: T::describe(&mut types), types: types.finish() });
+            KNOWN.with_borrow_mut(|known| known.insert(TypeId::of::<T>(), described.clone()));
+            described
+        })
+    }
+
+    /// The decoder has taken these bytes for this type.
+    fn census(&self, bytes: &[u8]) -> Census {
+        let (mut census, mut open) = (Census::default(), vec![(&self.top, bytes)]);
+        while let Some((place, value)) = open.pop() {
+            let Some((first, parts)) = split(value) else { continue };
+            let entries = parts.as_chunks::<2>().0;
+            match self.choose(place, first, entries, MAX_REFERENCES) {
+                Some(Type::Any) => census.add_any(value),
+                Some(Type::List { item, is_set, .. }) => {
+                    census.keys += if *is_set { parts.len() } else { 0 };
+                    open.extend(parts.iter().map(|part| (&**item, *part)));
+                }
+                Some(Type::Tuple(places)) => open.extend(places.iter().zip(parts)),
+                Some(Type::Map { value: place, key, .. }) => {
+                    census.keys += entries.len();
+                    open.extend(entries.iter().map(|[_, value]| (&**place, *value)));
+                    open.extend(key.iter().flat_map(|place| entries.iter().map(|[key, _]| (&**place, *key))));
+                }
+                Some(structure) => {
+                    for [key, value] in entries {
+                        let Some(name) = text_of(key) else { continue };
+                        match self.member(structure, name) {
+                            Some(member) => open.push((&member.value, value)),
+                            None => census.unknown.push(name.to_owned()),
+                        }
+                    }
+                }
+                None => {}
+            }
+        }
+        census
+    }
+
+    /// The option of `place` that a value has which begins with `first`. None for a plain value of a known type.
+    fn choose<'a>(&'a self, place: &'a Type, first: Token<'_>, entries: &[[&[u8]; 2]], left: u8) -> Option<&'a Type> {
+        let within = |part| self.choose(part, first, entries, left.checked_sub(1)?);
+        match (place, first) {
+            (Type::Any, _)
+            | (Type::List { .. } | Type::Tuple(_), Token::Array(_))
+            | (Type::Map { .. }, Token::Map(_)) => Some(place),
+            (Type::Named(name), _) => within(self.types.get(name)?),
+            (Type::OneOf(options), _) => options.iter().find_map(within),
+            (Type::AllOf(parts), _) => parts.iter().all(|part| within(part).is_some()).then_some(place),
+            (Type::Struct(members), Token::Map(_)) => {
+                let is_there = |(name, member): (&String, &Member)| {
+                    let is_its_key = |key| text_of(key).is_some_and(|key| is_called(name, member, key));
+                    entries.iter().any(|[key, value]| is_its_key(key) && fits_tag(&member.value, value))
+                };
+                members.iter().filter(|(_, member)| member.required).all(is_there).then_some(place)
+            }
+            _ => None,
+        }
+    }
+
+    /// The member that is read by `key`, in a struct or in a tagged variant that holds one.
+    fn member<'a>(&'a self, structure: &'a Type, key: &str) -> Option<&'a Member> {
+        match structure {
+            Type::Struct(members) => {
+                members.get(key).or_else(|| members.values().find(|it| it.names.aliases.contains(key)))
+            }
+            Type::Named(name) => self.member(self.types.get(name)?, key),
+            Type::AllOf(parts) => parts.iter().find_map(|part| self.member(part, key)),
+            _ => None,
+        }
+    }
+}
+
+fn is_called(name: &str, member: &Member, key: &str) -> bool {
+    key == name || member.names.aliases.contains(key)
+}
+
+/// False only if `place` is a tag, and `value` names another variant.
+fn fits_tag(place: &Type, value: &[u8]) -> bool {
+    place.variant().zip(text_of(value)).is_none_or(|((name, others), tag)| tag == name || others.aliases.contains(tag))
+}
+
+fn text_of(value: &[u8]) -> Option<&str> {
+    let Token::Text(text) = Tokens::new(value).read()? else { return None };
+    str::from_utf8(text).ok()
+}
+
+/// A value's first token, and the bytes of each of its items.
+fn split(value: &[u8]) -> Option<(Token<'_>, Vec<&[u8]>)> {
+    let mut tokens = Tokens::new(value);
+    let first = tokens.read()?;
+    let items = (0..first.items()).map(|_| {
+        let start = value.len() - tokens.bytes_left();
+        tokens.skip()?;
+        Some(&value[start..value.len() - tokens.bytes_left()])
+    });
+    Some((first, items.collect::<Option<_>>()?))
+}

@@ -1,0 +1,321 @@
+//! The types of the standard library that are [`Data`](super::Data).
+//!
+//! Some are left out because Serde drops a part of them: `RangeInclusive`, which may be used up, and `SocketAddr` and `SocketAddrV6`,
+//! which have a flow label. Cells and locks are left out because a call within one shard would share them.
+
+use std::borrow::Cow;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, LinkedList, VecDeque};
+use std::hash::{BuildHasher, Hash};
+use std::marker::PhantomData;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddrV4};
+use std::num::{NonZero, Saturating, Wrapping};
+use std::ops::{Bound, Range};
+use std::path::PathBuf;
+use std::rc::Rc;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use loom_protocol::schema::Type;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Exact, KeyForm, Spelling, Types, Walk, plain, text};
+
+plain! {
+    bool => Type::Bool;
+    f32 => Type::Float(32);
+    f64 => Type::Float(64);
+    char => text(Some(1), None);
+    String => text(None, None);
+    Box<str> => text(None, None);
+    Rc<str> => text(None, None);
+    Arc<str> => text(None, None);
+    Cow<'static, str> => text(None, None);
+    PathBuf => text(None, None);
+    SocketAddrV4 => text(None, None);
+    IpAddr => text(None, Some("ip"));
+    Ipv4Addr => text(None, Some("ipv4"));
+    Ipv6Addr => text(None, Some("ipv6"));
+}
+
+impl Exact for () {
+    type Schema = Self;
+
+    fn describe(_: &mut Types) -> Type {
+        Type::Null
+    }
+}
+
+impl<T: ?Sized + 'static> Exact for PhantomData<T> {
+    type Schema = ();
+
+    fn describe(_: &mut Types) -> Type {
+        Type::Null
+    }
+}
+
+macro_rules! integers {
+    ($($primitive:ty),*) => {$(
+        integers!($primitive => $primitive, <$primitive>::MIN as i128);
+        integers!(NonZero<$primitive> => $primitive, if <$primitive>::MIN == 0 { 1 } else { <$primitive>::MIN as i128 });
+        integers!(Saturating<$primitive> as $primitive => $primitive, <$primitive>::MIN as i128);
+    )*};
+    ($ty:ty $(as $schema:ty)? => $primitive:ty, $min:expr) => {
+        impl Exact for $ty {
+            type Schema = plain!(@first $($schema,)? Self);
+
+            const KEY_FORM: KeyForm = KeyForm::Integer(<$primitive>::MIN as i128, <$primitive>::MAX as i128);
+
+            fn describe(_: &mut Types) -> Type {
+                Type::Integer { min: $min, max: <$primitive>::MAX as i128 }
+            }
+        }
+    };
+}
+
+integers!(u8, u16, u32, u64, usize, i8, i16, i32, i64, isize);
+
+/// These are stored as their sixteen bytes.
+macro_rules! wide_integers {
+    ($($ty:ty => $name:literal),*) => {$(
+        impl Exact for $ty {
+            type Schema = Self;
+
+            fn describe(_: &mut Types) -> Type {
+                Type::Other($name.to_owned())
+            }
+
+            #[inline]
+            fn walk<const BUFFERED: bool>(&self, _: &mut Walk) {
+                const {
+                    assert!(
+                        !BUFFERED,
+                        "Serde can't read a 128-bit integer within an internally tagged enum: add `content = \"…\"` to its `tag`"
+                    );
+                }
+            }
+        }
+    )*};
+}
+
+wide_integers!(u128 => "u128", i128 => "i128", NonZero<u128> => "u128", NonZero<i128> => "i128");
+
+/// Each is written as the value within it.
+macro_rules! wrappers {
+    ($($wrapper:ident($this:ident) => $inner:expr),*) => {$(
+        impl<T: Exact> Exact for $wrapper<T> {
+            type Schema = T::Schema;
+
+            const MAY_BE_ABSENT: bool = T::MAY_BE_ABSENT;
+            const KEY_FORM: KeyForm = T::KEY_FORM;
+
+            fn describe(types: &mut Types) -> Type {
+                T::describe(types)
+            }
+
+            #[inline]
+            fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
+                let $this = self;
+                T::walk::<BUFFERED>($inner, walk);
+            }
+        }
+    )*};
+}
+
+wrappers!(Box(it) => it, Rc(it) => it, Arc(it) => it, Wrapping(it) => &it.0, Reverse(it) => &it.0);
+
+impl<T: Exact> Exact for Option<T> {
+    type Schema = Option<T::Schema>;
+
+    const MAY_BE_ABSENT: bool = true;
+
+    fn describe(types: &mut Types) -> Type {
+        types.option::<T>()
+    }
+
+    #[inline]
+    fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
+        self.iter().for_each(|value| value.walk::<BUFFERED>(walk));
+    }
+}
+
+fn structure<const N: usize>(members: [(&'static str, Type); N]) -> Type {
+    Types::structure(members.map(|(name, value)| Spelling::plain(name).required(value)))
+}
+
+impl<T: Exact, E: Exact> Exact for Result<T, E> {
+    type Schema = Result<T::Schema, E::Schema>;
+
+    fn describe(types: &mut Types) -> Type {
+        types.named::<Self>("Result", |types| {
+            Type::OneOf(vec![structure([("Ok", T::describe(types))]), structure([("Err", E::describe(types))])])
+        })
+    }
+
+    #[inline]
+    fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
+        match self {
+            Ok(value) => value.walk::<BUFFERED>(walk),
+            Err(error) => error.walk::<BUFFERED>(walk),
+        }
+    }
+}
+
+impl<T: Exact> Exact for Bound<T> {
+    type Schema = Bound<T::Schema>;
+
+    fn describe(types: &mut Types) -> Type {
+        types.named::<Self>("Bound", |types| {
+            let [included, excluded] = ["Included", "Excluded"].map(|name| structure([(name, T::describe(types))]));
+            Type::OneOf(vec![included, excluded, Spelling::plain("Unbounded").constant()])
+        })
+    }
+
+    #[inline]
+    fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
+        if let Self::Included(end) | Self::Excluded(end) = self {
+            end.walk::<BUFFERED>(walk);
+        }
+    }
+}
+
+impl<T: Exact> Exact for Range<T> {
+    type Schema = Range<T::Schema>;
+
+    fn describe(types: &mut Types) -> Type {
+        types.named::<Self>("Range", |types| structure(["start", "end"].map(|name| (name, T::describe(types)))))
+    }
+
+    #[inline]
+    fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
+        self.start.walk::<BUFFERED>(walk);
+        self.end.walk::<BUFFERED>(walk);
+    }
+}
+
+macro_rules! times {
+    ($($ty:ident($seconds:literal, $nanoseconds:literal)),*) => {$(
+        impl Exact for $ty {
+            type Schema = Self;
+
+            fn describe(types: &mut Types) -> Type {
+                types.named::<Self>(stringify!($ty), |types| {
+                    structure([($seconds, u64::describe(types)), ($nanoseconds, u32::describe(types))])
+                })
+            }
+        }
+    )*};
+}
+
+times!(Duration("secs", "nanos"), SystemTime("secs_since_epoch", "nanos_since_epoch"));
+
+/// Each has items of type `T`.
+macro_rules! collections {
+    ($([$($generics:tt)*] $ty:ty as $schema:ident, is_set: $is_set:literal;)*) => {$(
+        impl<$($generics)*> Exact for $ty {
+            type Schema = $schema<T::Schema>;
+
+            fn describe(types: &mut Types) -> Type {
+                types.list::<T>($is_set)
+            }
+
+            #[inline]
+            fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
+                walk.count(self.len());
+                self.iter().for_each(|item| item.walk::<BUFFERED>(walk));
+            }
+        }
+    )*};
+}
+
+collections! {
+    [T: Exact] Vec<T> as Vec, is_set: false;
+    [T: Exact] VecDeque<T> as Vec, is_set: false;
+    [T: Exact] LinkedList<T> as Vec, is_set: false;
+    [T: Exact + Ord] BinaryHeap<T> as Vec, is_set: false;
+    [T: Exact] Box<[T]> as Vec, is_set: false;
+    [T: Exact] Rc<[T]> as Vec, is_set: false;
+    [T: Exact] Arc<[T]> as Vec, is_set: false;
+    [T: Exact + Ord] BTreeSet<T> as BTreeSet, is_set: true;
+    [T: Exact + Eq + Hash, H: BuildHasher + Default + 'static] HashSet<T, H> as BTreeSet, is_set: true;
+}
+
+#[cfg(feature = "indexmap")]
+collections! {
+    [T: Exact + Eq + Hash, H: BuildHasher + Default + 'static] indexmap::IndexSet<T, H> as BTreeSet, is_set: true;
+}
+
+macro_rules! maps {
+    ($([$($generics:tt)*] $ty:ty;)*) => {$(
+        impl<$($generics)*> Exact for $ty {
+            type Schema = BTreeMap<K::Schema, V::Schema>;
+
+            fn describe(types: &mut Types) -> Type {
+                types.map::<K, V>()
+            }
+
+            #[inline]
+            fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
+                walk.count(self.len());
+                for (key, value) in self {
+                    key.walk::<BUFFERED>(walk);
+                    value.walk::<BUFFERED>(walk);
+                }
+            }
+        }
+    )*};
+}
+
+maps! {
+    [K: Exact + Ord, V: Exact] BTreeMap<K, V>;
+    [K: Exact + Eq + Hash, V: Exact, H: BuildHasher + Default + 'static] HashMap<K, V, H>;
+}
+
+#[cfg(feature = "indexmap")]
+maps! {
+    [K: Exact + Eq + Hash, V: Exact, H: BuildHasher + Default + 'static] indexmap::IndexMap<K, V, H>;
+}
+
+/// Serde has arrays of up to 32 items.
+impl<T: Exact, const LENGTH: usize> Exact for [T; LENGTH]
+where
+    Self: Serialize + DeserializeOwned,
+{
+    type Schema = [T::Schema; LENGTH];
+
+    fn describe(types: &mut Types) -> Type {
+        Types::array(if LENGTH == 0 { Type::Any } else { T::describe(types) }, LENGTH as u64)
+    }
+
+    #[inline]
+    fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
+        self.iter().for_each(|item| item.walk::<BUFFERED>(walk));
+    }
+}
+
+/// The tuple of all these parts, and each shorter one.
+macro_rules! tuples {
+    () => {};
+    ($first:ident $($rest:ident)*) => {
+        impl<$first: Exact, $($rest: Exact),*> Exact for ($first, $($rest),*) {
+            type Schema = ($first::Schema, $($rest::Schema),*);
+
+            fn describe(types: &mut Types) -> Type {
+                Type::Tuple(vec![$first::describe(types), $($rest::describe(types)),*])
+            }
+
+            #[inline]
+            #[allow(non_snake_case)]
+            fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
+                let ($first, $($rest),*) = self;
+                $first.walk::<BUFFERED>(walk);
+                $($rest.walk::<BUFFERED>(walk);)*
+            }
+        }
+
+        tuples!($($rest)*);
+    };
+}
+
+tuples!(A B C D E F G H I J K L M N O P);
