@@ -2,11 +2,10 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use super::model::{Application, Choices, Context, Event, Field, Type};
+use super::model::{Application, Context, Event, Field, Type};
 use super::names::{Scope, indented, pascal_case, quoted};
-use super::outline::Outlines;
 
 /// A variant's member may hide the class of another variant, and does no harm by it.
 const PREAMBLE: &str = "#pragma warning disable 108
@@ -81,8 +80,8 @@ struct Body {
     write: String,
 }
 
-pub(super) fn write(application: &Application, schema: &Value, namespace: &str) -> String {
-    let mut writer = Writer::new(application, schema, namespace);
+pub(super) fn write(application: &Application, namespace: &str) -> String {
+    let mut writer = Writer::new(application, namespace);
     for name in application.definitions.keys() {
         writer.defined(name);
     }
@@ -90,7 +89,6 @@ pub(super) fn write(application: &Application, schema: &Value, namespace: &str) 
         writer.context(context);
     }
     writer.rejections();
-    writer.definitions();
     format!("{PREAMBLE}\n\nnamespace {namespace}\n{}", block(&writer.declarations.join("\n\n")))
 }
 
@@ -104,15 +102,12 @@ struct Writer<'a> {
     classes: HashMap<String, String>,
     views: HashMap<String, String>,
     declarations: Vec<String>,
-    outlines: Outlines<'a>,
-    /// The class that has the outlines of definitions.
-    outlines_class: Option<String>,
     /// How many lambdas enclose the expression that is being written. Each needs a parameter of its own.
     depth: usize,
 }
 
 impl<'a> Writer<'a> {
-    fn new(application: &'a Application, schema: &'a Value, namespace: &'a str) -> Self {
+    fn new(application: &'a Application, namespace: &'a str) -> Self {
         let mut scope = Scope::new(RESERVED);
         let names = application.definitions.keys().map(|name| (name.clone(), scope.take(&pascal_case(name)))).collect();
         let mut by_kind = |suffix| {
@@ -121,20 +116,7 @@ impl<'a> Writer<'a> {
         };
         let (classes, views) = (by_kind("Context"), by_kind("View"));
         let (codecs, declarations) = (HashMap::new(), Vec::new());
-        let outlines = Outlines::new(&schema["$defs"], schema["root"].as_str().unwrap_or_default());
-        Self {
-            application,
-            namespace,
-            scope,
-            names,
-            codecs,
-            classes,
-            views,
-            declarations,
-            outlines,
-            outlines_class: None,
-            depth: 0,
-        }
+        Self { application, namespace, scope, names, codecs, classes, views, declarations, depth: 0 }
     }
 
     fn context(&mut self, context: &Context) {
@@ -232,12 +214,6 @@ impl<'a> Writer<'a> {
         }
         let about = comment("The codes with which events are rejected.");
         self.declarations.push(format!("{about}public static class Rejections\n{}", block(&constants.join("\n"))));
-    }
-
-    fn definitions(&mut self) {
-        let Some(class) = &self.outlines_class else { return };
-        let all = format!("public static readonly Json All = {};", literal(&json!(self.outlines.definitions)));
-        self.declarations.push(format!("static class {class}\n{}", block(&all)));
     }
 
     /// C# has no aliases, so a definition that needs no declaration is replaced by what it stands for.
@@ -377,7 +353,7 @@ impl<'a> Writer<'a> {
     }
 
     /// An abstract class, with a class inside it for each variant.
-    fn declare_union(&mut self, name: &str, about: &str, union: &Choices) {
+    fn declare_union(&mut self, name: &str, about: &str, union: &[Type]) {
         let mut scope = Scope::new(&format!("{RESERVED} {name} Unrecognized"));
         let (mut members, mut reads) = (Vec::new(), Vec::new());
         let variant = |class: &str, body: Body| {
@@ -400,15 +376,11 @@ impl<'a> Writer<'a> {
                 json = format!("json[{}]", quoted(&only.name));
                 body.write = object(&[(only, body.write)]);
             }
-            let test = tests.as_ref().map_or(format!("_class == {index}"), |tests| tests[index].clone());
-            reads.push(format!("if ({test}) return {};", construction(&class, &body, &json)));
+            // Only a schema of an earlier release has variants without tags. Their values are read as plain JSON.
+            if let Some(tests) = &tests {
+                reads.push(format!("if ({}) return {};", tests[index], construction(&class, &body, &json)));
+            }
             members.push(variant(&class, body));
-        }
-        if tests.is_none() {
-            let field = scope.take("_variants");
-            members
-                .push(format!("static readonly global::Loom.VariantChooser {field} = {};", self.variants(name, union)));
-            reads.insert(0, format!("var _class = {field}.ClassOf(json);"));
         }
         reads.push("return new Unrecognized { Value = json };".into());
         members.push(comment(UNRECOGNIZED) + &variant("Unrecognized", value_body("Unrecognized", &Codec::json())));
@@ -444,15 +416,6 @@ impl<'a> Writer<'a> {
             }
         }
         Body { write: object(&members), ..body }
-    }
-
-    /// An expression for what tells the variants of a union apart by their schemas.
-    fn variants(&mut self, name: &str, union: &Choices) -> String {
-        let variants =
-            Value::from_iter(union.variants.iter().map(|(schema, place)| json!([place, self.outlines.of(schema)])));
-        let class = self.outlines_class.get_or_insert_with(|| self.scope.take("_Definitions")).clone();
-        let (name, variants) = (quoted(name), quoted(&variants.to_string()));
-        format!("new global::Loom.VariantChooser({name}, {variants}, {}.All)", self.qualified(&class))
     }
 
     /// A member with a type's name would otherwise hide that type.
@@ -501,8 +464,7 @@ fn needs_declaration(content: &Type) -> bool {
 
 fn without_null(content: &Type) -> Type {
     let Type::Union(choices) = content else { return content.clone() };
-    let variants = choices.variants.iter().map(|(schema, place)| (schema.clone(), choices[*place].clone()));
-    Type::union_of(variants.filter(|(_, choice)| !matches!(choice, Type::Null | Type::Constant(Value::Null))))
+    Type::union(choices.iter().filter(|choice| !matches!(choice, Type::Null | Type::Constant(Value::Null))).cloned())
 }
 
 /// The variants of an enum in which none has contents.

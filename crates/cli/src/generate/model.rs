@@ -1,10 +1,9 @@
 //! An application as its clients see it. This knows the JSON Schema that describes Rust types; anything else is `Any`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Deref;
 
 use anyhow::{Context as _, Result};
-use serde_json::{Map, Value, json};
+use serde_json::Value;
 
 use crate::screen::{fields, rows};
 
@@ -56,21 +55,13 @@ pub(super) enum Type {
     Object(Vec<Field>),
     /// An object that may have any other members too.
     OpenObject(Vec<Field>),
-    /// One of these, none of which is a union. No value fits an empty one.
-    Union(Choices),
-    /// All of these at once, as with a flattened or tagged enum.
+    /// One of these distinct types, none of which is a union. No value fits an empty one.
+    Union(Vec<Type>),
+    /// All of these at once, as with a tagged variant that holds a struct.
     Intersection(Vec<Type>),
     Defined(String),
     /// The view of this kind of context.
     View(String),
-}
-
-/// The distinct types of a union.
-#[derive(Clone)]
-pub(super) struct Choices {
-    types: Vec<Type>,
-    /// Each variant's schema, in order, and its place among the types. Several may have one type, as `Name` and `String` do.
-    pub(super) variants: Vec<(Value, usize)>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -123,7 +114,7 @@ impl Application {
         while let Some(content) = left.pop().filter(|_| !field.is_required) {
             match self.resolve(&content) {
                 Type::Any | Type::Null | Type::Constant(Value::Null) => return true,
-                Type::Union(choices) if !seen.contains(&content) => left.extend(choices.types),
+                Type::Union(choices) if !seen.contains(&content) => left.extend(choices),
                 _ => {}
             }
             seen.push(content);
@@ -152,33 +143,8 @@ impl Application {
                 all.append(&mut more);
                 Type::Object(all)
             }
-            (Type::Union(choices), rest) | (rest, Type::Union(choices)) => {
-                // The other members tell no variant from another, but they are not the variant's own.
-                let others = if let Type::Object(fields) = &rest { &fields[..] } else { &[] };
-                let others = Map::from_iter(others.iter().map(|field| (field.name.clone(), true.into())));
-                Type::union_of(choices.variants.iter().map(|(schema, place)| {
-                    // The `None` of a flattened option has no members, though its schema allows any.
-                    let schema = if *schema == json!({}) { &json!({"type": "object"}) } else { schema };
-                    let schema = json!({"properties": others, "allOf": [schema]});
-                    (schema, self.merge(&choices[*place], &rest, depth + 1))
-                }))
-            }
             _ => Type::Any,
         }
-    }
-}
-
-impl Deref for Choices {
-    type Target = [Type];
-
-    fn deref(&self) -> &[Type] {
-        &self.types
-    }
-}
-
-impl PartialEq for Choices {
-    fn eq(&self, other: &Self) -> bool {
-        self.types == other.types
     }
 }
 
@@ -220,7 +186,7 @@ impl Field {
 }
 
 impl Type {
-    pub(super) const NEVER: Self = Self::Union(Choices { types: Vec::new(), variants: Vec::new() });
+    pub(super) const NEVER: Self = Self::Union(Vec::new());
 
     pub(super) fn read(schema: &Value) -> Self {
         if *schema == false {
@@ -230,7 +196,7 @@ impl Type {
             return Self::Constant(constant.clone());
         }
         if let Some(constants) = schema["enum"].as_array() {
-            return Self::union_of(constants.iter().map(|it| (json!({"const": it}), Self::Constant(it.clone()))));
+            return Self::union(constants.iter().cloned().map(Self::Constant));
         }
         let mut demands = Vec::new();
         if let Some(pointer) = schema["$ref"].as_str() {
@@ -242,11 +208,7 @@ impl Type {
             && (schema.get("properties").is_some() || !has_other_demand)
         {
             let kinds = kinds.as_array().map_or(std::slice::from_ref(kinds), Vec::as_slice);
-            demands.push(Self::union_of(kinds.iter().map(|kind| {
-                let mut of_kind = schema.clone();
-                of_kind["type"] = kind.clone();
-                (of_kind, Self::basic(&text(kind), schema))
-            })));
+            demands.push(Self::union(kinds.iter().map(|kind| Self::basic(&text(kind), schema))));
         }
         if let Some(choices) = choices {
             demands.push(Self::read_union(rows(choices)));
@@ -255,44 +217,18 @@ impl Type {
         if demands.len() > 1 { Self::Intersection(demands) } else { demands.pop().unwrap_or(Self::Any) }
     }
 
-    /// For types that have no schemas, and are never told apart.
     pub(super) fn union(choices: impl IntoIterator<Item = Self>) -> Self {
-        Self::union_of(choices.into_iter().map(|choice| (true.into(), choice)))
+        let mut types = Vec::new();
+        for choice in choices.into_iter().flat_map(|it| if let Self::Union(inner) = it { inner } else { vec![it] }) {
+            if !types.contains(&choice) {
+                types.push(choice);
+            }
+        }
+        if types.len() == 1 { types.remove(0) } else { Self::Union(types) }
     }
 
     fn read_union<'a>(schemas: impl IntoIterator<Item = &'a Value>) -> Self {
-        Self::union_of(schemas.into_iter().map(|schema| (schema.clone(), Self::read(schema))))
-    }
-
-    /// Each choice comes behind its schema.
-    pub(super) fn union_of(choices: impl IntoIterator<Item = (Value, Self)>) -> Self {
-        let (mut types, mut variants) = (Vec::new(), Vec::new());
-        let mut add = |schema, choice: &Self| {
-            let place = types.iter().position(|it| it == choice).unwrap_or(types.len());
-            if place == types.len() {
-                types.push(choice.clone());
-            }
-            variants.push((schema, place));
-        };
-        for (mut schema, choice) in choices {
-            match &choice {
-                Self::Union(inner) => {
-                    // Each variant would otherwise repeat all the others.
-                    if let Some(schema) = schema.as_object_mut() {
-                        schema.retain(|keyword, _| !matches!(keyword.as_str(), "enum" | "oneOf" | "anyOf"));
-                    }
-                    for (narrower, place) in &inner.variants {
-                        let mut both = schema.as_object().cloned().unwrap_or_default();
-                        let mut parts = vec![narrower.clone()];
-                        parts.extend(rows(&schema["allOf"]).iter().cloned());
-                        both.insert("allOf".into(), parts.into());
-                        add(both.into(), &inner[*place]);
-                    }
-                }
-                _ => add(schema, &choice),
-            }
-        }
-        if types.len() == 1 { types.remove(0) } else { Self::Union(Choices { types, variants }) }
+        Self::union(schemas.into_iter().map(Self::read))
     }
 
     /// What tells this choice of a union from the others: a variant's name, however serde shows it.
@@ -360,7 +296,7 @@ impl Type {
 }
 
 /// The name of the definition that a `$ref` points to.
-pub(super) fn defined_name(pointer: &str) -> Option<String> {
+fn defined_name(pointer: &str) -> Option<String> {
     let name = percent_encoding::percent_decode_str(pointer.strip_prefix("#/$defs/")?).decode_utf8_lossy();
     Some(name.replace("~1", "/").replace("~0", "~"))
 }
