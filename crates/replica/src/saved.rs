@@ -1,5 +1,7 @@
 //! The two small values that a replica keeps on disk beside its entries and segments. The disk adds the checksums.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use loom_units::{LogIndex, Term};
 use serde::de::DeserializeOwned;
@@ -9,7 +11,7 @@ use crate::ancestry::Ancestry;
 use crate::lineages::Lineages;
 use crate::log::Position;
 use crate::renewal::Renewal;
-use crate::{FlushMark, Members, RecoveryStatus, SegmentId};
+use crate::{DiskError, FlushMark, Members, RecoveryStatus, SegmentId};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -28,6 +30,32 @@ impl State {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         // The zero is an empty ancestry for a state that ends without one, and is not read otherwise.
         decode(&[bytes, &[0]].concat())
+    }
+
+    /// Whether the `stored` entries, whose positions `position` reads, go on from a checkpoint that covers `base`.
+    ///
+    /// Some may be trimmed entries that the disk has brought back, and even ones that had been overwritten: see
+    /// [`LogJob::Trim`](crate::LogJob::Trim). Those prove nothing against a log whose state agrees with the checkpoint.
+    pub(crate) fn continues_checkpoint(
+        &self,
+        base: Position,
+        stored: &RangeInclusive<LogIndex>,
+        position: impl Fn(LogIndex) -> Result<Position, DiskError>,
+    ) -> Result<bool, DiskError> {
+        let end = *stored.end();
+        if end < base.index || end > base.index && self.last_index <= base.index {
+            return Ok(false);
+        }
+        if !stored.contains(&base.index) || position(base.index)? == base {
+            return Ok(true);
+        }
+        if end == base.index {
+            return Ok(false);
+        }
+        // The entry that this log really had there was the checkpoint's if the next is of its term. It also was if it was
+        // committed, unless an earlier release's salvage has given it up, which an earlier term shows.
+        let next_term = position(base.index.next())?.term;
+        Ok(next_term == base.term || next_term > base.term && self.committed >= base.index)
     }
 }
 

@@ -80,9 +80,8 @@ impl DataDirectory {
             let holder = fs::read_to_string(directory.join("lock")).unwrap_or_default();
             return Err(OpenError::InUse { directory, holder });
         };
-        let identity = unless_missing(fs::read(directory.join("identity"))).map_err(refused)?;
-        match identity.as_deref().and_then(parse_identity) {
-            Some((found, _)) if found != FORMAT && !EARLIER_FORMATS.contains(&found.as_str()) => {
+        match read_identity(&directory).map_err(refused)? {
+            Some((found, _)) if !is_readable(&found) => {
                 return Err(OpenError::OtherFormat { directory, found });
             }
             Some((_, owner)) if owner != node => return Err(OpenError::OtherNode { directory, owner }),
@@ -104,13 +103,26 @@ impl DataDirectory {
 
     /// The metadata that outlives the log.
     pub(crate) fn read_cluster_id(&self) -> Result<Option<Vec<u8>>, DiskError> {
-        let sealed = unless_missing(fs::read(self.path.join(CLUSTER_ID_METADATA))).map_err(|error| classify(&error))?;
-        sealed.map(|sealed| unseal(CLUSTER_ID_METADATA.as_bytes(), &sealed).map(Vec::from)).transpose()
+        read_cluster_id(&self.path)
     }
 
     pub(crate) fn write_cluster_id(&self, value: &[u8]) -> io::Result<()> {
         replace(&self.path, CLUSTER_ID_METADATA, &seal(CLUSTER_ID_METADATA.as_bytes(), value.to_vec()))
     }
+}
+
+/// The format and the node's name, unless their file is missing or damaged.
+pub(crate) fn read_identity(directory: &Path) -> io::Result<Option<(String, String)>> {
+    Ok(unless_missing(fs::read(directory.join("identity")))?.as_deref().and_then(parse_identity))
+}
+
+pub(crate) fn is_readable(format: &str) -> bool {
+    format == FORMAT || EARLIER_FORMATS.contains(&format)
+}
+
+pub(crate) fn read_cluster_id(directory: &Path) -> Result<Option<Vec<u8>>, DiskError> {
+    let sealed = unless_missing(fs::read(directory.join(CLUSTER_ID_METADATA))).map_err(|error| classify(&error))?;
+    sealed.map(|sealed| unseal(CLUSTER_ID_METADATA.as_bytes(), &sealed).map(Vec::from)).transpose()
 }
 
 /// Replaces one of the directory's files, atomically and durably.

@@ -42,8 +42,7 @@ impl RollbackGuard {
         {
             return Err(error);
         }
-        let boot = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|id| stable_hash(&id));
-        Ok(Self { directory, node, boot, files: HashMap::new() })
+        Ok(Self { directory, node, boot: present_boot(), files: HashMap::new() })
     }
 
     /// The guarded mark of a replica whose recovered and flushed log stands at `found`.
@@ -91,6 +90,16 @@ impl RollbackGuard {
     fn path(&self, shard: ShardId) -> PathBuf {
         path(&self.directory, self.node, shard)
     }
+}
+
+/// The guarded mark that a node on this machine has left in the usual directory, if any. It changes nothing.
+pub(crate) fn peek(node: NodeId, shard: ShardId) -> Option<FlushMark> {
+    let [boot, lineage, serial] = read(&path(&usual_directory(), node, shard)).ok()??;
+    (Some(boot) == present_boot()).then_some(FlushMark { lineage, serial })
+}
+
+fn present_boot() -> Option<u64> {
+    fs::read("/proc/sys/kernel/random/boot_id").ok().map(|id| stable_hash(&id))
 }
 
 pub(crate) fn usual_directory() -> PathBuf {

@@ -95,7 +95,7 @@ impl SetAsideDirectory {
     }
 }
 
-fn parse_name(name: &str) -> Option<SetAside> {
+pub(crate) fn parse_name(name: &str) -> Option<SetAside> {
     let (number, what) = name.split_once('-')?;
     let shard = if what == "log" { None } else { Some(shard_of(what)?) };
     Some(SetAside { number: number.parse::<u32>().ok()?.into(), shard })

@@ -13,7 +13,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use loom_replica::{DiskError, Place, SegmentId, SegmentPart};
@@ -93,20 +93,12 @@ impl Stores {
 
     /// The last record that was saved: `Some` of nothing if it is damaged.
     pub(crate) fn record(&self, shard: ShardId) -> io::Result<Option<Bytes>> {
-        let Some(sealed) = unless_missing(fs::read(self.path(shard).join(RECORD)))? else { return Ok(None) };
-        Ok(Some(unseal(&shard.0.to_le_bytes(), &sealed).map_or(Bytes::new(), Bytes::copy_from_slice)))
+        read_record(&self.path(shard), shard)
     }
 
     /// The length of each segment.
     pub(crate) fn segments(&self, shard: ShardId) -> io::Result<BTreeMap<SegmentId, u64>> {
-        let mut segments = BTreeMap::new();
-        for entry in unless_missing(fs::read_dir(self.path(shard)))?.into_iter().flatten() {
-            let entry = entry?;
-            if let Some(id) = entry.file_name().to_str().and_then(parse_segment_name) {
-                segments.insert(id, entry.metadata()?.len());
-            }
-        }
-        Ok(segments)
+        list_segments(&self.path(shard))
     }
 
     pub(crate) fn read(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
@@ -249,6 +241,24 @@ impl Stores {
     fn damage_marker(&self, shard: ShardId) -> PathBuf {
         self.path(shard).with_extension("damaged")
     }
+}
+
+/// As [`Stores::record`], for the store at this path.
+pub(crate) fn read_record(store: &Path, shard: ShardId) -> io::Result<Option<Bytes>> {
+    let Some(sealed) = unless_missing(fs::read(store.join(RECORD)))? else { return Ok(None) };
+    Ok(Some(unseal(&shard.0.to_le_bytes(), &sealed).map_or(Bytes::new(), Bytes::copy_from_slice)))
+}
+
+/// As [`Stores::segments`], for the store at this path.
+pub(crate) fn list_segments(store: &Path) -> io::Result<BTreeMap<SegmentId, u64>> {
+    let mut segments = BTreeMap::new();
+    for entry in unless_missing(fs::read_dir(store))?.into_iter().flatten() {
+        let entry = entry?;
+        if let Some(id) = entry.file_name().to_str().and_then(parse_segment_name) {
+            segments.insert(id, entry.metadata()?.len());
+        }
+    }
+    Ok(segments)
 }
 
 fn parse_segment_name(name: &str) -> Option<SegmentId> {

@@ -19,7 +19,7 @@ mod trace;
 mod violation;
 pub mod workloads;
 
-pub use cluster::{Cluster, Harm, Packet, ReadFailures, Weather, node_name, stopwatch};
+pub use cluster::{Cluster, Harm, Packet, ReadFailures, Rescued, Weather, node_name, stopwatch};
 pub use plan::Shape;
 pub use seeds::{
     FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, FIRST_PROGRAMS_SEED, Failure, MIRROR_SEEDS, OVERLOAD_SEEDS, REALM_SEEDS,

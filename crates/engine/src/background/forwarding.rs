@@ -38,9 +38,9 @@ impl Forwarding {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Journey {
     #[serde(with = "postcard::fixint::le")]
-    id: u64,
+    pub(crate) id: u64,
     /// A follow-up is redirected only to a later leg, so it can't go round in a circle.
-    leg: u64,
+    pub(crate) leg: u64,
 }
 
 impl Journey {
@@ -55,7 +55,7 @@ impl Journey {
         }
     }
 
-    fn of_resident(cells: &Cells) -> Option<Self> {
+    pub(crate) fn of_resident(cells: &Cells) -> Option<Self> {
         decode(cells.get(JOURNEY)?).ok()
     }
 

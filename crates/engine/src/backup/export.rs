@@ -9,16 +9,17 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{Fragment, arguments, attempt_of, is_from_outside, lost, malformed, noted_progress, result};
+use crate::expiry::Expiry;
 use crate::state::layout::{
     self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, SHARD_FLOORS, TIMER, VERSION_FIELD, is_closed,
     is_record_page, page_key, parse_page_key, read_counter,
 };
-use crate::state::{Listing, Snapshot, SomeKeys, State, Subtree};
+use crate::state::{Listing, ShardFloors, Snapshot, SomeKeys, State, Subtree};
 use crate::txn::{SnapshotReads, SnapshotStatus};
 
 /// No event runs while a chunk is read, so it is small, and takes few pages from the disk.
-const CHUNK_BYTES: usize = 128 << 10;
-const PAGES_PER_CHUNK: usize = 128;
+pub(crate) const CHUNK_BYTES: usize = 128 << 10;
+pub(crate) const PAGES_PER_CHUNK: usize = 128;
 /// Listing keys costs about the same for few or many.
 const KEYS_AT_ONCE: usize = 8192;
 
@@ -52,7 +53,7 @@ pub(crate) fn read_chunk(
     let is_ready =
         reads.status(attempt) == SnapshotStatus::Readable && state.log.committed >= state.snapshots[index].batch;
     if is_ready && cursor.page.is_empty() {
-        chunk.parts.extend(expiry_part(state, root));
+        chunk.parts.extend(expiry_part(&state.expiry, &state.floors, root));
         (chunk.beyond, chunk.beyond_shards) =
             subtree.holes.iter().map(|hole| (hole.prefix.clone(), hole.shard.0)).unzip();
     }
@@ -80,12 +81,12 @@ pub(crate) fn read_chunk(
 
 /// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
 /// This comes first in its subtree, and moves take it along from there.
-fn expiry_part(state: &State, root: &Path) -> Option<Part> {
-    let (mut cells, floors) = (Vec::new(), state.floors.list());
+pub(crate) fn expiry_part(expiry: &Expiry, floors: &ShardFloors, root: &Path) -> Option<Part> {
+    let (mut cells, floors) = (Vec::new(), floors.list());
     let mut add = |key: &[u8], value: &[u8]| cells.extend(layout::encode(&Fragment { key, value, is_last: true }));
-    if state.expiry.end() > 0 {
-        add(EXPIRED_BEFORE, &layout::encode(&state.expiry.end()));
-        add(EXPIRED_STRETCHES, &layout::encode(&state.expiry.expired_stretches()));
+    if expiry.end() > 0 {
+        add(EXPIRED_BEFORE, &layout::encode(&expiry.end()));
+        add(EXPIRED_STRETCHES, &layout::encode(&expiry.expired_stretches()));
     }
     if !floors.is_empty() {
         add(SHARD_FLOORS, &layout::encode(&floors));
@@ -159,7 +160,7 @@ fn check_restored(cells: &Cells, path: &Path, extent: &Extent) -> Result<(), Rej
 }
 
 /// Fills `part` from a place in the page on. If the room runs out, returns the place where it did.
-fn copy_cells(
+pub(crate) fn copy_cells(
     cells: &Cells,
     extent: &Extent,
     (first, mut offset): Place,

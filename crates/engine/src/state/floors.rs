@@ -25,7 +25,7 @@ const MAX_OF_A_SUBJECT: usize = 64;
 pub(crate) struct ShardFloors(BTreeMap<Key, Floor>);
 
 impl ShardFloors {
-    pub(super) fn load(committed: &dyn Committed) -> Result<Self, Damaged> {
+    pub(crate) fn load(committed: &dyn Committed) -> Result<Self, Damaged> {
         let cells = read_table(committed, FLOORS_PAGE)?;
         let floors = cells.scan(&[]).map(|(client, floor)| Ok((client.into(), decode(floor)?)));
         Ok(Self(floors.collect::<Result<_, Damaged>>()?))

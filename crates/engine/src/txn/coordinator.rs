@@ -21,10 +21,10 @@ pub(crate) struct Coordinator {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Decision {
-    stamp: Stamp,
+pub(crate) struct Decision {
+    pub(crate) stamp: Stamp,
     /// Each participant that has not confirmed, with the intents that it is to apply.
-    unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
+    pub(crate) unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
     #[serde(skip)]
     resend_at: Moment,
 }

@@ -38,14 +38,14 @@ struct Prepared {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Intent {
-    attempt: AttemptId,
-    id: IntentId,
+pub(crate) struct Intent {
+    pub(crate) attempt: AttemptId,
+    pub(crate) id: IntentId,
     priority: Priority,
     /// `locks` and `effects` name pages by their place here.
-    pages: Vec<Path>,
+    pub(crate) pages: Vec<Path>,
     locks: Vec<(usize, Access)>,
-    effects: Vec<(usize, Kind, Key, ByteBuf)>,
+    pub(crate) effects: Vec<(usize, Kind, Key, ByteBuf)>,
     /// The shards that the branch called in turn, to pass an abort on to.
     called: Vec<ShardId>,
     #[serde(skip)]

@@ -134,8 +134,12 @@ fn play_with(seed: u64, faults: &[u64], most_steps_between: u64) -> World {
     let (lost, moved, earlier_machines) = (BTreeSet::new(), BTreeMap::new(), vec![Vec::new(); NODES]);
     let (used_up, tolerance) = (BTreeSet::new(), voters / 2);
     let mut mischief = Mischief { world, lost, old_directories, earlier_machines, moved, used_up, tolerance };
-    for _ in 0..80 {
+    for round in 0..80 {
         mischief.strike(faults);
+        if let Some(best) = mischief.world.best_stopped((0..NODES).filter(|_| round % 8 == 7)) {
+            let has_all = mischief.world.has_all_confirmed(&best);
+            assert!(has_all || !best.doubts.is_empty(), "a rescue would lose a write in silence");
+        }
         let steps = mischief.world.random.below(most_steps_between) >> mischief.world.random.below(8);
         mischief.load(steps);
     }
