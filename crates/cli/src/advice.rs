@@ -7,14 +7,20 @@ use console::style;
 use loom_client::Error;
 use serde_json::json;
 
+use crate::backup::NotProvenWhole;
 use crate::screen::{Screen, paragraph};
 
-pub(crate) const EXIT_CODES: &str = "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the event was rejected.";
+pub(crate) const EXIT_CODES: &str =
+    "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the event was rejected, 4 a rescue is not proven whole.";
 
 pub(crate) fn report(error: &anyhow::Error, screen: Screen) -> ExitCode {
     // As in `loom watch | head`: the reader has what it wanted.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
+    }
+    // Its report has said all.
+    if error.is::<NotProvenWhole>() {
+        return ExitCode::from(4);
     }
     let cause = error.downcast_ref::<Error>();
     let next = cause.and_then(next_step);

@@ -1,4 +1,4 @@
-//! The `loom` command: the person's way to a cluster. It uses only the public protocol and the operator's API.
+//! The `loom` command: the person's way to a cluster. But for `rescue`, it uses only the public protocol and the operator's API.
 
 mod advice;
 mod backup;
@@ -136,6 +136,8 @@ enum Command {
     Backup(backup::BackupArgs),
     /// Load a backup into a new cluster
     Restore(backup::RestoreArgs),
+    /// Make a backup of what is left on the disks of a cluster that has lost too many
+    Rescue(backup::RescueArgs),
     /// Print a completion script, as in: source <(loom completions bash)
     Completions {
         /// Which shell it is for
@@ -186,6 +188,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Token(args) => args.run(),
         Command::Backup(args) => backup::backup(args, cluster, screen).await,
         Command::Restore(args) => backup::restore(args, cluster, screen).await,
+        Command::Rescue(args) => backup::rescue(&args, screen),
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "loom", &mut script);

@@ -29,7 +29,7 @@ pub(super) struct Header {
     /// When it was taken, in Unix ms.
     pub(super) at: u64,
     pub(super) layout: u32,
-    /// The title of the application's schema.
+    /// The title of the application's schema. It is empty after a rescue, since no disk has it.
     pub(super) application: String,
     /// The stored schemas that the cluster's nodes ran.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -1,10 +1,12 @@
-//! `backup` and `restore`, by way of the events in [`loom_protocol::backup`].
+//! `backup` and `restore`, by way of the events in [`loom_protocol::backup`]; and `rescue`, which reads disks instead.
 
 mod destination;
+mod disks;
 mod file;
 mod founding;
 mod mixing;
 mod pieces;
+mod rescue;
 mod restore;
 mod selection;
 mod take;
@@ -13,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use loom_client::{Operator, Path, Session};
+pub(crate) use rescue::{NotProvenWhole, RescueArgs, rescue};
 pub(crate) use restore::{RestoreArgs, restore};
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -70,7 +70,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         let schema: Value = cluster.operator()?.get("schema", &[]).await?;
         let (was, is) = (&header.application, schema["title"].as_str().unwrap_or_default());
         ensure!(
-            args.renamed || was == is,
+            args.renamed || was == is || was.is_empty(),
             "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
         );
         let is_whole_world = founding::is_whole_world(&header.extent());

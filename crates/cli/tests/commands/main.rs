@@ -11,6 +11,7 @@ mod inn;
 mod mint;
 mod old_backup;
 mod paused;
+mod rescues;
 mod restored_names;
 mod shell;
 mod subtrees;
@@ -42,6 +43,7 @@ fn main() -> ExitCode {
             Ok("port") => loom::main::<restored_names::Port>(),
             Ok("attic") => loom::main::<loom_test_apps::attic::Attic>(),
             Ok("cellar") => loom::main::<loom_test_apps::cellar::Cellar>(),
+            Ok("bank") => loom::main::<rescues::bank::Bank>(),
             Ok("caravan") => loom::main::<loom_test_apps::caravan::Caravan>(),
             Ok("guild-added") => loom::main::<guild::added::Guild>(),
             Ok("guild-botched") => loom::main::<guild::botched::Guild>(),
@@ -117,6 +119,13 @@ fn main() -> ExitCode {
         old_backup::values_of_every_form_come_back_from_a_salvaged_world,
         old_backup::a_set_of_regions_is_restored_once_the_operator_has_been_told_of_its_stamps,
         restored_names::a_deleted_subtree_is_found_again_and_is_struck_off_when_it_is_deleted_once_more,
+        rescues::a_bank_that_crashed_under_load_is_whole_or_is_said_not_to_be,
+        rescues::an_old_copy_is_exposed_by_its_machine_and_what_was_deleted_since_is_left_out,
+        rescues::a_wrong_total_is_never_silent,
+        rescues::a_foreign_running_damaged_or_missing_directory_is_named_and_the_rest_is_rescued,
+        rescues::directories_of_formats_4_and_5_are_rescued_with_all_that_they_held,
+        rescues::disks_from_before_a_salvage_undo_nothing,
+        rescues::a_lone_node_whose_log_is_damaged_gives_its_checkpoint_even_once_that_is_set_aside,
         tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
         tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];

@@ -6,11 +6,11 @@ use serde_json::{Value, json};
 use crate::APPLICATION;
 use crate::shell::Shell;
 
-fn old_file(name: &str) -> String {
+pub(crate) fn old_file(name: &str) -> String {
     format!("{}/../../testing/system/tests/old_data/{name}", env!("CARGO_MANIFEST_DIR"))
 }
 
-fn start(application: &str) -> (LocalCluster, Shell) {
+pub(crate) fn start(application: &str) -> (LocalCluster, Shell) {
     let environment = vec![(APPLICATION.into(), application.into())];
     let flags = vec!["--retry-window=1500000000".into()];
     let cluster = LocalCluster::start(Options { nodes: 1, environment, flags, ..Options::default() }).unwrap();
@@ -70,7 +70,7 @@ pub(crate) fn a_set_of_regions_is_restored_once_the_operator_has_been_told_of_it
     check_attic(&shell);
 }
 
-fn check_attic(shell: &Shell) {
+pub(crate) fn check_attic(shell: &Shell) {
     assert_eq!(shell.json("call / count")["ok"], json!([2, [5, 7]]));
     for (chest, reminder) in [("a", r#"[["top",{"shelf":3}]]"#), ("b", r#"[["kite","blue"]]"#)] {
         let things = shell.json(&format!("call /chest:{chest} things"))["ok"].take();
@@ -86,6 +86,10 @@ fn check_attic(shell: &Shell) {
 fn check_archive(name: &str) {
     let (_cluster, shell) = start("archive");
     shell.says(&format!("restore {}", old_file(name)), "Restored");
+    check_archive_in(&shell);
+}
+
+pub(crate) fn check_archive_in(shell: &Shell) {
     shell.says("tasks retry --from /", "2");
 
     let (a, b) = ("--json call /wing:a contents", "--json call /wing:b contents");

@@ -76,7 +76,7 @@ impl<'a> World<'a> {
                 Kind::Fill => cells.apply_run(value).map_err(|_| Damaged)?,
                 Kind::Add => {
                     let amount = i64::from_le_bytes(value[..].try_into().map_err(|_| Damaged)?);
-                    let sum = write_counter(read_counter(cells.get(key)).unwrap_or(0) + i128::from(amount));
+                    let sum = write_counter(read_counter(cells.get(key)).unwrap_or(0).saturating_add(amount.into()));
                     cells.apply(Write::Put(key, sum.bytes()));
                 }
                 Kind::Emit | Kind::End => {}

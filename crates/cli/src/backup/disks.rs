@@ -1,0 +1,149 @@
+//! Finds the best replica of each shard in the data directories of a stopped cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use indicatif::ProgressBar;
+use loom_engine::{Committed, Damaged, is_salvage_unfinished};
+use loom_replica::{BestReplica, StoppedPages, StoppedReplica};
+use loom_storage::{StoppedDirectory, Unusable};
+use loom_units::{NodeId, ShardId};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::Serialize;
+
+/// What is left of one cluster.
+pub(super) struct Disks {
+    /// Its id, unless no directory has that.
+    pub(super) cluster: Option<u64>,
+    pub(super) directories: Vec<Directory>,
+    /// None for a shard of which every replica is unusable.
+    pub(super) shards: BTreeMap<ShardId, Option<BestReplica>>,
+    /// They keep nodes from starting meanwhile.
+    _locked: Vec<(usize, StoppedDirectory)>,
+}
+
+/// What has become of one directory.
+#[derive(Serialize)]
+pub(super) struct Directory {
+    pub(super) path: String,
+    /// Why nothing is taken from it.
+    pub(super) skipped: Option<String>,
+    /// What of it could not be read.
+    pub(super) damage: Vec<String>,
+}
+
+impl Disks {
+    /// Reads the directories of `cluster`, or else of the cluster that most of them belong to.
+    pub(super) fn read(paths: &[PathBuf], cluster: Option<u64>, scratch: &Path, bar: &ProgressBar) -> Result<Self> {
+        // Two files stay open for each directory. If the limit can't be raised, those beyond it are named as unreadable.
+        let limit = getrlimit(Resource::Nofile);
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
+        let (mut directories, mut opened) = (Vec::new(), Vec::new());
+        for (place, path) in paths.iter().enumerate() {
+            bar.set_message(format!("Reading {}", path.display()));
+            let mut directory = Directory { path: path.display().to_string(), skipped: None, damage: Vec::new() };
+            match StoppedDirectory::open(path, scratch) {
+                Ok(stopped) => {
+                    directory.damage.clone_from(&stopped.damage);
+                    opened.push((place, stopped));
+                }
+                Err(error @ Unusable::Scratch(_)) => bail!("{}: {error}. TMPDIR says where", directory.path),
+                Err(error) => directory.skipped = Some(error.to_string()),
+            }
+            directories.push(directory);
+        }
+        let cluster = match cluster {
+            Some(cluster) => Some(cluster),
+            None => commonest_cluster(&opened, &directories)?,
+        };
+        // Shards' ids are drawn at random, so they tell the cluster of a directory that has lost its id.
+        let shards_of = |stopped: &StoppedDirectory| Vec::from_iter(stopped.replicas.iter().map(|(it, _)| it.shard));
+        let ours = opened.iter().filter(|(_, stopped)| stopped.cluster == cluster);
+        let known: BTreeSet<_> = ours.flat_map(|(_, stopped)| shards_of(stopped)).collect();
+        opened.retain(|(place, stopped)| {
+            directories[*place].skipped = match stopped.cluster {
+                _ if stopped.replicas.is_empty() => Some("it holds no replica".into()),
+                Some(other) if Some(other) != cluster => Some(format!("it belongs to another cluster, {other:016x}")),
+                None if !shards_of(stopped).iter().any(|shard| known.contains(shard)) => {
+                    Some("it has no cluster's id, and none of this cluster's shards".into())
+                }
+                _ => None,
+            };
+            directories[*place].skipped.is_none()
+        });
+        let shards = choose_replicas(&opened, &mut directories, bar);
+        Ok(Self { cluster, directories, shards, _locked: opened })
+    }
+
+    /// The pages of a shard that has a replica.
+    pub(super) fn pages(&self, shard: ShardId) -> Result<Box<dyn Committed>, Damaged> {
+        let best = self.shards[&shard].as_ref().expect("only such shards are read");
+        Ok(Box::new(Store(best.pages().map_err(|_| Damaged)?)))
+    }
+}
+
+fn commonest_cluster(opened: &[(usize, StoppedDirectory)], directories: &[Directory]) -> Result<Option<u64>> {
+    let mut clusters = BTreeMap::<u64, Vec<&str>>::new();
+    for (place, stopped) in opened.iter().filter(|(_, stopped)| !stopped.replicas.is_empty()) {
+        if let Some(cluster) = stopped.cluster {
+            clusters.entry(cluster).or_default().push(&directories[*place].path);
+        }
+    }
+    let most = clusters.values().map(Vec::len).max();
+    clusters.retain(|_, paths| Some(paths.len()) == most);
+    let names = clusters.iter().map(|(cluster, paths)| format!("{cluster:016x} has {}", paths.join(", ")));
+    ensure!(
+        clusters.len() <= 1,
+        "the directories are of several clusters, so choose one with --cluster: {}",
+        Vec::from_iter(names).join("; ")
+    );
+    Ok(clusters.into_keys().next())
+}
+
+fn choose_replicas(
+    opened: &[(usize, StoppedDirectory)],
+    directories: &mut [Directory],
+    bar: &ProgressBar,
+) -> BTreeMap<ShardId, Option<BestReplica>> {
+    let mut note = |place: usize, shard: ShardId, error: &dyn std::fmt::Display| {
+        directories[place].damage.push(format!("its replica of the shard {:016x}: {error}", shard.0));
+    };
+    let mut shards = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+    for (place, stopped) in opened {
+        for (saved, disk) in &stopped.replicas {
+            let (places, replicas) = shards.entry(saved.shard).or_default();
+            match StoppedReplica::open(NodeId::of(&stopped.node), &stopped.node, disk.clone(), saved) {
+                Ok(replica) => {
+                    places.push(*place);
+                    replicas.push(replica);
+                }
+                Err(error) => note(*place, saved.shard, &error),
+            }
+        }
+    }
+    let choose = |(shard, (places, replicas)): (ShardId, (Vec<usize>, _))| {
+        bar.set_message(format!("Checking the shard {:016x}", shard.0));
+        let mut best = BestReplica::of(replicas, |nth, error| note(places[nth], shard, error));
+        let is_half_salvaged = |best: &&mut BestReplica| {
+            best.pages().is_ok_and(|pages| is_salvage_unfinished(best.term(), &Store(pages)) == Ok(true))
+        };
+        if let Some(best) = best.as_mut().filter(is_half_salvaged) {
+            best.doubts.push("an earlier release has not finished salvaging it".into());
+        }
+        (shard, best)
+    };
+    shards.into_iter().map(choose).collect()
+}
+
+struct Store(StoppedPages);
+
+impl Committed for Store {
+    fn read(&self, page: &[u8]) -> Result<Vec<u8>, Damaged> {
+        self.0.read_run(page).map_err(|_| Damaged)
+    }
+
+    fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, Damaged> {
+        self.0.keys(prefix, after, limit).map_err(|_| Damaged)
+    }
+}
