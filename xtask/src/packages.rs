@@ -14,7 +14,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
-use crate::{cargo, run};
+use crate::{cargo, output_of, run};
 
 /// How many packages an application's rules may need. It is here so that someone notices when the number grows.
 const MOST_PACKAGES_FOR_RULES: usize = 70;
@@ -96,7 +96,7 @@ fn build(project: &Path, built: &Path) -> Result<()> {
         let mut cargo = cargo(arguments);
         cargo.args(["--offline", "--quiet"]).current_dir(project).env("CARGO_TARGET_DIR", built);
         // This checks what the packages contain. The test of `loom new` builds with the project's own profile.
-        cargo.args(["--config", "profile.dev.debug=0", "--config", r#"profile.dev.package."*".opt-level=0"#]);
+        cargo.args(["--config", "profile.dev.debug=0", "--config", "profile.dev.opt-level=0"]);
         cargo
     };
     let tree = output_of(&mut in_project("tree --no-default-features --prefix none --no-dedupe"))?;
@@ -129,12 +129,6 @@ fn install_typescript_client(packages: &Path, folder: &Path) -> Result<PathBuf> 
     fs::write(folder.join("package.json"), "{}")?;
     run(Command::new("npm").args(["install", "--silent", "--prefer-offline"]).arg(&tarball).current_dir(folder))?;
     Ok(tarball)
-}
-
-fn output_of(command: &mut Command) -> Result<String> {
-    let output = command.stderr(Stdio::inherit()).output().with_context(|| format!("can't start {command:?}"))?;
-    ensure!(output.status.success(), "{command:?} failed");
-    Ok(String::from_utf8(output.stdout)?)
 }
 
 /// An application's `dev` command, whose nodes end with it.
