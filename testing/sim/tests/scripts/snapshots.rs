@@ -106,3 +106,25 @@ fn a_shard_serves_when_two_replicas_reboot_while_a_third_takes_a_snapshot_over_a
     grove.cluster.limit_rate(1 << 30);
     grove.finish()
 }
+
+/// The link needs about 45 s for the shard, which is longer than `finish` waits for a cluster whose links have room.
+#[test]
+fn a_repair_that_keeps_a_slow_link_full_is_not_taken_for_a_stuck_one() -> Verdict {
+    let mut shape = Shape::of(5);
+    shape.tuning.replicas.checkpoint_log_bytes = 4 << 20;
+    shape.tuning.replicas.checkpoint_age = ms(500);
+    shape.tuning.replicas.message_bytes = 256 << 10;
+    let (mut grove, branch) = (Simulation::<Grove>::found(&shape, 1)?, path("/branch:a"));
+    grove.place(&branch, FIRST)?;
+    grove.cluster.kill(SECOND);
+    let grow =
+        |leaf: usize| [Step::Create(leaf.to_string()), Step::Call(leaf.to_string(), vec![Step::Noise(30_000 + leaf)])];
+    assert!(committed(&grove.call(GroveEvent::Run(branch, (0..300).flat_map(grow).collect()))?));
+    grove.run_for(ms(3000))?;
+
+    grove.cluster.limit_rate(200 << 10);
+    let began = grove.cluster.time();
+    grove.finish()?;
+    assert!(grove.cluster.time() - began > ms(40_000), "the repair was quick, so it shows nothing");
+    Ok(())
+}
