@@ -1,20 +1,16 @@
 //! The repository's chores, as `cargo xtask`. `.ci/run` has everything that a change must pass.
 
+mod check;
 mod cycles;
 mod docs;
 mod examples;
 mod packages;
 
 use std::path::Path;
-use std::process::Command;
-use std::time::Instant;
+use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
-
-/// The test programs that start no process and take seconds. `scripts` is the simulator's.
-const QUICK_TESTS: &[&str] =
-    &["api", "cluster", "golden", "group", "model", "properties", "rules", "scripts", "secret", "tokens"];
 
 /// What a profile-guided build of Emberfall is trained on. Code that none of them reaches is optimized for size, so one
 /// run has JSON, TLS, faults and several lanes. Threads that share counters are slow, so the others have few.
@@ -29,7 +25,7 @@ const TRAINING: &[&str] = &[
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask")]
 enum Task {
-    /// Check quickly, without real nodes: format, cycles, lints, unit tests, the simulator's scripts and a few seeds
+    /// Check quickly, without real nodes: format, lints, the changed packages' tests, and a short run of the simulator
     Check,
     /// Check that no crate in `crates/` has a cycle between its modules
     Cycles,
@@ -47,33 +43,13 @@ fn main() -> Result<()> {
     let task = Task::parse();
     std::env::set_current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."))?;
     match task {
-        Task::Check => check(),
+        Task::Check => check::check(),
         Task::Cycles => check_cycles(),
         Task::Docs => docs::check(),
         Task::Examples => examples::check(),
         Task::Packages => packages::check(),
         Task::Pgo => build_profile_guided(),
     }
-}
-
-fn check() -> Result<()> {
-    let start = Instant::now();
-    run(&mut cargo("fmt --all --check"))?;
-    check_cycles()?;
-    run(&mut cargo("clippy --workspace --all-targets --all-features -- -D warnings"))?;
-
-    let mut tests = cargo("test --quiet --workspace --lib --bins");
-    for name in QUICK_TESTS {
-        tests.args(["--test", name]);
-    }
-    run(&mut tests)?;
-
-    // The tests' build has left the simulator beside this program. `cargo run` would build it again, with other features.
-    let simulator = std::env::current_exe()?.with_file_name("loom-sim");
-    run(Command::new(simulator).arg("0..50"))?;
-
-    println!("All passed in {} s.", start.elapsed().as_secs());
-    Ok(())
 }
 
 fn build_profile_guided() -> Result<()> {
@@ -110,4 +86,10 @@ fn run(command: &mut Command) -> Result<()> {
     let status = command.status().with_context(|| format!("can't start {program}"))?;
     ensure!(status.success(), "{program} failed");
     Ok(())
+}
+
+fn output_of(command: &mut Command) -> Result<String> {
+    let output = command.stderr(Stdio::inherit()).output().with_context(|| format!("can't start {command:?}"))?;
+    ensure!(output.status.success(), "{command:?} failed");
+    Ok(String::from_utf8(output.stdout)?)
 }
