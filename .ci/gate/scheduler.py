@@ -7,6 +7,7 @@ do so on a starved machine. So it starts once the sharing has ended, and gets co
 import contextlib
 import dataclasses
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -165,7 +166,7 @@ class Scheduler:
         fault = "it hung" if is_hung else f"it exited with {code}" if code else step.audit(output)
         self.record(Result(step, fault, running.began - self.began, wall_s, usage.ru_utime + usage.ru_stime))
         if fault:
-            print("".join(f"    | {line[:400]}\n" for line in output.splitlines()[-SHOWN_LINES:]), flush=True)
+            print("".join(f"    | {line[:400]}\n" for line in excerpt(output)), flush=True)
         else:
             self.add(step.then())
 
@@ -173,6 +174,13 @@ class Scheduler:
         self.results[result.step.name] = result
         verdict = f"FAILED: {result.fault}" if result.fault else f"ok in {result.wall_s:.0f} s"
         print(f"{time.monotonic() - self.began:4.0f} s  {result.step.name}: {verdict}", flush=True)
+
+
+def excerpt(output: str) -> list[str]:
+    """What Rust's failed tests have printed, or else the end of the output."""
+    if failures := re.findall(r"(?ms)^failures:$.*?^test result: FAILED", output):
+        return [line for failure in failures for line in failure.splitlines()[:SHOWN_LINES]]
+    return output.splitlines()[-SHOWN_LINES:]
 
 
 def can_work_in_memory() -> bool:

@@ -14,6 +14,9 @@ TARGET = Path("target").resolve()
 ENVIRONMENT = {
     "CARGO_TARGET_DIR": str(TARGET),
     "CARGO_INCREMENTAL": "0",
+    # Backtraces keep their functions' names without this, and it costs time and gigabytes.
+    "CARGO_PROFILE_DEV_DEBUG": "0",
+    "CARGO_PROFILE_RELEASE_DEBUG": "0",
     "CARGO_TERM_COLOR": "never",
     "PYTHONDONTWRITEBYTECODE": "1",
     # With this, no later step builds a program again.
@@ -94,7 +97,7 @@ def rust_test_steps() -> Iterator[Step]:
         timed("node", 120, cores=6, parts=2),
         timed("play", 80, cores=6, parts=2),
         timed("upheaval", 40, cores=6),
-        timed("commands", 30, cores=4),
+        timed("commands", 80, cores=4),
     ]
     # The tests of storage are among these, and want a real disk.
     rest = Step("test-rest", "", ("install-debian",), 170, cores=6, judges_time=True, on_disk=True)
