@@ -1,6 +1,6 @@
 # known-10: a declaration of `lost` could outlast the node's return
 
-2027-01-02 · salvage and lost nodes · current
+2027-01-02 · salvage and lost nodes · replaced by [each voter holding it](../decisions/lost-is-held-by-each-voter.md)
 
 ## How it showed
 By reading. The node that took `loom lost N` marks newer records of N as lost for 30 s, unless N answers its challenge. If N came back out of its reach, took writes and

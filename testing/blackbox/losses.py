@@ -17,11 +17,10 @@ async def _open_room(drill, room):
 
 async def _declare(drill, nodes, asked):
     """Asks without rest, so that the declaration is given at the first instant at which it is taken."""
-    for node in nodes:
-        deadline, status = time.time() + 12, None
-        while status != 200 and time.time() < deadline:
-            status = (await drill.ask("/v1/lost", {"node": node.name}, asked))[0]
-        drill.expect(f"declaring {node.name} lost", 200, status)
+    names, deadline, status = [node.name for node in nodes], time.time() + 12, None
+    while status != 200 and time.time() < deadline:
+        status = (await drill.ask("/v1/lost", {"nodes": names}, asked))[0]
+    drill.expect(f"declaring {' and '.join(names)} lost", 200, status)
 
 
 async def _bring_back(drill, nodes, what):
@@ -34,7 +33,7 @@ async def _bring_back(drill, nodes, what):
 
 
 async def lost_right_after_restarts(drill):
-    """One or two restart and die, and the others reboot. The declaration is given once, and must be enough."""
+    """One or two restart and die, and the others reboot. One declaration that succeeds must be enough."""
     await drill.cluster.found(5)
     await drill.open_a_region()
     for room, (delay, count, empty) in enumerate(itertools.product(DELAYS, [1, 2], [False, True])):

@@ -1,8 +1,8 @@
 //! The commands that change a cluster's shape.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
 use loom_client::{Operator, Path};
 use serde_json::{Value, json};
@@ -96,21 +96,42 @@ pub(crate) async fn drain(node: &str, cluster: &Connection, screen: Screen) -> R
 
 #[derive(Args)]
 pub(crate) struct LostArgs {
-    /// Its name
-    node: String,
+    /// Their names. Name all that are lost at once
+    #[arg(required = true)]
+    nodes: Vec<String>,
     /// Don't ask first
     #[arg(short, long)]
     yes: bool,
 }
 
-pub(crate) async fn lost(LostArgs { node, yes }: LostArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+/// Replicas hold a declaration only until they restart or have a leader, so this repeats it until their shards serve.
+pub(crate) async fn lost(LostArgs { nodes, yes }: LostArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    let names = nodes.join(", ");
     if !yes {
         screen.confirm(&format!(
-            "The cluster will go on without what is on {node}'s disk. If it can be restarted, do that."
+            "The cluster will go on without what is on the disks of {names}. If they can be restarted, do that."
         ))?;
     }
-    let answer = cluster.operator()?.post("lost", &json!({"node": node})).await?;
-    screen.show(&answer, |_| format!("{node} is declared lost. `loom status` shows its replicas being replaced."))
+    let (operator, began) = (cluster.operator()?, Instant::now());
+    let spinner = screen.spinner("Telling the replicas, and waiting for their shards".into());
+    let answer = loop {
+        let is_late = began.elapsed() >= READY_TIMEOUT;
+        match operator.post::<Value>("lost", &json!({"nodes": nodes})).await {
+            Ok(answer) if answer["serving"] == true => break answer,
+            Ok(_) if is_late => {
+                bail!("the replicas have been told, but some contexts still have no leader. See `loom status`")
+            }
+            Ok(_) => {}
+            Err(error) if is_late || !matches!(error.code(), Some("awaiting_replicas" | "unavailable")) => {
+                return Err(error.into());
+            }
+            Err(error) => spinner.set_message(error.to_string()),
+        }
+        sleep(POLL_INTERVAL).await;
+    };
+    spinner.finish_and_clear();
+    let verb = if nodes.len() == 1 { "is" } else { "are" };
+    screen.show(&answer, |_| format!("{names} {verb} declared lost. `loom status` shows the replicas being replaced."))
 }
 
 #[derive(Args)]

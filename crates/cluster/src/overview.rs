@@ -117,9 +117,7 @@ impl<'a> Overview<'a> {
         let has_root = directory.root_shard().is_some_and(|root| directory.shard(root).is_some());
         let ready = has_root && owners.clone().all(ShardSummary::is_served);
         let spare = owners.clone().map(|shard| shard.spare_machines(directory)).min();
-        let awaited = owners.filter(|shard| !shard.is_served()).flat_map(|shard| &shard.record.members).copied();
-        let awaited =
-            awaited.filter(|&id| directory.node(id).is_some_and(|node| node.health == Health::Down)).collect();
+        let awaited = owners.filter(|shard| !shard.is_served()).flat_map(|shard| shard.awaited(directory)).collect();
         let nodes = summarize_nodes(directory, &shards);
         let capacity = Capacity::of(directory, &nodes, wanted);
         let tolerates = spare.filter(|_| ready).unwrap_or(0);
@@ -139,6 +137,15 @@ impl<'a> Overview<'a> {
 }
 
 impl<'a> ShardSummary<'a> {
+    /// The members that are not up. Replicas may have dropped a declaration that the directory still has, so a member that is said
+    /// to be lost is among them for as long as a new declaration could help.
+    fn awaited(&self, directory: &Directory) -> Vec<NodeId> {
+        let members = self.record.members.iter().filter_map(|&id| directory.node(id));
+        let absent: Vec<_> = members.filter(|node| !node.is_up()).collect();
+        let are_too_many = 2 * absent.len() >= self.record.members.len();
+        absent.into_iter().filter(|node| node.health == Health::Down || !are_too_many).map(|node| node.id()).collect()
+    }
+
     fn of(directory: &Directory, record: &'a ShardRecord, wanted: usize) -> Self {
         let healthy: Vec<_> = directory.healthy_replicas(record).collect();
         let state = if !record.is_founded() {

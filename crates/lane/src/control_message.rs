@@ -3,6 +3,7 @@
 use loom_cluster::{GateRecord, RuleRecord};
 use loom_engine::{DeadLetterId, DeadLetterListing, TaskListing, TaskRef};
 use loom_protocol::Path;
+use loom_replica::Occasion;
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,10 @@ pub(crate) enum Message {
     SavedRule { task_id: TaskId, rule: Option<RuleRecord> },
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
+    /// An operator declares these nodes lost to the replicas that still stand as they did, and asks how all of the lane's stand.
+    DeclareLost { task_id: TaskId, nodes: Vec<NodeId>, occasions: Vec<(ShardId, Occasion)> },
+    /// That answer.
+    Stances { task_id: TaskId, stances: Vec<(ShardId, Stance)> },
     /// A replica of the sender's waits for its disk to take writes again. This is repeated for as long as that lasts.
     DiskFails,
 }
@@ -40,6 +45,17 @@ impl Message {
     pub(crate) fn may_be_large(&self) -> bool {
         matches!(self, Self::Rows { .. } | Self::Enroll(_))
     }
+}
+
+/// How a replica stands towards an operator's declaration that nodes are lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Stance {
+    /// It leads, and has a quorum without them.
+    Serves,
+    /// It has no leader, and holds the declaration.
+    Holds,
+    /// It has neither.
+    Lacks(Occasion),
 }
 
 /// Names an operator's request that is open at a node.

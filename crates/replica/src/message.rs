@@ -102,6 +102,8 @@ pub(crate) enum Body {
     /// Asks for the vote of any replica, recovering or not.
     AskRecoveryVote {
         last: Position,
+        /// The voters that the election leaves out.
+        omitted: Vec<NodeId>,
     },
     /// A vote in a recovery election.
     RecoveryVote,
@@ -219,8 +221,6 @@ pub(crate) struct Status {
     pub(crate) has_leader: bool,
     pub(crate) last: Position,
     pub(crate) committed: Position,
-    /// The nodes that an operator has declared lost.
-    pub(crate) lost: Vec<NodeId>,
     /// The furthest entry that an append of this term has asked it about.
     pub(crate) probed: Position,
     /// How the *receiver's* node last rejoined, by the sender's log.

@@ -34,8 +34,6 @@ pub(crate) struct Contact {
     pub(crate) lineage: u64,
     pub(crate) heard: Option<Moment>,
     pub(crate) last_status: Option<LastStatus>,
-    /// Whom that status names as lost.
-    pub(crate) lost: Vec<NodeId>,
     /// Its messages are dropped until then. That is not for ever, since the news of its end may be about an earlier one.
     pub(crate) dead_until: Moment,
 }
@@ -99,7 +97,6 @@ impl Outbox {
             lineage: 0,
             heard: None,
             last_status: None,
-            lost: Vec::new(),
             dead_until: Moment(0),
         });
         true

@@ -45,8 +45,9 @@ def cluster_no_advice_after_three_lost(control):
     with Rig() as rig:
         rig.kill(2, 3, 4)
         require(poll(lambda: rig.sees_up(0) == {0, 1}, 15), "the nodes are not seen to be down")
-        for node in [] if control else [2, 3, 4]:
-            require(poll(lambda: rig.http(0, "/v1/lost", {"node": f"n{node}"})[0] == 200, 10), f"n{node} could not be declared lost")
+        if not control:
+            declaration = {"nodes": ["n2", "n3", "n4"]}
+            require(poll(lambda: rig.http(0, "/v1/lost", declaration)[0] == 200, 10), "the nodes could not be declared lost")
         time.sleep(8)
         status = poll(lambda: rig.status(0), 5)
         require(status and not status["ready"], "the cluster has no status, or is ready")

@@ -409,9 +409,12 @@ impl<W: Workload> Simulation<W> {
         for node in (0..self.cluster.size()).filter(|node| !self.destroyed.contains(node)) {
             self.cluster.start(node);
         }
-        for node in self.destroyed.clone() {
+        let mut lost: Vec<_> = self.destroyed.iter().map(|&node| node_name(node)).collect();
+        while !lost.is_empty() {
+            let answer = self.insist("lost", json!({"nodes": lost}), |answer| matches!(answer.status, 200 | 404))?;
             // A machine may be destroyed before anybody has heard of it.
-            self.insist("lost", json!({"node": node_name(node)}), |answer| matches!(answer.status, 200 | 404))?;
+            let Some(unknown) = answer["error"]["message"].as_str() else { break };
+            lost.retain(|name| !unknown.contains(&format!("`{name}`")));
         }
         Ok(())
     }

@@ -47,9 +47,8 @@ fn after_a_power_cut_the_missing_nodes_are_awaited_until_declared_lost() {
     cluster.restart_all(&[0, 1, 2]).unwrap();
     watch(&cluster, |status| status["awaited"].as_array().is_some_and(|awaited| awaited.len() == 2));
     assert_stays_unready(&cluster);
-    for node in [3, 4] {
-        cluster.operator().post(&cluster.address(ASKED), "/v1/lost", &json!({"node": cluster.name(node)})).unwrap();
-    }
+    let nodes = [3, 4].map(|node| cluster.name(node));
+    cluster.operator().post(&cluster.address(ASKED), "/v1/lost", &json!({"nodes": nodes})).unwrap();
     watch(&cluster, |status| status["ready"] == true && has_region(&cluster));
 }
 

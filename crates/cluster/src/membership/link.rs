@@ -8,7 +8,7 @@ use std::time::Duration;
 use loom_units::{GenerationId, Moment};
 
 use super::message::Delta;
-use crate::{Cursor, Date, Directory, Record};
+use crate::{Cursor, Directory};
 
 /// News of nodes, leaders and replicas waits this long to share a message.
 const NEWS_INTERVAL: Duration = Duration::from_millis(15);
@@ -133,15 +133,9 @@ impl Link {
         let longest = (BURST_INTERVAL_PER_NODE * directory.nodes().len() as u32).min(heartbeat);
         self.news_interval =
             if is_burst { (self.news_interval * 2).min(longest) } else { Duration::ZERO }.max(NEWS_INTERVAL);
-        let age_ms = |record: &Record| match record {
-            Record::Node(node) => Some(node.published.map(|at| Date::of(now).ms_since(at).max(0) as u64)),
-            _ => None,
-        };
         let delta = Delta {
             from: std::mem::replace(&mut self.told, self.scanned),
             to: self.scanned,
-            receiver: self.generation,
-            ages_ms: records.iter().filter_map(age_ms).collect(),
             records,
             complete: told_all && settled,
             resend_from: std::mem::take(&mut self.missed_some).then_some(self.received),

@@ -40,11 +40,7 @@ pub(super) enum Body {
 pub(super) struct Delta {
     pub(super) from: Cursor,
     pub(super) to: Cursor,
-    /// The receiver's generation, as the sender last heard it.
-    pub(super) receiver: Option<GenerationId>,
     pub(super) records: Vec<Record>,
-    /// How long ago each node's record among those was [published](crate::NodeRecord::published).
-    pub(super) ages_ms: Vec<Option<u64>>,
     /// The sender knows the whole cluster, and with this it has told all that it knows.
     pub(super) complete: bool,
     /// The sender missed something, and has the receiver's changes only up to here.

@@ -5,7 +5,6 @@
 
 mod founding;
 mod link;
-mod lost;
 mod message;
 mod neighbours;
 mod own_shards;
@@ -27,11 +26,10 @@ pub use message::Message;
 
 use crate::record::LANES;
 use crate::{
-    ClusterId, Date, Directory, GateRecord, Health, HistoryRecord, Place, Record, RuleRecord, ShardRecord, Standing,
+    ClusterId, Directory, GateRecord, Health, HistoryRecord, Place, Record, RuleRecord, ShardRecord, Standing,
 };
 use founding::Founding;
 use link::Link;
-use lost::Declarations;
 use message::{Body, Delta, FoundingVote};
 use neighbours::Neighbours;
 use own_shards::OwnShards;
@@ -117,7 +115,6 @@ pub struct Membership {
     /// The first lane has a link to each other lane, and those have one to the first.
     lanes: BTreeMap<LaneKey, Link>,
     speaker: Option<Speaker>,
-    declared_lost: Declarations,
 }
 
 /// The parts that only the first lane runs.
@@ -158,7 +155,7 @@ impl Membership {
                 was_restored: saved.is_some(),
             })
         });
-        Self { state, lanes, speaker: speaker.flatten(), declared_lost: Declarations::default() }
+        Self { state, lanes, speaker: speaker.flatten() }
     }
 
     /// Call this before the first turn. The node will never help to found a cluster, nor join another.
@@ -251,10 +248,11 @@ impl Membership {
         }
     }
 
-    /// Tells the cluster that a node will not come back with its disk.
+    /// Tells the cluster that a node which is down will not come back with its disk, so that its replicas are replaced at once.
+    /// That is only a hint, and any later record of the node ends it.
     pub fn declare_lost(&mut self, now: Moment, node: NodeId) {
         if self.speaker.is_some() {
-            self.declared_lost.add(now, node, &mut self.state);
+            self.state.accuse(now, node, Health::Lost);
         }
     }
 
@@ -344,7 +342,6 @@ impl Membership {
                 state.send(from, lane, Body::Foreign { in_company: speaker.seeds.in_company(), uptime_ms });
             }
             Body::Gossip(mut delta) => {
-                state.last_heard = now;
                 let merged = merge(now, state, &mut delta);
                 let is_current = speaker.neighbours.receive(now, from, generation, &delta, merged);
                 state.settled |= is_current && delta.complete;
@@ -362,7 +359,7 @@ impl Membership {
     /// Does what is due, and returns when to call again at the latest.
     pub fn turn(&mut self, now: Moment) -> Moment {
         let state = &mut self.state;
-        let mut deadline = self.declared_lost.turn(now, state);
+        let mut deadline = Moment::NEVER;
         if let Some(speaker) = &mut self.speaker {
             let own = state.directory.node(state.id);
             let is_own = own.is_some_and(|own| own.is_up() && own.generation == state.own.generation);
@@ -399,27 +396,9 @@ impl Membership {
 /// Merges a delta's records, and returns the stretch of our history that its sender need not be told.
 fn merge(now: Moment, state: &mut State, delta: &mut Delta) -> (crate::Cursor, crate::Cursor) {
     let (before, own_version) = (state.directory.cursor(), state.own.version);
-    // What was written for an earlier generation of this node has been on its way for all of a restart, however long that took,
-    // so its ages mean nothing. No record may spread without its age. The sender tells all again when it hears from this generation.
-    let is_late = delta.receiver.is_some_and(|receiver| receiver != state.own.generation);
-    if is_late {
-        (delta.to, delta.complete) = (delta.from, false);
-    }
-    let mut is_corrected = false;
-    let mut ages_ms = delta.ages_ms.iter().copied();
-    for mut record in delta.records.drain(..) {
-        if let Record::Node(node) = &mut record {
-            let age_ms = ages_ms.next().flatten();
-            if is_late && node.id() != state.id {
-                continue;
-            }
-            node.published = age_ms.map(|ms| Date::of(now).plus_ms(-i64::try_from(ms).unwrap_or(i64::MAX)));
-            if let Some(corrected) = state.correct_loss(node) {
-                (*node, is_corrected) = (corrected, true);
-            }
-        }
+    for record in delta.records.drain(..) {
         state.learn(now, record);
     }
     let refuted = state.own.version != own_version;
-    (before, if refuted || is_corrected { before } else { state.directory.cursor() })
+    (before, if refuted { before } else { state.directory.cursor() })
 }

@@ -1,15 +1,15 @@
 //! Saves the directory as node metadata, so that a node finds every other, and every shard, after all were stopped.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_protocol::schema::SchemaId;
-use loom_units::{GenerationId, Moment, NodeId};
+use loom_units::{Moment, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::Action;
 use super::state::State;
-use crate::{ClusterConfig, Cursor, Date, Health, Load, NodeRecord, Record, ShardRecord};
+use crate::{ClusterConfig, Cursor, Health, Load, NodeRecord, Record, ShardRecord};
 
 const FORMAT: u8 = 2;
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
@@ -22,28 +22,18 @@ struct SavedDirectory {
     records: Vec<Record>,
 }
 
-/// Follows the directory, unless an earlier build saved that. It has each node's last known generation, and when that was
-/// last thought to be running, in Unix milliseconds.
-type SavedLives = Vec<(NodeId, GenerationId, i64)>;
-
 /// Reads what was saved into the directory. An error is advice for the operator.
 pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<(), String> {
     let saved = match bytes.split_first() {
-        Some((&FORMAT, rest)) => postcard::take_from_bytes::<SavedDirectory>(rest).ok(),
+        Some((&FORMAT, rest)) => postcard::from_bytes::<SavedDirectory>(rest).ok(),
         _ => None,
     };
-    let (saved, rest) =
-        saved.ok_or("this data directory was written by another version of Loom. Run that one, or empty it")?;
+    let saved = saved.ok_or("this data directory was written by another version of Loom. Run that one, or empty it")?;
     if saved.name != state.own.name {
         return Err(format!(
             "this data directory belongs to the node `{}`. Start it with that --name, or give `{}` another --data",
             saved.name, state.own.name
         ));
-    }
-    let started = Date::of(state.started);
-    for (node, generation, unix_ms) in postcard::from_bytes::<SavedLives>(rest).unwrap_or_default() {
-        let date = started.plus_ms(unix_ms.saturating_sub_unsigned(state.started_unix_ms));
-        state.saved_lives.insert(node, (generation, date.min(started)));
     }
     let is_of_original =
         |record: &Record| matches!(record, Record::Config(config) if Some(config.cluster) != state.fork);
@@ -58,10 +48,8 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
             (record, _) => record,
         };
         // Addresses and members are worth remembering. Who was well is not, so all of it ranks below any live record.
-        // Nor is who was lost: the node may have come back since, and then have writes that only it can vouch for.
         let record = match record {
             Record::Node(node) if node.name != saved.name => {
-                state.saved_versions.insert(node.id(), node.version);
                 Record::Node(NodeRecord { version: 0, health: Health::Down, ..node })
             }
             Record::Shard(shard) => {
@@ -75,20 +63,11 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
     Ok(())
 }
 
-fn lives(state: &State) -> SavedLives {
-    let life = |(id, _)| {
-        let (generation, date) = state.latest_life(id)?;
-        Some((id, generation, date.ms_since(Date::of(state.started)).saturating_add_unsigned(state.started_unix_ms)))
-    };
-    state.directory.nodes().filter_map(life).collect()
-}
-
 /// Saves the directory whenever the cluster has changed shape.
 #[derive(Debug, Default)]
 pub(super) struct Saver {
     saved_shape: u64,
-    /// Each with its generation, and when it had last been seen to go down or come up.
-    saved_nodes: BTreeMap<NodeId, (GenerationId, Option<Moment>)>,
+    saved_nodes: BTreeSet<NodeId>,
     /// How many kinds were saved, and with which schema of this node's own.
     saved_schemas: (usize, Option<SchemaId>),
     saved_rule_changes: u64,
@@ -112,22 +91,15 @@ impl Saver {
             self.deferred_shape = directory.shape();
             return self.next_save;
         }
-        self.saved_nodes =
-            directory.nodes().map(|(id, node)| (id, (node.generation, directory.steady_since(id)))).collect();
+        self.saved_nodes = directory.nodes().map(|(id, _)| id).collect();
         self.saved_shape = directory.shape();
         self.saved_schemas = schemas;
         self.saved_rule_changes = directory.rule_changes();
         self.next_save = now + SAVE_INTERVAL.max(SAVE_INTERVAL_PER_NODE * directory.nodes().len() as u32);
-        let with_saved_version = |(_, record)| match record {
-            Record::Node(node) if node.version == 0 => {
-                Record::Node(NodeRecord { version: state.saved_version(node.id()), ..node })
-            }
-            other => other,
-        };
-        let records = directory.changes_since(Cursor::default()).map(with_saved_version).collect();
+        let records = directory.changes_since(Cursor::default()).map(|(_, record)| record).collect();
         let saved = SavedDirectory { name: state.own.name.clone(), records };
-        let bytes = postcard::to_extend(&(saved, lives(state)), vec![FORMAT])
-            .expect("a directory has nothing that postcard can't write");
+        let bytes =
+            postcard::to_extend(&saved, vec![FORMAT]).expect("a directory has nothing that postcard can't write");
         state.actions.push_back(Action::Save(bytes));
         Moment::NEVER
     }
@@ -137,16 +109,11 @@ impl Saver {
         self.saved_rule_changes != state.directory.rule_changes()
     }
 
-    /// Whether this node shares a shard with one that has appeared, restarted or come up since the last save. That can't wait: after a
-    /// blackout the shard may await that node, and an operator can declare lost only a name that is known. Nor may a return be forgotten.
+    /// Whether this node shares a shard with one that has appeared since the last save. That can't wait: after a
+    /// blackout the shard may await that node, and an operator can declare lost only a name that is known.
     fn has_unsaved_fellow(&self, state: &State) -> bool {
         let directory = &state.directory;
-        let is_unsaved = |id| {
-            let Some(node) = directory.node(id) else { return false };
-            self.saved_nodes.get(&id).is_none_or(|&(generation, since)| {
-                generation != node.generation || node.is_up() && since != directory.steady_since(id)
-            })
-        };
+        let is_unsaved = |id| directory.node(id).is_some() && !self.saved_nodes.contains(&id);
         let is_shared = |shard: &ShardRecord| {
             let mut nodes = shard.members.iter().copied().chain(shard.learner);
             nodes.clone().any(|node| node == state.id) && nodes.any(is_unsaved)

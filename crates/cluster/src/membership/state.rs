@@ -1,32 +1,23 @@
 //! What all parts of a membership share: the directory, the node's own record, and the actions for the driver.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use loom_protocol::schema::{Build, SchemaId};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, Random};
+use loom_units::{LaneKey, Moment, NodeId, Now, Random};
 
 use super::message::{Body, Message};
 use super::{Action, FormerCluster, Identity, InitError};
-use crate::{ClusterId, Date, Directory, Health, NodeRecord, Record};
+use crate::{ClusterId, Directory, Health, NodeRecord, Record};
 
 #[derive(Debug)]
 pub(super) struct State {
     pub(super) id: NodeId,
     pub(super) lane: LaneKey,
     pub(super) started: Moment,
-    /// The wall clock at that time.
-    pub(super) started_unix_ms: u64,
     /// The first lane publishes this. On other lanes it has only what never changes.
     pub(super) own: NodeRecord,
     pub(super) directory: Directory,
-    /// The version that each other node's record had in the saved directory.
-    pub(super) saved_versions: BTreeMap<NodeId, u64>,
-    /// For other nodes, a generation of which the directory may tell no more, and when that was last thought to be running. A date from
-    /// the disk is right only if the wall clock has not jumped since the last start.
-    pub(super) saved_lives: BTreeMap<NodeId, (GenerationId, Date)>,
-    /// When gossip last came from another node. One that hears nobody accuses nobody, so that it thinks a node is up shows nothing.
-    pub(super) last_heard: Moment,
     /// What the disk said at the start, apart from the saved directory.
     pub(super) former: Option<FormerCluster>,
     /// See [`Identity::cluster`] and [`Identity::fork`].
@@ -58,13 +49,9 @@ impl State {
             id: own.id(),
             lane,
             started: now.moment,
-            started_unix_ms: now.unix_ms,
             random: Random(identity.generation.0 ^ own.id().0),
             own,
             directory: Directory::default(),
-            saved_versions: BTreeMap::new(),
-            saved_lives: BTreeMap::new(),
-            last_heard: now.moment,
             former: None,
             given: identity.cluster,
             fork: identity.fork,
@@ -111,7 +98,6 @@ impl State {
     pub(super) fn publish_own(&mut self, now: Moment) {
         assert_eq!(self.lane, LaneKey::FIRST, "only the first lane speaks for the node");
         self.own.version = self.own.version.saturating_add(1);
-        self.own.published = Some(Date::of(now));
         self.directory.merge(now, Record::Node(self.own.clone()));
     }
 
@@ -119,50 +105,8 @@ impl State {
     pub(super) fn accuse(&mut self, now: Moment, node: NodeId, health: Health) {
         if let Some(record) = self.directory.node(node).filter(|record| record.health < health) {
             tracing::info!(node = record.name, ?health, "a node is missed");
-            let published = if record.version == 0 { Some(Date::of(now)) } else { record.published };
-            self.learn(now, Record::Node(NodeRecord { health, published, ..record.clone() }));
+            self.learn(now, Record::Node(NodeRecord { health, ..record.clone() }));
         }
-    }
-
-    pub(super) fn saved_version(&self, node: NodeId) -> u64 {
-        self.saved_versions.get(&node).copied().unwrap_or(0)
-    }
-
-    /// The node's latest known generation, and when that was last thought to be running.
-    pub(super) fn latest_life(&self, node: NodeId) -> Option<(GenerationId, Date)> {
-        let last_up = self.directory.last_up(self.last_heard, node).map(Date::of);
-        let life = self.directory.node(node).and_then(NodeRecord::life);
-        let life = life.map(|(generation, date)| (generation, last_up.map_or(date, |up| date.max(up))));
-        self.saved_lives.get(&node).copied().into_iter().chain(life).max_by_key(|&(_, date)| date)
-    }
-
-    /// What to believe instead, if we would come to believe that a node is lost though we know of a later life of it. That
-    /// says that it is down, and has an age by which a declarer can tell whether the life may have followed its declaration.
-    ///
-    /// A record of version 0 was itself read from a disk, so only its date tells when the node was declared lost.
-    pub(super) fn correct_loss(&self, heard: &NodeRecord) -> Option<NodeRecord> {
-        if heard.health != Health::Lost || self.lane != LaneKey::FIRST {
-            return None;
-        }
-        let id = heard.id();
-        let known = self.directory.node(id).filter(|known| id != self.id && known.rank() < heard.rank())?;
-        let saved = self.saved_version(id);
-        // A node that returns without hearing of its last version goes on from a lower one.
-        let if_later = |(generation, date): (GenerationId, Date)| {
-            let is_later = (heard.version == 0 || generation != heard.generation) && Some(date) > heard.published;
-            let version = saved.max(heard.version.saturating_add(1));
-            is_later.then(|| NodeRecord { version, generation, published: Some(date), ..known.clone() })
-        };
-        let later = if let Some(later) = known.life().and_then(if_later) {
-            later
-        } else if (1..saved).contains(&heard.version) {
-            // All that is certain of a saved record's age is that it was published before this node started.
-            NodeRecord { version: saved, published: heard.published.max(Some(Date::of(self.started))), ..heard.clone() }
-        } else {
-            // Where versions tell nothing, the wall clock may.
-            if_later(*self.saved_lives.get(&id)?)?
-        };
-        Some(NodeRecord { health: Health::Down, ..later })
     }
 
     /// Merges a record from anywhere, unless it is about ourselves: then it is refuted. A malformed one is dropped.
@@ -182,13 +126,6 @@ impl State {
                 known.is_none_or(|known| known.rank() < node.rank() && known.peer_address != node.peer_address);
             if is_new && !node.peer_address.is_empty() {
                 self.actions.push_back(Action::LearnAddress(id, node.peer_address.clone()));
-            }
-            // A node that returns below its last version is outranked by the record of its earlier life.
-            let is_displaced = |known: &NodeRecord| {
-                known.rank() < node.rank() && known.generation != node.generation && known.published > node.published
-            };
-            if known.is_some_and(is_displaced) {
-                self.saved_lives.extend(self.latest_life(id).map(|life| (id, life)));
             }
         }
         self.directory.merge(now, record);

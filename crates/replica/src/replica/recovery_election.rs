@@ -19,6 +19,8 @@ pub(super) struct RecoveryElection {
     named: Vec<NodeId>,
     /// Those of them that have not voted.
     awaited: Vec<NodeId>,
+    /// The voters that it leaves out, since they have been declared lost.
+    omitted: Vec<NodeId>,
 }
 
 impl RecoveryElection {
@@ -43,24 +45,12 @@ struct Tally {
     present: Vec<NodeId>,
     absent: Vec<NodeId>,
     stale: Vec<NodeId>,
-    /// Those that have been declared lost, here or at a replica that answers.
-    lost: Vec<NodeId>,
     voting: usize,
     best: Position,
     someone_has_leader: bool,
 }
 
 impl Replica {
-    /// An operator's declaration that these nodes' disks are gone for good. Any one replica may be told, whose log is as
-    /// good as any. It holds until the group has a leader, or until the next call, which replaces it.
-    ///
-    /// A recovery election then goes ahead without those that don't answer, if they and the stale replicas together are
-    /// within the group's tolerance.
-    pub fn declare_lost(&mut self, nodes: &[NodeId]) {
-        let is_awaited = |node: &NodeId| self.leader().is_none() && self.members.voters.contains(node);
-        self.campaign.lost = nodes.iter().copied().filter(is_awaited).collect();
-    }
-
     /// Whether the shard has had a leader, by a directory that has learnt what the cluster knows. Only a replica that has
     /// been told that it has not will elect a leader among empty ones.
     pub fn handle_founding(&mut self, is_founded: bool) {
@@ -72,12 +62,12 @@ impl Replica {
     ///
     /// A first leader commits once every replica holds its entry, which is before they hear of it. So a replica that
     /// holds that entry may belong to a shard in use, and its erasure would be one more lost disk.
-    pub fn abandon_founding(&mut self, now: Moment, is_founder: bool) {
+    pub fn abandon_founding(&mut self, now: Moment, is_founder: bool, is_said_to_be_lost: impl Fn(NodeId) -> bool) {
         if self.committed() != FOUNDING.index {
             return;
         }
         let tally = self.tally(now);
-        let declared = tally.absent.iter().filter(|node| tally.lost.contains(node)).count();
+        let declared = tally.absent.iter().filter(|&&node| is_said_to_be_lost(node)).count();
         let is_waiting = self.leader().is_none() && self.needs_recovery_election(&tally) && !tally.absent.is_empty();
         // The founder may forget that it gave up, so the others stay while it could still succeed.
         let counts_as_lost = self.recovery_status == RecoveryStatus::Stale && (is_waiting || is_founder);
@@ -111,7 +101,6 @@ impl Replica {
             has_leader: self.leader().is_some(),
             last: self.log().last(),
             committed: self.log().position(self.committed()),
-            lost: self.campaign.lost.clone(),
             probed: self.following.probed,
             receiver: self.rejoined(to),
             is_founded: self.founding == Founding::Over,
@@ -150,7 +139,6 @@ impl Replica {
         if let Some(contact) = self.outbox.contact_mut(from) {
             let Status { last, has_leader, probed, .. } = *status;
             contact.last_status = Some(LastStatus { at: now, last, has_leader, probed });
-            contact.lost.clone_from(&status.lost);
         }
         self.fence_if_recovering(from);
         self.note_reached(from);
@@ -174,7 +162,7 @@ impl Replica {
     fn tally(&self, now: Moment) -> Tally {
         let (last, probed) = (self.log().last(), self.following.probed);
         let own = LastStatus { at: now, last, has_leader: self.leader().is_some(), probed };
-        let mut tally = Tally { lost: self.campaign.lost.clone(), ..Tally::default() };
+        let mut tally = Tally::default();
         for &node in &self.members.voters {
             let known = match self.outbox.contact(node) {
                 _ if node == self.host.node => Some((self.recovery_status, own)),
@@ -184,10 +172,6 @@ impl Replica {
                 tally.absent.push(node);
                 continue;
             };
-            // One that has missed entries may also have missed the return of a lost node, which helped to commit them.
-            if let Some(contact) = self.outbox.contact(node).filter(|_| last_status.last >= last) {
-                tally.lost.extend(&contact.lost);
-            }
             tally.present.push(node);
             tally.stale.extend((recovery_status == RecoveryStatus::Stale).then_some(node));
             tally.voting += usize::from(recovery_status == RecoveryStatus::Trusted);
@@ -211,12 +195,14 @@ impl Replica {
     /// The recovery election that this replica can hold now, if any.
     fn plan_recovery_election(&self, now: Moment) -> Option<RecoveryElection> {
         let mut tally = self.tally(now);
-        let may_omit = tally.absent.iter().all(|node| tally.lost.contains(node));
-        let is_allowed = may_omit && self.is_within_tolerance(&tally);
+        let is_allowed = self.holds_lost(&tally.absent) && self.is_within_tolerance(&tally);
         let has_best_log = self.log().last() >= tally.best && self.is_good_enough(self.log().last());
         tally.present.retain(|node| *node != self.host.node);
-        (self.needs_recovery_election(&tally) && is_allowed && has_best_log)
-            .then(|| RecoveryElection { awaited: tally.present.clone(), named: tally.present })
+        (self.needs_recovery_election(&tally) && is_allowed && has_best_log).then(|| RecoveryElection {
+            awaited: tally.present.clone(),
+            named: tally.present,
+            omitted: tally.absent,
+        })
     }
 
     /// Whether a candidate with this last entry holds all that this replica holds, or gave up for a snapshot.
@@ -232,7 +218,7 @@ impl Replica {
         let is_within_tolerance = self.is_within_tolerance(&tally);
         let has_lost_too_much = !is_within_tolerance && tally.absent.is_empty();
         let mut awaited = tally.absent;
-        awaited.retain(|node| !is_within_tolerance || !tally.lost.contains(node));
+        awaited.retain(|&node| !is_within_tolerance || !self.holds_lost(&[node]));
         let could_declare_lost = if is_within_tolerance { awaited.clone() } else { Vec::new() };
         Some(RecoveryElectionView { awaited, stale: tally.stale, could_declare_lost, has_lost_too_much })
     }
@@ -270,7 +256,7 @@ impl Replica {
             self.become_follower(now, self.term());
             self.blockage.note(self.term(), self.committed());
             self.campaign.succession = Succession::Recovery;
-            self.hold_recovery_election(now, RecoveryElection { awaited: named.clone(), named });
+            self.hold_recovery_election(now, RecoveryElection { awaited: named.clone(), named, omitted: Vec::new() });
         }
     }
 
@@ -289,20 +275,27 @@ impl Replica {
     /// Asks those that have not voted yet. This is repeated, since a single lost message would fail the recovery
     /// election.
     pub(super) fn ask_for_recovery_votes(&mut self) {
-        let Some(RecoveryElection { awaited, .. }) = &self.campaign.recovery_election else { return };
-        let call = Body::AskRecoveryVote { last: self.log().last() };
+        let Some(RecoveryElection { awaited, omitted, .. }) = &self.campaign.recovery_election else { return };
+        let call = Body::AskRecoveryVote { last: self.log().last(), omitted: omitted.clone() };
         for &node in awaited {
             self.outbox.send_after_flush(node, self.consensus.term(), call.clone());
         }
     }
 
-    pub(super) fn handle_ask_recovery_vote(&mut self, now: Moment, from: NodeId, term: Term, last: Position) {
+    pub(super) fn handle_ask_recovery_vote(
+        &mut self,
+        now: Moment,
+        from: NodeId,
+        term: Term,
+        last: Position,
+        omitted: &[NodeId],
+    ) {
         let candidate = Some(self.outbox.generation_of(from));
         let is_repeat = term == self.term() && self.following.recovery_vote_for == candidate;
         if !is_repeat {
             // Strictly above, because a recovering replica can't know whom it voted for in its own term.
             let has_other_leader = self.has_living_leader(now) && self.leader() != Some(from);
-            if term <= self.term() || !self.is_good_enough(last) || has_other_leader {
+            if term <= self.term() || !self.is_good_enough(last) || has_other_leader || !self.holds_lost(omitted) {
                 return self.send_status(from, false);
             }
             self.become_follower(now, term);

@@ -103,7 +103,7 @@ impl Bench {
     fn grants_recovery_vote(&mut self, term: u64, last: Position) -> bool {
         self.now.0 += SECOND;
         assert!(
-            !self.tell(term, Body::AskRecoveryVote { last }).contains(&"recovery-vote"),
+            !self.tell(term, Body::AskRecoveryVote { last, omitted: Vec::new() }).contains(&"recovery-vote"),
             "a vote must be flushed first"
         );
         self.flush().contains(&"recovery-vote")
@@ -139,7 +139,10 @@ fn a_recovery_election_is_granted_only_for_a_higher_term_and_a_log_as_good() {
     assert!(!bench.grants_recovery_vote(4, at(2, 50)));
     assert!(!bench.grants_recovery_vote(4, at(3, 2)));
     assert!(bench.grants_recovery_vote(4, at(3, 3)));
-    assert!(bench.tell(4, Body::AskRecoveryVote { last: at(3, 3) }).contains(&"recovery-vote"), "a repeat");
+    assert!(
+        bench.tell(4, Body::AskRecoveryVote { last: at(3, 3), omitted: Vec::new() }).contains(&"recovery-vote"),
+        "a repeat"
+    );
 }
 
 #[test]

@@ -37,7 +37,7 @@ fn a_node_that_returns_to_its_earlier_machine_does_not_elect_a_replica_that_lack
         restart(&mut world, &[3, 4]);
         assert_stuck(&mut world);
         assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Stale));
-        world.replica(3).declare_lost(&[id(0), id(1)]);
+        world.declare_lost(&[2, 3, 4], &[0, 1]);
         assert_stuck(&mut world);
         heal(&mut world);
     }
@@ -129,7 +129,7 @@ fn a_replica_that_was_cut_off_does_not_hold_an_old_declaration_against_a_node() 
     let mut world = World::five();
     world.cut(&[4]);
     world.run(1000);
-    world.replica(4).declare_lost(&[id(0)]);
+    world.declare_lost(&[4], &[0]);
     // Node 0 is not lost after all, and commits with two whose disks are then rewound.
     world.write(1);
     world.run(300);
@@ -143,19 +143,62 @@ fn a_replica_that_was_cut_off_does_not_hold_an_old_declaration_against_a_node() 
     heal(&mut world);
 }
 
+/// Nodes 0 and 3 are cut off, and 4 is away. The `declaration` is made or prepared. Then node 4 returns, and commits with 1 and 2,
+/// and goes again, and those two are rewound and rebooted. Only node 4 has its writes, so the shard must wait.
+fn with_a_return_that_all_have_forgotten<T>(declaration: impl FnOnce(&mut World) -> T) -> (World, T) {
+    let mut world = World::five();
+    world.cut(&[0, 3]);
+    world.kill(4);
+    world.run(2000);
+    let declared = declaration(&mut world);
+    let before = ALL.map(|node| world.directory(node));
+    world.start(4);
+    world.write(5);
+    [1, 2, 4].into_iter().for_each(|node| world.power_off(node));
+    [1, 2].into_iter().for_each(|node| world.restart_with(node, before[node].clone()));
+    world.cut(&[]);
+    world.run(2000);
+    (world, declared)
+}
+
 #[test]
-fn a_declaration_that_is_withdrawn_counts_nowhere() {
+fn a_declaration_is_not_held_against_a_return_that_all_have_forgotten() {
+    let (mut world, ()) = with_a_return_that_all_have_forgotten(|world| {
+        world.declare_lost(&[0, 1, 2, 3], &[4]);
+        assert!((0..4).all(|node| world.replica(node).holds_lost(&[id(4)])));
+    });
+    assert_stuck(&mut world);
+    heal(&mut world);
+}
+
+#[test]
+fn nor_is_one_that_arrives_late() {
+    let (mut world, occasions) =
+        with_a_return_that_all_have_forgotten(|world| [0, 1, 2, 3].map(|node| world.replica(node).occasion()));
+    for (node, occasion) in occasions.into_iter().enumerate() {
+        let now = world.now;
+        world.replica(node).declare_lost(now, occasion, &[id(4)]);
+    }
+    assert_stuck(&mut world);
+    heal(&mut world);
+}
+
+#[test]
+fn a_declaration_ends_when_its_node_is_heard_from() {
     let mut world = World::five();
     world.power_off(3);
     world.power_off(4);
     reboot(&mut world, &[0, 1, 2]);
     world.run(100);
-    world.replica(1).declare_lost(&[id(3)]);
+    world.declare_lost(&[0, 1, 2], &[3]);
+    world.start(3);
     assert_stuck(&mut world);
-    world.replica(1).declare_lost(&[]);
-    world.run(300);
-    world.replica(2).declare_lost(&[id(4)]);
+    world.power_off(3);
+    world.run(2000);
+    world.declare_lost(&[0, 1, 2], &[4]);
     assert_stuck(&mut world);
+    world.declare_lost(&[0, 1, 2], &[3]);
+    world.write(1);
     heal(&mut world);
 }
 

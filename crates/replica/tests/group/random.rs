@@ -198,7 +198,7 @@ impl Mischief {
             14 => drop(leader.map(|leader| world.replica(leader).transfer_leadership(now, None))),
             15 | 16 => drop(leader.map(|leader| world.replica(leader).replace_replica(id(voter), id(any)))),
             17 => _ = leader.zip(world.members.learner).map(|(leader, new)| world.replica(leader).remove_replica(new)),
-            18 if world.nodes[node].replica.is_some() => world.replica(node).declare_lost(&[id(voter)]),
+            18 => world.declare_lost(&Vec::from_iter(0..NODES), &[voter]),
             19 => (0..NODES).for_each(|node| world.start(node)),
             CHANGE_OF_MACHINE => self.change_machine(node),
             SALVAGE => self.salvage(),

@@ -318,9 +318,11 @@ fn a_recovery_election_needs_every_replica_until_an_operator_declares_it_lost() 
         ..RecoveryElectionView::default()
     };
     assert_eq!(world.view(1).recovery_election, Some(expected));
-    world.replica(1).declare_lost(&[id(3)]);
+    world.declare_lost(&[0, 1, 2], &[3]);
     assert_stuck(&mut world);
-    world.replica(2).declare_lost(&[id(4)]);
+    world.declare_lost(&[0, 1], &[4]);
+    assert_stuck(&mut world);
+    world.declare_lost(&[2], &[4]);
     world.write(1);
     heal(&mut world);
 }
@@ -330,7 +332,8 @@ fn an_operators_declaration_does_not_omit_two_replicas_beside_a_stale_one() {
     let (mut world, before) = with_writes_on_three();
     world.cut(&[0, 1]);
     world.restart_with(2, before[2].clone());
-    world.replica(3).declare_lost(&[id(0), id(1), id(2)]);
+    world.run(2000);
+    world.declare_lost(&[2, 3, 4], &[0, 1, 2]);
     assert_stuck(&mut world);
     assert_eq!(world.view(3).recovery_election.unwrap().could_declare_lost, []);
     heal(&mut world);
@@ -341,7 +344,7 @@ fn three_lost_disks_stop_the_shard() {
     let mut world = World::five();
     [0, 1, 2].into_iter().for_each(|node| world.restart_with(node, DataDirectory::default()));
     assert_stuck(&mut world);
-    world.replica(4).declare_lost(&[0, 1, 2].map(id));
+    world.declare_lost(&ALL, &[0, 1, 2]);
     assert_stuck(&mut world);
     assert!(world.view(4).recovery_election.unwrap().has_lost_too_much);
 }

@@ -291,6 +291,17 @@ impl World {
         }
     }
 
+    /// Does what an operator's node does: tells each of these replicas that those nodes are lost.
+    pub(crate) fn declare_lost(&mut self, told: &[usize], lost: &[usize]) {
+        let (now, lost): (_, Vec<_>) = (self.now, lost.iter().copied().map(id).collect());
+        for &node in told {
+            if self.nodes[node].replica.is_some() {
+                let replica = self.replica(node);
+                replica.declare_lost(now, replica.occasion(), &lost);
+            }
+        }
+    }
+
     pub(crate) fn start(&mut self, node: usize) {
         if std::mem::take(&mut self.nodes[node].is_down) {
             let saved = self.nodes[node].disk.saved_replicas().unwrap().pop();

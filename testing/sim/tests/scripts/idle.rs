@@ -29,6 +29,14 @@ fn an_idle_shard_writes_nothing() -> Verdict {
 }
 
 #[test]
+fn nor_does_one_that_has_renewed_its_segments() -> Verdict {
+    let mut shape = forgetful_shape();
+    shape.tuning.replicas.erase_within = ms(16_000);
+    assert_eq!(idle_writes(&mut Simulation::<Caravan>::found(&shape, 1)?)?, 0);
+    Ok(())
+}
+
+#[test]
 #[should_panic(expected = "raft-12")]
 fn an_idle_shard_writes_nothing_though_it_has_a_subscriber() {
     let mut caravan = Simulation::<Caravan>::found(&forgetful_shape(), 1).unwrap();

@@ -3,6 +3,7 @@
 
 mod drain;
 mod error;
+mod lost;
 mod request;
 mod rule;
 mod status;
@@ -19,10 +20,11 @@ use serde_json::{Value, json};
 use super::failing_disks::FailingDisks;
 use super::query::ClusterQuery;
 use super::{Effect, name_of};
-use crate::control_message::{Message, Question, Row, TaskId};
+use crate::control_message::{Message, Question, Row, Stance, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use drain::Drain;
 use error::ApiError;
+use lost::Declaration;
 use request::Request;
 use rule::RuleChange;
 
@@ -68,6 +70,7 @@ enum Work {
     /// For dead letters, or for parked tasks.
     Remedy(Path, AdminOp, OpState),
     Drain(Drain),
+    Lost(Declaration),
     Rule(RuleChange),
     Query(ClusterQuery),
 }
@@ -135,6 +138,12 @@ impl OperatorApi {
     pub(super) fn handle_staying(&mut self, task_id: TaskId, node: NodeId) {
         if let Some(Task { work: Work::Drain(drain), .. }) = self.tasks.get_mut(&task_id) {
             drain.handle_staying(node);
+        }
+    }
+
+    pub(super) fn handle_stances(&mut self, task_id: TaskId, from: (NodeId, LaneKey), stances: Vec<(ShardId, Stance)>) {
+        if let Some(Task { work: Work::Lost(declaration), .. }) = self.tasks.get_mut(&task_id) {
+            declaration.handle_stances(from, stances);
         }
     }
 
@@ -222,7 +231,7 @@ impl OperatorApi {
                 return Ok(Some(json!({})));
             }
             Request::SetRule { target, place } => (Work::Rule(rule_change(target, place, directory)?), LOOKUP_LIMIT),
-            Request::Lost(name) => return declare_lost(now, &name, membership),
+            Request::Lost(names) => (Work::Lost(Declaration::new(now, &names, membership)?), LOOKUP_LIMIT),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
             Request::Inspect { context, as_stored } => {
                 let op = if as_stored { AdminOp::InspectStored } else { AdminOp::Inspect };
@@ -315,6 +324,7 @@ impl Task {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 drain.advance(now, task_id, node, directory, effects)?
             }
+            Work::Lost(declaration) => declaration.advance(now, is_late, task_id, membership, effects)?,
             Work::Rule(change) => {
                 change.advance(time, task_id, membership, effects).then(|| status::rules(membership.directory()))
             }
@@ -380,14 +390,4 @@ fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> R
         return Err(ApiError::bad_request(format!("there can be rules for {MAX_RULES} targets at most")));
     }
     Ok(RuleChange::new(target, place))
-}
-
-fn declare_lost(now: Moment, name: &str, membership: &mut Membership) -> Progress {
-    if !membership.is_settled() && membership.directory().node(NodeId::of(name)).is_none() {
-        return Err(ApiError::unavailable("this node has only just started, and may yet hear of that name. Try again"));
-    } else if known_node(membership.directory(), name)?.is_up() {
-        return Err(ApiError::new(409, "node_up", format!("{name} is up. To retire it, run: loom drain {name}")));
-    }
-    membership.declare_lost(now, NodeId::of(name));
-    Ok(Some(json!({ "node": name })))
 }

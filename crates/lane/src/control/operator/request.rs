@@ -33,7 +33,7 @@ pub(super) enum Request {
     Inspect { context: Path, as_stored: bool },
     Move { context: Path, node: String },
     Drain(String),
-    Lost(String),
+    Lost(Vec<String>),
     Rules,
     StoredSchema,
     RememberKinds(Vec<Kind>),
@@ -61,7 +61,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "restoring") => Self::Restoring(arguments.flag("restoring")?),
             (true, "move") => Self::Move { context: arguments.path("context")?, node: arguments.text("node")?.into() },
             (true, "drain") => Self::Drain(arguments.text("node")?.into()),
-            (true, "lost") => Self::Lost(arguments.text("node")?.into()),
+            (true, "lost") => Self::Lost(arguments.node_names()?),
             (true, "rules") => Self::SetRule { target: arguments.target()?, place: arguments.place()? },
             (true, "dead-letters/retry") => {
                 arguments.dead_letters(Remedy::Retry { to: arguments.optional_path("to")? })?
@@ -139,6 +139,16 @@ fn within_limit<P: AsRef<str>>(name: &str, path: P) -> Result<P, ApiError> {
 struct Arguments<'a>(&'a Value);
 
 impl Arguments<'_> {
+    /// The names in `nodes`, or the one in `node`.
+    fn node_names(&self) -> Result<Vec<String>, ApiError> {
+        if self.0["nodes"].is_null() {
+            return Ok(vec![self.text("node")?.into()]);
+        }
+        let names =
+            Vec::deserialize(&self.0["nodes"]).ok().filter(|names| !names.is_empty() && self.0["node"].is_null());
+        names.ok_or_else(|| ApiError::bad_request("give either `node`, or `nodes` with a list of names"))
+    }
+
     fn text(&self, name: &str) -> Result<&str, ApiError> {
         self.0[name].as_str().ok_or_else(|| ApiError::bad_request(format!("`{name}` must be given, as a string")))
     }

@@ -159,8 +159,8 @@ fn advice(
         let absent = absent(shard);
         if !absent.is_empty() && absent.iter().all(is_lost) {
             advice.push(format!(
-                "Some contexts have no leader, and their replicas on {} are declared lost. If that lasts, too few are left. \
-                 Bring those nodes back with their disks if you can. {LAST_RESORT}",
+                "Some contexts have no leader, and their replicas on {} are said to be lost. If `loom lost` with all those \
+                 names does not end that, too few are left. Bring those nodes back with their disks if you can. {LAST_RESORT}",
                 names(directory, &absent).join(", "),
             ));
             break;

@@ -1,0 +1,117 @@
+//! Takes an operator's declaration that nodes are lost to each replica that has no leader.
+//!
+//! No replica passes it on. So every lane of every other node is asked how its replicas stand, and is then told, until the shards
+//! of the named nodes serve or the request ends. Lanes are asked, and not the shards' members, since this node's list of those may be old.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use loom_cluster::{Directory, Membership, ShardRecord};
+use loom_units::{LaneKey, Moment, NodeId, ShardId};
+use serde_json::json;
+
+use super::{ApiError, Progress, known_node};
+use crate::control::{Effect, name_of};
+use crate::control_message::{Message, Stance, TaskId};
+
+const ASK_INTERVAL: Duration = Duration::from_millis(100);
+/// Lanes are asked less often in a large cluster.
+const ASK_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
+
+#[derive(Debug)]
+pub(super) struct Declaration {
+    nodes: Vec<NodeId>,
+    /// Each lane's latest answer.
+    answers: BTreeMap<(NodeId, LaneKey), Vec<(ShardId, Stance)>>,
+    next_ask: Moment,
+    /// A lane has had time to answer and to be told once it has been asked three times.
+    rounds: u32,
+}
+
+impl Declaration {
+    pub(super) fn new(now: Moment, names: &[String], membership: &Membership) -> Result<Self, ApiError> {
+        let mut nodes = BTreeSet::new();
+        for name in names {
+            if !membership.is_settled() && membership.directory().node(NodeId::of(name)).is_none() {
+                return Err(ApiError::unavailable(
+                    "this node has only just started, and may yet hear of that name. Try again",
+                ));
+            }
+            nodes.insert(known_node(membership.directory(), name)?.id());
+        }
+        Ok(Self { nodes: nodes.into_iter().collect(), answers: BTreeMap::new(), next_ask: now, rounds: 0 })
+    }
+
+    pub(super) fn handle_stances(&mut self, from: (NodeId, LaneKey), stances: Vec<(ShardId, Stance)>) {
+        self.answers.insert(from, stances);
+    }
+
+    pub(super) fn advance(
+        &mut self,
+        now: Moment,
+        is_late: bool,
+        task_id: TaskId,
+        membership: &mut Membership,
+        effects: &mut Vec<Effect>,
+    ) -> Progress {
+        if let Some(&running) = self.nodes.iter().find(|&&node| membership.directory().is_up(node)) {
+            let name = name_of(membership.directory(), running);
+            return Err(ApiError::new(409, "node_up", format!("{name} is up. To retire it, run: loom drain {name}")));
+        }
+        // Gossip may have brought a later record of the dead process.
+        self.nodes.iter().for_each(|&node| membership.declare_lost(now, node));
+        let directory = membership.directory();
+        let is_affected =
+            |shard: &&ShardRecord| shard.is_founded() && shard.members.iter().any(|it| self.nodes.contains(it));
+        let serving: BTreeSet<_> =
+            self.stances().filter(|(.., it)| *it == Stance::Serves).map(|(shard, ..)| shard).collect();
+        let waiting: Vec<_> = directory.shards().filter(is_affected).filter(|it| !serving.contains(&it.id)).collect();
+        let names: Vec<_> = self.nodes.iter().map(|&node| name_of(directory, node)).collect();
+        if waiting.is_empty() && self.rounds >= 3 {
+            return Ok(Some(json!({ "nodes": names, "serving": true })));
+        }
+        if is_late {
+            let untold = self.untold(&waiting, directory);
+            if untold.is_empty() {
+                return Ok(Some(json!({ "nodes": names, "serving": false })));
+            }
+            let why = format!(
+                "some contexts have no leader, and their replicas on {} have not taken the declaration. Try again once \
+                 those nodes run and can be reached, or name them too if they are lost",
+                untold.join(", ")
+            );
+            return Err(ApiError::new(503, "awaiting_replicas", why));
+        }
+        if now >= self.next_ask {
+            self.ask(now, task_id, directory, effects);
+        }
+        Ok(None)
+    }
+
+    fn stances(&self) -> impl Iterator<Item = (ShardId, NodeId, Stance)> {
+        self.answers.iter().flat_map(|(&(node, _), all)| all.iter().map(move |&(shard, stance)| (shard, node, stance)))
+    }
+
+    /// The names of the members of these shards that are not declared lost, and do not hold the declaration.
+    fn untold(&self, shards: &[&ShardRecord], directory: &Directory) -> Vec<String> {
+        let holders = self.stances().filter(|(.., stance)| *stance == Stance::Holds);
+        let holders: BTreeSet<_> = holders.map(|(shard, node, _)| (shard, node)).collect();
+        let members = shards.iter().flat_map(|shard| shard.members.iter().map(|&node| (shard.id, node)));
+        let untold = members.filter(|member| !self.nodes.contains(&member.1) && !holders.contains(member));
+        untold.map(|(_, node)| name_of(directory, node)).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Nodes that seem to be down are asked too, since this one may have had no news of them.
+    fn ask(&mut self, now: Moment, task_id: TaskId, directory: &Directory, effects: &mut Vec<Effect>) {
+        self.next_ask = now + ASK_INTERVAL + ASK_INTERVAL_PER_NODE * directory.nodes().len() as u32;
+        self.rounds += 1;
+        for (node, record) in directory.nodes().filter(|(node, _)| !self.nodes.contains(node)) {
+            for lane in (0..record.lanes).map(|lane| LaneKey(lane as u8)) {
+                let stances = self.answers.get(&(node, lane)).into_iter().flatten();
+                let lacking = |&(shard, stance)| if let Stance::Lacks(it) = stance { Some((shard, it)) } else { None };
+                let (nodes, occasions) = (self.nodes.clone(), stances.filter_map(lacking).collect());
+                effects.push(Effect::Send(node, lane, Message::DeclareLost { task_id, nodes, occasions }));
+            }
+        }
+    }
+}
