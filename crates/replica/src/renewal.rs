@@ -14,6 +14,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+/// Every batch writes this page, even one that only begins a checkpoint. It holds counts and dates, so that is no change.
+pub(crate) const TOTALS_PAGE: &[u8] = b"!shard";
 /// A renewal that is overdue, or finds no room, takes at most so many steps in a period.
 const LATE_STEPS_PER_PERIOD: u64 = 256;
 

@@ -129,8 +129,9 @@ impl Tail {
         self.bytes
     }
 
-    pub(super) fn has_pages(&self) -> bool {
-        !self.pages.is_empty()
+    /// Whether it writes to any page but this one.
+    pub(super) fn has_pages_beside(&self, key: &[u8]) -> bool {
+        self.pages.len() > usize::from(self.find(key).is_some())
     }
 
     pub(crate) fn key(&self, place: Place) -> &[u8] {
