@@ -23,6 +23,9 @@ latest: a log file that is emptied and then written to has the latest.
 The first draft noted landmarks at the write. That was wrong, since a failed flush may take the bytes back, and a crash may leave zeros in
 an unfinished segment that is then written again. Both would have passed for losses.
 
+A file that was emptied within a second of its first batch was still missed. Its earlier landmark was the end of its header, which is zeros, like the hole
+that the next write leaves. Such a landmark now gives way to the first batch's.
+
 ## What the node does
 
 The first plan was to restart in every case, since a start already handles each kind of damage. That would have made the most likely

@@ -73,7 +73,9 @@ impl Landmarks {
             if let Some(current) = self.files().by_path.get_mut(&path).filter(|it| it.number == watched.number) {
                 match found {
                     Ok((landmark, version)) => {
-                        current.earlier = landmark;
+                        if current.earlier == watched.earlier {
+                            current.earlier = landmark;
+                        }
                         current.seen = Some(version);
                         if current.latest == watched.latest {
                             current.latest = landmark;
@@ -97,7 +99,12 @@ impl Landmarks {
     fn note(&self, path: &Path, landmark: Landmark) {
         let files = &mut *self.files();
         match files.by_path.get_mut(path) {
-            Some(watched) => watched.latest = landmark,
+            Some(watched) => {
+                watched.latest = landmark;
+                if !watched.earlier.tells_from_a_hole() {
+                    watched.earlier = landmark;
+                }
+            }
             None => {
                 files.added += 1;
                 let watched = Watched { number: files.added, earlier: landmark, latest: landmark, seen: None };
@@ -118,6 +125,11 @@ impl Landmarks {
 }
 
 impl Landmark {
+    /// A file's header ends with zeros, which an emptied file has too once more is written to it.
+    fn tells_from_a_hole(self) -> bool {
+        self.bytes.is_some_and(|bytes| bytes != [0; LANDMARK_BYTES])
+    }
+
     /// The landmark with its bytes, if the file has it.
     fn find(self, file: &File) -> io::Result<Self> {
         let Some(start) = self.end.checked_sub(LANDMARK_BYTES as u64) else { return Ok(self) };

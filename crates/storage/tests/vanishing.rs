@@ -78,6 +78,8 @@ fn files_from_before_the_start_are_watched_too() {
 fn a_log_file_that_is_emptied_is_missed_though_more_is_written_to_it() {
     let machine = Machine::new();
     let node = Running::new(Options { watch_interval: Duration::from_secs(1), ..machine.options() });
+    // The first look then finds only the file's header.
+    std::thread::sleep(Duration::from_millis(100));
     node.log(append(1..=10, 1, 1));
     EMPTY(&machine.path(FIRST_LOG_FILE));
     node.log(append(11..=20, 1, 2));
