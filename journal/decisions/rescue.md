@@ -44,6 +44,7 @@ So a rescue does not make wrong totals rarer. The half of an event that was only
 - At first a replica that was taking a snapshot vouched for nothing, since it has no pages. `a_rescue_amid_work_loses_nothing_if_two_disks_are_lost` then failed in seed 6: a shard with two wiped disks and
   one such follower was called unproven. That replica still votes, for any log that reaches its snapshot, and now it vouches likewise.
 - The first real rescues lost the names of contexts that are findable but not unique, since a restore listed only unique ones. `a_bank_that_crashed_under_load_is_whole_or_is_said_not_to_be` failed on `find`.
+- Once a restore kept all other callers out, that of a rescued world hung: the gate also refused the event that takes names. The tests on real nodes showed it.
 - Eras were to go altogether. But a disk from before an old salvage may still turn up, and may already have heard of the later term. So the replica keeps its distrust of an earlier era's log.
   The group tests forge such a world: they give every voter the best log, in a term of the next era.
 

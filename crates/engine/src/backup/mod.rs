@@ -102,7 +102,8 @@ pub(crate) fn noted_progress(cells: &Cells) -> Option<Progress> {
 }
 
 /// Whether a call with this event is part of a restore.
-pub(crate) fn is_restore_event(caller: &Caller, event: &str) -> bool {
+#[inline]
+pub fn is_restore_event(caller: &Caller, event: &str) -> bool {
     caller.role == Role::Operator && (event.starts_with(backup::RESTORE) || event == backup::ENLIST)
 }
 
