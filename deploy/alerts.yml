@@ -110,3 +110,21 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} drops lines of its log, since nothing reads them in time."
+      - alert: LoomCertificateExpiring
+        expr: loom_certificates_overdue > 0
+        for: 0m
+        labels: { severity: critical }
+        annotations:
+          summary: "A certificate of {{ $labels.instance }} has expired, or should have been renewed by now."
+      - alert: LoomKeysStale
+        expr: loom_key_faults > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} can't use a file or a URL of keys, and keeps older ones."
+      - alert: LoomTokensRefused
+        expr: rate(loom_tokens_refused_total[2m]) > 0.1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing tokens for their key, issuer, audience or role."

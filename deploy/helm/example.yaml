@@ -1,4 +1,4 @@
-# Made by deploy/helm/render, from the chart whose digest is 16afc7a0aa0a613e.
+# Made by deploy/helm/render, from the chart whose digest is 0b4ef9d69bd6a104.
 ---
 # Source: loom/templates/network-policy.yaml
 # Anyone may reach the client port, and only this release's nodes the peer port.
@@ -218,6 +218,7 @@ spec:
                   items:
                     - { key: token.secret, path: token.secret }
                     - { key: jwks.json, path: jwks.json }
+                    - { key: issuers.toml, path: issuers.toml }
                     - { key: public.pem, path: public.pem }
                     - { key: public.key, path: public.key }
   volumeClaimTemplates:

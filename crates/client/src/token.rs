@@ -99,10 +99,10 @@ impl Tokens {
     }
 }
 
-/// Equal for two tokens only if they have the same subject and role.
+/// Equal for two tokens only if they have the same issuer, subject and role.
 pub(crate) fn caller_of(token: &str) -> Arc<str> {
     match claims_of(token).filter(|claims| !claims["sub"].is_null()) {
-        Some(claims) => format!("{}:{}", claims["role"], claims["sub"]).into(),
+        Some(claims) => format!("{}:{}:{}", claims["iss"], claims["role"], claims["sub"]).into(),
         None => token.into(),
     }
 }

@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use loom_net::Resolver;
+use loom_protocol::NODE_NAME;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::{ClientConfig, RootCertStore};
+use rustls::{CertificateError, ClientConfig, RootCertStore};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -39,6 +40,8 @@ pub(crate) struct Transport {
     pub(crate) tokens: Option<Tokens>,
     tls: Option<TlsConnector>,
     resolver: Resolver,
+    /// A node with a public certificate shows the cluster's own only to those who ask for it by that name.
+    asks_for_node_name: AtomicBool,
 }
 
 impl Transport {
@@ -56,7 +59,15 @@ impl Transport {
         // All at once, so that a slow name server costs its delay once and not for each name.
         let resolver = Resolver::new(LOOK_UP_LIMIT);
         settings.addresses.iter().take(EARLY_LOOK_UPS).for_each(|address| resolver.refresh(address));
-        Ok(Arc::new(Self { settings, clock: Clock::new(), patience: 1.into(), tokens, tls, resolver }))
+        Ok(Arc::new(Self {
+            settings,
+            clock: Clock::new(),
+            patience: 1.into(),
+            tokens,
+            tls,
+            resolver,
+            asks_for_node_name: false.into(),
+        }))
     }
 
     /// Finds a node at one of the addresses of its name. Each has `limit` to take a connection, and as long again for
@@ -73,13 +84,28 @@ impl Transport {
             let opening = async { open(self.secure(socket, address).await?, at).await };
             timeout(limit, opening).await.map_err(|_| "it takes connections, but does not answer")?
         };
-        Ok(self.resolver.dial(address, limit, shake_hands).await?)
+        let had_asked = self.asks_for_node_name.load(Relaxed);
+        match self.resolver.dial(address, limit, &shake_hands).await {
+            Err(first) if !had_asked && self.asks_for_node_name.load(Relaxed) => {
+                let second = self.resolver.dial(address, limit, &shake_hands).await;
+                self.asks_for_node_name.store(second.is_ok(), Relaxed);
+                Ok(second.map_err(|_| first)?)
+            }
+            outcome => Ok(outcome?),
+        }
     }
 
     pub(crate) async fn secure(&self, stream: TcpStream, address: &str) -> Result<Box<dyn ByteStream>, Fault> {
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
-        let host = ServerName::try_from(host_of(address).unwrap_or(address).to_owned())?;
-        Ok(Box::new(tls.connect(host, stream).await?))
+        let host = if self.asks_for_node_name.load(Relaxed) { NODE_NAME } else { host_of(address).unwrap_or(address) };
+        let secured = tls.connect(ServerName::try_from(host.to_owned())?, stream).await;
+        let refusal = secured.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+        if matches!(refusal, Some(rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer)))
+            && matches!(self.settings.trust, Some(Trust::Authority(_)))
+        {
+            self.asks_for_node_name.store(host != NODE_NAME, Relaxed);
+        }
+        Ok(Box::new(secured?))
     }
 
     /// The token to present now, if this client has any.

@@ -259,7 +259,7 @@ impl Standalone {
     /// Retries or discards a parked task, as an operator does.
     pub fn remedy_task(&mut self, task: &TaskRef, remedy: TaskRemedy) -> Outcome {
         let purpose = Purpose::Admin(Box::new(AdminOp::Tasks { keys: vec![task.key], remedy }));
-        let operator = Caller { subject: "".into(), role: Role::Operator };
+        let operator = Caller::new("", Role::Operator);
         self.request((purpose, None), &operator, &task.context, "", Payload::empty_object(Encoding::Binary))
     }
 

@@ -6,13 +6,10 @@ use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+pub use loom_protocol::NODE_NAME;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
-
-/// The name in every node's certificate. Nodes trust each other for being signed by the cluster's authority, which
-/// signs nothing else, so they need no host names.
-pub const NODE_NAME: &str = "node.loom.invalid";
 
 pub(crate) const AUTHORITY_CERTIFICATE: &str = "ca.pem";
 const AUTHORITY_KEY: &str = "ca.key";
@@ -22,6 +19,7 @@ pub(crate) const PUBLIC_CERTIFICATE: &str = "public.pem";
 pub(crate) const PUBLIC_KEY: &str = "public.key";
 pub(crate) const TOKEN_SECRET: &str = "token.secret";
 pub(crate) const LOGIN_KEYS: &str = "jwks.json";
+pub(crate) const ISSUERS: &str = "issuers.toml";
 
 const SECRET: u32 = 0o600;
 const READABLE: u32 = 0o644;
@@ -45,7 +43,7 @@ pub struct KeysArgs {
     /// The names and addresses by which clients reach nodes, besides loopback. `*.example.com` covers many.
     #[arg(long = "host", value_name = "HOST,...", value_delimiter = ',')]
     pub hosts: Vec<String>,
-    /// Replaces only the nodes' certificate, as for new hosts. Nodes can then be restarted one at a time.
+    /// Replaces only the nodes' certificate, as for new hosts. Nodes take it as soon as it is in their folders.
     #[arg(long)]
     pub renew: bool,
 }
@@ -123,7 +121,11 @@ fn authority() -> CertificateParams {
 
 pub(crate) fn read(folder: &Path, file: &str) -> anyhow::Result<String> {
     let path = folder.join(file);
-    fs::read_to_string(&path).with_context(|| format!("can't read {} (the `keys` command makes it)", path.display()))
+    let is_made = [AUTHORITY_CERTIFICATE, AUTHORITY_KEY, NODE_CERTIFICATE, NODE_KEY, TOKEN_SECRET].contains(&file);
+    let hint = if is_made { " (the `keys` command makes it)" } else { "" };
+    let text = fs::read_to_string(&path).with_context(|| format!("can't read {}{hint}", path.display()))?;
+    // Editors on Windows begin a file with a byte order mark.
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 fn write(folder: &Path, file: &str, text: &str, mode: u32) -> anyhow::Result<()> {

@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 
+use crate::Validity;
 use crate::folder::{
     self, AUTHORITY_CERTIFICATE, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, PUBLIC_CERTIFICATE, PUBLIC_KEY,
 };
@@ -32,6 +33,9 @@ pub struct Tls {
     pub for_peers: Arc<ServerConfig>,
     /// For dialling other nodes.
     pub to_peers: Arc<ClientConfig>,
+    /// That of the node's certificate, and that of the public one if there is one.
+    pub validities: Vec<Validity>,
+    pub(crate) is_trusted_by_itself: bool,
 }
 
 impl Tls {
@@ -44,22 +48,27 @@ impl Tls {
 
         let roots = Arc::new(authorities(folder)?);
         let (chain, key) = (certificates(folder, NODE_CERTIFICATE)?, private_key(folder, NODE_KEY)?);
+        let mut validities = vec![Validity::of(NODE_CERTIFICATE, &chain[0])?];
         let (public_chain, public_key) = if folder.join(PUBLIC_CERTIFICATE).exists() {
-            (certificates(folder, PUBLIC_CERTIFICATE)?, private_key(folder, PUBLIC_KEY)?)
+            let public_chain = certificates(folder, PUBLIC_CERTIFICATE)?;
+            validities.push(Validity::of(PUBLIC_CERTIFICATE, &public_chain[0])?);
+            (public_chain, private_key(folder, PUBLIC_KEY)?)
         } else {
             (chain.clone(), key.clone_key())
         };
 
-        let mismatch = "a certificate and its key don't belong together";
+        let mismatch = "node.pem and node.key don't belong together";
+        let public_mismatch = "public.pem and public.key don't belong together";
         let shown = ShownToClients {
             own: CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider).context(mismatch)?.into(),
-            public: CertifiedKey::from_der(public_chain, public_key, &provider).context(mismatch)?.into(),
+            public: CertifiedKey::from_der(public_chain, public_key, &provider).context(public_mismatch)?.into(),
         };
         let for_clients = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(shown));
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
+        let is_trusted_by_itself = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).is_ok();
         let mut for_peers = ServerConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&version::TLS13])?
             .with_client_cert_verifier(verifier)
@@ -72,7 +81,8 @@ impl Tls {
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)
             .context(mismatch)?;
-        Ok(Self { for_clients: Arc::new(for_clients), for_peers: Arc::new(for_peers), to_peers: Arc::new(to_peers) })
+        let (for_clients, for_peers, to_peers) = (for_clients.into(), for_peers.into(), to_peers.into());
+        Ok(Self { for_clients, for_peers, to_peers, validities, is_trusted_by_itself })
     }
 
     /// For dialling a node's client port under [`NODE_NAME`]. It needs only the folder's `ca.pem`.
@@ -105,7 +115,7 @@ fn authorities(folder: &Path) -> anyhow::Result<RootCertStore> {
     Ok(roots)
 }
 
-fn certificates(folder: &Path, file: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+pub(crate) fn certificates(folder: &Path, file: &str) -> anyhow::Result<Vec<CertificateDer<'static>>> {
     let text = folder::read(folder, file)?;
     let chain = CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>();
     chain.ok().filter(|chain| !chain.is_empty()).with_context(|| format!("{file} holds no certificate in PEM form"))

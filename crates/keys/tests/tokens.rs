@@ -32,22 +32,24 @@ fn tokens_of_the_shared_secret() {
     let secret = std::fs::read(folder.path().join("token.secret")).unwrap();
     for (claims, expected) in [
         (json!({"sub": "a", "role": "player", "exp": NOW_S + 1}), Ok(Role::Player)),
-        (json!({"sub": "a", "role": "operator", "more": 1}), Ok(Role::Operator)),
+        (json!({"sub": "a", "role": "operator", "exp": NOW_S + 1, "more": 1}), Ok(Role::Operator)),
+        (json!({"sub": "a", "role": "operator"}), Err(BadToken::Endless)),
+        (json!({"sub": "a", "role": "operator", "exp": null}), Err(BadToken::Endless)),
         (json!({"sub": "a", "role": "player", "exp": NOW_S}), Err(BadToken::Expired)),
         (json!({"sub": "a", "role": "player", "exp": -1}), Err(BadToken::Expired)),
         (json!({"sub": "a", "role": "player", "exp": "never"}), Err(BadToken::Malformed)),
-        (json!({"sub": "a", "role": "player", "nbf": NOW_S + 600}), Err(BadToken::Early)),
+        (json!({"sub": "a", "role": "player", "exp": NOW_S + 900, "nbf": NOW_S + 600}), Err(BadToken::Early)),
         (json!({"sub": "a", "role": "admin"}), Err(BadToken::Malformed)),
         (json!({"sub": "a"}), Err(BadToken::Malformed)),
-        (json!({"sub": "", "role": "player"}), Err(BadToken::Subject)),
-        (json!({"sub": "/region:1", "role": "server"}), Err(BadToken::Subject)),
+        (json!({"sub": "", "role": "player", "exp": NOW_S + 1}), Err(BadToken::Subject)),
+        (json!({"sub": "/region:1", "role": "server", "exp": NOW_S + 1}), Err(BadToken::Subject)),
         (json!({"sub": "a", "role": "player", "aud": "the shop"}), Err(BadToken::Misdirected)),
     ] {
         assert_eq!(verdict(&checker, &signed_with(&secret, &claims)), expected, "{claims}");
     }
 
-    let operator = json!({"sub": "a", "role": "operator"});
-    let player = signed_with(&secret, &json!({"sub": "a", "role": "player"}));
+    let operator = json!({"sub": "a", "role": "operator", "exp": NOW_S + 1});
+    let player = signed_with(&secret, &json!({"sub": "a", "role": "player", "exp": NOW_S + 1}));
     let (parts, claims) = (player.split('.').collect::<Vec<_>>(), BASE64.encode(operator.to_string()));
     for forgery in [
         signed_with(&[b'x'; 64], &operator),
@@ -67,14 +69,14 @@ fn tokens_of_a_login_service() {
     let set =
         json!({"keys": [{"kty": "EC", "crv": "P-256", "kid": "k", "x": BASE64.encode(x), "y": BASE64.encode(y)}]});
     std::fs::write(folder.path().join("jwks.json"), set.to_string()).unwrap();
-    let rules = TokenRules { issuer: Some("login".into()), audience: Some("game".into()) };
+    let rules = TokenRules { issuer: Some("login".into()), audience: Some("game".into()), ..Default::default() };
     let checker = TokenChecker::load(folder.path(), &rules).unwrap();
 
     let sign = |pair: &rcgen::KeyPair, claims: &Value| {
         let key = EncodingKey::from_ec_der(&pair.serialize_der());
         jsonwebtoken::encode(&Header::new(Algorithm::ES256), claims, &key).unwrap()
     };
-    let good = json!({"sub": "a", "role": "player", "iss": "login", "aud": "game"});
+    let good = json!({"sub": "a", "role": "player", "iss": "login", "aud": "game", "exp": NOW_S + 1});
     assert_eq!(verdict(&checker, &sign(&pair, &good)), Ok(Role::Player));
     for misdirected in [
         json!({"sub": "a", "role": "player", "iss": "login", "aud": "shop"}),
@@ -117,7 +119,8 @@ fn verdict_of_a_login_key(members: Value, others: &[Value]) -> anyhow::Result<Re
     key.as_object_mut().unwrap().extend(members.as_object().unwrap().clone());
     let keys = [&[key], others].concat();
     std::fs::write(folder.path().join("jwks.json"), json!({"keys": keys}).to_string()).unwrap();
-    let (claims, key) = (json!({"sub": "a", "role": "player"}), EncodingKey::from_ec_der(&pair.serialize_der()));
+    let (claims, key) =
+        (json!({"sub": "a", "role": "player", "exp": NOW_S + 1}), EncodingKey::from_ec_der(&pair.serialize_der()));
     let token = jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &key).unwrap();
     Ok(verdict(&TokenChecker::load(folder.path(), &TokenRules::default())?, &token))
 }

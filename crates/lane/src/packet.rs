@@ -204,7 +204,7 @@ mod tests {
         FromGateway::Request(std::rc::Rc::new(Request {
             id: RequestId(6),
             purpose: Purpose::Event,
-            caller: Caller { subject: "s".into(), role: Role::Server },
+            caller: Caller::new("s", Role::Server),
             call: Call { client: "c".into(), seq: 9, at: 10, ack: 7, to: Path::root(), event: "e".into(), args },
             home: None,
             after: Some(Predecessor { seq: 8, home: None }),

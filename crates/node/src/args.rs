@@ -71,6 +71,12 @@ pub struct NodeArgs {
     /// The `aud` that tokens signed by the keys in `jwks.json` must claim.
     #[arg(long, env = "LOOM_TOKEN_AUDIENCE", value_name = "AUD")]
     pub token_audience: Option<String>,
+    /// The highest `role` that tokens signed by the keys in `jwks.json` may claim [default: player]
+    #[arg(long, env = "LOOM_TOKEN_MAX_ROLE", value_name = "ROLE", value_parser = loom_keys::parse_role)]
+    pub token_max_role: Option<loom_keys::Role>,
+    /// The claims that access rules and handlers see, of tokens signed by `token.secret` or the keys in `jwks.json`.
+    #[arg(long, env = "LOOM_TOKEN_CLAIMS", value_name = "NAME,...", value_delimiter = ',')]
+    pub token_claims: Vec<String>,
     /// How many HTTP connections, and WebSockets still without a token, one address may have [default: 1024, or a
     /// quarter of all connections if that is less]
     #[arg(long, env = "LOOM_ADDRESS_CONNECTIONS", value_name = "N")]
@@ -173,6 +179,8 @@ impl NodeArgs {
             keys: self.keys.or(file.keys),
             token_issuer: self.token_issuer.or(file.token_issuer),
             token_audience: self.token_audience.or(file.token_audience),
+            token_max_role: self.token_max_role.or(file.token_max_role),
+            token_claims: if self.token_claims.is_empty() { file.token_claims } else { self.token_claims },
             address_connections: self.address_connections.or(file.address_connections),
             player_connections: self.player_connections.or(file.player_connections),
             player_calls: self.player_calls.or(file.player_calls),

@@ -29,6 +29,7 @@ mod guarded;
 mod http;
 mod inbox;
 mod kernel;
+mod key_watch;
 mod limits;
 mod logging;
 mod memory_limit;

@@ -3,6 +3,7 @@
 pub mod backup;
 mod binary;
 mod change;
+mod claims;
 mod cursor;
 mod frame;
 mod http;
@@ -23,6 +24,7 @@ mod timeouts;
 pub mod timing;
 mod transcode;
 
+pub use claims::{Claims, with_claims};
 pub use cursor::FrameCursor;
 pub use frame::FrameStart;
 pub use http::{decode_http_call, encode_http_reply};
@@ -35,3 +37,7 @@ pub use refusal::{MAX_CLIENT_BYTES, Refusal};
 pub use stamp::BadStamp;
 pub use subject::name_of_subject;
 pub use timeouts::Timeouts;
+
+/// The name in every node's certificate. Nodes trust each other for being signed by the cluster's authority, which
+/// signs nothing else, so they need no host names.
+pub const NODE_NAME: &str = "node.loom.invalid";

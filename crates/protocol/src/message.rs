@@ -441,10 +441,13 @@ pub enum Encoding {
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Caller {
-    /// The token's `sub`. Empty on an insecure node.
+    /// The token's `sub`, after its issuer's prefix if that has one. Empty on an insecure node.
     pub subject: CompactString,
-    /// The token's `role`.
+    /// What the token grants.
     pub role: Role,
+    /// For [`Self::claim`]. They are left out when a caller is stored or sent to a client.
+    #[serde(skip)]
+    pub claims: crate::Claims,
 }
 
 /// What a caller may do. Each role may do all that the ones before it may.

@@ -44,6 +44,11 @@ impl<'a> Applicant<'a> {
         &self.caller.subject
     }
 
+    /// One of the token's claims, as in `caller.claim("tier") == "gold"`. See [`Caller::claim`].
+    pub fn claim(self, name: &str) -> serde_json::Value {
+        self.caller.claim(name)
+    }
+
     /// The context that is asked.
     pub fn target(self) -> &'a Path {
         self.target

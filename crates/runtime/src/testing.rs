@@ -239,6 +239,12 @@ pub struct Player<'a, R> {
 }
 
 impl<'a, R: Root> Player<'a, R> {
+    /// The same player, with a token that has just these claims.
+    pub fn with_claims<const N: usize>(mut self, claims: [(&str, Value); N]) -> Self {
+        self.caller.claims = claims.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
+        self
+    }
+
     /// The root's events. See [`Self::at`].
     pub fn root(&self) -> R::Calls<Checked<'a>> {
         self.at::<R>("/")
@@ -322,16 +328,16 @@ fn parse<T: std::str::FromStr<Err: std::fmt::Display>>(path: &str) -> T {
 }
 
 fn server() -> Caller {
-    Caller { subject: "test".into(), role: Role::Server }
+    Caller::new("test", Role::Server)
 }
 
 /// The one caller who may use internal methods.
 fn tester() -> Caller {
-    Caller { subject: "test".into(), role: Role::Operator }
+    Caller::new("test", Role::Operator)
 }
 
 fn player(subject: &str) -> Caller {
-    Caller { subject: subject.into(), role: Role::Player }
+    Caller::new(subject, Role::Player)
 }
 
 fn read<T: DeserializeOwned>(payload: &Payload) -> T {

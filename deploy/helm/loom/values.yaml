@@ -7,6 +7,8 @@ image:
 
 # Required: the name of a Secret with the files that `loom keys` makes. `ca.key` is never mounted, and is better left out.
 keysSecret: ""
+# Further files of that Secret, which its `issuers.toml` names.
+extraKeyFiles: []
 
 # How many nodes. A cluster needs 2 x `tolerate` + 1.
 replicas: 5

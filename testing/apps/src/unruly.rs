@@ -71,6 +71,12 @@ impl Yard {
         cx.caller().subject.into()
     }
 
+    /// The caller's claim of this name, as the vault `a` sees it. Only players of the gold tier may ask.
+    #[event(read_only, allow = caller.claim("tier") == "gold")]
+    fn claim(&self, name: String) -> Option<String> {
+        self.vaults.get("a").map(|vault| vault.read_claim(name))
+    }
+
     /// Returns a result of this size.
     #[event(read_only, allow = true)]
     fn answer(&self, bytes: u32) -> String {
@@ -328,6 +334,11 @@ impl Vault {
             char::from(b'0' + (state >> 58) as u8)
         });
         self.hoard.set(noise.collect::<String>());
+    }
+
+    #[internal]
+    fn read_claim(&self, cx: &Cx<Self>, name: String) -> String {
+        cx.caller().claim(&name).to_string()
     }
 
     #[internal]

@@ -115,7 +115,7 @@ fn http_call(body: &[u8]) {
 
 /// A player's call has its arguments decoded at once, for the access rule.
 fn admit(call: &Call) {
-    let player = Caller { subject: "a".into(), role: Role::Player };
+    let player = Caller::new("a", Role::Player);
     if let Ok(Some(home)) = EMBERFALL.admit(&player, &call.to, &call.event, &call.args) {
         assert!(call.to.contains(&home));
     }
@@ -131,7 +131,7 @@ fn assert_readable(answer: &NodeMessage) {
 
 fn token(input: &[u8]) {
     if let Ok(grant) = TOKENS.0.check(&String::from_utf8_lossy(input), 0) {
-        assert_eq!(grant.caller, Caller { subject: "alice".into(), role: Role::Player }, "a forgery");
+        assert_eq!(grant.caller, Caller::new("alice", Role::Player), "a forgery");
     }
 }
 

@@ -98,5 +98,5 @@ pub(crate) fn send_to<R: DeserializeOwned>(
 }
 
 fn operator() -> Caller {
-    Caller { subject: "restorer".into(), role: Role::Operator }
+    Caller::new("restorer", Role::Operator)
 }

@@ -122,7 +122,7 @@ fn to_find_the_home_of_a_malformed_call_takes_no_more_memory_than_the_call() {
     const HOME: &str = "/region:0/room:0";
     let application = loom::application::<emberfall::World>();
     let build = application.stored_schema();
-    let (builds, player) = (Builds::new(&build, &build.kinds), Caller { subject: "ada".into(), role: Role::Player });
+    let (builds, player) = (Builds::new(&build, &build.kinds), Caller::new("ada", Role::Player));
     // MessagePack for a null, for a hundred maps within each other, and for as many lists.
     for item in [vec![], [0x81, 0xa0].repeat(100), [0x91].repeat(100)].map(|outer| [outer, vec![0xc0]].concat()) {
         let count = (MAX_CALL_BYTES - 1000) / item.len();

@@ -524,7 +524,7 @@ impl FollowUps {
             let request = Request {
                 id: sent.request,
                 purpose: Purpose::FollowUp,
-                caller: Caller { subject: sender.as_str().into(), role: Role::Server },
+                caller: Caller::new(sender.as_str(), Role::Server),
                 call: Call {
                     client: destination.client,
                     seq,

@@ -149,7 +149,7 @@ fn parse_old_key(key: &[u8]) -> Option<(Vec<Key>, bool)> {
     if is_follow_up(key) {
         return Some((vec![sender_key(subject, client)], is_head));
     }
-    Some((roles.iter().map(|&role| client_key(&Caller { subject: subject.into(), role }, client)).collect(), is_head))
+    Some((roles.iter().map(|&role| client_key(&Caller::new(subject, role), client)).collect(), is_head))
 }
 
 fn store(state: &mut State, home: Slot, client: &[u8], is_head: bool, value: &[u8]) -> Result<(), Damaged> {

@@ -92,14 +92,14 @@ struct Sent {
 }
 
 fn call(client: &str, seq: u64, ack: u64, result_bytes: usize) -> Sent {
-    let caller = Caller { subject: "someone".into(), role: Role::Player };
+    let caller = Caller::new("someone", Role::Player);
     let args = Payload::from_value(Encoding::Binary, &result_bytes).unwrap();
     Sent { caller, client: client.into(), seq, ack, at: None, to: Path::root(), event: "read", args }
 }
 
 impl Sent {
     fn by(self, subject: &str, role: Role) -> Self {
-        Self { caller: Caller { subject: subject.into(), role }, ..self }
+        Self { caller: Caller::new(subject, role), ..self }
     }
 
     fn to(self, home: u64) -> Self {

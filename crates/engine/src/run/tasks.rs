@@ -77,7 +77,7 @@ impl Run {
 
     /// Keeps the second half of a context's [`limits::TASKS`] from the players and the other contexts that have most.
     fn check_share_of_context(&mut self, slot: Slot, of_caller: i128) {
-        let (page, Caller { subject, role }) = (&self.state.pages[slot], &self.job.facts.caller);
+        let (page, Caller { subject, role, .. }) = (&self.state.pages[slot], &self.job.facts.caller);
         let is_limited = *role == Role::Player || (subject.starts_with('/') && subject != page.path.as_str());
         let earlier = self.peek_counter(slot, TASK_COUNT) - 1;
         if is_limited && earlier + page.locks.pending().additions as i128 > limits::TASKS / 2 {

@@ -140,7 +140,7 @@ fn settle(world: &mut Standalone) -> Vec<Outgoing> {
 }
 
 fn player() -> Caller {
-    Caller { subject: "someone".into(), role: Role::Player }
+    Caller::new("someone", Role::Player)
 }
 
 fn args(value: &impl serde::Serialize) -> Payload {
@@ -417,7 +417,7 @@ impl Swamp {
         let request = Request {
             id: RequestId(u64::MAX - sender),
             purpose: Purpose::FollowUp,
-            caller: Caller { subject: format!("/kind:{sender}").into(), role: Role::Server },
+            caller: Caller::new(format!("/kind:{sender}"), Role::Server),
             call: Call { client: "".into(), to: format!("/kind:{home}").parse().unwrap(), ..like.call.clone() },
             number: None,
             ..like.clone()

@@ -38,7 +38,7 @@ struct IdleName {
 impl Names {
     fn take(&self, caller: &Caller, at: u64) -> EventId {
         let mut idle = self.0.lock();
-        match idle.iter().rposition(|name| name.caller == *caller).and_then(|place| idle.remove(place)) {
+        match idle.iter().rposition(|name| name.caller.is_same_as(caller)).and_then(|place| idle.remove(place)) {
             Some(name) => EventId { client: name.client, seq: name.last_seq + 1, at },
             None => EventId { client: format_compact!("http-{:032x}", rand::random::<u128>()), seq: 1, at },
         }
@@ -139,7 +139,7 @@ mod tests {
     #[test]
     fn a_name_is_reused_only_after_a_final_outcome() {
         let names = Names::default();
-        let caller = Caller { subject: "shop".into(), role: Role::Server };
+        let caller = Caller::new("shop", Role::Server);
         let finish = |id: &EventId, outcome| {
             names.give_back(
                 caller.clone(),
@@ -165,7 +165,7 @@ mod tests {
     #[test]
     fn a_name_is_never_shown_to_another_subject_or_role() {
         let names = Names::default();
-        let caller = |subject: &str, role| Caller { subject: subject.into(), role };
+        let caller = |subject: &str, role| Caller::new(subject, role);
         let EventId { client, seq, .. } = names.take(&caller("shop", Role::Server), 0);
         let outcome = Outcome::Rejected(Stamp::default(), Box::new(Rejection::new("no", "")));
         names.give_back(

@@ -11,6 +11,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
+use crate::config::REFUSED_TOKENS;
 use crate::metrics::{LaneMetrics, Latencies};
 use crate::node::Node;
 use crate::relay::DROPPED_LINES;
@@ -120,6 +121,7 @@ impl Snapshot {
             ("loom_memory_budget_bytes", "What all bounds on memory add up to.", node.config.memory_bytes as u64),
             ("process_resident_memory_bytes", "The memory of the process.", memory as u64),
         ];
+        gauges.extend(key_gauges(node));
         gauges.extend(GAUGES.iter().map(|(name, help, part)| (*name, *help, sum(part))));
         let mut counters = vec![
             ("process_cpu_seconds", "The CPU time of the process.", clock::process_cpu().as_secs_f64()),
@@ -130,6 +132,12 @@ impl Snapshot {
                 DROPPED_LINES.load(Relaxed) as f64,
             ),
         ];
+        let refused = REFUSED_TOKENS.load(Relaxed) as f64;
+        counters.push((
+            "loom_tokens_refused",
+            "Tokens that were refused, other than as expired or malformed.",
+            refused,
+        ));
         let machine = node.machine.lock().totals();
         counters.extend([
             ("loom_cores_seconds", "The time of the cores that the node may run on.", machine.all.as_secs_f64()),
@@ -174,6 +182,27 @@ impl Snapshot {
         let usage = lanes.iter().map(|lane| lane.usage).collect();
         Self { gauges, counters, replies, latency, usage, slowest_seconds }
     }
+}
+
+/// All are zero on an insecure node.
+fn key_gauges(node: &Node) -> [Figure<u64>; 3] {
+    let validities = node.tls().map(|tls| tls.validities.clone()).unwrap_or_default();
+    let expiry = validities.iter().map(|validity| validity.until_s.max(0) as u64).min().unwrap_or(0);
+    let overdue = validities.iter().filter(|validity| validity.is_overdue()).count();
+    let faults = node.config.keys.as_ref().map_or(0, |keys| keys.faults().len());
+    [
+        ("loom_certificate_expiry_timestamp_seconds", "When the first of the node's certificates expires.", expiry),
+        (
+            "loom_certificates_overdue",
+            "Certificates with under a fifth of their life, and two weeks, left.",
+            overdue as u64,
+        ),
+        (
+            "loom_key_faults",
+            "Files and URLs of keys that can't be used, so that older keys are in force.",
+            faults as u64,
+        ),
+    ]
 }
 
 impl Collector for Snapshot {

@@ -14,7 +14,7 @@ use std::convert::Infallible;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
@@ -43,6 +43,8 @@ const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// keep an idle connection, so that they are the ones to close it.
 const HEAD_LIMIT: Duration = Duration::from_secs(100);
 const BODY_LIMIT: Duration = Duration::from_secs(30);
+/// How long a request waits for the keys of its token's issuer.
+const KEYS_LIMIT: Duration = Duration::from_secs(2);
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// How much of a body that is too large is read and thrown away, so that its sender gets to read the refusal.
 const MAX_DISCARDED_BYTES: usize = 64 << 20;
@@ -129,7 +131,8 @@ impl Visit {
         if let Some(by_address) = &self.by_address {
             by_address.account().pay(cost::HANDSHAKE).await;
         }
-        let tls = self.node.tls().map(|tls| &tls.for_clients);
+        let tls = self.node.tls();
+        let tls = tls.as_ref().map(|tls| &tls.for_clients);
         let Ok(Ok(stream)) = timeout(HANDSHAKE_LIMIT, stream::accept(socket, tls, self.meter.clone())).await else {
             return;
         };
@@ -153,7 +156,7 @@ impl Visit {
         let is_first = !self.has_had_request.swap(true, Relaxed);
         let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
         let head_bytes = headers.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len());
-        let sender = authenticate(&self.node, &request).and_then(|grant| {
+        let sender = authenticate_patiently(&self.node, &request).await.and_then(|grant| {
             Ok(Sender { permit: self.node.connection_limits.permit_for_caller(&grant.caller)?, grant })
         });
         if let Ok(sender) = &sender {
@@ -258,6 +261,19 @@ impl Visit {
     }
 }
 
+/// The first token of a key that its issuer has just added waits here, while the issuer's keys are fetched.
+async fn authenticate_patiently(node: &Node, request: &Request) -> Result<Grant, CallError> {
+    let began = Instant::now();
+    loop {
+        match authenticate(node, request) {
+            Err(error) if error.code == ErrorCode::Unavailable && began.elapsed() < KEYS_LIMIT => {
+                tokio::time::sleep(KEYS_LIMIT / 50).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
 /// Who sent a request.
 fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
     let credentials =
@@ -266,7 +282,7 @@ fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
     match bearer.and_then(|(_, token)| node.config.grant(token.trim(), node.cluster_time())) {
         Some(grant) => grant,
         None if node.config.keys.is_none() => {
-            Ok(Grant { caller: Caller { subject: "".into(), role: Role::Operator }, expires_ms: u64::MAX })
+            Ok(Grant { caller: Caller::new("", Role::Operator), expires_ms: u64::MAX })
         }
         None => Err(CallError::new(ErrorCode::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`")),
     }

@@ -2,6 +2,7 @@
 
 use serde_json::{Value, json};
 
+use crate::key_watch;
 use crate::node::Node;
 
 pub(super) fn complete(node: &Node, status: &mut Value) {
@@ -15,6 +16,9 @@ pub(super) fn complete(node: &Node, status: &mut Value) {
         let first =
             "This node can't reach some of its seeds, which may belong to a founded cluster. Check --seeds first.";
         advice.insert(0, first.into());
+    }
+    if let (Some(advice), Some(keys)) = (status["advice"].as_array_mut(), &node.config.keys) {
+        advice.extend(key_watch::advice(keys).into_iter().map(Value::from));
     }
     status["unreachable"] = json!(unreachable);
     node.refusals.complete_status(status);

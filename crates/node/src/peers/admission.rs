@@ -114,7 +114,7 @@ async fn judge(node: &Node, hello: &Hello, holder: Option<&Holder>, dialled: Opt
 /// Asks who is at an address. Neither end takes note of the other.
 async fn probe(config: &Config, name: &str, address: &str) -> Option<Hello> {
     let ask = |socket: TcpStream| async move {
-        let mut stream = stream::connect(socket, config.tls().map(|tls| &tls.to_peers)).await?;
+        let mut stream = stream::connect(socket, config.tls().as_ref().map(|tls| &tls.to_peers)).await?;
         bare_hello(config, Purpose::Probe).write(&mut stream).await?;
         Some(Hello::read(&mut stream).await?).filter(|hello| hello.name == name).ok_or(BadHandshake::Stranger)
     };

@@ -117,7 +117,7 @@ spec:
                   name: {{ include "loom.keysSecret" . }}
                   optional: true
                   items:
-                    {{- range list "token.secret" "jwks.json" "public.pem" "public.key" }}
+                    {{- range concat (list "token.secret" "jwks.json" "issuers.toml" "public.pem" "public.key") .Values.extraKeyFiles }}
                     - { key: {{ . }}, path: {{ . }} }
                     {{- end }}
   volumeClaimTemplates:

@@ -318,7 +318,7 @@ fn an_old_backups_follow_ups_are_delivered_and_one_that_is_unreadable_is_kept() 
     let parts = vec![part(A, [pending, cell(&[0x16], &[3])].concat()), part(B, Vec::new())];
 
     let mut world = Standalone::new(loom::application::<Town>(), START_MS);
-    let operator = Caller { subject: "".into(), role: Role::Operator };
+    let operator = Caller::new("", Role::Operator);
     let import = Import { stamp: Stamp { clock: 9, shard: 1 }, parts, restore: Default::default() };
     let import = Payload::from_value(Encoding::Binary, &import);
     for (event, args) in [(IMPORT, import), (WAKE, Payload::from_value(Encoding::Binary, &[A]))] {

@@ -118,7 +118,7 @@ fn the_caller_the_time_and_randomness_come_from_cx() {
 
 #[test]
 fn deeply_nested_arguments_do_not_exhaust_the_stack() {
-    let caller = Caller { subject: "ada".into(), role: Role::Player };
+    let caller = Caller::new("ada", Role::Player);
     let json = [&b"{\"x\":"[..], &vec![b'['; 500_000]].concat();
     let binary = [&b"\x81\xa1x"[..], &vec![0x91; 500_000]].concat();
     for (encoding, bytes) in [(Encoding::Json, json), (Encoding::Binary, binary)] {

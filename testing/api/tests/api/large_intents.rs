@@ -72,7 +72,7 @@ fn an_event_whose_locks_writes_and_parked_tasks_would_pass_a_packet_is_rejected_
     // In the first, the town and its mill share a shard that is not the root's.
     for layout in [Layout::Scattered { shards: 2, seed: 2 }, Layout::Apart, Layout::Together] {
         let mut land = Standalone::with_layout(loom::application::<Land>(), START_MS, layout);
-        let server = Caller { subject: "server".into(), role: Role::Server };
+        let server = Caller::new("server", Role::Server);
         let mut call = |to: &str, event, args: Json| {
             land.call(&server, &to.parse().unwrap(), event, Payload::from_value(Encoding::Binary, &args).unwrap())
         };

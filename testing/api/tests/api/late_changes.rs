@@ -175,7 +175,7 @@ impl World {
     }
 
     fn outcome(&mut self, to: &str, event: &str, args: &Json) -> Outcome {
-        let server = Caller { subject: "server".into(), role: Role::Server };
+        let server = Caller::new("server", Role::Server);
         self.0.call(&server, &to.parse().unwrap(), event, Payload::from_value(Encoding::Binary, args).unwrap())
     }
 

@@ -152,7 +152,7 @@ fn nested(levels: usize) -> Json {
 /// The result of a player's call, or the code of what it got instead.
 fn call(player: &str, event: &str, args: Payload) -> Result<Json, String> {
     let mut world = Standalone::new(loom::application::<Wall>(), START_MS);
-    match world.call(&Caller { subject: player.into(), role: Role::Player }, &Path::root(), event, args) {
+    match world.call(&Caller::new(player, Role::Player), &Path::root(), event, args) {
         Outcome::Ok(_, result) => Ok(result.to_json().unwrap()),
         Outcome::Rejected(_, rejection) => Err(rejection.code.into()),
         Outcome::Error(error) => Err(error.code.as_str().into()),

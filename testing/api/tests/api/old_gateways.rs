@@ -87,7 +87,7 @@ impl Application for Rollout {
 fn a_server_reaches_the_events_of_a_kind_that_its_gateway_does_not_know_and_no_internal_method() {
     let rollout = Rollout { gateway: loom::application::<OldCity>(), leader: loom::application::<City>() };
     let mut world = Standalone::new(Arc::new(rollout), START_MS);
-    let server = Caller { subject: "server".into(), role: Role::Server };
+    let server = Caller::new("server", Role::Server);
     let mut call = |to: &str, event| {
         let args = Payload::from_value(Encoding::Binary, &json!({})).unwrap();
         world.call(&server, &to.parse().unwrap(), event, args)

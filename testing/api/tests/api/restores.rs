@@ -190,7 +190,7 @@ impl World {
     }
 
     fn outcome(&mut self, to: &str, event: &str, args: impl Serialize) -> Outcome {
-        let operator = Caller { subject: self.operator.into(), role: Role::Operator };
+        let operator = Caller::new(self.operator, Role::Operator);
         self.shards.call(&operator, &to.parse().unwrap(), event, Payload::from_value(Encoding::Binary, &args).unwrap())
     }
 
@@ -805,7 +805,7 @@ fn no_view_shows_a_restored_subtree_before_its_owner_lists_it() {
     parts.iter_mut().for_each(|part| part.sleeps = part.exists);
     world.run("/", "raze", json!({"town": "a"}));
     world.import("/town:a", &parts);
-    let server = Caller { subject: "server".into(), role: Role::Server };
+    let server = Caller::new("server", Role::Server);
     let view = world.shards.view(&server, &"/town:a".parse().unwrap(), true);
     assert!(view.is_err(), "a context that no owner has is shown as {view:?}");
     world.run("/", backup::ADOPT, "/town:a");

@@ -206,14 +206,14 @@ impl Core {
     }
 
     fn read_clients(&mut self, now: Now) {
-        let (lane, caller) = (&mut self.lane, Caller { subject: "".into(), role: Role::Operator });
+        let (lane, caller) = (&mut self.lane, Caller::new("", Role::Operator));
         for (connection, input) in self.sockets.read() {
             match input {
                 FromClient::Message(message) => match *message {
                     ClientMessage::Call(call) => {
                         self.stages.note_call(now.moment, connection, &caller, &call);
                         // Each client is a subject of its own, so that it can meet its bound alone.
-                        let caller = Caller { subject: call.client.clone(), ..caller };
+                        let caller = Caller::new(call.client.clone(), caller.role);
                         lane.handle_call(now, connection, &caller, call)
                     }
                     ClientMessage::Subscribe { context, from, incarnation, cluster } => {
@@ -223,7 +223,7 @@ impl Core {
                     ClientMessage::Mirror { id, context, from, identity } => {
                         let caller = match id % VIEWERS {
                             0 => caller.clone(),
-                            player => Caller { subject: viewer_name(player).into(), role: Role::Player },
+                            player => Caller::new(viewer_name(player), Role::Player),
                         };
                         lane.handle_mirror(now, (connection, id), &caller, &context, from, identity);
                     }

@@ -12,6 +12,7 @@ mod health;
 mod hogs;
 mod interface;
 mod lanes;
+mod logins;
 mod mirrors;
 mod mishaps;
 #[cfg(feature = "prometheus")]

@@ -60,6 +60,9 @@ const CAUSES: &[(&str, &[Course])] = &[
     ("LoomTimersRejected", &[("loom_timers_rejected_total", STILL, RISING)]),
     ("LoomWorkPostponed", &[("loom_postponed", "0x40", "1x40")]),
     ("LoomLogDropped", &[("loom_output_lines_dropped_total", STILL, RISING)]),
+    ("LoomCertificateExpiring", &[("loom_certificates_overdue", "0x40", "1x40")]),
+    ("LoomKeysStale", &[("loom_key_faults", "0x40", "1x40")]),
+    ("LoomTokensRefused", &[("loom_tokens_refused_total", STILL, RISING)]),
     ("LoomSocketsRunningOut", &[("loom_connection_limit", "100x40", "100x40"), ("loom_websockets", "79x40", "81x40")]),
 ];
 

@@ -137,7 +137,7 @@ pub(super) fn branch(
 /// Sends an event of a backup or a restore, which must succeed.
 #[track_caller]
 pub(super) fn operate(world: &mut Standalone, to: &Path, event: &str, args: &impl serde::Serialize) -> Payload {
-    let operator = Caller { subject: "admin".into(), role: Role::Operator };
+    let operator = Caller::new("admin", Role::Operator);
     match world.call(&operator, to, event, Payload::from_value(Encoding::Binary, args).unwrap()) {
         Outcome::Ok(_, result) => result,
         outcome => panic!("{event} gave {outcome:?}"),

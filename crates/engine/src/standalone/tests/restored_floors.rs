@@ -46,7 +46,7 @@ fn no_client_can_send_what_shards_tell_each_other_of_that() {
     for to in ["/", "/kind:a"].map(|path| path.parse::<Path>().unwrap()) {
         for role in [Role::Player, Role::Server, Role::Operator] {
             let args = Payload { encoding: Encoding::Binary, bytes: bytes.clone() };
-            world.call(&Caller { subject: "mallory".into(), role }, &to, "$expire", args);
+            world.call(&Caller::new("mallory", role), &to, "$expire", args);
         }
     }
     assert!(world.shards.iter().all(|shard| !shard.engine.parts.core.state.expiry.covers(2500)));
@@ -64,7 +64,7 @@ fn check_that_it_expires_calls_everywhere(cells: &[(&[u8], &[u8])]) {
     let cells = cells.iter().flat_map(|&(key, value)| layout::encode(&Fragment { key, value, is_last: true }));
     let part = Part { context: Path::root(), exists: false, sleeps: false, cells: Vec::from_iter(cells).into() };
     let import = Import { stamp: Stamp::default(), parts: vec![part], restore: Restore::default() };
-    let operator = Caller { subject: "admin".into(), role: Role::Operator };
+    let operator = Caller::new("admin", Role::Operator);
     // A bound expires only what is older than the restore.
     world.now.unix_ms = 1;
     let imported =

@@ -10,7 +10,7 @@ use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
 use loom_engine::{Purpose, Request, RequestId};
-use loom_protocol::{Call, Caller, Encoding, Payload, Role};
+use loom_protocol::{Call, Caller, Claims, Encoding, Payload, Role};
 use loom_units::{HashMap, Moment, ShardId, TableHashing};
 
 use super::request_id;
@@ -66,6 +66,7 @@ pub(super) struct DirectCall {
     argument_bytes: u16,
     encoding: Encoding,
     role: Role,
+    claims: Claims,
 }
 
 /// A client's latest direct call, with how many it has.
@@ -161,6 +162,7 @@ impl DirectCalls {
             argument_bytes: call.args.bytes.len().try_into().expect("a direct call is small"),
             encoding: call.args.encoding,
             role: caller.role,
+            claims: caller.claims.clone(),
         });
         self.open += 1;
         request_id::direct(number)
@@ -172,7 +174,7 @@ impl DirectCalls {
         Request {
             id: RequestId::default(),
             purpose: Purpose::Event,
-            caller: Caller { subject: self.name(call, 3).into(), role: call.role },
+            caller: Caller { subject: self.name(call, 3).into(), role: call.role, claims: call.claims.clone() },
             call: Call {
                 client: self.client_of(call).into(),
                 seq: call.seq,

@@ -47,7 +47,7 @@ fn with_gateway(test: impl FnOnce(&mut Bench)) {
 fn request(seq: u64, to: &str) -> Request {
     let (to, args) = (to.parse().unwrap(), Payload::empty_object(Encoding::Binary));
     let call = Call { client: "client".into(), seq, at: 0, ack: 0, to, event: "event".into(), args };
-    let caller = Caller { subject: "someone".into(), role: Role::Player };
+    let caller = Caller::new("someone", Role::Player);
     Request {
         id: RequestId::default(),
         purpose: Purpose::Event,

@@ -116,7 +116,7 @@ fn play(events: &[ProgramEvent], layout: Layout) -> Result<Transcript, String> {
 
 impl Transcript {
     fn call(&mut self, world: &mut Standalone, subject: &str, event: &ProgramEvent) {
-        let (caller, request) = (Caller { subject: subject.into(), role: Role::Server }, event.request());
+        let (caller, request) = (Caller::new(subject, Role::Server), event.request());
         let answer = match world.call(&caller, &request.to, request.event, request.args) {
             Outcome::Ok(_, result) => {
                 self.counts.commits += 1;

@@ -1,0 +1,207 @@
+//! Whose tokens a cluster takes, and what each issuer's may grant.
+
+use std::path::Path;
+
+use anyhow::{Context, bail, ensure};
+use loom_protocol::Role;
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::folder::{self, ISSUERS, LOGIN_KEYS, TOKEN_SECRET};
+use crate::key_source::Location;
+use crate::token::{BadToken, Contents, Grant, is_subject};
+
+const MAX_PREFIX_BYTES: usize = 32;
+
+/// The rules for the tokens of the keys in `jwks.json`, whose service may sign tokens for other uses too.
+///
+/// ```
+/// let rules = loom_keys::TokenRules {
+///     issuer: Some("https://login.example.com".into()),
+///     audience: Some("emberfall".into()),
+///     ..Default::default()
+/// };
+/// ```
+#[derive(Clone, Debug, Default)]
+pub struct TokenRules {
+    /// The required `iss`.
+    pub issuer: Option<String>,
+    /// The required `aud`. Without one, tokens that name an audience are refused.
+    pub audience: Option<String>,
+    /// The highest `role` that they may claim. By default it is `player`.
+    pub max_role: Option<Role>,
+    /// The claims that handlers see, of these tokens and of those of the cluster's secret.
+    pub claims: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Issuer {
+    pub(crate) keys: Location,
+    /// Empty for any.
+    names: Vec<String>,
+    /// Empty for none.
+    audiences: Vec<String>,
+    audience_claim: Option<String>,
+    prefix: String,
+    /// For a token that claims none. The cluster's own tokens must claim one.
+    role: Option<Role>,
+    max_role: Role,
+    claims: Vec<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    issuers: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, rename_all = "kebab-case")]
+struct Entry {
+    issuer: Texts,
+    audience: Texts,
+    audience_claim: Option<String>,
+    jwks: Option<String>,
+    /// A file with the authority of the URL's certificate, in place of the system's.
+    ca: Option<String>,
+    secret: Option<String>,
+    prefix: Option<String>,
+    role: Option<Role>,
+    max_role: Option<Role>,
+    #[serde(default)]
+    claims: Vec<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged, expecting = "expected a string, or a list of strings")]
+enum Texts {
+    One(String),
+    Many(Vec<String>),
+}
+
+/// The issuers that these files of the folder stand for. Those that earlier releases knew come first, and so keep their tokens.
+/// A file that `issuers.toml` names stands for no issuer by itself, and is taken off the list.
+pub(crate) fn read(folder: &Path, files: &mut Vec<&str>, rules: &TokenRules) -> anyhow::Result<Vec<Issuer>> {
+    let mut listed = Vec::new();
+    if files.contains(&ISSUERS) {
+        let mistake = || format!("{ISSUERS} has a mistake");
+        let file: File = toml::from_str(&folder::read(folder, ISSUERS)?).with_context(mistake)?;
+        ensure!(!file.issuers.is_empty(), "{ISSUERS} lists no [[issuers]]");
+        listed = file.issuers.into_iter().map(Issuer::try_from).collect::<Result<_, _>>().with_context(mistake)?;
+    }
+    let own = Issuer {
+        keys: Location::Secret(TOKEN_SECRET.into()),
+        names: Vec::new(),
+        audiences: Vec::new(),
+        audience_claim: None,
+        prefix: String::new(),
+        role: None,
+        max_role: Role::Operator,
+        claims: rules.claims.clone(),
+    };
+    let login = Issuer {
+        keys: Location::File(LOGIN_KEYS.into()),
+        names: rules.issuer.iter().cloned().collect(),
+        audiences: rules.audience.iter().cloned().collect(),
+        role: Some(Role::Player),
+        max_role: rules.max_role.unwrap_or(Role::Player),
+        ..own.clone()
+    };
+    files.retain(|&file| file != LOGIN_KEYS || listed.iter().all(|issuer: &Issuer| issuer.keys != login.keys));
+    let outside: Vec<_> = files.contains(&LOGIN_KEYS).then_some(login).into_iter().chain(listed).collect();
+    check_prefixes(&outside).with_context(|| format!("{ISSUERS} has a mistake"))?;
+    Ok(files.contains(&TOKEN_SECRET).then_some(own).into_iter().chain(outside).collect())
+}
+
+/// Two entries for one service, such as one for each of its audiences, may share their subjects.
+fn check_prefixes(issuers: &[Issuer]) -> anyhow::Result<()> {
+    for (at, one) in issuers.iter().enumerate() {
+        for other in &issuers[..at] {
+            let (first, second) = (&one.prefix, &other.prefix);
+            let overlap = first.starts_with(second) || second.starts_with(first);
+            let is_apart = !overlap || first.is_empty() != second.is_empty();
+            ensure!(
+                is_apart || (first == second && one.names == other.names),
+                "the prefixes `{second}` and `{first}` would let two issuers have the same players. \
+                 The issuer of {LOGIN_KEYS} has the empty prefix"
+            );
+        }
+    }
+    Ok(())
+}
+
+impl TryFrom<Entry> for Issuer {
+    type Error = anyhow::Error;
+
+    fn try_from(entry: Entry) -> anyhow::Result<Self> {
+        let list = |texts| match texts {
+            Texts::One(text) => vec![text],
+            Texts::Many(texts) => texts,
+        };
+        let (names, audiences): (Vec<String>, Vec<String>) = (list(entry.issuer), list(entry.audience));
+        let name = names.first().context("an `issuer` is an empty list")?;
+        ensure!(!audiences.is_empty(), "the `audience` of {name} is an empty list");
+        let keys = match (entry.jwks, entry.secret, entry.ca) {
+            (Some(url), None, ca) if url.contains("://") => Location::url(url, ca)?,
+            (Some(file), None, None) => Location::File(file),
+            (None, Some(file), None) => Location::Secret(file),
+            _ => bail!("{name} needs either `jwks`, which is a file or a URL, or `secret`, a file. `ca` is for a URL"),
+        };
+        let prefix = entry.prefix.with_context(|| {
+            format!(
+                "{name} needs a `prefix` for its subjects, such as \"steam:\", which must never change. \
+                 The issuer whose players the cluster has already needs \"\""
+            )
+        })?;
+        ensure!(
+            prefix.is_empty() || is_subject(&prefix) && prefix.len() <= MAX_PREFIX_BYTES,
+            "the `prefix` of {name} may have {MAX_PREFIX_BYTES} bytes, and may not begin with `/`"
+        );
+        let role = entry.role.unwrap_or(Role::Player);
+        let max_role = entry.max_role.unwrap_or(role);
+        ensure!(role <= max_role, "the `role` of {name} is above its `max-role`");
+        let Entry { audience_claim, claims, .. } = entry;
+        Ok(Self { keys, names, audiences, audience_claim, prefix, role: Some(role), max_role, claims })
+    }
+}
+
+impl Issuer {
+    /// Whether a token says that it is this issuer's, and meant for this cluster.
+    pub(crate) fn accepts(&self, token: &Contents) -> bool {
+        let claim = |name: &str| token.others.get(name).filter(|value| !value.is_null());
+        let is_among = |value: &Value, wanted: &[String]| {
+            let values = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
+            values.iter().any(|value| wanted.iter().any(|wanted| value == wanted))
+        };
+        let is_ours = if self.audiences.is_empty() {
+            claim("aud").is_none()
+        } else {
+            // Access tokens often name their application in place of an audience.
+            let usual = || claim("aud").or(claim("client_id")).or(claim("azp"));
+            self.audience_claim.as_deref().map_or_else(usual, claim).is_some_and(|it| is_among(it, &self.audiences))
+        };
+        is_ours && (self.names.is_empty() || claim("iss").is_some_and(|it| is_among(it, &self.names)))
+    }
+
+    /// What a token grants that this issuer has signed.
+    pub(crate) fn grant<'a>(
+        &self,
+        token: Contents,
+        mut all: impl Iterator<Item = &'a Self>,
+        unix_ms: u64,
+    ) -> Result<Grant, BadToken> {
+        let role = match (token.role(), self.role) {
+            (Some(claimed), _) if claimed <= self.max_role => claimed,
+            // Earlier releases granted that role to this very subject. Under another role, its retries would be applied again.
+            (Some(_), _) if self.prefix.is_empty() => return Err(BadToken::Role),
+            (_, usual) => usual.ok_or(BadToken::Malformed)?,
+        };
+        let is_own = self.role.is_none();
+        let has_prefix_of = |other: &Self| !other.prefix.is_empty() && token.sub.starts_with(&other.prefix);
+        if !is_own && self.prefix.is_empty() && all.any(has_prefix_of) {
+            return Err(BadToken::Subject);
+        }
+        token.grant(&self.prefix, role, |name| self.claims.iter().any(|chosen| chosen == name), unix_ms)
+    }
+}

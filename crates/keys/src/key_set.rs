@@ -1,0 +1,81 @@
+//! Reads the keys that check tokens' signatures.
+
+use anyhow::{Context, ensure};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::jwk::{Jwk, KeyOperations, PublicKeyUse};
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+pub(crate) struct Key {
+    pub(crate) id: Option<String>,
+    key: DecodingKey,
+    /// Allows only the algorithms of the key's own family, so that a public key can't be passed off as a secret.
+    validation: Validation,
+}
+
+/// Its keys are read one by one, so that one of an unknown type does not spoil the others.
+#[derive(Deserialize)]
+struct KeySet {
+    keys: Vec<Value>,
+}
+
+/// The usable keys of a JSON Web Key Set, and how many keys it lists.
+pub(crate) fn parse(text: &str, source: &str) -> anyhow::Result<(Vec<Key>, usize)> {
+    let set: KeySet = serde_json::from_str(text).with_context(|| format!("{source} is not a JSON Web Key Set"))?;
+    let mut keys = Vec::new();
+    for members in &set.keys {
+        ensure!(members["kty"] != "oct", "{source} may hold public keys only");
+        match Key::public(members.clone()) {
+            Ok(key) => keys.push(key),
+            // Login services add such keys unasked, and RFC 7517 says to ignore them.
+            Err(why) => tracing::warn!(kid = %members["kid"], %why, "a key in {source} is ignored"),
+        }
+    }
+    Ok((keys, set.keys.len()))
+}
+
+impl Key {
+    pub(crate) fn secret(secret: &[u8]) -> anyhow::Result<Self> {
+        Ok(Self::new(None, DecodingKey::from_secret(secret)?))
+    }
+
+    /// A token's claims, if this key has signed it. None of them is checked.
+    pub(crate) fn open<T: DeserializeOwned>(&self, token: &str) -> Result<T, ErrorKind> {
+        let opened = jsonwebtoken::decode(token, &self.key, &self.validation);
+        opened.map(|token| token.claims).map_err(|error| error.into_kind())
+    }
+
+    /// An error says why the key checks no tokens.
+    fn public(mut members: Value) -> anyhow::Result<Self> {
+        // Java writes a modulus with a leading zero, which RFC 7518 mentions and the library refuses.
+        if let Some(modulus) = members["n"].as_str().and_then(|text| BASE64.decode(text.trim_end_matches('=')).ok()) {
+            members["n"] = BASE64.encode(modulus.strip_prefix(&[0]).unwrap_or(&modulus)).into();
+        }
+        let key = Jwk::deserialize(&members).context("its type is unknown, or it is malformed")?;
+        let common = &key.common;
+        let is_for_signatures = common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature);
+        let may_verify = common.key_operations.as_ref().is_none_or(|all| all.contains(&KeyOperations::Verify));
+        ensure!(is_for_signatures && may_verify, "its `use` or `key_ops` says that it is not for checking signatures");
+        let decoding = DecodingKey::from_jwk(&key).context("its type is unknown, or it is malformed")?;
+        let mut key = Self::new(common.key_id.clone(), decoding);
+        if let Some(name) = members["alg"].as_str() {
+            // RFC 9864's name for EdDSA on that curve.
+            let only = if name == "Ed25519" { Some(Algorithm::EdDSA) } else { name.parse().ok() };
+            key.validation.algorithms.retain(|&algorithm| Some(algorithm) == only);
+            ensure!(!key.validation.algorithms.is_empty(), "its `alg` is no known signature with such a key");
+        }
+        Ok(key)
+    }
+
+    fn new(id: Option<String>, key: DecodingKey) -> Self {
+        let mut validation = Validation::new_for_family(key.family());
+        // Times go by the cluster's clock and not this machine's, and each issuer has its own rules for the audience.
+        (validation.validate_exp, validation.validate_nbf, validation.validate_aud) = (false, false, false);
+        validation.required_spec_claims.clear();
+        Self { id, key, validation }
+    }
+}

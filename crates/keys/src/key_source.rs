@@ -1,0 +1,204 @@
+//! One issuer's keys, as its file or its URL last had them. Keys that can't be read leave the last good ones in force.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use aws_lc_rs::digest::{SHA256, digest};
+use parking_lot::{Mutex, RwLock};
+use ureq::Agent;
+use ureq::http::Uri;
+use ureq::tls::{Certificate, RootCerts, TlsConfig};
+
+use crate::key_set::{self, Key};
+use crate::{folder, tls, token};
+
+/// How long a key that its issuer has withdrawn is still trusted, at most.
+const FETCH_INTERVAL: Duration = Duration::from_secs(300);
+const RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// Anybody can cause a fetch by presenting a token with an unknown key.
+const SHORTEST_INTERVAL: Duration = Duration::from_secs(2);
+/// It allows for a slow name server.
+const FETCH_LIMIT: Duration = Duration::from_secs(30);
+const MAX_SET_BYTES: u64 = 1 << 20;
+
+/// Files are named from the key folder.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Location {
+    Secret(String),
+    File(String),
+    Url { url: String, authority: Option<String> },
+}
+
+impl Location {
+    pub(crate) fn url(url: String, authority: Option<String>) -> anyhow::Result<Self> {
+        let uri: Uri = url.parse().with_context(|| format!("`{url}` is no URL"))?;
+        let is_local = matches!(uri.host(), Some("localhost" | "127.0.0.1" | "[::1]"));
+        ensure!(
+            uri.scheme_str() == Some("https") || (uri.scheme_str() == Some("http") && is_local),
+            "`{url}` must begin with https://, or anybody on the way could add a key"
+        );
+        Ok(Self::Url { url, authority })
+    }
+
+    fn name(&self) -> &str {
+        let (Self::Secret(name) | Self::File(name) | Self::Url { url: name, .. }) = self;
+        name
+    }
+}
+
+pub(crate) struct KeySource {
+    folder: PathBuf,
+    location: Location,
+    keys: RwLock<Arc<[Key]>>,
+    state: Mutex<State>,
+    /// For a URL: wakes the thread that fetches it, which ends when this is dropped.
+    fetcher: Option<SyncSender<()>>,
+    /// For a URL: the file that has its keys for the next start.
+    cache: Option<PathBuf>,
+}
+
+#[derive(Default)]
+struct State {
+    /// What was read last, and why that was not taken, if it was not.
+    read: Option<(String, Option<String>)>,
+    /// Why the latest reading has brought no keys.
+    fault: Option<String>,
+    /// When the latest fetch ended.
+    fetched: Option<Instant>,
+    /// Good keys that the cache lacks.
+    unsaved: Option<String>,
+}
+
+impl KeySource {
+    /// A file must be good. A URL need not answer, since a node must start while a login service is down.
+    pub(crate) fn open(folder: &Path, location: &Location, cache: Option<&Path>) -> anyhow::Result<Arc<Self>> {
+        let (keys, state) = (RwLock::new(Arc::from([])), Mutex::default());
+        let source =
+            Self { folder: folder.into(), location: location.clone(), keys, state, fetcher: None, cache: None };
+        let Location::Url { url, .. } = location else {
+            *source.keys.write() = source.parse(&folder::read(folder, location.name())?)?.0.into();
+            return Ok(Arc::new(source));
+        };
+        let name = format!("key-set-{}.json", hex::encode(&digest(&SHA256, url.as_bytes()).as_ref()[..8]));
+        let (wake, woken) = mpsc::sync_channel(1);
+        let source = Arc::new(Self { fetcher: Some(wake), cache: cache.map(|cache| cache.join(name)), ..source });
+        if let Some(saved) = source.cache.as_ref().and_then(|file| fs::read_to_string(file).ok()) {
+            source.take(Ok(saved));
+            *source.state.lock() = State::default();
+        }
+        let weak = Arc::downgrade(&source);
+        std::thread::Builder::new().name("key-fetcher".into()).spawn(move || keep_fetching(&weak, &woken))?;
+        Ok(source)
+    }
+
+    pub(crate) fn keys(&self) -> Arc<[Key]> {
+        self.keys.read().clone()
+    }
+
+    pub(crate) fn may_have_keys(&self) -> bool {
+        self.fetcher.is_some() || !self.keys().is_empty()
+    }
+
+    /// Reads a file again, or saves what a URL has brought. Returns what is wrong, if anything.
+    pub(crate) fn refresh(&self) -> Option<String> {
+        if self.fetcher.is_none() {
+            self.take(folder::read(&self.folder, self.location.name()));
+        }
+        let unsaved = self.state.lock().unsaved.take();
+        if let Some((file, text)) = self.cache.as_ref().zip(unsaved) {
+            let draft = file.with_extension("new");
+            if fs::write(&draft, &text).and_then(|()| fs::rename(draft, file)).is_err() {
+                self.state.lock().unsaved.get_or_insert(text);
+            }
+        }
+        self.state.lock().fault.clone()
+    }
+
+    pub(crate) fn fetch_soon(&self) {
+        let _asked_already = self.fetcher.as_ref().map(|fetcher| fetcher.try_send(()));
+    }
+
+    /// No key here has signed a token with this `kid`. Returns whether one may still come, and then has it fetched.
+    pub(crate) fn await_key(&self, kid: Option<&str>) -> bool {
+        if self.fetcher.is_none() || self.keys().iter().any(|key| kid.is_some() && key.id.as_deref() == kid) {
+            return false;
+        }
+        self.fetch_soon();
+        let state = self.state.lock();
+        state.fault.is_some() || state.fetched.is_none_or(|fetched| fetched.elapsed() >= SHORTEST_INTERVAL)
+    }
+
+    fn parse(&self, text: &str) -> anyhow::Result<(Vec<Key>, usize)> {
+        match &self.location {
+            Location::Secret(file) => Ok((vec![Key::secret(token::secret(text).with_context(|| file.clone())?)?], 1)),
+            location => key_set::parse(text, location.name()),
+        }
+    }
+
+    /// Only one thread at a time calls this.
+    fn take(&self, text: anyhow::Result<String>) {
+        let text = match text {
+            Ok(text) => text,
+            Err(error) => return self.state.lock().fault = Some(format!("{error:#}")),
+        };
+        let earlier = self.state.lock().read.take();
+        let is_first = earlier.is_none();
+        let (text, fault) = earlier.filter(|(earlier, _)| *earlier == text).unwrap_or_else(|| {
+            let fault = self.adopt(&text, is_first).err().map(|error| format!("{error:#}"));
+            (text, fault)
+        });
+        let mut state = self.state.lock();
+        (state.fault, state.read) = (fault.clone(), Some((text, fault)));
+    }
+
+    fn adopt(&self, text: &str, is_first: bool) -> anyhow::Result<()> {
+        let (keys, listed) = self.parse(text)?;
+        let (source, is_fetched) = (self.location.name(), self.fetcher.is_some());
+        // An operator may withdraw every key, by a file that lists none.
+        ensure!(!keys.is_empty() || (listed == 0 && !is_fetched), "{source} has no key that can check a token");
+        if !is_first {
+            tracing::info!(source, keys = keys.len(), "took new keys for tokens");
+        }
+        *self.keys.write() = keys.into();
+        self.state.lock().unsaved = is_fetched.then(|| text.to_owned());
+        Ok(())
+    }
+
+    fn fetch(&self) -> anyhow::Result<String> {
+        let Location::Url { url, authority } = &self.location else { unreachable!("only a URL has a fetcher") };
+        let authorities = match authority {
+            Some(file) => tls::certificates(&self.folder, file)?,
+            None => rustls_native_certs::load_native_certs().certs,
+        };
+        let is_secure = url.starts_with("https");
+        ensure!(!is_secure || !authorities.is_empty(), "this machine trusts no authority, so {url} needs a `ca`");
+        let roots: Vec<_> = authorities.iter().map(|it| Certificate::from_der(it).to_owned()).collect();
+        let tls = TlsConfig::builder()
+            .root_certs(RootCerts::new_with_certs(&roots))
+            .unversioned_rustls_crypto_provider(rustls::crypto::aws_lc_rs::default_provider().into());
+        let mut config = Agent::config_builder().tls_config(tls.build()).timeout_global(Some(FETCH_LIMIT));
+        config = if is_secure { config.https_only(true) } else { config.max_redirects(0).proxy(None) };
+        let response = Agent::from(config.build()).get(url).call();
+        let text = response.and_then(|mut it| it.body_mut().with_config().limit(MAX_SET_BYTES).read_to_string());
+        text.with_context(|| format!("can't fetch {url}"))
+    }
+}
+
+fn keep_fetching(source: &Weak<KeySource>, woken: &Receiver<()>) {
+    while let Some(source) = source.upgrade() {
+        source.take(source.fetch());
+        let mut state = source.state.lock();
+        state.fetched = Some(Instant::now());
+        let interval = if state.fault.is_some() { RETRY_INTERVAL } else { FETCH_INTERVAL };
+        drop(state);
+        drop(source);
+        std::thread::sleep(SHORTEST_INTERVAL);
+        if woken.recv_timeout(interval) == Err(RecvTimeoutError::Disconnected) {
+            return;
+        }
+    }
+}
