@@ -6,7 +6,7 @@ import os
 import sys
 import tomllib
 
-from . import bindings, real, scripted
+from . import bindings, names, real, scripted
 from .driving import DRIVERS, HERE, ROOT, Failure, compile_csharp, expect
 
 
@@ -53,6 +53,7 @@ async def main(languages, pattern):
         "packages: all have one version, and Unity's has a `.meta` for each file": check_packages,
         "real nodes: nothing is lost or doubled when one is killed, and another paused": real.through_faults,
         "real nodes: certificates are checked, and tokens presented": real.with_tls_and_tokens,
+        "real nodes: a slow or absent name server, and dead addresses, cost only time": names.through_trouble,
     }.items():
         if pattern in title:
             results.append(await passes(title, lambda: test(languages)))

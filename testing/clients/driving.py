@@ -92,14 +92,14 @@ class Driver:
 
 
 @contextlib.asynccontextmanager
-async def driver(language, options):
+async def driver(language, options, variables=None):
     options = {"silence_ms": 1000, "max_connections": 8, **options}
     process = await asyncio.create_subprocess_exec(
         *DRIVERS[language],
         json.dumps(options),
         stdin=asyncio.subprocess.PIPE,
         stdout=asyncio.subprocess.PIPE,
-        env={**os.environ, "PYTHONPATH": str(ROOT / "clients/python")},
+        env={**os.environ, "PYTHONPATH": str(ROOT / "clients/python"), **(variables or {})},
         limit=1 << 24,
     )
     started = Driver(process)

@@ -50,7 +50,7 @@ namespace Loom
         /// <summary>A token with at least half its life left, if the source gives one; or else the last one while it lasts.</summary>
         public string Current => Fault != null && IsNearlyOver ? null : latest;
 
-        /// <summary>Equal for two tokens only if they have the same subject and role.</summary>
+        /// <summary>Equal for two tokens only if they have the same issuer, subject and role.</summary>
         public string Caller { get; private set; }
 
         /// <summary>Why the latest fetch failed, if it did.</summary>
@@ -86,7 +86,7 @@ namespace Loom
                 Fault = null;
                 var claims = ClaimsOf(latest);
                 expiresAt = ExpiryOf(claims);
-                Caller = claims["sub"].IsNull ? latest : $"{claims["role"]}:{claims["sub"]}";
+                Caller = claims["sub"].IsNull ? latest : $"{claims["iss"]}:{claims["role"]}:{claims["sub"]}";
             }
             else
             {

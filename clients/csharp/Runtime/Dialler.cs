@@ -1,4 +1,5 @@
 using System;
+using System.Collections.Concurrent;
 using System.Collections.Generic;
 using System.IO;
 using System.Linq;
@@ -23,8 +24,18 @@ namespace Loom
         const string Subprotocol = "loom.json";
         const int BufferBytes = 16 << 10;
         const int LongestResponse = 16 << 10;
+        /// <summary>How long an address is tried before the next is tried beside it. It doubles, since the network may just be slow.</summary>
+        const int FirstHeadStartMs = 250;
+        const int LongestHeadStartMs = 1000;
+
+        sealed class Attempt
+        {
+            public IPAddress Host;
+            public readonly CancellationTokenSource Closing = new CancellationTokenSource();
+        }
 
         readonly bool usesTls;
+        readonly ConcurrentDictionary<string, Resolver> resolvers = new ConcurrentDictionary<string, Resolver>();
         readonly List<byte[]> pinned = new List<byte[]>();
 
         public Dialler(Options options)
@@ -36,12 +47,69 @@ namespace Loom
             if (pinned.Count == 0) throw new ArgumentException("NodeCertificates has no certificate in PEM");
         }
 
-        /// <summary>Cancelling <paramref name="closing"/> closes the connection, now or at any later time.</summary>
-        public async Task<WebSocket> Open(string address, string token, CancellationToken closing)
+        /// <summary>
+        /// Races the host's addresses, much as RFC 8305 describes, and tells <paramref name="noteAttempt"/> of each that it dials.
+        /// Cancelling <paramref name="closing"/> closes the connection, now or at any later time.
+        /// </summary>
+        public async Task<WebSocket> Open(string address, string token, Action noteAttempt, CancellationToken closing)
         {
             if (token != null && token.Any(char.IsControl)) throw new IOException("the token has a control character");
             var uri = new Uri($"{(usesTls ? "https" : "http")}://{address}");
-            Stream stream = new NetworkStream(await Connect(uri, closing));
+            var resolver = resolvers.GetOrAdd(address, _ => new Resolver(uri.DnsSafeHost));
+            var untried = new Queue<IPAddress>(await resolver.Resolve(closing));
+            var attempts = new Dictionary<Task<WebSocket>, Attempt>();
+            try
+            {
+                for (var headStart = FirstHeadStartMs; ;)
+                {
+                    closing.ThrowIfCancellationRequested();
+                    if (untried.Count > 0)
+                    {
+                        var attempt = new Attempt { Host = untried.Dequeue() };
+                        closing.Register(attempt.Closing.Cancel);
+                        noteAttempt();
+                        attempts.Add(OpenAt(attempt.Host, uri, token, attempt.Closing.Token), attempt);
+                    }
+                    var rivals = attempts.Keys.ToList<Task>();
+                    if (untried.Count > 0) rivals.Add(Task.Delay(headStart));
+                    var ended = await Task.WhenAny(rivals) as Task<WebSocket>;
+                    if (ended == null)
+                    {
+                        headStart = Math.Min(2 * headStart, LongestHeadStartMs);
+                        continue;
+                    }
+                    var its = attempts[ended];
+                    attempts.Remove(ended);
+                    if (ended.Status == TaskStatus.RanToCompletion)
+                    {
+                        resolver.NoteSuccess(its.Host);
+                        return ended.Result;
+                    }
+                    its.Closing.Cancel();
+                    // Every node would refuse that token.
+                    var isRefusal = ended.Exception?.InnerException is UnauthorizedAccessException;
+                    if (isRefusal || untried.Count + attempts.Count == 0) return await ended;
+                }
+            }
+            finally
+            {
+                foreach (var loser in attempts) Abandon(loser.Key, loser.Value);
+            }
+        }
+
+        static void Abandon(Task opening, Attempt attempt)
+        {
+            attempt.Closing.Cancel();
+            // Unity reports a failure that nobody has looked at.
+            opening.ContinueWith(task => task.Exception, TaskScheduler.Default);
+        }
+
+        async Task<WebSocket> OpenAt(IPAddress host, Uri uri, string token, CancellationToken closing)
+        {
+            var socket = new Socket(host.AddressFamily, SocketType.Stream, ProtocolType.Tcp) { NoDelay = true };
+            closing.Register(socket.Dispose);
+            await Task.Factory.FromAsync(socket.BeginConnect, socket.EndConnect, host, uri.Port, null);
+            Stream stream = new NetworkStream(socket);
             if (usesTls)
             {
                 var secured = pinned.Count == 0 ? new SslStream(stream) : new SslStream(stream, false, IsPinned);
@@ -60,27 +128,6 @@ namespace Loom
             if (!status.StartsWith("HTTP/1.1 101", StringComparison.Ordinal)) throw new IOException($"the node answered {status}");
             var buffer = WebSocket.CreateClientBuffer(BufferBytes, BufferBytes);
             return WebSocket.CreateClientWebSocket(stream, Subprotocol, BufferBytes, BufferBytes, Timeout.InfiniteTimeSpan, false, buffer);
-        }
-
-        static async Task<Socket> Connect(Uri uri, CancellationToken closing)
-        {
-            Exception lastFault = new IOException("the host has no address");
-            foreach (var host in await Dns.GetHostAddressesAsync(uri.DnsSafeHost))
-            {
-                closing.ThrowIfCancellationRequested();
-                try
-                {
-                    var socket = new Socket(host.AddressFamily, SocketType.Stream, ProtocolType.Tcp) { NoDelay = true };
-                    closing.Register(socket.Dispose);
-                    await Task.Factory.FromAsync(socket.BeginConnect, socket.EndConnect, host, uri.Port, null);
-                    return socket;
-                }
-                catch (SocketException fault)
-                {
-                    lastFault = fault;
-                }
-            }
-            throw lastFault;
         }
 
         /// <summary>Reads byte by byte, since the node's first frame may follow at once.</summary>

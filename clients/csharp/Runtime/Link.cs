@@ -6,7 +6,7 @@ namespace Loom
     /// <summary>One connection to one node. It passes messages on, presents tokens and notices silence; others decide all else.</summary>
     sealed class Link
     {
-        /// <summary>From dialling to <c>hello</c>. The pool does not wait this long before it tries another node as well.</summary>
+        /// <summary>From dialling an address to <c>hello</c>. The pool does not wait this long before it tries another node as well.</summary>
         const double OpeningTimeout = 5;
         /// <summary>
         /// Silence is counted in beats, of which the allowed silence has this many. A game that stalls misses its beats, and
@@ -116,7 +116,7 @@ namespace Loom
             // Only what is there now, so that a flood can't hold up the game's frame.
             Arrival arrival;
             for (var left = wire.Unread; left > 0 && !IsClosed && wire.TryTake(out arrival); left--) Receive(arrival);
-            if (!IsOpen && Clock.Now - DialledAt > OpeningTimeout) Close("no `hello` came");
+            if (!IsOpen && Clock.Now - wire.AttemptedAt > OpeningTimeout) Close("no `hello` came");
             if (IsOpen && Clock.Now >= nextBeat) Beat();
             while (turns.Count > 0 && owedReplies < window && MayAsk)
             {

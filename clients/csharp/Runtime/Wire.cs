@@ -39,6 +39,7 @@ namespace Loom
         readonly SemaphoreSlim unwrittenCount = new SemaphoreSlim(0);
         readonly CancellationTokenSource closing = new CancellationTokenSource();
         int reads;
+        double attemptedAt = double.PositiveInfinity;
 
         public Wire(Dialler dialler, string address, string token)
         {
@@ -46,6 +47,9 @@ namespace Loom
         }
 
         public int Unread => arrivals.Count;
+
+        /// <summary>When the latest address was dialled. It is infinite during the look-up, which has a limit of its own.</summary>
+        public double AttemptedAt => Volatile.Read(ref attemptedAt);
 
         /// <summary>Whether any bytes have come since this was last asked. Part of a large frame is a sign of life too.</summary>
         public bool TakeSignOfLife() => Interlocked.Exchange(ref reads, 0) > 0;
@@ -72,7 +76,7 @@ namespace Loom
             var isRefusal = false;
             try
             {
-                var socket = await dialler.Open(address, token, closing.Token);
+                var socket = await dialler.Open(address, token, () => Volatile.Write(ref attemptedAt, Clock.Now), closing.Token);
                 why = await await Task.WhenAny(FaultOf(Read(socket)), FaultOf(Write(socket)));
             }
             catch (Exception fault)

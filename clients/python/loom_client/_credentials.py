@@ -79,9 +79,9 @@ class Tokens:
 
 
 def caller_of(token: str) -> str:
-    """Equal for two tokens only if they have the same subject and role."""
+    """Equal for two tokens only if they have the same issuer, subject and role."""
     claims = _claims_of(token)
-    return f"{claims.get('role')}:{claims['sub']}" if "sub" in claims else token
+    return f"{claims.get('iss')}:{claims.get('role')}:{claims['sub']}" if "sub" in claims else token
 
 
 def expiry_of(token: str) -> float:

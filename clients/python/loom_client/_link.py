@@ -6,6 +6,7 @@ import logging
 import math
 from collections import OrderedDict, deque
 from collections.abc import Callable
+from socket import socket as Socket
 from ssl import SSLContext
 from time import monotonic
 from typing import Any, Protocol
@@ -15,10 +16,12 @@ from websockets.exceptions import InvalidStatus
 from websockets.typing import Subprotocol
 
 from ._credentials import Clock, Tokens, caller_of, expiry_of
+from ._dialling import Dialler, is_refusal
 
 Message = dict[str, Any]
 
-# From dialling to `hello`. The pool does not wait this long before it tries another node as well.
+# From dialling an address to its answer, and from that to `hello`.
+# The pool does not wait this long before it tries another node as well.
 OPENING_TIMEOUT = 5.0
 # Silence is counted in beats, of which the allowed silence has this many. A program that blocks its event loop misses
 # its beats, and so does not blame the node.
@@ -51,7 +54,7 @@ class Owner(Protocol):
 
 
 class Link:
-    def __init__(self, address: str, owner: Owner) -> None:
+    def __init__(self, address: str, dialler: Dialler, owner: Owner) -> None:
         self.address = address
         self.is_open = False
         self.is_closed = False
@@ -64,6 +67,7 @@ class Link:
         self.silences = 0
         # The subject and role of the token that was presented last.
         self.caller = ""
+        self._dialler = dialler
         self._owner = owner
         self._presented = ""
         self._unwritten: deque[str] = deque()
@@ -119,17 +123,22 @@ class Link:
         try:
             token = self._presented = await owner.tokens.get() if owner.tokens else ""
             self.caller = caller_of(token)
-            async with asyncio.timeout(OPENING_TIMEOUT):
-                socket = await connect(
+
+            async def shake_hands(opened: Socket) -> ClientConnection:
+                return await connect(
                     f"{'wss' if owner.tls else 'ws'}://{self.address}/v1/ws",
                     subprotocols=[Subprotocol("loom.json")],
                     additional_headers={"Authorization": f"Bearer {token}"} if token else {},
+                    sock=opened,
                     ssl=owner.tls,
                     proxy=None,
                     compression=None,
                     ping_interval=None,
                     max_size=LARGEST_FRAME_BYTES,
                 )
+
+            socket = await self._dialler.dial(shake_hands, OPENING_TIMEOUT)
+            async with asyncio.timeout(OPENING_TIMEOUT):
                 self._receive(await socket.recv())
             if not self.is_open:
                 raise ConnectionError("the first message is not `hello`")
@@ -145,7 +154,7 @@ class Link:
                     await asyncio.sleep(0)
         except* Exception as faults:
             fault = faults.exceptions[0]
-            if owner.tokens and isinstance(fault, InvalidStatus) and fault.response.status_code == 401:
+            if owner.tokens and isinstance(fault, InvalidStatus) and is_refusal(fault):
                 self.was_refused = True
                 owner.tokens.handle_refusal(self._presented)
             self.close(str(fault) or repr(fault))

@@ -12,11 +12,13 @@ import math
 import random
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
+from functools import cached_property
 from ssl import SSLContext
 from time import monotonic
 from typing import Literal
 
 from ._credentials import Clock, Tokens, TokenSource
+from ._dialling import Dialler
 from ._link import Link, Message
 
 # Further addresses in `via` are ignored.
@@ -63,6 +65,10 @@ class _Node:
     last_fault: str | None = None
     # How its latest dial ended, if no link has opened since.
     last_dial: Literal["failed", "unauthorized"] | None = None
+
+    @cached_property
+    def dialler(self) -> Dialler:
+        return Dialler(self.address)
 
     def may_dial(self) -> bool:
         return not self.link and monotonic() >= self.redial_at
@@ -286,7 +292,7 @@ class Pool:
         if node:
             wait = FIRST_HEDGE * self.patience() * 2 ** min(len(self._candidates), 8)
             self._next_hedge = monotonic() + min(wait, LONGEST_HEDGE)
-            node.link = Link(node.address, self)
+            node.link = Link(node.address, node.dialler, self)
             self._candidates.add(node.link)
 
     def _reach(self, address: str) -> None:
@@ -294,7 +300,7 @@ class Pool:
             self._nodes[address] = _Node(address)
         node = self._nodes.get(address)
         if node and node.may_dial() and len(self._links()) < self._max_connections:
-            node.link = Link(address, self)
+            node.link = Link(address, node.dialler, self)
 
     def _choose_primary(self) -> None:
         """Keeps a sound primary. Failing that, prefers a link that is not silent, and suspected longest ago."""

@@ -76,17 +76,17 @@ export class Tokens {
   }
 }
 
-/** Equal for two tokens only if they have the same subject and role. */
+/** Equal for two tokens only if they have the same issuer, subject and role. */
 export function callerOf(token: string): string {
-  const { sub, role } = claimsOf(token);
-  return sub === undefined ? token : `${role}:${sub}`;
+  const { iss, sub, role } = claimsOf(token);
+  return sub === undefined ? token : `${iss}:${role}:${sub}`;
 }
 
 export function expiryOf(token: string): number {
   return (claimsOf(token).exp ?? 0) * 1000 || Infinity;
 }
 
-function claimsOf(token: string): { sub?: string; role?: string; exp?: number } {
+function claimsOf(token: string): { iss?: string; sub?: string; role?: string; exp?: number } {
   try {
     return JSON.parse(atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/"))) ?? {};
   } catch {

@@ -1,19 +1,11 @@
 // One WebSocket to one node. It moves frames, presents tokens and notices silence; others decide all else.
 
 import { type Clock, type Tokens, callerOf, expiryOf } from "./credentials.js";
+import { type Dialler, OPENING_TIMEOUT_MS, type Socket, drop } from "./dialler.js";
 import { parse } from "./json.js";
 import type { Options } from "./options.js";
 import type { CallError, NodeMessage } from "./protocol.js";
 
-export type Socket = Pick<WebSocket, "send" | "close" | "onmessage" | "onclose" | "onerror">;
-
-/** What differs between browsers and Node. */
-export const platform = {
-  openSocket: (url: string, subprotocol: string, _options: Options): Socket => new WebSocket(url, subprotocol),
-};
-
-/** From dialling to `hello`. The pool does not wait this long before it tries another node as well. */
-const OPENING_TIMEOUT_MS = 5000;
 /**
  * Silence is counted in beats, of which the allowed silence has this many. A frozen tab misses its beats, and so does
  * not blame the node.
@@ -55,6 +47,7 @@ export class Link {
   /** The subject and role of the token that was presented last. */
   caller = "";
   private socket?: Socket;
+  private stopDialling?: () => void;
   private frame = "";
   private presented?: string;
   private isGreeted = false;
@@ -74,6 +67,7 @@ export class Link {
 
   constructor(
     readonly address: string,
+    private readonly dialler: Dialler,
     private readonly owner: LinkOwner,
   ) {
     this.open().catch((fault) => this.close(String(fault)));
@@ -121,10 +115,8 @@ export class Link {
     if (this.state === "closed") return;
     this.state = "closed";
     clearInterval(this.timer);
-    // In Node, an orderly close would keep the process alive while it waits for a dead node's answer.
-    const socket: (Socket & { terminate?(): void }) | undefined = this.socket;
-    if (socket?.terminate) socket.terminate();
-    else socket?.close();
+    this.stopDialling?.();
+    if (this.socket) drop(this.socket);
     this.owner.handleClosed(this, why);
   }
 
@@ -133,10 +125,21 @@ export class Link {
     this.presented = await tokens?.get();
     if (this.state === "closed") return;
     const scheme = (options.tls ?? (options.token ?? options.ca) !== undefined) ? "wss" : "ws";
-    this.socket = platform.openSocket(`${scheme}://${this.address}/v1/ws`, "loom.json", options);
-    this.socket.onmessage = (event) => this.receive(event.data);
-    this.socket.onerror = (event) => this.close((event as ErrorEvent).message ?? "the connection failed");
-    this.socket.onclose = (event) => this.close(event.reason || "closed by the node");
+    // The dialler has limits of its own.
+    clearInterval(this.timer);
+    this.stopDialling = this.dialler.dial(scheme, options, {
+      handleWinner: (socket, frame) => this.adopt(socket, frame),
+      handleFailure: (why) => this.close(why),
+    });
+  }
+
+  private adopt(socket: Socket, frame: string): void {
+    this.socket = socket;
+    this.timer = setInterval(() => this.close("no `hello` came"), OPENING_TIMEOUT_MS);
+    socket.onmessage = (event) => this.receive(event.data);
+    socket.onerror = (event) => this.close((event as ErrorEvent).message ?? "the connection failed");
+    socket.onclose = (event) => this.close(event.reason || "closed by the node");
+    this.receive(frame);
   }
 
   private receive(frame: string): void {

@@ -6,6 +6,7 @@
 // one that works, and a client that has seen its network *strained* is slower to look for one.
 
 import { Clock, Tokens } from "./credentials.js";
+import { Dialler } from "./dialler.js";
 import { Link, type LinkOwner } from "./link.js";
 import type { Options } from "./options.js";
 import type { NodeMessage } from "./protocol.js";
@@ -57,7 +58,11 @@ class KnownNode {
   /** How its latest dial ended, if no link has opened since. */
   lastDial?: "failed" | "unauthorized";
 
-  constructor(readonly address: string) {}
+  readonly dialler: Dialler;
+
+  constructor(readonly address: string) {
+    this.dialler = new Dialler(address);
+  }
 }
 
 export interface PoolUser {
@@ -150,7 +155,7 @@ export class Pool implements LinkOwner {
     if (context) this.routes.set(context, node);
     // Saving a hop is not worth a handshake over a starved network.
     if (context && this.patience() > 1) return;
-    if (mayDial(node) && this.links().length < limit) node.link = new Link(address, this);
+    if (mayDial(node) && this.links().length < limit) node.link = new Link(address, node.dialler, this);
   }
 
   handleOpened(link: Link): void {
@@ -226,7 +231,7 @@ export class Pool implements LinkOwner {
     if (!node) return;
     const wait = FIRST_HEDGE_MS * this.patience() * 2 ** this.candidates.size;
     this.nextHedge = performance.now() + Math.min(wait, LONGEST_HEDGE_MS);
-    node.link = new Link(node.address, this);
+    node.link = new Link(node.address, node.dialler, this);
     this.candidates.add(node.link);
   }
 

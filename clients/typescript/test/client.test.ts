@@ -2,7 +2,7 @@
 
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { Client, type Options } from "../src/index.js";
-import { type Socket, platform } from "../src/link.js";
+import { type Socket, platform } from "../src/dialler.js";
 
 /** Far from any test machine's own clock. */
 const CLUSTER_TIME = 1e12;

@@ -1,5 +1,6 @@
 // Loaded into a node with LD_PRELOAD, this answers for names that end in `.test`, as the files in $NAMES say.
-// The file of a name lists its IPv4 addresses. While the file `down` exists, look-ups hang. While `slow` does, they take 3 s.
+// The file of a name lists its IPv4 addresses. While the file `down` exists, look-ups hang. While `slow` does, they take
+// the seconds that it says.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <netdb.h>
@@ -25,7 +26,10 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
     look_up *usual = (look_up *)dlsym(RTLD_NEXT, "getaddrinfo");
     if (!name || !strstr(name, ".test")) return usual(name, service, hints, found);
     while (has_entry("down")) usleep(50000);
-    if (has_entry("slow")) sleep(3);
+    FILE *slow = open_entry("slow");
+    unsigned seconds;
+    if (slow && fscanf(slow, "%u", &seconds) == 1) sleep(seconds);
+    if (slow) fclose(slow);
     FILE *file = open_entry(name);
     if (!file) return EAI_NONAME;
     char address[64];

@@ -113,7 +113,7 @@ fn nodes_meet_though_each_look_up_is_slow_and_each_first_address_is_dead() {
     hole.bind(&dead.into()).and_then(|()| hole.listen(0)).unwrap();
     let _filler = TcpStream::connect(dead).unwrap();
     (0..3).for_each(|node| named.publish(&format!("n{node}.test"), &[9, node]));
-    named.publish("slow", &[]);
+    fs::write(named.folder.path().join("slow"), "3").unwrap();
     named.found(&ALL_SEEDS.replace(' ', ""));
 }
 

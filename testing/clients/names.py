@@ -1,0 +1,62 @@
+"""Trouble with names costs a client only time. The nodes' tests' `names.c` stands in for the name server."""
+
+import asyncio
+import contextlib
+import random
+import socket
+import tempfile
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from .driving import LOOM, ROOT, driver, expect, run
+from .real import EMBERFALL, once_up
+
+PORT = 17702
+# Longer than any client gives a handshake.
+LOOK_UP_SECONDS = 6
+
+
+async def through_trouble(languages: list[str]) -> None:
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    dropping, hanging, good = (f"{network}.{host}" for host in (1, 2, 3))
+    async with contextlib.AsyncExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        library = folder / "names.so"
+        await run("cc", "-shared", "-fPIC", ROOT / "testing/system/tests/node/names.c", "-o", library)
+        # A listener whose queue is full drops further attempts without a word.
+        stack.enter_context(socket.create_server((dropping, PORT), backlog=0))
+        stack.enter_context(socket.create_connection((dropping, PORT)))
+        stack.enter_context(socket.create_server((hanging, PORT)))
+        (folder / "game.test").write_text(f"{dropping}\n{hanging}\n{good}\n")
+        (folder / "slow").write_text(str(LOOK_UP_SECONDS))
+
+        loom = [LOOM, "--address", f"{good}:{PORT}"]
+        variables = {"LD_PRELOAD": str(library), "NAMES": str(folder)}
+        options = {"addresses": [f"game.test:{PORT}"], "max_connections": 1}
+        async with node(folder, good):
+            await once_up(*loom, "init", "--tolerate", "0")
+            await run(*loom, "call", "/", "open_region", '{"region": "0", "treasury": 0}')
+            clients = {it: await stack.enter_async_context(driver(it, options, variables)) for it in languages}
+            reports = {it: await client.report("client", wait=60) for it, client in clients.items()}
+            failed = {it: report for it, report in reports.items() if report != {"connected": True}}
+            expect(not failed, f"with a slow name server and two dead addresses, these can't connect: {failed}")
+        (folder / "down").touch()
+        async with node(folder, good):
+            for language, client in clients.items():
+                client.do("call", "open_room", to="/region:0", args={"room": language})
+                report = await client.report("open_room", wait=60)
+                expect("ok" in report, f"{language} does not come back while the name server is down: {report}")
+
+
+@contextlib.asynccontextmanager
+async def node(folder: Path, host: str) -> AsyncIterator[None]:
+    flags = ["--name", "n0", "--data", f"{folder}/data", "--listen", f"{host}:{PORT}", "--peer-listen", f"{host}:0"]
+    flags += ["--allow-sites", "game.test"]
+    process = await asyncio.create_subprocess_exec(
+        EMBERFALL, "node", *flags, "--cores", "1", "--insecure", stderr=asyncio.subprocess.DEVNULL
+    )
+    try:
+        yield
+    finally:
+        process.kill()
+        await process.wait()
