@@ -31,3 +31,6 @@ Within the chosen design (reasoned, not measured):
 ## Tests
 
 The four in `testing/system/tests/node/names.rs` failed with the previous release, and pass now. `crates/net/tests/dialling.rs` has the race's cases.
+
+The TypeScript, Python and C# clients have the same cache and race. They can't all see when a connection has been taken, so their head start
+doubles from 250 ms to 1 s. A browser resolves inside its WebSocket, so its first dial of a name gets 15 s. `testing/clients/names.py` tests all four.
