@@ -2,6 +2,7 @@
 
 mod advice;
 mod backup;
+mod bans;
 mod build;
 mod change;
 mod connection;
@@ -128,6 +129,15 @@ enum Command {
     Lost(change::LostArgs),
     /// Show or change the rules of placement
     Rules(change::RulesArgs),
+    /// End a subject's connections at every node, and let it in no more
+    Ban(bans::BanArgs),
+    /// Lift a subject's ban
+    Unban {
+        /// The subject
+        subject: String,
+    },
+    /// List the subjects that are banned
+    Bans,
     /// Make a cluster's certificates and its secret for tokens
     Keys(loom_keys::KeysArgs),
     /// Make a token for a player, a server or an operator
@@ -184,6 +194,9 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Drain { node } => change::drain(&node, cluster, screen).await,
         Command::Lost(args) => change::lost(args, cluster, screen).await,
         Command::Rules(args) => change::rules(args, cluster, screen).await,
+        Command::Ban(args) => bans::ban(args, cluster, screen).await,
+        Command::Unban { subject } => bans::unban(&subject, cluster, screen).await,
+        Command::Bans => bans::list(cluster, screen).await,
         Command::Keys(args) => args.run(),
         Command::Token(args) => args.run(),
         Command::Backup(args) => backup::backup(args, cluster, screen).await,

@@ -10,6 +10,8 @@
 //! - A node's [`Standing`] tells its cluster from any other, a copy included.
 
 mod balancer;
+mod ban;
+mod directive;
 mod directory;
 mod membership;
 mod overview;
@@ -19,6 +21,8 @@ mod ring;
 mod standing;
 
 pub use balancer::{Balancer, Decline, Heat, Holdings, Move, Offer, Sample, Why};
+pub use ban::{BanRecord, MAX_BANS};
+pub use directive::Directive;
 pub use directory::{Cursor, Directory};
 pub use membership::{Action, FormerCluster, Identity, InitError, Membership, Message};
 pub use overview::{Advice, Capacity, NodeSummary, Overview, ShardState, ShardSummary};

@@ -1,6 +1,6 @@
 //! What one lane's control says to another's.
 
-use loom_cluster::{GateRecord, RuleRecord};
+use loom_cluster::{Directive, GateRecord, Record};
 use loom_engine::{DeadLetterId, DeadLetterListing, TaskListing, TaskRef};
 use loom_protocol::Path;
 use loom_replica::Occasion;
@@ -26,10 +26,10 @@ pub(crate) enum Message {
     AskIfStaying(TaskId),
     /// That answer.
     Staying(TaskId),
-    /// Asks a node to take in `rule`, if there is one, and to answer once its disk has all the rules that it knows.
-    SaveRule { task_id: TaskId, target: String, rule: Option<RuleRecord> },
-    /// That answer, with the node's rule for the target.
-    SavedRule { task_id: TaskId, rule: Option<RuleRecord> },
+    /// Asks a node to take in `record`, if there is one, and to answer once its disk has all the rules and bans that it knows.
+    SaveDirective { task_id: TaskId, directive: Directive, record: Option<Record> },
+    /// That answer, with the node's record for the directive's target or subject.
+    SavedDirective { task_id: TaskId, record: Option<Record> },
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
     /// An operator declares these nodes lost to the replicas that still stand as they did, and asks how all of the lane's stand.

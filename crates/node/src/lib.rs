@@ -14,6 +14,7 @@
 mod aborts;
 mod addresses;
 mod args;
+mod banned_subjects;
 mod clients;
 mod clock;
 mod cluster_id;

@@ -37,6 +37,13 @@ pub(crate) fn a_caller_can_be_any_player() {
     let walk = r#"call /region:7/room:12/player:99 walk {"x":3,"y":4}"#;
     loom.says(&format!("{walk} --as 99"), "steps");
     loom.ends_with(1, &format!("{walk} --as 98"), "may not send `walk`");
+
+    loom.says("ban 99 --for 7d", "99 is banned until 20");
+    loom.says("bans", "99 ");
+    loom.ends_with(1, &format!("{walk} --as 99"), "401");
+    loom.says("unban 99", "99 is not banned");
+    loom.says("bans", "Nobody is banned.");
+    loom.says(&format!("{walk} --as 99"), "steps");
 }
 
 fn explains_slow_calls(cluster: &mut LocalCluster, loom: &Shell) {

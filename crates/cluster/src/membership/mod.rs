@@ -25,9 +25,7 @@ pub use founding::InitError;
 pub use message::Message;
 
 use crate::record::LANES;
-use crate::{
-    ClusterId, Directory, GateRecord, Health, HistoryRecord, Place, Record, RuleRecord, ShardRecord, Standing,
-};
+use crate::{ClusterId, Directive, Directory, GateRecord, Health, HistoryRecord, Record, ShardRecord, Standing};
 use founding::Founding;
 use link::Link;
 use message::{Body, Delta, FoundingVote};
@@ -95,6 +93,8 @@ pub enum Action {
     Greet(String),
     /// A node's peer port is here.
     LearnAddress(NodeId, String),
+    /// A subject is banned from this node until this Unix time in ms, which may have passed.
+    Ban(Arc<str>, u64),
     /// Keep this on disk in place of the last, for [`Membership::new`].
     Save(Vec<u8>),
     /// The outcome of [`Membership::init`].
@@ -256,23 +256,26 @@ impl Membership {
         }
     }
 
-    /// Tells the cluster an operator's rule for a path or a kind, or that there is none any more. Returns its record.
-    ///
-    /// It outranks the rule that this node knows of. By the time, it also outranks an earlier one that has yet to be heard
-    /// of, such as that of a call which failed.
-    pub fn set_rule(&mut self, now: Now, target: String, place: Option<Place>) -> RuleRecord {
-        let version = self.directory().rule(&target).map_or(0, |rule| rule.version).saturating_add(1);
-        let rule = RuleRecord { target, version: version.max(now.unix_ms), place };
-        self.handle_rule(now.moment, rule.clone());
-        rule
+    /// Tells the cluster an operator's rule or ban, or that there is none any more. Returns its record.
+    pub fn direct(&mut self, now: Now, directive: &Directive) -> Record {
+        let record = directive.record(self.directory(), now.unix_ms);
+        self.handle_directive(now.moment, record.clone());
+        record
     }
 
-    /// A rule that has come ahead of gossip.
-    pub fn handle_rule(&mut self, now: Moment, rule: RuleRecord) {
-        self.state.learn(now, Record::Rule(rule));
+    /// A rule or a ban that has come ahead of gossip.
+    pub fn handle_directive(&mut self, now: Moment, record: Record) {
+        if matches!(record, Record::Rule(_) | Record::Ban(_)) {
+            self.state.learn(now, record);
+        }
     }
 
-    /// Whether every rule in the directory has been in an [`Action::Save`].
+    /// Call this now and then, with the cluster's time.
+    pub fn forget_old_bans(&mut self, unix_ms: u64) {
+        self.state.directory.forget_old_bans(unix_ms);
+    }
+
+    /// Whether every rule and ban in the directory has been in an [`Action::Save`].
     pub fn has_saved_rules(&self) -> bool {
         self.speaker.as_ref().is_some_and(|speaker| !speaker.saver.has_unsaved_rules(&self.state))
     }

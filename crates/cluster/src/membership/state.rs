@@ -114,6 +114,12 @@ impl State {
         if !record.is_well_formed() {
             return;
         }
+        if let Record::Ban(ban) = &record
+            && self.lane == LaneKey::FIRST
+            && self.directory.ban(&ban.subject).is_none_or(|known| known.rank() < ban.rank())
+        {
+            self.actions.push_back(Action::Ban(ban.subject.clone(), ban.until_ms));
+        }
         if let Record::Node(node) = &record
             && self.lane == LaneKey::FIRST
         {

@@ -201,7 +201,10 @@ fn the_halves_of_a_long_partition_find_each_other() {
     let mut network = Network::founded(20, 1);
     network.parted = (10..20).collect();
     network.run(30.0);
-    network.nodes[15].lanes[0].set_rule(Now { moment: network.now, unix_ms: 0 }, "room".into(), Some(Place::Apart));
+    network.nodes[15].lanes[0].direct(
+        Now { moment: network.now, unix_ms: 0 },
+        &loom_cluster::Directive::Rule { target: "room".into(), place: Some(Place::Apart) },
+    );
     (network.parted, network.loss_percent) = (BTreeSet::new(), 10);
     network.run(5.0);
     assert!(all_up(&network));
@@ -235,10 +238,9 @@ fn survivors_meet(survivors: &[usize], are_restarted: bool) {
         .filter(|(node, _)| !survivors.contains(node))
         .for_each(|(_, node)| node.lanes.clear());
     survivors.iter().filter(|_| are_restarted).for_each(|&node| network.restart(node));
-    network.nodes[survivors[0]].lanes[0].set_rule(
+    network.nodes[survivors[0]].lanes[0].direct(
         Now { moment: network.now, unix_ms: 0 },
-        "room".into(),
-        Some(Place::Apart),
+        &loom_cluster::Directive::Rule { target: "room".into(), place: Some(Place::Apart) },
     );
     network.run(30.0);
     for &node in survivors {

@@ -181,7 +181,7 @@ impl Network {
                     let is_learnt = |to: usize| id(to) == other && self.nodes[to].identity.peer_address == address;
                     self.wrong_addresses.retain(|&(from, to)| from != node || !is_learnt(to));
                 }
-                Action::Enroll => {}
+                Action::Enroll | Action::Ban(..) => {}
                 Action::Save(saved) => self.nodes[node].saved = Some(saved),
                 Action::InitEnded(outcome) => self.nodes[node].inits.push(outcome),
                 Action::Halt(advice) => {

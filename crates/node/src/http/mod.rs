@@ -279,7 +279,7 @@ fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
     let credentials =
         request.headers().get(header::AUTHORIZATION).and_then(|value| str::from_utf8(value.as_bytes()).ok());
     let bearer = credentials.and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
-    match bearer.and_then(|(_, token)| node.config.grant(token.trim(), node.cluster_time())) {
+    match bearer.and_then(|(_, token)| node.grant(token.trim(), node.cluster_time())) {
         Some(grant) => grant,
         None if node.config.keys.is_none() => {
             Ok(Grant { caller: Caller::new("", Role::Operator), expires_ms: u64::MAX })

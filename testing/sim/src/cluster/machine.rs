@@ -49,6 +49,8 @@ pub(crate) struct Process {
     pub(crate) stalled_until: Moment,
     /// The nodes whose addresses it knows.
     pub(crate) can_dial: HashSet<NodeId>,
+    /// Until when it keeps each subject out, in Unix ms.
+    pub(crate) bans: HashMap<String, u64>,
     pub(crate) is_writing_pages: bool,
     pub(crate) is_running_side_jobs: bool,
     /// The lanes of the connections that have been handed over.
@@ -92,6 +94,7 @@ pub(crate) enum Effect {
     TryTask(ShardId, Box<TaskTry>),
     LearnAddress(NodeId),
     Greet(String),
+    Ban(String, u64),
     Halt(String),
     /// It has sent a reply whose stages do not add up.
     WrongStages(String),
@@ -133,6 +136,7 @@ impl Machine {
             running_since: time,
             stalled_until: Moment(0),
             can_dial,
+            bans: HashMap::default(),
             is_writing_pages: false,
             is_running_side_jobs: false,
             handed_to: HashMap::default(),
@@ -277,6 +281,10 @@ impl Driver for Recorder<'_> {
 
     fn greet(&mut self, address: &str) {
         self.0.push(Effect::Greet(address.to_owned()));
+    }
+
+    fn ban_subject(&mut self, subject: &str, until_ms: u64) {
+        self.0.push(Effect::Ban(subject.to_owned(), until_ms));
     }
 
     fn halt(&mut self, reason: String) {

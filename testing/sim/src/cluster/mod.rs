@@ -307,6 +307,12 @@ impl Cluster {
         }
     }
 
+    /// Whether a node runs, and has been told to keep a subject out now.
+    pub fn is_banned_at(&self, node: usize, subject: &str) -> bool {
+        let until_ms = self.machines[node].process.as_ref().and_then(|process| process.bans.get(subject));
+        until_ms.is_some_and(|&until_ms| until_ms > machine::EPOCH_MS + (self.time() - Moment(0)).as_millis() as u64)
+    }
+
     fn end_turn(&mut self, node: usize, lane: usize, effects: Vec<Effect>, sleep: Duration) {
         self.machines[node].process.iter_mut().for_each(|process| process.lanes[lane].is_in_long_turn = false);
         let mut addressed = Vec::new();
@@ -322,6 +328,9 @@ impl Cluster {
                 Effect::Operator(id, response) => self.notices.push_back(Notice::Answer(id, response)),
                 Effect::TryTask(shard, task) => self.try_task(node, lane, shard, *task),
                 Effect::LearnAddress(peer) => self.learn_address(node, peer),
+                Effect::Ban(subject, until_ms) => {
+                    self.machines[node].process.as_mut().map(|process| process.bans.insert(subject, until_ms));
+                }
                 Effect::Greet(address) => self.greet(node, address),
                 // That check takes a turn for a moment, so it can't judge a strained run whose every turn takes time.
                 Effect::WrongStages(_) if self.excuses_stalls && self.tuning.stopwatch.is_some() => {}

@@ -30,6 +30,7 @@ impl Operator {
             matches!(endpoint, "init" | "move" | "drain" | "lost" | "dead-letters/retry" | "dead-letters/discard")
                 || matches!(endpoint, "tasks/retry" | "tasks/discard")
                 || !arguments["place"].is_null()
+                || !arguments["subject"].is_null()
                 || !arguments["kinds"].is_null();
         let id = cluster.request(node, changes, endpoint, arguments.clone());
         trace!("the operator asks n{node} for {endpoint} {arguments} as {id:?}");

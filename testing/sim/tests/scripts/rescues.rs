@@ -232,7 +232,7 @@ impl Restored {
     #[track_caller]
     fn send(&mut self, to: &str, event: &str, args: &impl Serialize) -> Value {
         let args = Payload::from_value(Encoding::Binary, args).unwrap();
-        let operator = Caller { subject: "restorer".into(), role: Role::Operator };
+        let operator = Caller::new("restorer", Role::Operator);
         match self.world.call(&operator, &path(to), event, args) {
             Outcome::Ok(_, result) => result.to_value().unwrap(),
             other => panic!("{event} at {to} got {other:?} after {:#?}", self.rescued.findings),

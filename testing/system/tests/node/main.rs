@@ -2,6 +2,7 @@
 
 mod attacks;
 mod bad_input;
+mod bans;
 mod budgets;
 mod copies;
 mod damage;

@@ -1,17 +1,18 @@
 //! Answers operators, on a node's first lane. A request that can't be answered at once becomes a task, which is
 //! looked at again whenever something arrives for it, and a few times a second.
 
+mod bans;
+mod directive;
 mod drain;
 mod error;
 mod lost;
 mod request;
-mod rule;
 mod status;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_cluster::{Directory, InitError, Membership, NodeRecord, Overview, Place, RuleRecord, ShardState, Why};
+use loom_cluster::{Directive, Directory, InitError, Membership, NodeRecord, Overview, Place, Record, ShardState, Why};
 use loom_engine::AdminOp;
 use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
@@ -22,11 +23,11 @@ use super::query::ClusterQuery;
 use super::{Effect, name_of};
 use crate::control_message::{Message, Question, Row, Stance, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
+use directive::DirectiveChange;
 use drain::Drain;
 use error::ApiError;
 use lost::Declaration;
 use request::Request;
-use rule::RuleChange;
 
 /// More open requests than this are answered `overloaded`.
 const MAX_TASKS: usize = 256;
@@ -71,7 +72,7 @@ enum Work {
     Remedy(Path, AdminOp, OpState),
     Drain(Drain),
     Lost(Declaration),
-    Rule(RuleChange),
+    Directive(DirectiveChange),
     Query(ClusterQuery),
 }
 
@@ -89,9 +90,10 @@ impl OperatorApi {
         Self { me, tasks, next_task_id: TaskId(generation.0), next_review, failing_disks }
     }
 
+    /// `now` has the time by which tokens expire.
     pub(super) fn handle_request(
         &mut self,
-        now: Moment,
+        now: Now,
         id: OperatorRequestId,
         request: &OperatorRequest,
         membership: &mut Membership,
@@ -147,9 +149,9 @@ impl OperatorApi {
         }
     }
 
-    pub(super) fn handle_saved_rule(&mut self, task_id: TaskId, node: NodeId, rule: Option<&RuleRecord>) {
-        if let Some(Task { work: Work::Rule(change), .. }) = self.tasks.get_mut(&task_id) {
-            change.handle_saved(node, rule);
+    pub(super) fn handle_saved_directive(&mut self, task_id: TaskId, node: NodeId, record: Option<&Record>) {
+        if let Some(Task { work: Work::Directive(change), .. }) = self.tasks.get_mut(&task_id) {
+            change.handle_saved(node, record);
         }
     }
 
@@ -173,7 +175,7 @@ impl OperatorApi {
 
     fn begin(
         &mut self,
-        now: Moment,
+        Now { moment: now, unix_ms }: Now,
         id: OperatorRequestId,
         request: Request,
         membership: &mut Membership,
@@ -230,7 +232,18 @@ impl OperatorApi {
                 }
                 return Ok(Some(json!({})));
             }
-            Request::SetRule { target, place } => (Work::Rule(rule_change(target, place, directory)?), LOOKUP_LIMIT),
+            Request::SetRule { target, place } => {
+                (Work::Directive(rule_change(target, place, directory)?), LOOKUP_LIMIT)
+            }
+            Request::Bans => {
+                let all: Vec<_> = directory.bans().cloned().collect();
+                effects.push(Effect::Report(id, Box::new(move || bans::list(&all, unix_ms))));
+                return Ok(None);
+            }
+            Request::Ban { subject, seconds } => {
+                let directive = bans::directive(subject, seconds, unix_ms, directory)?;
+                (Work::Directive(DirectiveChange::new(directive)), LOOKUP_LIMIT)
+            }
             Request::Lost(names) => (Work::Lost(Declaration::new(now, &names, membership)?), LOOKUP_LIMIT),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
             Request::Inspect { context, as_stored } => {
@@ -325,8 +338,11 @@ impl Task {
                 drain.advance(now, task_id, node, directory, effects)?
             }
             Work::Lost(declaration) => declaration.advance(now, is_late, task_id, membership, effects)?,
-            Work::Rule(change) => {
-                change.advance(time, task_id, membership, effects).then(|| status::rules(membership.directory()))
+            Work::Directive(change) => {
+                change.advance(time, task_id, membership, effects).then(|| match &change.directive {
+                    Directive::Rule { .. } => status::rules(membership.directory()),
+                    Directive::Ban { subject, until_ms } => bans::describe(subject, *until_ms),
+                })
             }
             Work::Query(_) => None,
         };
@@ -382,12 +398,12 @@ fn destination(directory: &Directory, name: &str) -> Result<Option<ShardId>, Api
     Ok(there.min_by(|a, b| a.load.cpu.total_cmp(&b.load.cpu)).map(|shard| shard.id))
 }
 
-fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> Result<RuleChange, ApiError> {
+fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> Result<DirectiveChange, ApiError> {
     if let Some(Place::Pinned(name)) = &place {
         known_node(directory, name)?;
     }
     if directory.rule(&target).is_none() && directory.rules().count() >= MAX_RULES {
         return Err(ApiError::bad_request(format!("there can be rules for {MAX_RULES} targets at most")));
     }
-    Ok(RuleChange::new(target, place))
+    Ok(DirectiveChange::new(Directive::Rule { target, place }))
 }

@@ -10,6 +10,7 @@ use loom_protocol::{Path, is_name};
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::bans;
 use super::error::ApiError;
 use crate::OperatorRequest;
 use crate::control::query::LARGEST_TREE;
@@ -35,6 +36,8 @@ pub(super) enum Request {
     Drain(String),
     Lost(Vec<String>),
     Rules,
+    Bans,
+    Ban { subject: String, seconds: u64 },
     StoredSchema,
     RememberKinds(Vec<Kind>),
     DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
@@ -84,6 +87,12 @@ impl TryFrom<&OperatorRequest> for Request {
                 after: if arguments.0["after"].is_null() { None } else { Some(task_ref(&arguments.0["after"])?) },
                 limit: list_length()?.max(1),
             }),
+            (true, "bans") => match arguments.number("seconds", u64::MAX, u64::MAX)? {
+                0 => return Err(ApiError::bad_request("`seconds` must be 1 or more: `bans/lift` ends a ban")),
+                seconds => Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds },
+            },
+            (true, "bans/lift") => Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds: 0 },
+            (false, "bans") => Self::Bans,
             (false, "rules") => Self::Rules,
             (false, "status") => Self::Status,
             (false, "where") => Self::Where(arguments.path("context")?),

@@ -1,0 +1,85 @@
+//! What an operator decides for the whole cluster: placement rules, and bans. Each is a record of the directory.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BanRecord, Directory, Place, Record, RuleRecord};
+
+/// A change that an operator has asked for.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Directive {
+    /// Where the contexts of a path or a kind should live.
+    Rule {
+        /// The path or the kind.
+        target: String,
+        /// `None` withdraws the rule.
+        place: Option<Place>,
+    },
+    /// A ban, or its end.
+    Ban {
+        /// As in [`BanRecord`].
+        subject: String,
+        /// As in [`BanRecord`].
+        until_ms: u64,
+    },
+}
+
+impl Directive {
+    /// The record that this would replace.
+    pub fn in_force(&self, directory: &Directory) -> Option<Record> {
+        match self {
+            Self::Rule { target, .. } => directory.rule(target).cloned().map(Record::Rule),
+            Self::Ban { subject, .. } => directory.ban(subject).cloned().map(Record::Ban),
+        }
+    }
+
+    /// A record that outranks the one in the directory. By the time, it also outranks an earlier one that has yet to be
+    /// heard of, such as that of a call which failed.
+    pub(crate) fn record(&self, directory: &Directory, unix_ms: u64) -> Record {
+        let after = |version: Option<u64>| version.unwrap_or(0).saturating_add(1).max(unix_ms);
+        match self.clone() {
+            Self::Rule { target, place } => {
+                Record::Rule(RuleRecord { version: after(directory.rule(&target).map(|it| it.version)), target, place })
+            }
+            Self::Ban { subject, until_ms } => {
+                let version = after(directory.ban(&subject).map(|it| it.version));
+                Record::Ban(BanRecord { subject: subject.into(), version, until_ms })
+            }
+        }
+    }
+
+    /// Whether `saved` is `published`, or has replaced it.
+    pub fn is_covered(published: &Record, saved: &Record) -> bool {
+        match (published, saved) {
+            (Record::Rule(published), Record::Rule(saved)) => saved.rank() >= published.rank(),
+            (Record::Ban(published), Record::Ban(saved)) => saved.rank() >= published.rank(),
+            _ => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loom_units::Moment;
+
+    use super::*;
+    use crate::Cursor;
+    use crate::ban::{ENDED_BANS_KEPT, MAX_BANS};
+
+    #[test]
+    fn only_bans_that_have_long_ended_are_forgotten_and_only_to_make_room() {
+        let (mut directory, now) = (Directory::default(), 2 * ENDED_BANS_KEPT.as_millis() as u64);
+        let add = |directory: &mut Directory, subject: &str, version, until_ms| {
+            directory.merge(Moment(0), Record::Ban(BanRecord { subject: subject.into(), version, until_ms }))
+        };
+        for (subject, version, until_ms) in [("lasting", 1, now + 1), ("lately lifted", now - 1, 0), ("over", 1, 2)] {
+            add(&mut directory, subject, version, until_ms);
+        }
+        directory.forget_old_bans(now);
+        assert_eq!(directory.bans().len(), 3);
+        (0..MAX_BANS / 2).for_each(|number| _ = add(&mut directory, &number.to_string(), 1, 0));
+        directory.forget_old_bans(now);
+        assert_eq!(directory.bans().map(|ban| &*ban.subject).collect::<Vec<_>>(), ["lasting", "lately lifted"]);
+        assert_eq!(directory.changes_since(Cursor::default()).count(), 2);
+        assert!(!add(&mut directory, "lately lifted", 1, u64::MAX));
+    }
+}

@@ -1,0 +1,45 @@
+//! The operator's calls about bans. A ban is saved and spread like a placement rule, and each node's driver enforces it.
+
+use loom_cluster::{BanRecord, Directive, Directory, MAX_BANS};
+use serde_json::{Value, json};
+
+use super::error::ApiError;
+
+/// An issuer's prefix, and a token's `sub`.
+const MAX_SUBJECT_BYTES: usize = 160;
+
+pub(super) fn subject(text: &str) -> Result<String, ApiError> {
+    let is_subject = (1..=MAX_SUBJECT_BYTES).contains(&text.len()) && !text.starts_with('/');
+    is_subject.then(|| text.into()).ok_or_else(|| {
+        ApiError::bad_request(format!(
+            "`subject` must be a token's subject, of 1 to {MAX_SUBJECT_BYTES} bytes, and no path"
+        ))
+    })
+}
+
+/// A ban for so many seconds from now. Zero lifts it.
+pub(super) fn directive(
+    subject: String,
+    seconds: u64,
+    now_ms: u64,
+    directory: &Directory,
+) -> Result<Directive, ApiError> {
+    if directory.ban(&subject).is_none() && directory.bans().len() >= MAX_BANS {
+        let why = format!(
+            "the cluster knows of {MAX_BANS} bans, counting those changed in the last week. Ban at the login service"
+        );
+        return Err(ApiError::new(409, "too_many_bans", why));
+    }
+    let until_ms = if seconds == 0 { 0 } else { now_ms.saturating_add(seconds.saturating_mul(1000)) };
+    Ok(Directive::Ban { subject, until_ms })
+}
+
+/// The answer to a change. A ban for good has no `until`.
+pub(super) fn describe(subject: &str, until_ms: u64) -> Value {
+    json!({ "subject": subject, "banned": until_ms > 0, "until": (1..u64::MAX).contains(&until_ms).then_some(until_ms) })
+}
+
+pub(super) fn list(bans: &[BanRecord], now_ms: u64) -> Value {
+    let lasting = bans.iter().filter(|ban| ban.until_ms > now_ms);
+    json!({ "bans": lasting.map(|ban| describe(&ban.subject, ban.until_ms)).collect::<Vec<_>>() })
+}
