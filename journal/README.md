@@ -29,6 +29,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Bounding retry records](decisions/bounding-retry-records.md): a pile that froze every leader, small pages, and accounts that survive moves. *Replaced in part.*
 - [Backups](decisions/backups.md): a wide read that stays open.
 - [The parts of the engine](decisions/parts-of-the-engine.md): one cause for a cycle through 18 files, and a job's states.
+- [One backup, one stamp](decisions/one-backup-one-stamp.md)
 
 ### Flow control
 - [Overload](decisions/overload.md): why calls wait rather than being refused, and when a flood is refused early. *Replaced.*
@@ -51,6 +52,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The disk](decisions/storage.md): one log for the node, one page store for each copy. *Replaced.*
 - [Never deleting on a guess](decisions/never-deleting-on-a-guess.md): what counts as damage, where damaged files wait, and a library that panics twice.
 - [The data directory's format 5](decisions/data-directory-format-5.md)
+- [Erased data goes](decisions/erased-data-goes.md)
 
 ### Nodes and the cluster
 - [Membership without a registry](decisions/no-registry.md): gossip along fixed rings, placing copies, and founding.
@@ -65,11 +67,15 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [One loop for each lane](decisions/one-loop-for-each-lane.md): the period, slices, handing connections over, and links between lanes.
 - [A returning node gets its own shards back first](decisions/own-shards-first.md): a sixth replica, and what has no pace.
 - [Containers](decisions/containers.md): what readiness means, who founds and who drains, and testing a chart without Kubernetes.
+- [A cluster is founded once, and serves players only under its id](decisions/a-cluster-serves-under-its-id.md)
+- [A log that is not read](decisions/a-log-that-is-not-read.md)
+- [A copy of a cluster never harms the original](decisions/copies-of-a-cluster.md)
+- [Resolving apart from dialling](decisions/resolving-apart-from-dialling.md)
 
 ### Authors and clients
 - [The authoring API](decisions/authoring-api.md): fields as handles, and ownership checked by the compiler.
-- [State that outlives its code](decisions/state-outlives-code.md): versions and upgrades of stored state.
-- [Finding a context by name](decisions/finding-by-name.md): a directory whose changes commute.
+- [State that outlives its code](decisions/state-outlives-code.md): versions and upgrades of stored state. *Replaced in part.*
+- [Finding a context by name](decisions/finding-by-name.md): a directory whose changes commute. *Replaced in part.*
 - [Follow-ups that follow](decisions/follow-ups-that-follow.md): reaching a context that has changed owner, once and in order.
 - [Dead letters](decisions/dead-letters.md): keeping what nobody handled, and what happens at the bound.
 - [A tick skips what it missed](decisions/ticks.md): a restore that filled five nodes, and what a late timer is told.
@@ -85,9 +91,12 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The dashboard](decisions/dashboard-heat-map.md): a heat map for 60,000 rooms, and charts without a collector.
 - [Packages](decisions/packages.md): the node as a feature, and a project that holds its own copy of Loom.
 - [Subjects as names, and unique names](decisions/identity.md): a hash that no subject can pose as, and letters to a name.
-- [No silent bad deploy](decisions/stored-schemas.md): what the cluster remembers of its builds, and why an old one may return only for a while.
+- [No silent bad deploy](decisions/stored-schemas.md): what the cluster remembers of its builds, and why an old one may return only for a while. *Replaced in part.*
 - [A better `dev`](decisions/a-better-dev.md): being any player, and rolling a rebuild in.
 - [One error for one mistake](decisions/one-error-for-one-mistake.md): making the compiler keep quiet.
+- [A `home` is a plain argument](decisions/a-home-is-a-plain-argument.md)
+- [A new `version` excuses only what it names](decisions/a-version-excuses-only-what-it-names.md)
+- [Listing the contexts that `find` did not know](decisions/listing-older-contexts.md)
 
 ### Testing and measuring
 - [The folders, a quick check, and overflow checks](decisions/layout-and-overflow-checks.md): where tests live, cycles between modules, and 2% more instructions.
@@ -118,12 +127,13 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A context's limits ignored open intents](bugs/limits-and-open-intents.md)
 - [`create_unique` did not hold its address to `PATH_BYTES`](bugs/long-path-in-create-unique.md)
 - [An intent near three limits at once was larger than a packet](bugs/intent-too-large-for-a-packet.md)
+- [A reused id got another call's result](bugs/a-reused-id-got-another-calls-result.md)
 
 ### Nodes, moves and balancing
 - [Moves never ended in a cool cluster whose lanes stall](bugs/balancer-1-stalls-taken-for-load.md) (balancer-1)
 - [A node that was short of memory hung in place of ending](bugs/backtraces-1-a-start-without-memory-hung.md) (backtraces-1)
 - [`drain` said that machines may go while they held the only replicas](bugs/cluster-1-drain-said-machines-may-go.md) (cluster-1)
-- [`init` founded two clusters when exactly half of the seeds answered](bugs/cluster-5-two-clusters-from-one-init.md) (cluster-5)
+- [`init` founded two clusters when exactly half of the seeds answered](bugs/cluster-5-two-clusters-from-one-init.md) (cluster-5) *Replaced.*
 - [After a restart with new addresses, two groups of nodes never found each other](bugs/cluster-8-new-addresses.md) (cluster-8)
 - [While the link between two nodes was down, events that needed both never ended](bugs/cluster-9-one-dead-link.md) (cluster-9)
 - [Every deleted `Apart` context stayed in two shards' maps for good](bugs/cluster-10-deleted-contexts-in-the-maps.md) (cluster-10)
@@ -189,6 +199,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [An idle replica whose manifest was missing removed its segments](bugs/missing-manifest.md)
 - [A segment was closed between its write and its flush](bugs/segment-closed-before-its-flush.md)
 - [What was set aside did not count against the budget](bugs/set-aside-and-the-budget.md)
+- [Files that vanish under a running node](bugs/vanished-files.md)
 
 ### Timers, follow-ups, tasks and names
 - [A parcel that is not attached](bugs/features-4-dropped-parcel.md) (features-4)
@@ -207,6 +218,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A retried dead letter went to the path that its name once had](bugs/retry-by-name.md)
 - [Addresses that the sweep had emptied stayed in memory (known-4)](bugs/known-4-emptied-addresses-stayed-in-memory.md)
 - [A timer fired early when the one wrong clock of two jumped, and stayed behind](bugs/timer-early-after-half-a-jump.md)
+- [A timer whose handler failed was gone for good](bugs/a-failed-timer-was-lost.md)
 
 ### Outputs and mirrors
 - [A subscriber got an output under another's number](bugs/gateway-1-an-output-under-anothers-number.md) (gateway-1)
@@ -218,6 +230,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A mirror stayed at a node that had no room for its view](bugs/views-1-a-mirror-stayed-at-a-full-node.md) (views-1)
 - [A local event's outputs overtook those of an earlier event that it conflicts with](bugs/txn-1-outputs-that-overtake.md) (txn-1)
 - [A mirror lacked a child that existed before its owner listed it](bugs/txn-2-a-mirror-that-lacks-a-child.md) (txn-2)
+- [An owner's mirror showed what a child keeps to its viewers](bugs/an-owners-mirror-showed-a-childs-secrets.md)
 
 ### Deploys and values
 - [Values that came back changed, or could never be read](bugs/engine-4-engine-5-values-that-came-back-changed.md) (engine-4, engine-5)
@@ -228,7 +241,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A deploy changed or stranded the arguments of pending timers and follow-ups](bugs/features-5-arguments-of-pending-work.md) (features-5)
 - [An old node moved a context of a new unique kind, and did not tell the directory](bugs/features-8-new-unique-kind.md) (features-8 (a))
 - [Two builds that contradict each other were both let in](bugs/features-15-contradictory-builds.md) (features-15)
-- [A retry at a node of another build was applied twice, or told that it never happened](bugs/gateway-6-retry-at-another-build.md) (gateway-6)
+- [A retry at a node of another build was applied twice, or told that it never happened](bugs/gateway-6-retry-at-another-build.md) (gateway-6) *Replaced.*
 - [During a rollout, mirrors showed what had been hidden, and left out what they could not read](bugs/known-7-mirrors-in-a-rollout.md) (known-7)
 - [Narrowing the integer keys of a map inside a value passed the schema check](bugs/narrowed-integer-keys.md)
 - [`loom upgrade` said that all contexts had the latest version though one did not](bugs/upgrade-missed-a-context.md)
@@ -252,14 +265,15 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The Python and C# bindings left out a null](bugs/bindings-left-out-a-null.md)
 - [The C# bindings could not read some untagged enums, and turned an unknown variant into `None`](bugs/bindings-of-untagged-enums.md)
 - [Operators' commands waited for ever for a machine that had lost power](bugs/operators-commands-without-a-timeout.md)
+- [The dashboard paid twice, and a call without an id was told to retry](bugs/calls-that-loom-itself-repeated.md)
 
 ### Backup and restore
 - [A subtree that is restored into its own cluster](bugs/features-3-subtree-restored-in-place.md) (features-3)
-- [Unique names after a subtree's restore](bugs/features-8-names-after-a-restore.md) (features-8 (b) and (c))
+- [Unique names after a subtree's restore](bugs/features-8-names-after-a-restore.md) (features-8 (b) and (c)) *Replaced in part.*
 - [A restore woke too many timers in one turn](bugs/features-10-turn-of-wakes.md) (features-10)
 - [A restore expired its own calls](bugs/features-14-restore-expires-itself.md) (features-14)
 - [Restores that have not ended](bugs/restore-1-restore-2-restore-3-unfinished-restores.md) (restore-1, restore-2, restore-3, restore-6)
-- [A backup region by region omitted the root, and doubled follow-ups](bugs/backups-region-by-region.md)
+- [A backup region by region omitted the root, and doubled follow-ups](bugs/backups-region-by-region.md) *Replaced.*
 - [A restore in place overwrote a follow-up's effect](bugs/follow-up-into-half-a-context.md)
 - [Events and backups that met an unfinished restore](bugs/events-during-a-restore.md)
 - [Legal states that could not be restored](bugs/legal-states-that-could-not-be-restored.md)
@@ -279,9 +293,10 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [An unknown login key stopped a node, and `use` and `alg` were ignored](bugs/jwks-1-jwks-2-keys-of-a-login-service.md) (jwks-1, jwks-2)
 - [Other users of the machine could read a data directory](bugs/data-directory-mode.md)
 - [A server could call an internal method through an old gateway](bugs/internal-method-through-an-old-gateway.md)
-- [`cx.random()` can be predicted, which breaks no promise](bugs/random-numbers-can-be-predicted.md)
+- [`cx.random()` can be predicted, which breaks no promise](bugs/random-numbers-can-be-predicted.md) *Replaced.*
 - [The chart left the peer port open to every pod](bugs/network-policy.md)
 - [Another local user could tamper with the rollback guard](bugs/rollback-guard-of-another-user.md)
+- [A player could work out later values of `cx.random()`](bugs/random-numbers-could-be-foreseen.md)
 
 ### Salvage and lost nodes
 - [`status` had no advice after too many were declared lost, or during a stuck founding](bugs/advice-1-no-advice.md) (advice-1)
@@ -314,6 +329,6 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Starved networks and many nodes, looked for again (known-5, known-6)](runs/2027-01-02-known-5-known-6-looked-for-again.md)
 - [Are the tests as strict as at f884216?](runs/2027-01-02-are-the-tests-as-strict.md)
 - [What the fixes since f884216 cost together](runs/2027-01-02-what-the-fixes-cost.md)
-- [Checks from outside](runs/2027-01-02-verification.md): the first runs of the black-box checker, earlier failures, and changes to checks.
+- [Checks from outside](runs/2027-01-02-verification.md): the first runs of the black-box checker, earlier failures, and changes to checks. *Replaced.*
 - [The promises, checked at eight commits](runs/2027-01-02-promises.md): verdicts, upgrades of real directories, and where the documents had narrowed a promise.
 - [Performance](runs/2027-01-02-performance.md): figures from one machine and from many, most of them from before the data path and the storage were replaced.

@@ -1,6 +1,6 @@
 # A backup region by region omitted the root, and doubled follow-ups
 
-2027-01-02 · backup and restore · current
+2027-01-02 · backup and restore · replaced by [One backup, one stamp](../decisions/one-backup-one-stamp.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # cluster-5: `init` founded two clusters when exactly half of the seeds answered
 
-2027-01-02 · nodes, moves and balancing · current
+2027-01-02 · nodes, moves and balancing · replaced by [A cluster is founded once, and serves players only under its id](../decisions/a-cluster-serves-under-its-id.md)
 
 ## How it showed
 Ten machines in two places had a seed in each. `init` went to a node in each place that was no seed, while the two could not reach each other. Both got 200, and the two clusters never noticed each other.

@@ -1,6 +1,6 @@
 # features-8 (b) and (c): unique names after a subtree's restore
 
-2027-01-02 · backup and restore · current
+2027-01-02 · backup and restore · replaced in part by [Listing the contexts that `find` did not know](../decisions/listing-older-contexts.md)
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # gateway-6: a retry at a node of another build was applied twice, or told that it never happened
 
-2027-01-02 · deploys and values · current
+2027-01-02 · deploys and values · replaced by [A `home` is a plain argument](../decisions/a-home-is-a-plain-argument.md)
 
 ## How it showed
 | reproduction | before | after |

@@ -1,6 +1,6 @@
 # `cx.random()` can be predicted, which breaks no promise
 
-2027-01-02 · security · current
+2027-01-02 · security · replaced by [A player could work out later values of `cx.random()`](random-numbers-could-be-foreseen.md)
 
 ## The suspicion
 A player might foresee an event's random numbers. By reading, he can, if the application shows him all 64 bits of one. Each step from a leader's generator to an event's seed, and from there to a draw, can be

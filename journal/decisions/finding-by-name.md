@@ -1,6 +1,6 @@
 # Finding a context by name
 
-2027-01-01 · authors and clients · current
+2027-01-01 · authors and clients · replaced in part by [Listing the contexts that `find` did not know](listing-older-contexts.md)
 
 **Problem.** A client knows only a player's name, and the player changes owner. No event may wait for a central table.
 

@@ -1,6 +1,6 @@
 # State that outlives its code
 
-2027-01-01 · authors and clients · current
+2027-01-01 · authors and clients · replaced in part by [A new `version` excuses only what it names](a-version-excuses-only-what-it-names.md)
 
 **Problem.** Builds change while state stays, and during a rolling upgrade two builds serve one world.
 

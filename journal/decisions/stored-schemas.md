@@ -1,6 +1,6 @@
 # No silent bad deploy
 
-2027-01-01 · authors and clients · current
+2027-01-01 · authors and clients · replaced in part by [A new `version` excuses only what it names](a-version-excuses-only-what-it-names.md)
 
 **Problem.** Somebody rolled out a build with `gems` renamed to `coins` and `skins` retyped, and no new `version`. Every node started and was healthy.
 A balance of 130 read as 0. Trades were rejected with `handler_failed`, which no node logged and no metric counted, since only panics were.
