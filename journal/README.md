@@ -53,6 +53,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Never deleting on a guess](decisions/never-deleting-on-a-guess.md): what counts as damage, where damaged files wait, and a library that panics twice.
 - [The data directory's format 5](decisions/data-directory-format-5.md)
 - [Erased data goes](decisions/erased-data-goes.md)
+- [A rescue in place of a salvage](decisions/rescue.md)
 
 ### Nodes and the cluster
 - [Membership without a registry](decisions/no-registry.md): gossip along fixed rings, placing copies, and founding.
@@ -97,6 +98,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A `home` is a plain argument](decisions/a-home-is-a-plain-argument.md)
 - [A new `version` excuses only what it names](decisions/a-version-excuses-only-what-it-names.md)
 - [Listing the contexts that `find` did not know](decisions/listing-older-contexts.md)
+- [A closed set of types](decisions/closed-set-of-types.md)
 
 ### Testing and measuring
 - [The folders, a quick check, and overflow checks](decisions/layout-and-overflow-checks.md): where tests live, cycles between modules, and 2% more instructions.
@@ -136,7 +138,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [`init` founded two clusters when exactly half of the seeds answered](bugs/cluster-5-two-clusters-from-one-init.md) (cluster-5) *Replaced.*
 - [After a restart with new addresses, two groups of nodes never found each other](bugs/cluster-8-new-addresses.md) (cluster-8)
 - [While the link between two nodes was down, events that needed both never ended](bugs/cluster-9-one-dead-link.md) (cluster-9)
-- [Every deleted `Apart` context stayed in two shards' maps for good](bugs/cluster-10-deleted-contexts-in-the-maps.md) (cluster-10)
+- [Every deleted `Apart` context stayed in two shards' maps for good](bugs/cluster-10-deleted-contexts-in-the-maps.md) (cluster-10) *Replaced in part.*
 - [A surge did not fold back after a failover, or in a busy cluster](bugs/cluster-12-promises-3-folding-back.md) (cluster-12, promises-3)
 - [A room that is too hot to split stays on a slow machine](bugs/slow-1-a-hot-room-on-a-slow-machine.md) (slow-1)
 - [Load from timers was never spread](bugs/cluster-13-load-from-timers.md) (cluster-13)
@@ -233,18 +235,19 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [An owner's mirror showed what a child keeps to its viewers](bugs/an-owners-mirror-showed-a-childs-secrets.md)
 
 ### Deploys and values
-- [Values that came back changed, or could never be read](bugs/engine-4-engine-5-values-that-came-back-changed.md) (engine-4, engine-5)
-- [An event that passed a `HashMap` to another shard never ended](bugs/engine-8-hash-tables-in-calls.md) (engine-8)
-- [A counter that passed `i64::MAX` could not be read](bugs/engine-10-features-9-a-counter-that-wraps.md) (engine-10, features-9)
-- [An old node erased a new member](bugs/features-1-old-node-erases-member.md) (features-1)
+- [Values that came back changed, or could never be read](bugs/engine-4-engine-5-values-that-came-back-changed.md) (engine-4, engine-5) *Replaced.*
+- [An event that passed a `HashMap` to another shard never ended](bugs/engine-8-hash-tables-in-calls.md) (engine-8) *Replaced in part.*
+- [A counter that passed `i64::MAX` could not be read](bugs/engine-10-features-9-a-counter-that-wraps.md) (engine-10, features-9) *Replaced.*
+- [An old node erased a new member](bugs/features-1-old-node-erases-member.md) (features-1) *Replaced in part.*
 - [Changing the `N` of a `Recent` overwrote its newest entries](bugs/features-2-recent-changes-size.md) (features-2)
 - [A deploy changed or stranded the arguments of pending timers and follow-ups](bugs/features-5-arguments-of-pending-work.md) (features-5)
 - [An old node moved a context of a new unique kind, and did not tell the directory](bugs/features-8-new-unique-kind.md) (features-8 (a))
 - [Two builds that contradict each other were both let in](bugs/features-15-contradictory-builds.md) (features-15)
 - [A retry at a node of another build was applied twice, or told that it never happened](bugs/gateway-6-retry-at-another-build.md) (gateway-6) *Replaced.*
 - [During a rollout, mirrors showed what had been hidden, and left out what they could not read](bugs/known-7-mirrors-in-a-rollout.md) (known-7)
-- [Narrowing the integer keys of a map inside a value passed the schema check](bugs/narrowed-integer-keys.md)
+- [Narrowing the integer keys of a map inside a value passed the schema check](bugs/narrowed-integer-keys.md) *Replaced.*
 - [`loom upgrade` said that all contexts had the latest version though one did not](bugs/upgrade-missed-a-context.md)
+- [A counter keeps its exact sum](bugs/a-counter-keeps-its-exact-sum.md)
 
 ### Clients
 - [One key in a player's map reordered calls, and stopped Rust mirrors](bugs/clients-1-reserved-key.md) (clients-1, clients-10)
@@ -263,7 +266,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Follow-ups kept a context's clients out](bugs/known-11-follow-ups-kept-clients-out.md) (known-11)
 - [Small faults in a newcomer's first steps](bugs/first-steps-with-the-command.md)
 - [The Python and C# bindings left out a null](bugs/bindings-left-out-a-null.md)
-- [The C# bindings could not read some untagged enums, and turned an unknown variant into `None`](bugs/bindings-of-untagged-enums.md)
+- [The C# bindings could not read some untagged enums, and turned an unknown variant into `None`](bugs/bindings-of-untagged-enums.md) *Replaced.*
 - [Operators' commands waited for ever for a machine that had lost power](bugs/operators-commands-without-a-timeout.md)
 - [The dashboard paid twice, and a call without an id was told to retry](bugs/calls-that-loom-itself-repeated.md)
 
@@ -300,15 +303,15 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 
 ### Salvage and lost nodes
 - [`status` had no advice after too many were declared lost, or during a stuck founding](bugs/advice-1-no-advice.md) (advice-1)
-- [After a restore, subscribers heard nothing, and were told nothing](bugs/clients-7-subscribers-after-a-restore.md) (clients-7)
-- [A disk from before a salvage undid later events, or the shard stayed unreachable](bugs/cluster-2-cluster-7-disks-from-before-a-salvage.md) (cluster-2, cluster-7)
-- [A salvage across a move left a context with two owners, or with none](bugs/cluster-4-salvage-across-a-move.md) (cluster-4)
+- [After a restore, subscribers heard nothing, and were told nothing](bugs/clients-7-subscribers-after-a-restore.md) (clients-7) *Replaced in part.*
+- [A disk from before a salvage undid later events, or the shard stayed unreachable](bugs/cluster-2-cluster-7-disks-from-before-a-salvage.md) (cluster-2, cluster-7) *Replaced.*
+- [A salvage across a move left a context with two owners, or with none](bugs/cluster-4-salvage-across-a-move.md) (cluster-4) *Replaced.*
 - [Putting the right disks back did not help](bugs/cluster-11-the-right-disks-put-back.md) (cluster-11)
 - [A declaration of `lost` could outlast the node's return](bugs/known-10-lost-outlasts-a-return.md) (known-10)
-- [A salvage passed over the best replica if another survivor had missed its joining](bugs/salvage-across-a-change-of-members.md)
-- [A salvage could go on from a replica that had some events in part](bugs/salvage-from-a-bare-snapshot.md)
-- [`salvage` erased the log of a damaged only replica](bugs/salvage-of-a-damaged-only-replica.md)
-- [`salvage` did nothing to a shard with no replica left, and that shard held up all others](bugs/salvage-of-a-shard-with-nothing-left.md)
+- [A salvage passed over the best replica if another survivor had missed its joining](bugs/salvage-across-a-change-of-members.md) *Replaced.*
+- [A salvage could go on from a replica that had some events in part](bugs/salvage-from-a-bare-snapshot.md) *Replaced.*
+- [`salvage` erased the log of a damaged only replica](bugs/salvage-of-a-damaged-only-replica.md) *Replaced.*
+- [`salvage` did nothing to a shard with no replica left, and that shard held up all others](bugs/salvage-of-a-shard-with-nothing-left.md) *Replaced.*
 
 ### Tests
 - [Bugs that the simulator found](bugs/simulator-bugs.md): each one's story, and the test that now guards against it.
@@ -316,6 +319,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A drill counted the time for which a connection was rightly left unread](bugs/flood-drill-counted-unread-time.md)
 - [Two tests of handlers sent a burst, and never retried it](bugs/a-burst-in-a-test-was-never-retried.md)
 - [The script of ticks called in the very moment in which all clocks went back](bugs/ticks-script-calls-as-the-clocks-go-back.md)
+- [The simulator took a repair over a slow link for a stuck one](bugs/a-false-alarm-on-slow-links.md)
 
 ## Runs
 

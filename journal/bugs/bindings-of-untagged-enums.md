@@ -1,6 +1,6 @@
 # The C# bindings could not read some untagged enums, and turned an unknown variant into `None`
 
-2027-01-02 · clients · current
+2027-01-02 · clients · replaced by [A closed set of types](../decisions/closed-set-of-types.md)
 
 **How it showed.** Both were found by reading. Take an untagged enum whose variants differ only inside, such as `Numbers(Vec<u32>)` and `Words(Vec<String>)`. A value of the second threw as it was read, though its event had committed.
 And a variant of a plain enum that a later build had added was read as `Unrecognized`, and written back as `null`. A node takes that for `None` if the member is an `Option`, so a client that sent such a value back erased it.

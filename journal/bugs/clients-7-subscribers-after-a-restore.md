@@ -1,6 +1,6 @@
 # clients-7: after a restore, subscribers heard nothing, and were told nothing
 
-2027-01-02 · salvage and lost nodes · current
+2027-01-02 · salvage and lost nodes · replaced in part by [A rescue in place of a salvage](../decisions/rescue.md)
 
 ## How it showed
 `clients_subscription_after_restore`: after 10 new outputs, all four clients had heard nothing. Now each subscription ends with

@@ -1,6 +1,6 @@
 # cluster-2, cluster-7: a disk from before a salvage undid later events, or the shard stayed unreachable
 
-2027-01-02 · salvage and lost nodes · current
+2027-01-02 · salvage and lost nodes · replaced by [A rescue in place of a salvage](../decisions/rescue.md)
 
 ## How it showed
 | reproduction | before | after |

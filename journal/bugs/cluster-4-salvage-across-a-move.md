@@ -1,6 +1,6 @@
 # cluster-4: a salvage across a move left a context with two owners, or with none
 
-2027-01-02 · salvage and lost nodes · current
+2027-01-02 · salvage and lost nodes · replaced by [A rescue in place of a salvage](../decisions/rescue.md)
 
 ## How it showed
 After the salvage of a move's source, ten deposits of 1 at ten nodes "returned [8, 8, 9, 9, 10, 10, 11, 11, 12, 12]; 2 shards own it" (`cluster_salvage_two_owners`).

@@ -1,6 +1,6 @@
 # engine-10, features-9: a counter that passed `i64::MAX` could not be read
 
-2027-01-02 · deploys and values · current
+2027-01-02 · deploys and values · replaced by [A counter keeps its exact sum](a-counter-keeps-its-exact-sum.md)
 
 ## How it showed
 `Counter::add` promises to wrap. After `i64::MAX + 1`, `get` and `take` failed as unreadable state, and the counter vanished from mirrors.

@@ -1,6 +1,6 @@
 # engine-4, engine-5: values that came back changed, or could never be read
 
-2027-01-02 · deploys and values · current
+2027-01-02 · deploys and values · replaced by [A closed set of types](../decisions/closed-set-of-types.md)
 
 ## How it showed
 A player crafted an item with the property `type`, inside an enum with `#[serde(tag = "type")]`. The event was confirmed, and from then on that entry could not be read or

@@ -1,6 +1,6 @@
 # engine-8: an event that passed a `HashMap` to another shard never ended
 
-2027-01-02 · deploys and values · current
+2027-01-02 · deploys and values · replaced in part by [A closed set of types](../decisions/closed-set-of-types.md)
 
 **How it showed.** A handler handed its argument, a `HashMap` of 20 entries, on to a context on another shard, and had no outcome in 30 s (`engine_hash_map`). On one shard it ended at once.
 

@@ -1,6 +1,6 @@
 # features-1: an old node erased a new member
 
-2027-01-02 · deploys and values · current
+2027-01-02 · deploys and values · replaced in part by [A closed set of types](../decisions/closed-set-of-types.md)
 
 ## How it showed
 A build added `#[serde(default)] gems` to a stored struct, as the guide says to. A new node confirmed 500 gems. While it restarted, an old node added a coin.

@@ -1,6 +1,6 @@
 # Narrowing the integer keys of a map inside a value passed the schema check
 
-2027-01-02 · deploys and values · current
+2027-01-02 · deploys and values · replaced by [A closed set of types](../decisions/closed-set-of-types.md)
 
 ## How it showed
 By reading: `Value<BTreeMap<u64, _>>` could become `Value<BTreeMap<u8, _>>`. Events would then fail at every context with a larger key.

@@ -1,6 +1,6 @@
 # A salvage passed over the best replica if another survivor had missed its joining
 
-2027-01-02 · salvage and lost nodes · current
+2027-01-02 · salvage and lost nodes · replaced by [A rescue in place of a salvage](../decisions/rescue.md)
 
 ## How it showed
 In a group test. Node 5 replaces node 3 while nodes 3 and 4 are cut off, and the other three disks are then lost. Node 4 won the salvage among the old voters, and gave up six

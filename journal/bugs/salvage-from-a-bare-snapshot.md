@@ -1,6 +1,6 @@
 # A salvage could go on from a replica that had some events in part
 
-2027-01-02 · salvage and lost nodes · current
+2027-01-02 · salvage and lost nodes · replaced by [A rescue in place of a salvage](../decisions/rescue.md)
 
 ## How it showed
 By reading, and then in a test. A replica has installed a snapshot, but not yet the log that follows it, when the other disks are lost.

@@ -1,6 +1,6 @@
 # `salvage` erased the log of a damaged only replica
 
-2027-01-02 · salvage and lost nodes · current
+2027-01-02 · salvage and lost nodes · replaced by [A rescue in place of a salvage](../decisions/rescue.md)
 
 ## How it showed
 A second model found it in [the fix for shards with nothing left](salvage-of-a-shard-with-nothing-left.md). With `tolerate` 0, a node starts with a segment or its manifest missing, and the operator follows

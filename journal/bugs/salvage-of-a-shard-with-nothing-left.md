@@ -1,6 +1,6 @@
 # `salvage` did nothing to a shard with no replica left, and that shard held up all others
 
-2027-01-02 · salvage and lost nodes · current
+2027-01-02 · salvage and lost nodes · replaced by [A rescue in place of a salvage](../decisions/rescue.md)
 
 ## How it showed
 All five disks of a shard are wiped. `status` advises `salvage`, which answered 200 and did nothing. Since [cluster-4](cluster-4-salvage-across-a-move.md) a salvaged
