@@ -28,7 +28,7 @@ gives up its vote and the shard stops, over a page that nobody wanted. The scrub
 
 A leader knows that, and a follower does not. A flag in each heartbeat would have been the freshest, but is a new format between nodes.
 Scrubbing only at the leader's command is one too. The directory already lists each shard's healthy copies, for `tolerates`, so the lane
-passes that count on. It is late by [400 ms and gossip's time](../../docs/guarantees.md#what-tolerates-says), in which a copy reads one step at most
+passes that count on. It is late by [400 ms and gossip's time](../../docs/monitoring.md#what-tolerates-says), in which a copy reads one step at most
 at the usual pace. Two copies that find rot within that time can also both give up, with only one to spare.
 
 Tests: `the_scrub_waits_while_the_shard_has_a_bare_quorum` in `loom-replica`, and the script
