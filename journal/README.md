@@ -54,6 +54,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The data directory's format 5](decisions/data-directory-format-5.md)
 - [Erased data goes](decisions/erased-data-goes.md)
 - [A rescue in place of a salvage](decisions/rescue.md)
+- [`lost` is held by each voter](decisions/lost-is-held-by-each-voter.md)
 
 ### Nodes and the cluster
 - [Membership without a registry](decisions/no-registry.md): gossip along fixed rings, placing copies, and founding.
@@ -307,7 +308,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A disk from before a salvage undid later events, or the shard stayed unreachable](bugs/cluster-2-cluster-7-disks-from-before-a-salvage.md) (cluster-2, cluster-7) *Replaced.*
 - [A salvage across a move left a context with two owners, or with none](bugs/cluster-4-salvage-across-a-move.md) (cluster-4) *Replaced.*
 - [Putting the right disks back did not help](bugs/cluster-11-the-right-disks-put-back.md) (cluster-11)
-- [A declaration of `lost` could outlast the node's return](bugs/known-10-lost-outlasts-a-return.md) (known-10)
+- [A declaration of `lost` could outlast the node's return](bugs/known-10-lost-outlasts-a-return.md) (known-10) *Replaced.*
 - [A salvage passed over the best replica if another survivor had missed its joining](bugs/salvage-across-a-change-of-members.md) *Replaced.*
 - [A salvage could go on from a replica that had some events in part](bugs/salvage-from-a-bare-snapshot.md) *Replaced.*
 - [`salvage` erased the log of a damaged only replica](bugs/salvage-of-a-damaged-only-replica.md) *Replaced.*
