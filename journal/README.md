@@ -63,7 +63,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Shedding in time, and staying still](decisions/shedding-in-time.md): surges, strain, and what made moves slow when they were needed most.
 - [A node that is cut off](decisions/cut-off-nodes.md): how it knows to send its clients away.
 - [The node's threads and sockets](decisions/node-threads-and-sockets.md): one loop for each lane, and a front for everything slow. *Replaced in part.*
-- [Security](decisions/security.md): one certificate for all nodes, tokens, and what TLS costs.
+- [Security](decisions/security.md): one certificate for all nodes, tokens, and what TLS costs. *Replaced in part.*
 - [Limits for each caller](decisions/limits-for-each-caller.md): one account for every kind of work, and frames that are served over many turns.
 - [Hash tables with a secret](decisions/hash-tables-with-a-secret.md): SipHash for names, what it costs, and the hashes that must stay the same.
 - [One loop for each lane](decisions/one-loop-for-each-lane.md): the period, slices, handing connections over, and links between lanes.
@@ -73,6 +73,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A log that is not read](decisions/a-log-that-is-not-read.md)
 - [A copy of a cluster never harms the original](decisions/copies-of-a-cluster.md)
 - [Resolving apart from dialling](decisions/resolving-apart-from-dialling.md)
+- [Bans](decisions/bans.md)
+- [Tokens of login services, and keys that change](decisions/tokens-of-login-services.md)
 
 ### Authors and clients
 - [The authoring API](decisions/authoring-api.md): fields as handles, and ownership checked by the compiler.

@@ -1,6 +1,6 @@
 # Security: one certificate for all nodes, and limits that follow the token
 
-2027-01-01 · nodes and the cluster · current
+2027-01-01 · nodes and the cluster · replaced in part by [Tokens of login services, and keys that change](tokens-of-login-services.md)
 
 **The problem.** Secure must be the default, so it must take one command to set up, and cost at most 15%.
 
