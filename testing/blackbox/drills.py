@@ -6,6 +6,7 @@ import itertools
 import shutil
 import signal
 import time
+import uuid
 
 from .safety import RESUME_WINDOW
 from .verdict import Verdict, outcome
@@ -51,7 +52,8 @@ class Drill:
         deadline, refusal = time.time() + seconds, ("error", "unavailable")
         got = refusal
         while got == refusal and time.time() < deadline:
-            got = outcome((await self.ask("/v1/call", {"to": "/", "event": "audit"}))[1])
+            call = {"client": uuid.uuid4().hex, "seq": 1, "at": int(time.time() * 1000), "to": "/", "event": "audit"}
+            got = outcome((await self.ask("/v1/call", call))[1])
             await asyncio.sleep(0.1)
         self.expect(what, ("ok", TREASURY) if served else refusal, got)
 
