@@ -7,7 +7,6 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -15,9 +14,6 @@ use anyhow::{Context, anyhow, ensure};
 use loom_lane::ClusterId;
 use parking_lot::Mutex;
 use serde_json::Value;
-
-use crate::inbox::Input;
-use crate::node::Node;
 
 /// The file among the keys.
 pub(crate) const FILE: &str = "cluster.id";
@@ -85,8 +81,8 @@ impl ClusterSetting {
 }
 
 /// The node has joined `cluster`. If its settings lack that id, this notes it, or else asks for it and waits.
-pub(crate) async fn obtain(node: Arc<Node>, cluster: ClusterId, is_needed: bool) {
-    let setting = &node.config.cluster;
+/// Returns once they have it.
+pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, is_needed: bool) {
     let Some([file, note]) = setting.files.clone().filter(|_| setting.lacks_id()) else { return };
     let remedy = format!("give every node --cluster {cluster}, or write {cluster} into {}", file.display());
     if blocking(move || write(&note, cluster)).await.is_ok() {
@@ -109,7 +105,6 @@ pub(crate) async fn obtain(node: Arc<Node>, cluster: ClusterId, is_needed: bool)
         tracing::info!(%cluster, "found the cluster's id among the keys");
     }
     setting.lacks_id.store(false, Relaxed);
-    node.tell_lanes(|| Input::ClusterIdFound);
     *setting.advice.lock() = None;
 }
 

@@ -4,8 +4,8 @@ use std::pin::pin;
 use std::task::{Context, Waker};
 
 use crate::clients::websocket::{Reader, Violation};
-use crate::peers::frame::{BadFrame, Frame};
-use crate::peers::handshake::Hello;
+use crate::peer_protocol::frame::{BadFrame, Frame};
+use crate::peer_protocol::handshake::Hello;
 use crate::socket::Carry;
 
 /// What a client sends after the upgrade. How the bytes were cut into reads must make no difference.

@@ -12,6 +12,7 @@
 //! Threads reach a lane through its `inbox`, and share nothing else but what is in `node`.
 
 mod aborts;
+mod acquaintance;
 mod addresses;
 mod args;
 mod banned_subjects;
@@ -37,10 +38,12 @@ mod memory_limit;
 mod metrics;
 mod names;
 mod node;
+mod peer_protocol;
 mod peers;
 mod poisoned;
 mod process;
 mod quarantines;
+mod refusals;
 mod relay;
 mod saved_names;
 mod socket;

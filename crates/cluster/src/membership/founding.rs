@@ -99,7 +99,7 @@ impl Founding {
 
     /// Some node belongs to a cluster, and its config will reach us soon unless every log is lost.
     pub(super) fn heard_of_cluster(&mut self, state: &mut State) {
-        let error = state.awaited_cluster().unwrap_or(InitError::AlreadyFounded);
+        let error = awaited_cluster(state).unwrap_or(InitError::AlreadyFounded);
         self.end(state, Err(error));
     }
 
@@ -214,4 +214,10 @@ impl Founding {
             state.actions.push_back(Action::InitEnded(outcome));
         }
     }
+}
+
+/// Why a node founds nothing that belongs to a cluster of which it knows nothing else.
+pub(super) fn awaited_cluster(state: &State) -> Option<InitError> {
+    let given = state.given.filter(|_| state.former.is_none());
+    state.has_lost_log().then(|| given.map_or(InitError::LogLost, InitError::HasId))
 }

@@ -171,7 +171,7 @@ impl Membership {
 
     /// Why such a node founds nothing.
     pub fn awaited_cluster(&self) -> Option<InitError> {
-        self.state.awaited_cluster()
+        founding::awaited_cluster(&self.state)
     }
 
     /// What gossip has told this lane of its cluster's histories, unless that is the same as when it last set `version`.

@@ -7,7 +7,7 @@ use loom_protocol::schema::{Build, SchemaId};
 use loom_units::{LaneKey, Moment, NodeId, Now, Random};
 
 use super::message::{Body, Message};
-use super::{Action, FormerCluster, Identity, InitError};
+use super::{Action, FormerCluster, Identity};
 use crate::{ClusterId, Directory, Health, NodeRecord, Record};
 
 #[derive(Debug)]
@@ -75,12 +75,6 @@ impl State {
     /// Whether it belongs to a cluster of which it knows nothing else.
     pub(super) fn has_lost_log(&self) -> bool {
         self.directory.config().is_none() && self.is_founded()
-    }
-
-    /// Why such a node founds nothing.
-    pub(super) fn awaited_cluster(&self) -> Option<InitError> {
-        let given = self.given.filter(|_| self.former.is_none());
-        self.has_lost_log().then(|| given.map_or(InitError::LogLost, InitError::HasId))
     }
 
     pub(super) fn has_passed_schema_check(&self) -> bool {

@@ -4,7 +4,6 @@
 //! claimant of a name, for as long as the process that holds the name still answers.
 
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 use std::time::Duration;
 
 use loom_lane::{ClusterId, Estrangement, Standing};
@@ -12,12 +11,12 @@ use loom_units::{Moment, NodeId};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::acquaintance::Holder;
-use super::handshake::{BadHandshake, Hello, Purpose, Refusal, read_verdict, write_verdict};
+use crate::acquaintance::Holder;
 use crate::clock;
 use crate::config::Config;
 use crate::inbox::Input;
 use crate::node::{Node, Notice};
+use crate::peer_protocol::handshake::{BadHandshake, Hello, Purpose, Refusal, read_verdict, write_verdict};
 use crate::stream::{self, Stream};
 
 /// How long the holder of a name has to answer. A node that has moved away from a dead machine waits this long.
@@ -156,11 +155,6 @@ fn give_way_if_claimant(node: &Node, refusal: &Refusal) {
              To make a new cluster of copied directories, use the `fork` command"
         )));
     }
-}
-
-/// A replica has begun a new timeline, which may part this node from some that it has links to.
-pub(crate) fn judge_links_again(node: &Arc<Node>) {
-    node.acceptor.spawn(super::dialling::tell_linked(node.clone(), Purpose::Greeting));
 }
 
 async fn own_hello(node: &Node, purpose: Purpose) -> Hello {

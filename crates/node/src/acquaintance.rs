@@ -9,8 +9,8 @@ use loom_units::{GenerationId, Moment, NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::handshake::Hello;
 use crate::clock;
+use crate::peer_protocol::handshake::Hello;
 
 /// How long a new node waits for the gossip of the first member that it has met, before it will take another side.
 const FIRST_MET_COUNTS_FOR: Duration = Duration::from_secs(5);
@@ -23,9 +23,9 @@ pub(crate) struct Acquaintance {
 
 /// The process that was last admitted under a name.
 #[derive(Clone, PartialEq)]
-pub(super) struct Holder {
-    pub(super) generation: GenerationId,
-    pub(super) address: String,
+pub(crate) struct Holder {
+    pub(crate) generation: GenerationId,
+    pub(crate) address: String,
 }
 
 #[derive(Default)]
@@ -65,7 +65,7 @@ impl Acquaintance {
 
     /// What to tell another node: of the root shard, which all know, and of this node's own replicas, which it knows best.
     /// Nothing may be judged before this has returned.
-    pub(super) async fn excerpt(&self) -> Standing {
+    pub(crate) async fn excerpt(&self) -> Standing {
         self.is_complete.subscribe().wait_for(|&is_complete| is_complete).await.expect("the sender is this one's own");
         let known = self.known.lock();
         let root = known.root.and_then(|root| Some((root, known.shard(root)?)));
@@ -73,21 +73,21 @@ impl Acquaintance {
         Standing::excerpt(known.gossiped.cluster, root.into_iter().chain(own))
     }
 
-    pub(super) fn estrangement(&self, other: &Standing) -> Option<Estrangement> {
+    pub(crate) fn estrangement(&self, other: &Standing) -> Option<Estrangement> {
         self.known.lock().estrangement(other)
     }
 
-    pub(super) fn is_behind(&self, other: &Standing) -> bool {
+    pub(crate) fn is_behind(&self, other: &Standing) -> bool {
         let known = self.known.lock();
         other.is_ahead_of(|shard| known.shard(shard))
     }
 
-    pub(super) fn holder(&self, claimant: &Hello) -> Option<Holder> {
+    pub(crate) fn holder(&self, claimant: &Hello) -> Option<Holder> {
         self.known.lock().holders.get(&NodeId::of(&claimant.name)).cloned()
     }
 
     /// Makes it the holder of its name, unless another handshake has meanwhile changed what it was judged against.
-    pub(super) fn admit(&self, hello: &Hello, judged_against: Option<&Holder>) -> bool {
+    pub(crate) fn admit(&self, hello: &Hello, judged_against: Option<&Holder>) -> bool {
         let (mut known, node) = (self.known.lock(), NodeId::of(&hello.name));
         let claimant = Holder { generation: hello.generation, address: hello.peer_address.clone() };
         let holder = known.holders.get(&node);
@@ -102,14 +102,14 @@ impl Acquaintance {
     }
 
     /// Takes its name from it, and returns whether it held that.
-    pub(super) fn dismiss(&self, hello: &Hello) -> bool {
+    pub(crate) fn dismiss(&self, hello: &Hello) -> bool {
         let (mut known, node) = (self.known.lock(), NodeId::of(&hello.name));
         let is_holder = known.holders.get(&node).is_some_and(|holder| holder.generation == hello.generation);
         is_holder && known.holders.remove(&node).is_some()
     }
 
     /// Whether this node and any other have admitted each other.
-    pub(super) fn is_in_company(&self) -> bool {
+    pub(crate) fn is_in_company(&self) -> bool {
         !self.known.lock().holders.is_empty()
     }
 }

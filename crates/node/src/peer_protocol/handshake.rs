@@ -1,5 +1,5 @@
 //! What two nodes say first. The dialler speaks, and the other answers in the same form, with its
-//! [verdict](super::admission). Unless that is a refusal, the dialler then gives its own.
+//! verdict. Unless that is a refusal, the dialler then gives its own.
 //!
 //! `LOOM`, the sender's version as a little-endian `u16`, then a [`Frame::Hello`]. The first six bytes will never
 //! change, so that any two versions can tell why they can't work together.

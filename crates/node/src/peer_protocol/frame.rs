@@ -15,7 +15,7 @@ const UNSENT_BYTES: usize = 4;
 pub(crate) const MAX_PACKET_BYTES: usize = 256 << 20;
 
 /// The classes, each at its number.
-pub(super) const CLASSES: [PacketClass; 3] = [PacketClass::Replication, PacketClass::Vital, PacketClass::Ordinary];
+pub(crate) const CLASSES: [PacketClass; 3] = [PacketClass::Replication, PacketClass::Vital, PacketClass::Ordinary];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {

@@ -8,8 +8,8 @@ use loom_units::Moment;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 
-use super::handshake::{Hello, Refusal};
 use crate::clock;
+use crate::peer_protocol::handshake::{Hello, Refusal};
 
 /// After a recovery election, a node that has yet to hear of it contests those that have, for a moment.
 const CONTEST_TOLD_AFTER: Duration = Duration::from_secs(3);
@@ -33,7 +33,7 @@ struct Refused {
 
 impl Refusals {
     /// Returns the reason, in words.
-    pub(super) fn note(&self, other: &Hello, refusal: &Refusal, is_ours: bool) -> String {
+    pub(crate) fn note(&self, other: &Hello, refusal: &Refusal, is_ours: bool) -> String {
         let (now, why, mut all) = (clock::moment(), explain(other, refusal, is_ours), self.0.lock());
         all.retain(|_, refused| now - refused.latest < FORGOTTEN_AFTER);
         let fresh = || Refused { why: String::new(), since: now, latest: now, told: None };
@@ -48,7 +48,7 @@ impl Refusals {
         why
     }
 
-    pub(super) fn forget(&self, other: &Hello) {
+    pub(crate) fn forget(&self, other: &Hello) {
         self.0.lock().remove(&key(other));
     }
 
