@@ -42,6 +42,8 @@ export class Link {
   hasBeenHome = false;
   /** The node would not open it with its token. */
   wasRefused = false;
+  /** The node can't judge its token yet, since it is fetching the issuer's keys. */
+  wasPutOff = false;
   /** For how many times the allowed silence nothing has come. */
   silences = 0;
   /** The subject and role of the token that was presented last. */
@@ -176,6 +178,7 @@ export class Link {
   private handleError({ code, message }: CallError): void {
     const mayGetAnother = code === "unauthorized" && typeof this.owner.options.token === "function";
     this.wasRefused = code === "unauthorized" && this.state === "opening";
+    this.wasPutOff = code === "unavailable" && this.state === "opening";
     if (mayGetAnother) this.owner.tokens?.handleRefusal(this.presented);
     if (mayGetAnother || this.state === "opening") this.close(message);
   }

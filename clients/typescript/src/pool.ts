@@ -25,6 +25,8 @@ const LONGEST_HEDGE_MS = 2000;
 /** The wait before dialling a node again doubles from the first to the last of these. */
 const FIRST_REDIAL_MS = 100;
 const LONGEST_REDIAL_MS = 2000;
+/** So many dials take some three seconds, in which a node can fetch an issuer's keys. */
+const DIALS_WHILE_PUT_OFF = 5;
 /** A node that only gives retryable errors may be cut off from the others. It is avoided for this long. */
 const SUSPICION_MS = 5000;
 const UNUSED_LIFETIME_MS = 60_000;
@@ -198,7 +200,7 @@ export class Pool implements LinkOwner {
     const wait = Math.min(FIRST_REDIAL_MS * 2 ** node.failures++, LONGEST_REDIAL_MS) * (1 - Math.random() / 2);
     node.redialAt = performance.now() + wait;
     node.link = undefined;
-    node.lastFault = why;
+    if (!link.wasPutOff || node.failures > DIALS_WHILE_PUT_OFF) node.lastFault = why;
     if (link.openedAt === Infinity) this.noteFailedDial(node, link);
     // A lost home or a refused dial is followed by another dial at once. A dial that ran out of time is not.
     const wasRefused = this.candidates.delete(link) && performance.now() - link.dialledAt < LONGEST_HEDGE_MS;

@@ -375,3 +375,23 @@ test("a mirror reflects a call by its stamp or by a sync, follows its context, a
   node.tell({ op: "error", id: 2, error });
   expect(await copy.ended).toMatchObject({ name: "Ended", code: "no_such_context" });
 });
+
+test("connecting outlasts a node that is still fetching the token's key, but not one that never gets it", async () => {
+  for (const [refusals, isConnected] of [
+    [2, true],
+    [Infinity, false],
+  ] as const) {
+    let dials = 0;
+    platform.openSocket = (url) => {
+      const node = new Connection(url);
+      if (dials++ < refusals) node.send = () => queueMicrotask(() => node.tell({ op: "error", ...UNAVAILABLE }));
+      return node as unknown as Socket;
+    };
+    const outcome = Client.connect({ addresses: ["a:1"], token: "t" }).then(
+      (client) => (client.close(), true),
+      () => false,
+    );
+    await vi.advanceTimersByTimeAsync(20_000);
+    expect(await outcome).toBe(isConnected);
+  }
+});

@@ -35,7 +35,8 @@ impl Connection {
 
     /// A real token is never sent in the clear.
     fn settings(&self) -> Result<Settings> {
-        let mut settings = Settings::new(&self.address);
+        let mut settings =
+            Settings::new(self.address.iter().map(|address| address.trim()).filter(|address| !address.is_empty()));
         if let Some(player) = &self.player {
             settings = settings.token(format!("player:{player}")).without_tls();
         }

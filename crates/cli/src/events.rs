@@ -32,7 +32,8 @@ pub(crate) struct CallArgs {
 
 pub(crate) async fn call(mut call: CallArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let text = if call.args == "-" { std::io::read_to_string(std::io::stdin())? } else { call.args };
-    let args: Value = serde_json::from_str(&text)
+    // PowerShell begins what it pipes with a byte order mark.
+    let args: Value = serde_json::from_str(text.trim_start_matches('\u{feff}'))
         .context("the arguments must be JSON, in single quotes for the shell, as in '{\"x\": 1}'")?;
     let session = cluster.client(Encoding::Json).await?.session();
     let spinner = screen.spinner(format!("Calling {}", call.context));

@@ -122,7 +122,11 @@ fn host_of(address: &str) -> Option<&str> {
 
 fn connector(trust: &Trust) -> Result<Option<TlsConnector>, Fault> {
     let certificates = match trust {
-        Trust::Authority(pem) => CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?,
+        Trust::Authority(pem) => {
+            // Editors on Windows begin a file with a byte order mark.
+            let pem = pem.strip_prefix("\u{feff}".as_bytes()).unwrap_or(pem);
+            CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?
+        }
         Trust::System => rustls_native_certs::load_native_certs().certs,
         Trust::Anybody => return Ok(None),
     };

@@ -38,6 +38,8 @@ pub(crate) fn a_caller_can_be_any_player() {
     loom.says(&format!("{walk} --as 99"), "steps");
     loom.ends_with(1, &format!("{walk} --as 98"), "may not send `walk`");
 
+    loom.says(&format!("{} --as 99", walk.replace('{', "\u{feff}{")), "steps");
+
     loom.says("ban 99 --for 7d", "99 is banned until 20");
     loom.says("bans", "99 ");
     loom.ends_with(1, &format!("{walk} --as 99"), "401");

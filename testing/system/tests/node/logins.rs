@@ -118,7 +118,9 @@ fn a_public_certificate_is_renewed_a_bad_one_is_told_of_and_the_operators_tools_
     let mut socket = fixture.player("ada");
     let authority = fs::read(loom_keys::authority_certificate(fixture.keys().folder.path())).unwrap();
     let token = fixture.keys().token("admin", Role::Operator);
-    let settings = Settings::new([fixture.cluster.address(0)]).authority(authority).token(token);
+    let settings = Settings::new([fixture.cluster.address(0)])
+        .authority(["\u{feff}".as_bytes(), &authority].concat())
+        .token(token);
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let advice_beside_it = || {
         let operator = Operator::new(settings.clone()).unwrap();
