@@ -2,8 +2,8 @@
 
 pub mod backup;
 mod binary;
+mod caller;
 mod change;
-mod claims;
 mod cursor;
 mod frame;
 mod http;
@@ -24,7 +24,7 @@ mod timeouts;
 pub mod timing;
 mod transcode;
 
-pub use claims::{Claims, with_claims};
+pub use caller::{Caller, Claims, Role, with_claims};
 pub use cursor::FrameCursor;
 pub use frame::FrameStart;
 pub use http::{decode_http_call, encode_http_reply};

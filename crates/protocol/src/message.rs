@@ -430,44 +430,6 @@ pub enum Encoding {
     Binary,
 }
 
-/// Who sent a call, according to its token.
-///
-/// ```
-/// use loom_protocol::{Caller, Role};
-///
-/// fn may_spend(caller: &Caller, owner: &str) -> bool {
-///     caller.role >= Role::Server || caller.subject == owner
-/// }
-/// ```
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Caller {
-    /// The token's `sub`, after its issuer's prefix if that has one. Empty on an insecure node.
-    pub subject: CompactString,
-    /// What the token grants.
-    pub role: Role,
-    /// For [`Self::claim`]. They are left out when a caller is stored or sent to a client.
-    #[serde(skip)]
-    pub claims: crate::Claims,
-}
-
-/// What a caller may do. Each role may do all that the ones before it may.
-///
-/// ```
-/// use loom_protocol::Role;
-///
-/// assert!(Role::Player < Role::Server && Role::Server < Role::Operator);
-/// ```
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Role {
-    /// An end user.
-    Player,
-    /// One of the application's own servers.
-    Server,
-    /// Runs the cluster.
-    Operator,
-}
-
 /// The id that a node makes up for an HTTP call that has none.
 ///
 /// ```

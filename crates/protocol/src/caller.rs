@@ -1,11 +1,48 @@
-//! The claims of a token that the operator has chosen for access rules and handlers to see.
+//! Who sent a call: a token's subject, its role, and the claims that the operator has chosen for handlers to see.
 
 use std::sync::Arc;
 
+use compact_str::CompactString;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Map, Value};
 
-use crate::{Caller, Role};
+/// Who sent a call, according to its token.
+///
+/// ```
+/// use loom_protocol::{Caller, Role};
+///
+/// fn may_spend(caller: &Caller, owner: &str) -> bool {
+///     caller.role >= Role::Server || caller.subject == owner
+/// }
+/// ```
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Caller {
+    /// The token's `sub`, after its issuer's prefix if that has one. Empty on an insecure node.
+    pub subject: CompactString,
+    /// What the token grants.
+    pub role: Role,
+    /// For [`Self::claim`]. They are left out when a caller is stored or sent to a client.
+    #[serde(skip)]
+    pub claims: Claims,
+}
+
+/// What a caller may do. Each role may do all that the ones before it may.
+///
+/// ```
+/// use loom_protocol::Role;
+///
+/// assert!(Role::Player < Role::Server && Role::Server < Role::Operator);
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// An end user.
+    Player,
+    /// One of the application's own servers.
+    Server,
+    /// Runs the cluster.
+    Operator,
+}
 
 /// Some of a token's claims. Read one with [`Caller::claim`].
 ///
@@ -36,7 +73,7 @@ impl FromIterator<(String, Value)> for Claims {
 impl Caller {
     /// A caller without claims.
     #[inline]
-    pub fn new(subject: impl Into<compact_str::CompactString>, role: Role) -> Self {
+    pub fn new(subject: impl Into<CompactString>, role: Role) -> Self {
         Self { subject: subject.into(), role, claims: Claims::default() }
     }
 
