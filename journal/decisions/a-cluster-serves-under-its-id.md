@@ -43,3 +43,8 @@ a kept call could have met a cluster that was founded for a restore.
 
 `--machine` defaulted to the host name, so five containers on one host counted as five machines. The default now adds the kernel's boot id, and
 only that part is compared. A field of its own would have changed the saved records, and the boot id alone tells an operator nothing.
+
+## A wrong guess: the note follows the directory
+
+At first a node replaced its note with the id of whatever directory it was given. The reproduction that puts an old disk into a rescued cluster
+showed the fault: that node was then refused with an empty disk too. Now such a directory is refused, and only a fork replaces a note.

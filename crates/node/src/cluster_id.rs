@@ -51,8 +51,13 @@ impl ClusterSetting {
         Ok(Self { given: given.or(in_file), noted, files, lacks_id: AtomicBool::new(false), advice: Mutex::default() })
     }
 
-    /// Compares it with the cluster of the data directory, and returns the one that the node is bound to.
-    pub(crate) fn bind(&self, data: &Path, of_data: Option<ClusterId>) -> anyhow::Result<Option<ClusterId>> {
+    /// Compares it with the cluster of the data directory, which may be a `fork`, and returns the one that the node is bound to.
+    pub(crate) fn bind(
+        &self,
+        data: &Path,
+        of_data: Option<ClusterId>,
+        is_fork: bool,
+    ) -> anyhow::Result<Option<ClusterId>> {
         if let Some((given, found)) = self.given.zip(of_data) {
             ensure!(
                 given == found,
@@ -61,8 +66,18 @@ impl ClusterSetting {
                 data.display()
             );
         }
-        // A note follows the directory, as after a fork.
-        let id = self.given.or(self.noted.filter(|&noted| of_data.is_none_or(|found| found == noted)));
+        // Only a fork replaces a note, since an operator has asked for that.
+        let noted = self.noted.filter(|&noted| !is_fork || Some(noted) == of_data);
+        if let (None, Some((noted, found)), Some([_, note])) = (self.given, noted.zip(of_data), &self.files) {
+            ensure!(
+                noted == found,
+                "{} belongs to another cluster, {found}, than this node's {noted}. Give the right --data, or an empty one. If the \
+                 node is to change clusters, remove {}. Nothing was changed",
+                data.display(),
+                note.display()
+            );
+        }
+        let id = self.given.or(noted);
         self.lacks_id.store(self.files.is_some() && id.is_none(), Relaxed);
         Ok(id)
     }

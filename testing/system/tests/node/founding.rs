@@ -81,3 +81,16 @@ fn a_node_refuses_a_malformed_id_and_the_directory_of_another_cluster() {
     start_with(&id).unwrap();
     assert_eq!(fixture.socket(0, "server").count(), 1);
 }
+
+#[test]
+fn the_directory_of_another_cluster_leaves_a_noted_id_as_it_is() {
+    let (mut fixture, mut other) = (Fixture::secure(1, &[]), Fixture::insecure(1));
+    assert_eq!((fixture.socket(0, "server").count(), other.socket(0, "server").count()), (1, 1));
+    let id = status(&fixture)["cluster"].as_str().unwrap().to_owned();
+    other.cluster.terminate(0).unwrap();
+    let foreign = other.cluster.copy_disk(0).unwrap();
+    fixture.cluster.rewind(0, foreign).unwrap();
+    let refusal = format!("{:#}", fixture.cluster.restart(0).unwrap_err());
+    assert!(refusal.contains("belongs to another cluster"), "{refusal}");
+    assert_that_it_founds_nothing_once_wiped(&mut fixture, &id);
+}
