@@ -110,6 +110,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The checker](decisions/checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
 - [Can the simulator's checks fail?](decisions/simulator.md): planted bugs, speed, and how many seeds have run.
 - [Testing every placement](decisions/testing-every-placement.md): a shard for each context in the test kit, and generated handlers.
+- [CI runs its steps side by side](decisions/ci.md): filters on the README's command, cores for steps that judge time, and how much slower the simulator has become.
+- [What a new project is built with](decisions/a-new-projects-profiles.md): quick rebuilds, and the allocator.
 - [Filters that must match](decisions/filters-that-must-match.md): scripts that can't go empty, and two rules that nothing tested.
 - [An account of all time](decisions/account-of-time.md): explaining every slow call without reading the clock for any, and what an overload hid.
 - [Checking at scale](decisions/checking-at-scale.md): 240 million events in 22 GB, parts that check themselves, and a runner that knows its limits.

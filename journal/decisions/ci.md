@@ -1,0 +1,65 @@
+# CI runs its steps side by side
+
+2027-01-08 · testing and measuring · current
+
+**The problem.** `.ci/run` took 33 minutes on 32 cores, and its last step, which held the only tests of the real log under loss of power,
+could not fail. A review timed each part. Three test programs ran for 12 minutes with about 30 cores idle, since `cargo test` runs one
+program at a time. Eight builds each waited for their own slowest crate, and `runtime/tests/api` took a third of the tests' compiling.
+
+All times below are from a machine with a load average of 30 to 350, so they are high.
+
+## Running test programs side by side
+
+| option | verdict |
+| --- | --- |
+| `cargo nextest` | CI would no longer run the README's command, and doctests need a second one. A process for each test would also end the sharing of one cluster by the conformance tests. Not built. |
+| A Cargo runner that queues each program and returns at once. | `cargo test` would report a success that means nothing. Not built. |
+| **Many calls of the README's command, with filters.** | Each step is a plain command with a plain log. One call skips exactly the names that the others are given. |
+
+Filters can lose tests unseen: they match across programs, and `rustdoc` splits them at spaces. So each step's summaries are compared with
+what each program lists, and no doctest may be filtered out. The names take 85 KB, which is near the limit for one argument, so each
+step's command is a file.
+
+## Steps that judge time
+
+They wait until all sharing has ended, and then get cores of their own. Their files are in memory, since a disk can't be shared out; the
+storage's own tests stay on the disk. Network namespaces were planned and proved needless: `loom-local` already claims ports across processes.
+
+The guards now run on the programs of the tests' build. In 70 s `disk_power_five` made 19 cuts and went through 447 log files there, where it needs 27.
+The audit advised tolerating a guard that "could not run". But the soak reports payments that never arrive as a failed set-up, so that
+fails CI too, and nothing is tried twice.
+
+## What each change saves
+
+| change | saves |
+| --- | --- |
+| `tests/api` at `opt-level = 0` | 1,074 CPU-seconds (the review's measurement) |
+| One build for the tests, the programs and the guards' applications | about 34 CPU-minutes (the review's estimate) |
+| `default-members` | 12 of 14 link-time optimizations in `cargo build --release`, of up to 8 CPU-minutes each |
+| The reproductions' applications in the workspace, with `test = false` | Nothing, but it costs only Clippy's time. `rustfmt` broke one by dropping a comma that its macro needed. |
+
+## What did not help
+
+- **Optimizing the simulator more.** Twelve seeds took 15.5 CPU-seconds at level 1 and 13.5 at level 2. That does not pay for the compiler's time.
+- **Making `files_level_off_while_players_come_and_go` cheaper.** It took 586 s on one thread. About 45% is the audit of each checkpoint, and to
+  skip that would weaken the test. It starts right after the build, on a core of its own, and is the longest chain in CI.
+
+## The simulator has become slower
+
+Seeds 0 to 39, both built with the dev profile and run at the same time:
+
+| commit | CPU-seconds | simulated | packets | times real time |
+| --- | --- | --- | --- | --- |
+| ded1f94 | 15.2 | 422 s | 935,000 | 28 |
+| efc0df5e | 57.4 | 456 s | 1,328,000 | 8 |
+
+So a simulated second costs 3.5 times as much. ded1f94 once measured 83, in a release build, and the rest of the
+gap to that is probably the busy machine. There is no one cause. There are 1.3 times as many packets in a simulated second, and `Replica::poll` has kept its share of
+about a fifth, so it too costs three times as much. The page stores' work, with the audit of checkpoints, is now about 15%. Instructions could
+not be counted: the machine has no counters, and the simulator ends at once under Valgrind.
+
+## `cargo xtask check`
+
+It ran all quick programs, which was over 14 CPU-minutes before any compiling. Now it runs Clippy beside the tests' build, the tests of the
+packages that differ from `main`, all but the slowest 38 scripts, and 20 seeds. After one line was added to `Engine::work` it took 8.1 CPU-minutes,
+at a load of 95. Four cores have 8 in two minutes, so the margin is only what an idle machine gives.
