@@ -23,3 +23,8 @@ less there, never more.
 Whether a kind has viewers is now in its stored schema. While a build that adds them is rolled out, old nodes show no view that holds it.
 
 The tests in `testing/api/tests/api/kept_to_viewers.rs` showed the cards and the wrong team's signs with the change switched off.
+
+## An attempt to break it
+
+A second model read the change for groups that match across places, seats that outlive a deleted child, grandchildren, and a copy that
+claims a stamp from before its seat. It found no fault, and ran no further test.

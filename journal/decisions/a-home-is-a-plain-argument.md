@@ -42,3 +42,15 @@ build that has the event reads it as before, and any other answers `expired`.
 
 `a_retry_expires_if_only_the_first_release_may_have_had_its_event`, `a_call_whose_home_an_earlier_release_worked_out_expires…` and the
 retry of `deposit` in the files of format 5 all got `unknown_event` with the rule switched off.
+
+## An attempt to break it
+
+A second model reviewed this.
+
+- **A move after a restore** turned `expired` into `unknown_event`, as feared above. A move's chunks now carry the date.
+- **The first release recorded no homes,** so a build could keep an event's name, give it another home, and apply a retry again. Its
+  data comes only by a backup. The restore now expires every call that is dated before that backup and has no record where this build looks.
+- **A `deserialize_with` that made one address of another** leaves no trace in a schema. To expire the older calls of every event with a
+  home in its `#[args]` would fail all that are under way during any upgrade. The option no longer compiles, and the error now says to
+  rename such an event.
+- Arguments that are no map are refused by all three earlier releases too, so the scan is right to find no home in them.

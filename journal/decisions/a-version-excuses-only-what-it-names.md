@@ -34,3 +34,16 @@ An upgrade that takes a value and throws it away, and a change of meaning that k
 ## Tests
 
 `testing/api/tests/api/conversions.rs`. Five of its seven tests fail with the three checks switched off.
+
+## An attempt to break it
+
+A second model reviewed this, and found two ways to be stopped for following the manual.
+
+- **A name that stays in `converts` kept its field from giving up a member.** Version 3 retired a member of a field that version 2 had
+  converted. The deploy was let in, and then each context's upgrade failed. The upgrade is now checked only if the
+  remembered schemas of the stored version differ in a way that needs a conversion.
+- **After a deploy that retired a field was turned back,** even a build that only added an event was refused. One that stores just what a
+  remembered build stores is now let in. One that also adds a field still needs `converts`, since it looks the same as a name that is used again.
+
+A field that is in `converts` and is retyped by mistake in a later version still passes the deploy's check. Its upgrade fails, with nothing
+stored, unless it rewrites the field.

@@ -52,3 +52,26 @@ since to its own build the kind was not findable at all. It now says `unavailabl
 tenant whose floor had left and come back was denied.
 
 `becoming_findable.rs`, in the simulator's scripts and among the API's tests, and `restored_names.rs` among the commands'.
+
+## An attempt to break it
+
+A second model reviewed this. Both gaps that are admitted above gave wrong answers, and both are closed. What follows replaces the
+second pass and the mark in the shard of `/`.
+
+**A context that keeps changing owner.** With follow-ups held back and three floors going to and fro, the simulator had a tenant denied
+at the first try. So two passes are no protection.
+
+| option | result |
+| --- | --- |
+| Wait at each owner that is visited, until it has sent its changes | The sender may be an address whose context has left or been deleted, which no walk visits. |
+| List the context in the event that attaches it | An event reaches only what lies beneath its target. |
+| Walk once, then ask each shard for the changes that it has yet to deliver | Chosen. It also halves the walk. |
+
+A shard answers for an address and all that it has beneath it, and names the subtrees that others have, so a move hides no sender. It
+first waits for the events that it had prepared when it was first asked, since another shard may have decided one already. Then it waits
+for the changes that it had sent by then. Later ones don't count, so a busy world can't starve the walk.
+
+**Restores of an earlier release.** The mark is now `lists_all` in a kind's record. Backups and every shard's log carry those, so a
+findable kind of an earlier release counts as unlisted wherever its state goes, and one mechanism serves both cases. Listing everything
+during a restore would not have mended a cluster that keeps its disks. The price is that `find` of such a kind is `unavailable` during
+its one walk. The walk's cursor no longer counts as state of the root, or the restore of a region could keep that of `/` out.

@@ -105,7 +105,7 @@ impl Standalone {
         for shard in &mut self.shards {
             shard.engine.parts.core.builds = self.builds.clone();
         }
-        if self.builds.names_to_list(false).is_some() {
+        if self.builds.names_to_list().is_some() {
             let root = self.owner(&Path::root());
             self.wake(root);
             self.settle();

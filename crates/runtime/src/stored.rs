@@ -28,7 +28,9 @@ fn describe_kind<C: Context>(name: &'static str, kinds: &mut Kinds) {
     let retired = C::RETIRED.iter().map(|&name| name.to_owned()).collect();
     let converts = C::CONVERTS.iter().map(|&name| name.to_owned()).collect();
     let (version, unique, findable) = (C::VERSION, C::UNIQUE, C::FINDABLE);
-    let kind = Kind { name: name.to_owned(), version, unique, findable, retired, converts, ..Kind::default() };
+    let lists_all = findable && !unique;
+    let kind =
+        Kind { name: name.to_owned(), version, unique, findable, lists_all, retired, converts, ..Kind::default() };
     let mut fields = Fields { kind, kinds, types: Types::default() };
     C::each_field(&mut fields);
     let Fields { mut kind, mut types, .. } = fields;

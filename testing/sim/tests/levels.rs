@@ -153,13 +153,14 @@ fn cost_of_refusing(home: &str, former_builds: u32, is_known: bool) -> (isize, u
     let builds = Builds::new(&build, &remembered);
 
     let addresses = Vec::from_iter((0..100_000).map(|at| format!("/a:{at}")));
-    let args = Payload::from_value(Encoding::Binary, &serde_json::json!({"from": {"all": addresses}})).unwrap();
+    let args = Payload::from_value(Encoding::Binary, &serde_json::json!({"all": addresses, "from": "/a:0"})).unwrap();
     let call = Call { client: "c".into(), seq: 1, at: 0, ack: 0, to: Path::root(), event: "travel".into(), args };
     let verdict = || Err(CallError::new(if is_known { ErrorCode::BadRequest } else { ErrorCode::UnknownEvent }, "no"));
     PEAK.set(HELD.get());
     ALLOCATIONS.set(0);
-    let (_, home) = builds.admit(&call, verdict).unwrap();
-    assert!(builds.refusal(&call, home.as_ref(), verdict).is_some());
+    let (_, found) = builds.admit(&call, verdict).unwrap();
+    assert!(builds.refusal(&call, found.as_ref(), verdict).is_some());
+    assert_eq!(found.is_some(), home == "from");
     (PEAK.get() - HELD.get(), ALLOCATIONS.get())
 }
 

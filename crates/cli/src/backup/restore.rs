@@ -22,6 +22,8 @@ use super::{call, cluster_id, founding, mixing, summary};
 use crate::connection::Connection;
 use crate::screen::Screen;
 
+/// That of the first release's backups.
+const FIRST_LAYOUT: u32 = 1;
 const WAKES_PER_EVENT: usize = 128;
 const NAMES_AT_ONCE: usize = 256;
 /// How long a subtree's deletion is given to settle, and how often that is asked.
@@ -192,6 +194,11 @@ struct Findings {
 impl Loader<'_> {
     fn import_of(&self, parts: Vec<Part>) -> Import {
         Import { stamp: self.header.stamp, parts, restore: self.restore.clone() }
+    }
+
+    async fn import(&self, parts: Vec<Part>) -> Result<Vec<usize>> {
+        let import = self.import_of(parts);
+        call(&self.session, &import.parts[0].context, backup::IMPORT, &import).await
     }
 
     fn step<T>(&self, args: T) -> Step<T> {
@@ -379,6 +386,11 @@ impl Loader<'_> {
             // An owner may have deleted what the interrupted run had loaded, which frees its names.
             once_settled(async || self.enlist(&loaded, EnlistStep::Reserve).await).await?;
         }
+        if from == Stage::Loading && self.header.layout == FIRST_LAYOUT {
+            // That release recorded no homes, so this build may look for a call's record elsewhere, and must not apply it again.
+            let part = loom_engine::part_that_expires(&self.header.root, self.header.at.saturating_add(1));
+            spread(vec![part], async |parts| self.import(parts).await).await?;
+        }
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         let mut has_root = false;
         for parts in self.selection.chunks(&bar)? {
@@ -395,12 +407,8 @@ impl Loader<'_> {
                     closed.push(part.context.clone());
                 }
             }
-            let import = async |parts: Vec<Part>| {
-                let import = self.import_of(parts);
-                call(session, &import.parts[0].context, backup::IMPORT, &import).await
-            };
             if from == Stage::Loading {
-                spread(parts, import).await?;
+                spread(parts, async |parts| self.import(parts).await).await?;
             }
         }
 

@@ -118,6 +118,7 @@ fn main() -> ExitCode {
         old_backup::one_of_format_5_is_restored_with_all_that_it_held,
         old_backup::values_of_every_form_come_back_from_a_salvaged_world,
         old_backup::a_set_of_regions_is_restored_once_the_operator_has_been_told_of_its_stamps,
+        old_backup::a_context_that_an_earlier_restore_left_out_is_found_as_soon_as_its_world_is_restored,
         restored_names::a_deleted_subtree_is_found_again_and_is_struck_off_when_it_is_deleted_once_more,
         rescues::a_bank_that_crashed_under_load_is_whole_or_is_said_not_to_be,
         rescues::an_old_copy_is_exposed_by_its_machine_and_what_was_deleted_since_is_left_out,

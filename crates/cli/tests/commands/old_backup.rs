@@ -27,6 +27,11 @@ pub(crate) fn one_of_format_1_is_restored_with_all_that_it_held() {
         let (_, again) = cluster.operator().request(&cluster.address(0), "/v1/call", Some(&answer["call"])).unwrap();
         let again: Value = serde_json::from_str(&again).unwrap();
         assert!(["stamp", "ok"].iter().all(|key| again[key] == answer["reply"][key]), "{answer}, but {again}");
+        // So it goes for a retry whose record is not where this build looks, since its event had another home.
+        let mut unrecorded = answer["call"].clone();
+        unrecorded["client"] = json!("unrecorded");
+        let (_, reply) = cluster.operator().request(&cluster.address(0), "/v1/call", Some(&unrecorded)).unwrap();
+        assert!(reply.contains(r#""code":"expired""#), "{unrecorded}: {reply}");
     }
     shell.soon_says("--json call /rack:a contents", "timer");
     let contents = json!({
@@ -68,6 +73,12 @@ pub(crate) fn a_set_of_regions_is_restored_once_the_operator_has_been_told_of_it
     shell.says("find toy top", "/chest:a/toy:top");
     shell.says("find toy kite", "/chest:b/toy:kite");
     check_attic(&shell);
+}
+
+pub(crate) fn a_context_that_an_earlier_restore_left_out_is_found_as_soon_as_its_world_is_restored() {
+    let (_cluster, shell) = start("harbor");
+    shell.says(&format!("restore {}", old_file("format-5/restored-subtree.backup")), "Restored");
+    shell.says("find ship ark", "/dock:east/ship:ark");
 }
 
 pub(crate) fn check_attic(shell: &Shell) {

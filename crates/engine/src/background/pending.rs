@@ -194,6 +194,12 @@ pub(crate) fn queue_key(receiver: &Path) -> Key {
     join(&[FOLLOW_UP, &stable_hash(receiver.as_str().as_bytes()).to_be_bytes()])
 }
 
+/// Whether a sender's page has a change of the directory of names that was sent no later than `clock`.
+pub(crate) fn has_relisting_by(cells: &loom_pages::Cells, clock: u64) -> bool {
+    let mut older = cells.scan(FOLLOW_UP).filter(|(key, _)| split_key(key).1 <= clock);
+    older.any(|(_, cell)| Pending::decode(cell).is_ok_and(|pending| pending.is_relisting()))
+}
+
 /// A cell's queue, and its `seq`.
 pub(super) fn split_key(cell: &[u8]) -> (&[u8], u64) {
     cell.split_last_chunk().map_or((cell, 0), |(queue, seq)| (queue, u64::from_be_bytes(*seq)))

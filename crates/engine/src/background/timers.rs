@@ -17,7 +17,7 @@ use super::postponed::{Postponed, Work};
 use crate::core::Core;
 use crate::message::EventFacts;
 use crate::state::layout::{DORMANT, FOLLOW_UP, Key, TIMER, TIMER_INDEX_PAGES, decode, join};
-use crate::state::{Damaged, Log, Slot, State, read_table};
+use crate::state::{Committed, Damaged, Log, Slot, State, read_table};
 
 const BUCKET_MS: u64 = 1024;
 const BUCKETS_AHEAD: u64 = 2;
@@ -142,6 +142,12 @@ impl TimerEntry {
 
     pub(super) fn of_sender(path: &Path) -> Self {
         Self { due: 0, path: path.clone(), name: String::new() }
+    }
+
+    /// The addresses that may have follow-ups to deliver.
+    pub(crate) fn senders(committed: &dyn Committed) -> Result<Vec<Path>, Damaged> {
+        let bucket = read_table(committed, &bucket_page(0))?;
+        Ok(bucket.scan(&0u64.to_be_bytes()).filter_map(|(key, _)| Some(Self::parse(key)?.path)).collect())
     }
 
     pub(crate) fn due(&self) -> u64 {

@@ -94,6 +94,12 @@ pub(crate) fn expiry_part(expiry: &Expiry, floors: &ShardFloors, root: &Path) ->
     (!cells.is_empty()).then(|| Part { context: root.clone(), exists: false, sleeps: false, cells: cells.into() })
 }
 
+/// A part whose import expires the calls to the subtree of `root` that are dated before `unix_ms`, unless they have records.
+pub fn part_that_expires(root: &Path, unix_ms: u64) -> Part {
+    let cells = layout::encode(&Fragment { key: EXPIRED_BEFORE, value: &layout::encode(&unix_ms), is_last: true });
+    Part { context: root.clone(), exists: false, sleeps: false, cells: cells.into_vec().into() }
+}
+
 fn page_after(state: &mut State, snapshot: usize, root: &Path, after: &[u8]) -> Option<Vec<u8>> {
     if let Some(next) = state.snapshots[snapshot].listings.get(root).and_then(|listing| listing.following(after)) {
         return next.cloned();

@@ -16,6 +16,7 @@ use loom_protocol::backup::{self, Extent, Part, Progress, SnapshotId};
 use loom_protocol::{CallError, Caller, Encoding, ErrorCode, Path, Payload, Rejection, Role, is_name};
 use serde::{Deserialize, Serialize};
 
+pub use self::export::part_that_expires;
 pub(crate) use self::export::{CHUNK_BYTES, PAGES_PER_CHUNK, copy_cells, expiry_part, read_chunk};
 use crate::message::{AdminOp, AttemptId, Purpose};
 use crate::state::layout::{

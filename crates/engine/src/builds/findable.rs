@@ -9,8 +9,23 @@ use loom_protocol::schema::{Build, Kind};
 use loom_protocol::{Encoding, Payload};
 use serde::{Deserialize, Serialize};
 
-/// The root's method that lists some more contexts of the [`FindableKinds`] that are its arguments. It gives whether all are listed.
+use crate::state::FieldId;
+
+/// The root's method that lists some more contexts of the [`FindableKinds`] that are its arguments. It gives a [`ListingStep`].
 pub const LIST_NAMES: &str = "loom.list_names";
+/// The root's field in which that method keeps its place.
+pub const WALK_FIELD: FieldId = FieldId::of("$walk");
+
+/// How far a run of [`LIST_NAMES`] has come.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ListingStep {
+    /// It has changed the root's state, and more is to be done.
+    Advanced,
+    /// It waits for follow-ups.
+    Waiting,
+    /// All are listed.
+    Finished,
+}
 
 /// Some findable kinds, and where their contexts may be.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
@@ -34,17 +49,13 @@ impl FindableKinds {
         Some(of(remembered)).filter(|all| *all != of(&[]))
     }
 
-    /// Those whose names are not unique, and that some build has had without listing them.
+    /// Those whose names are not unique, and of which some build may have left contexts out. A `unique` kind has always been listed.
     pub(super) fn unlisted(own: &Build, remembered: &[Kind]) -> Self {
-        let was_left_out = |kind: &Kind| remembered.iter().any(|other| other.name == kind.name && !is_listed(other));
-        Self::not_unique(own, remembered, was_left_out)
-    }
-
-    /// Those of all builds whose names are not unique, if they are `wanted`. A `unique` kind has always been listed.
-    pub(super) fn not_unique(own: &Build, remembered: &[Kind], wanted: impl Fn(&Kind) -> bool) -> Self {
         let all = own.kinds.iter().chain(remembered);
         let is_unique = |kind: &Kind| own.kind(&kind.name).unwrap_or(kind).unique;
-        Self::of(all.clone().filter(|kind| kind.findable && !is_unique(kind) && wanted(kind)), all)
+        let was_left_out =
+            |kind: &Kind| remembered.iter().any(|other| other.name == kind.name && !other.unique && !other.lists_all);
+        Self::of(all.clone().filter(|kind| kind.findable && !is_unique(kind) && was_left_out(kind)), all)
     }
 
     /// These as the arguments of [`LIST_NAMES`]. None if there are none, or while one of the `running` kinds leaves some out.

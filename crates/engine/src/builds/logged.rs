@@ -12,7 +12,7 @@ use loom_pages::Write;
 use loom_protocol::schema::{Build, Kind};
 
 use super::Builds;
-use crate::state::layout::{KINDS_PAGE, LAST_OLD_CALL, LISTS_ALL_NAMES, SHARD_PAGE, decode, encode};
+use crate::state::layout::{KINDS_PAGE, LAST_OLD_CALL, SHARD_PAGE, decode, encode};
 use crate::state::{Committed, Damaged, Log, read_table};
 
 pub(crate) struct LoggedKinds {
@@ -21,10 +21,8 @@ pub(crate) struct LoggedKinds {
     /// Those that were logged in this term and have not been taken, each with its batch.
     fresh: VecDeque<(u64, Rc<str>)>,
     last_added: Rc<Builds>,
-    /// See [`LAST_OLD_CALL`]. Only the root shard and those that have loaded a backup have it, and only if they need it.
+    /// See [`LAST_OLD_CALL`]. The root shard and those that load a backup note it if they need it, and moves take it along.
     last_old_call: Option<u64>,
-    /// Whether an earlier release has logged the first of them. See [`LISTS_ALL_NAMES`].
-    pub(crate) is_of_earlier_release: bool,
 }
 
 /// The kinds that a shard has committed, apart from those that the cluster is `known` to remember.
@@ -47,10 +45,8 @@ impl LoggedKinds {
             let digest = u64::from_be_bytes(digest.try_into().map_err(|_| Damaged)?);
             kinds.insert(digest, str::from_utf8(json).map_err(|_| Damaged)?.into());
         }
-        let shard_page = read_table(committed, SHARD_PAGE)?;
-        let is_of_earlier_release = !kinds.is_empty() && shard_page.get(LISTS_ALL_NAMES).is_none();
-        let last_old_call = shard_page.get(LAST_OLD_CALL).map(decode).transpose()?;
-        Ok(Self { kinds, fresh: VecDeque::new(), last_added: Rc::default(), last_old_call, is_of_earlier_release })
+        let last_old_call = read_table(committed, SHARD_PAGE)?.get(LAST_OLD_CALL).map(decode).transpose()?;
+        Ok(Self { kinds, fresh: VecDeque::new(), last_added: Rc::default(), last_old_call })
     }
 
     pub(crate) fn last_old_call(&self) -> Option<u64> {
@@ -59,17 +55,16 @@ impl LoggedKinds {
 
     /// Logs that the calls which an earlier release has taken are dated no later than `latest_at`.
     pub(crate) fn note_old_calls(&mut self, latest_at: u64, log: &mut Log) {
-        let last = *self.last_old_call.insert(latest_at.max(self.last_old_call.unwrap_or(0)));
-        log.write_table(SHARD_PAGE, Write::Put(LAST_OLD_CALL, &encode(&last)));
+        if self.last_old_call < Some(latest_at) {
+            self.last_old_call = Some(latest_at);
+            log.write_table(SHARD_PAGE, Write::Put(LAST_OLD_CALL, &encode(&latest_at)));
+        }
     }
 
     /// It costs nothing to add the same again.
     pub(crate) fn add(&mut self, builds: &Rc<Builds>, log: &mut Log) {
         if Rc::ptr_eq(&std::mem::replace(&mut self.last_added, builds.clone()), builds) {
             return;
-        }
-        if self.kinds.is_empty() && !builds.kinds.is_empty() {
-            log.write_table(SHARD_PAGE, Write::Put(LISTS_ALL_NAMES, &[]));
         }
         for (&digest, json) in &builds.kinds {
             if self.kinds.insert(digest, json.clone()).is_none() {

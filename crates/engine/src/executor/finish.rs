@@ -77,7 +77,7 @@ impl Executor {
             (Origin::Call(call), _) => background.reclaimer.remember(core, slot, &call.id, &outcome),
             (Origin::Admin { reply_to, operation }, Outcome::Ok(..)) => {
                 if **operation == AdminOp::ListNames {
-                    self.listing.note_step(&job.args, &outcome);
+                    self.listing.note_step(&job.args, &outcome, core.state.log.open());
                 }
                 if let AdminOp::Move { to, why } = &**operation {
                     outgoing_moves.start_for_operator(core, job.to.clone(), *to, why.clone(), *reply_to);

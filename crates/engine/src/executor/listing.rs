@@ -5,16 +5,16 @@
 
 use std::time::Duration;
 
-use loom_protocol::{Outcome, Path, Payload};
+use loom_protocol::{Encoding, Outcome, Path, Payload};
 use loom_units::Moment;
 
 use super::{Executor, facts_of_own_event};
-use crate::builds::LIST_NAMES;
+use crate::builds::{LIST_NAMES, ListingStep};
 use crate::job::Origin;
 use crate::message::{Address, AdminOp, JobId, ReplyTo, RequestId};
 use crate::parts::Parts;
 
-/// How long after the start of a step that has failed the next one starts.
+/// How long after the start of a step that has failed, or that waits, the next one starts.
 const PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -23,30 +23,36 @@ pub(super) struct Listing {
     finished: Option<Payload>,
     step: Option<JobId>,
     next_step: Moment,
+    /// The batch of the last step. The next waits for it, since it goes by the follow-ups that this shard has committed.
+    batch: u64,
 }
 
 impl Listing {
     /// If the step does not commit, the term ends, and this goes with it.
-    pub(super) fn note_step(&mut self, args: &Payload, outcome: &Outcome) {
-        if let Outcome::Ok(_, result) = outcome {
-            self.next_step = Moment(0);
-            self.finished = (result.bytes == b"true").then(|| args.clone());
+    pub(super) fn note_step(&mut self, args: &Payload, outcome: &Outcome, batch: u64) {
+        let Outcome::Ok(_, result) = outcome else { return };
+        let result = Payload { encoding: Encoding::Binary, bytes: result.bytes.clone() };
+        match result.to_value().expect("a step tells how far it has come") {
+            ListingStep::Advanced => (self.next_step, self.batch) = (Moment(0), batch),
+            ListingStep::Waiting => {}
+            ListingStep::Finished => (self.next_step, self.finished) = (Moment(0), Some(args.clone())),
         }
     }
 }
 
 impl Executor {
-    /// Starts the next step, if one is due. Returns whether another is due at once.
+    /// Starts the next step, if one is due.
     #[inline]
-    pub(crate) fn list_names(&mut self, parts: &mut Parts) -> bool {
+    pub(crate) fn list_names(&mut self, parts: &mut Parts) {
         let (core, listing) = (&mut parts.core, &mut self.listing);
-        let due = core.builds.names_to_list(core.kinds.is_of_earlier_release);
+        let due = core.builds.names_to_list();
         let Some(args) = due.filter(|args| listing.finished.as_ref() != Some(args)) else {
-            return false;
+            return;
         };
         let is_running = listing.step.is_some_and(|job| self.jobs.get_mut(job).is_some());
-        if is_running || core.now.moment < listing.next_step || !core.state.map.owns(&Path::root()) {
-            return false;
+        let is_early = core.now.moment < listing.next_step || core.state.log.committed < listing.batch;
+        if is_running || is_early || !core.state.map.owns(&Path::root()) {
+            return;
         }
         let reply_to = ReplyTo { address: Address::Shard(core.shard), request: RequestId::default() };
         let (origin, args) = (Origin::Admin { reply_to, operation: Box::new(AdminOp::ListNames) }, args.clone());
@@ -55,6 +61,5 @@ impl Executor {
         job.expires = core.now.moment + core.timeouts.overdue();
         (listing.step, listing.next_step) = (Some(job.id), core.now.moment + PAUSE);
         self.begin(parts, job);
-        self.listing.next_step == Moment(0)
     }
 }

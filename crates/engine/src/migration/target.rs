@@ -225,6 +225,9 @@ impl IncomingMoves {
             // These are true whether or not the move commits.
             let state = &mut *core.state;
             chunk.floors.iter().for_each(|(client, floor)| state.floors.raise(client, *floor, &mut state.log));
+            if let Some(last) = chunk.last_old_call {
+                core.kinds.note_old_calls(last, &mut state.log);
+            }
             if let Some(seal) = chunk.seal.as_ref().filter(|_| !chunk.floors.is_empty()) {
                 // They may be forgotten before the decision comes, and the dates of their calls must be known by then.
                 state.expiry.merge(seal.expiry.clone());

@@ -16,7 +16,9 @@ use crate::background::Background;
 use crate::core::Core;
 use crate::message::{AttemptId, BetweenShards, IntentId, IntentRef, Priority, Resolution};
 use crate::state::layout::{COUNTER_BYTES, EMIT_LOCK, FieldId, INTENTS_PAGE, Key, decode, encode, puts};
-use crate::state::{Access, Blocker, Damaged, Holder, Kind, OldestIntents, Pending, Slot, State, Subtree, read_table};
+use crate::state::{
+    Access, Blocker, Committed, Damaged, Holder, Kind, OldestIntents, Pending, Slot, State, Subtree, read_table,
+};
 
 const QUERY_AFTER: Duration = Duration::from_millis(100);
 /// A wound can be lost like any message.
@@ -117,6 +119,18 @@ impl Participant {
     pub(crate) fn has_locks_in(&self, subtree: &Subtree) -> bool {
         let mut intents = self.attempts.values().flat_map(|prepared| &prepared.intents);
         intents.any(|intent| intent.pages.iter().any(|path| subtree.covers(path.as_str())))
+    }
+
+    /// Whether the committed intents have one from no later than `clock` that will send a follow-up from `subtree`.
+    pub(crate) fn may_send(committed: &dyn Committed, subtree: &Subtree, clock: u64) -> Result<bool, Damaged> {
+        for (_, value) in read_table(committed, INTENTS_PAGE)?.scan(&[]) {
+            let Intent { id, pages, effects, .. } = decode(value)?;
+            let mut sends = effects.iter().filter(|(_, kind, ..)| matches!(kind, Kind::Send));
+            if id.0 <= clock && sends.any(|(page, ..)| subtree.covers(pages[*page].as_str())) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) fn oldest_in(&self, subtree: &Subtree) -> OldestIntents {

@@ -149,7 +149,8 @@ fn remedy(option: &str) -> &'static str {
         }
         "with" | "serialize_with" | "deserialize_with" => {
             "a function may change a value: remove it, give the field the type that is stored, such as `String`, \
-             `serde_bytes::ByteBuf` or `loom::Raw`, and convert in the handler"
+             `serde_bytes::ByteBuf` or `loom::Raw`, and convert in the handler. If it is the `home` of a deployed event, give \
+             that event a new name"
         }
         "skip" | "skip_serializing" | "skip_deserializing" => {
             "this would be lost when the value is stored or crosses shards: remove the option, or keep this outside the type"

@@ -75,13 +75,29 @@ impl Kind {
                         "in {kind}, `{place}` has been given up, and would get the values that were left there"
                     ),
                     remedy: format!(
-                        "Choose another name. To take those values up again, {}.",
+                        "Choose another name. To take those values up again, as after a deploy that was turned back, {}.",
                         self.how_to_convert(old, field)
                     ),
                 });
             }
         }
         differences
+    }
+
+    /// Whether this has the version, the fields and the kinds of children of `other`, with no further member, and gives up the same.
+    pub(super) fn goes_on_from(&self, other: &Self) -> bool {
+        (&self.name, self.version, &self.owns, &self.retired)
+            == (&other.name, other.version, &other.owns, &other.retired)
+            && self.fields.keys().eq(other.fields.keys())
+            && self.fields.keys().all(|field| other.unread_in_field(self, field).is_none())
+    }
+
+    /// Whether this reads all that it has not given up of what `old` stores in `field`, so that nothing needs to be converted.
+    pub fn reads_unconverted(&self, old: &Self, field: &str) -> bool {
+        let mut comparison = Comparison::new(&self.types, &old.types);
+        comparison.retired = Some(&self.retired);
+        let both = self.fields.get(field).zip(old.fields.get(field));
+        both.is_some_and(|(is, was)| is.takes_over(was, field, comparison).is_ok())
     }
 
     fn converts_from(&self, old: &Self, field: &str) -> bool {

@@ -56,7 +56,7 @@ impl Kind {
             Type::Map { integer, named, key, .. } => (*integer, *named, *key) = (None, None, None),
             _ => {}
         });
-        (outline.has_viewers, outline.converts) = Default::default();
+        (outline.has_viewers, outline.converts, outline.lists_all) = Default::default();
         outline.audiences.values_mut().filter(|it| **it == Audience::All).for_each(|it| *it = Audience::Everybody);
         outline.methods.values_mut().for_each(|method| method.home_keys.clear());
         outline

@@ -85,6 +85,9 @@ pub struct Kind {
     /// The fields that their upgrade takes out or rewrites.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub converts: BTreeSet<String>,
+    /// Whether the directory of names lists all of them, though their names are not unique. Earlier releases left restored ones out.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lists_all: bool,
 }
 
 /// Who sees a field, of those who see its context.
@@ -207,8 +210,8 @@ impl Build {
                 differences.extend(new.differences(old));
                 differences.extend(new.changed_arguments(old));
                 differences.extend(new.changed_homes(old, &earlier));
-                // A deploy that is turned back takes up its own fields again.
-                if !earlier.contains(&new) {
+                // A deploy that is turned back takes up its own fields again, and so do the builds that go on from there.
+                if !earlier.iter().any(|other| new.goes_on_from(other)) {
                     differences.extend(new.inherited_cells(old, &earlier));
                 }
             }

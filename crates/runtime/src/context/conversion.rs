@@ -10,8 +10,11 @@ use crate::{Context, Data};
 type IsWhole = fn(&[u8], &[u8]) -> bool;
 
 /// The first of the converted fields in which the context at `scope` has a cell that this build would not read, or not all of.
-pub(crate) fn unconverted<C: Context>(scope: &Scope) -> Option<&'static str> {
-    C::CONVERTS.iter().copied().filter(|field| !C::RETIRED.contains(field)).find(|&field| {
+///
+/// A field's name stays in `converts` for good, so one that needs no conversion from the `stored` version is left alone.
+pub(crate) fn unconverted<C: Context>(scope: &Scope, stored: u32) -> Option<&'static str> {
+    let is_due = |field: &&str| !C::RETIRED.contains(field) && !scope.reads_unconverted(FieldId::of(field), stored);
+    C::CONVERTS.iter().copied().filter(is_due).find(|&field| {
         let mut reader = Reader { field, is_whole: |_, _| false };
         C::each_field(&mut reader);
         let mut is_converted = true;

@@ -5,29 +5,30 @@
 //! root's state, which lasts through failovers and moves. The last step tells each bucket that it may answer for those kinds.
 //!
 //! A context that changes owner may pass the walk by. Its owners list it then, but their follow-ups may be slow, and until those
-//! arrive the directory has nothing on it. So the tree is walked twice.
+//! arrive the directory has nothing on it. So the walk then asks every shard, and ends only once those have arrived.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_engine::{CallKind, FieldId, FindableKinds, Scope};
+use loom_engine::{CallKind, FieldId, FindableKinds, ListingStep, Relistings, Scope, WALK_FIELD};
 use loom_protocol::backup::DIRECTORY_KIND;
 use loom_protocol::schema::ROOT;
 use loom_protocol::{Path, Payload};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{BUCKETS, bucket_of, list_here, numbered_bucket};
 use crate::cell::Cell;
-use crate::context::WALK_FIELD;
 use crate::encoding::{decode_arguments, encode};
 use crate::invocation::Invocation;
 use crate::link::Link;
 
 /// Asks an address on another shard for an [`Errand`].
 pub(crate) const ERRAND: &str = "loom.errand";
+/// Asks one for its [`Relistings`].
+pub(crate) const RELISTINGS: &str = "loom.relistings";
 /// When a search that has come too early is to be sent again.
 pub(super) const COME_BACK_AFTER_MS: u32 = 500;
 
-const PASSES: u8 = 2;
 /// A step makes so many visits, and each finds so many children at most.
 const VISITS: u64 = 16;
 const CHILDREN: usize = 128;
@@ -38,8 +39,16 @@ const LISTED: FieldId = FieldId::of("listed");
 #[derive(Serialize, Deserialize)]
 struct Progress {
     kinds: BTreeSet<String>,
-    passes_begun: u8,
-    visits: u64,
+    /// Whether the stack has [`Piece`]s by now, in place of [`Visit`]s.
+    has_walked: bool,
+    height: u64,
+}
+
+/// A subtree, without the parts that other shards have than its top.
+#[derive(Serialize, Deserialize)]
+struct Piece {
+    top: Path,
+    relistings: Relistings,
 }
 
 /// The children of one kind and owner, whose names come after some name.
@@ -65,45 +74,72 @@ enum Errand {
 /// Runs [`LIST_NAMES`](loom_engine::LIST_NAMES).
 pub(crate) fn step(root: &Scope, args: &Payload) -> Invocation {
     let wanted: FindableKinds = decode_arguments(args)?;
-    Ok(Ok(advance(root, &wanted).to_string().into_bytes()))
+    Ok(Ok(encode(&advance(root, &wanted))))
 }
 
-/// Returns whether all are listed.
-fn advance(root: &Scope, wanted: &FindableKinds) -> bool {
+fn advance(root: &Scope, wanted: &FindableKinds) -> ListingStep {
     let cell = Cell::new(root, WALK_FIELD, &[]);
     let mut progress = match cell.read::<Progress>().filter(|progress| progress.kinds == *wanted.kinds()) {
         Some(progress) => progress,
         None => {
             let listed = Errand::NoteListed(BTreeSet::new()).run_at(root, &numbered_bucket(0));
             if wanted.kinds().iter().all(|kind| listed.contains(kind)) {
-                return true;
+                return ListingStep::Finished;
             }
             root.clear(WALK_FIELD);
             for number in 0..BUCKETS {
                 root.create_child(DIRECTORY_KIND, &number.to_string());
             }
-            cell.write(&Progress { kinds: wanted.kinds().clone(), passes_begun: 0, visits: 0 });
-            return false;
+            let mut progress = Progress { kinds: wanted.kinds().clone(), has_walked: false, height: 0 };
+            progress.plan_visits(root, wanted, &Path::root());
+            cell.write(&progress);
+            return ListingStep::Advanced;
         }
     };
-    if progress.visits > 0 {
-        progress.visit_some(root, wanted);
-    } else if progress.passes_begun < PASSES {
-        progress.passes_begun += 1;
-        progress.plan_visits(root, wanted, &Path::root());
-    } else {
-        let note = Errand::NoteListed(progress.kinds);
-        root.at_once(0..BUCKETS, |number| note.run_at(root, &numbered_bucket(number)));
-        root.clear(WALK_FIELD);
-        return true;
+    let mut step = ListingStep::Advanced;
+    match (progress.has_walked, progress.height) {
+        (false, 1..) => progress.visit_some(root, wanted),
+        (false, 0) => {
+            progress.has_walked = true;
+            progress.push(root, &Piece { top: Path::root(), relistings: Relistings::Unknown });
+        }
+        (true, 1..) => step = progress.await_some(root),
+        (true, 0) => {
+            let note = Errand::NoteListed(progress.kinds);
+            root.at_once(0..BUCKETS, |number| note.run_at(root, &numbered_bucket(number)));
+            root.clear(WALK_FIELD);
+            return ListingStep::Finished;
+        }
     }
     cell.write(&progress);
-    false
+    step
 }
 
 impl Progress {
+    fn await_some(&mut self, root: &Scope) -> ListingStep {
+        let pieces = Vec::from_iter((0..VISITS).map_while(|_| self.pop::<Piece>(root)));
+        let answers = root.at_once(&pieces, |piece @ Piece { top, relistings }| {
+            if top.is_root() {
+                return root.relistings_after(relistings);
+            }
+            match Link::new(root, root.reach(top)) {
+                Link::Here(scope) => scope.call_here(CallKind::Returning, || scope.relistings_after(relistings)),
+                Link::Elsewhere(remote) => remote.call(RELISTINGS, encode(piece)),
+            }
+        });
+        let has_advanced = pieces.iter().zip(&answers).any(|(piece, answer)| piece.relistings != *answer);
+        for (Piece { top, .. }, relistings) in pieces.into_iter().zip(answers) {
+            if let Relistings::Arrived(beneath) = relistings {
+                beneath.into_iter().for_each(|top| self.push(root, &Piece { top, relistings: Relistings::Unknown }));
+            } else {
+                self.push(root, &Piece { top, relistings });
+            }
+        }
+        if has_advanced { ListingStep::Advanced } else { ListingStep::Waiting }
+    }
+
     fn visit_some(&mut self, root: &Scope, wanted: &FindableKinds) {
-        let visits = Vec::from_iter((0..VISITS).map_while(|_| self.pop(root)));
+        let visits = Vec::from_iter((0..VISITS).map_while(|_| self.pop::<Visit>(root)));
         let found = root.at_once(&visits, |Visit { owner, kind, after }| {
             Errand::Children { kind: kind.clone(), after: after.clone() }.run_at(root, owner)
         });
@@ -128,14 +164,14 @@ impl Progress {
         }
     }
 
-    fn push(&mut self, root: &Scope, visit: &Visit) {
-        Cell::new(root, WALK_FIELD, &self.visits.to_be_bytes()).write(visit);
-        self.visits += 1;
+    fn push(&mut self, root: &Scope, entry: &impl Serialize) {
+        Cell::new(root, WALK_FIELD, &self.height.to_be_bytes()).write(entry);
+        self.height += 1;
     }
 
-    fn pop(&mut self, root: &Scope) -> Option<Visit> {
-        self.visits = self.visits.checked_sub(1)?;
-        Cell::new(root, WALK_FIELD, &self.visits.to_be_bytes()).take()
+    fn pop<T: DeserializeOwned + Serialize>(&mut self, root: &Scope) -> Option<T> {
+        self.height = self.height.checked_sub(1)?;
+        Cell::new(root, WALK_FIELD, &self.height.to_be_bytes()).take()
     }
 }
 
@@ -173,6 +209,11 @@ impl Errand {
 /// Runs [`ERRAND`].
 pub(crate) fn run_errand(scope: &Scope, args: &Payload) -> Invocation {
     Ok(Ok(encode(&decode_arguments::<Errand>(args)?.run(scope))))
+}
+
+/// Runs [`RELISTINGS`].
+pub(crate) fn tell_relistings(scope: &Scope, args: &Payload) -> Invocation {
+    Ok(Ok(encode(&scope.relistings_after(&decode_arguments::<Piece>(args)?.relistings))))
 }
 
 pub(super) fn listed_kinds(bucket: &Scope) -> BTreeSet<String> {

@@ -138,6 +138,19 @@ fn a_name_that_was_given_up_is_not_used_again_unawares() {
 }
 
 #[test]
+fn a_build_may_go_on_from_one_that_a_deploy_was_turned_back_to() {
+    root!(Retired(retired = ["silver"]) { bag: Value<Bag>, chests: Map<u32, Vec<Bag>> });
+    root!(Mended() { silver: Value<u32>, bag: Value<Bag>, chests: Map<u32, Vec<Bag>> }
+        #[event(read_only)]
+        fn silver(&self) -> u32 {
+            self.silver.get()
+        }
+    );
+    let world = filled().upgrade::<Retired>().upgrade::<First>().upgrade::<Mended>();
+    assert_eq!(world.root().silver(), 3);
+}
+
+#[test]
 fn nor_is_that_of_a_member_or_of_a_field_that_an_earlier_release_let_a_version_drop() {
     root!(Second(version = 2, retired = ["bag.gems", "chests"]) { bag: Value<Pouch> }
         #[upgrade]
@@ -166,4 +179,21 @@ fn a_new_field_with_the_id_of_a_former_one_is_refused() {
     root!(Raiding(retired = ["quest_boost"]) { raid_kill: Counter });
     let verdict = Sandbox::<Boosted>::together().check_build::<Raiding>();
     assert_refused(verdict, &["`raid_kill` would share its storage with the former field `quest_boost`"]);
+}
+
+#[test]
+fn a_field_that_an_earlier_version_converted_can_give_up_a_member() {
+    root!(Second(version = 2) { silver: Value<u32>, bag: Value<Bag>, chests: Map<u32, Vec<Bag>> }
+        #[upgrade(converts = ["bag"])]
+        fn upgrade(&self, _from: u32) {}
+    );
+    root!(Third(version = 3, retired = ["bag.gems"]) { silver: Value<u32>, bag: Value<Pouch>, chests: Map<u32, Vec<Bag>> }
+        #[upgrade(converts = ["bag"])]
+        fn upgrade(&self, _from: u32) {}
+    );
+    let world = filled().upgrade::<Second>();
+    world.call("/", "loom.upgrade", json!({})).unwrap();
+    let world = world.upgrade::<Third>();
+    assert_eq!(world.call("/", "loom.upgrade", json!({})), Ok(json!({"upgraded": true})));
+    assert_eq!(world.inspect("/")["bag"], json!({"coins": 1, "jewels": 0}));
 }

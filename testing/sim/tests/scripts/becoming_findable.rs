@@ -8,7 +8,7 @@ use loom_units::Random;
 use serde_json::{Value, json};
 
 use crate::belfry::Belfry;
-use crate::stage::{Verdict, ms, path};
+use crate::stage::{Verdict, carries, hold_all, ms, path};
 
 macro_rules! build {
     ($name:ident, $($findable:tt)*) => {
@@ -200,5 +200,32 @@ fn nor_is_one_that_an_old_node_makes_or_moves_during_the_rollout() -> Verdict {
             find_all(&mut stage, 0, 2000)?;
         }
     }
+    assert_exact(&mut stage, &towers)
+}
+
+#[test]
+fn nor_is_one_that_keeps_changing_owner_while_no_follow_up_arrives() -> Verdict {
+    let mut stage = town(1)?;
+    let mut towers = Vec::from_iter((0..FLOORS).map(|floor| floor % 2));
+    for node in 0..2 {
+        restart::<listed::Town>(&mut stage, node);
+        stage.run_for(ms(3000))?;
+    }
+    for (context, node) in [("/", 0), (TOWERS[0], 1), (TOWERS[1], 1)] {
+        stage.place(&path(context), node)?;
+    }
+    hold_all!(stage, BetweenShards::FollowUp(_));
+    restart::<listed::Town>(&mut stage, 2);
+    let end = stage.cluster.unix_ms() + 4000;
+    for floor in [0, 1, 10].into_iter().cycle() {
+        shift(&mut stage, &mut towers, floor)?;
+        if stage.cluster.unix_ms() > end {
+            break;
+        }
+    }
+    stage.run_for(ms(3000))?;
+    find_all(&mut stage, 0, 2000)?;
+    let held = stage.cluster.stop_holding();
+    stage.cluster.release(held);
     assert_exact(&mut stage, &towers)
 }

@@ -795,6 +795,25 @@ fn a_call_whose_home_an_earlier_release_worked_out_expires_and_a_later_one_is_de
 }
 
 #[test]
+fn a_retry_that_a_restore_may_have_brought_expires_also_after_its_target_has_moved() -> Verdict {
+    let mut stage =
+        after_an_earlier_release(|tower| tower.methods.get_mut("ring").unwrap().home = Some("bells[0]".into()))?;
+    stage.run_for(Shape::of(3).tuning.retry_window + ms(8000))?;
+    let at = stage.cluster.unix_ms();
+    assert_eq!(denial(&mut stage, at, "ring")?, ErrorCode::UnknownEvent);
+
+    let probe = call(&stage, "restore", (NORTH, loom_protocol::backup::PROBE, json!({})));
+    let outcome = send(&mut stage, 1, &probe)?;
+    assert!(matches!(outcome, Outcome::Ok(..)), "{outcome:?}");
+    assert_eq!(denial(&mut stage, at, "ring")?, ErrorCode::Expired);
+    for node in [1, 0] {
+        stage.place(&path(NORTH), node)?;
+        assert_eq!(denial(&mut stage, at, "ring")?, ErrorCode::Expired);
+    }
+    Ok(())
+}
+
+#[test]
 fn a_retry_expires_if_only_the_first_release_may_have_had_its_event() -> Verdict {
     let mut stage = after_an_earlier_release(|tower| (tower.methods, tower.audiences) = Default::default())?;
     let start = stage.cluster.unix_ms();

@@ -204,6 +204,7 @@ def make_harbor():
             subprocess.run([*loom, "restore", backup], env=cluster.variables, check=True)
             time.sleep(1)
             cluster.call("/", "loom.find", kind="ship", name="ark")
+            subprocess.run([*loom, "backup", OUT / "restored-subtree.backup"], env=cluster.variables, check=True)
         finally:
             cluster.kill()
         cluster.pack("restored-subtree")

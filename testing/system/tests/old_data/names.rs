@@ -3,14 +3,14 @@
 use loom_local::LocalCluster;
 use serde_json::json;
 
-use crate::{answers, await_value, call, options, unpack};
+use crate::{answers, call, options, unpack};
 
 #[test]
-fn a_context_that_the_restore_left_out_comes_to_be_found() {
+fn a_context_that_the_restore_left_out_is_never_denied() {
     let folder = unpack("format-5/restored-subtree.tar.gz");
     assert_eq!(answers(&folder).last().unwrap()["reply"]["ok"], json!({"paths": []}));
     let mut cluster = LocalCluster::start_unfounded(options(&folder, 1, "harbor")).unwrap();
     cluster.await_health().unwrap();
-    let find = || call(&cluster, "/", "loom.find", json!({"kind": "ship", "name": "ark"}))["ok"].take();
-    await_value(json!({"paths": ["/dock:east/ship:ark"]}), find);
+    let found = call(&cluster, "/", "loom.find", json!({"kind": "ship", "name": "ark"}))["ok"].take();
+    assert_eq!(found, json!({"paths": ["/dock:east/ship:ark"]}));
 }
