@@ -64,6 +64,10 @@ impl Landmarks {
         }
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.files().by_path.len()
+    }
+
     /// The files whose paths no longer lead to their landmarks. A file that can't be read just now is not among them.
     pub(crate) fn find_vanished(&self) -> Vec<PathBuf> {
         let (mut vanished, mut last) = (Vec::new(), PathBuf::new());

@@ -159,8 +159,12 @@ impl Listing {
     }
 
     pub(crate) fn path(&self, queue: usize, file: u64) -> PathBuf {
-        self.directory.join(format!("{file:016}.{}", QUEUES[queue]))
+        self.directory.join(file_name(queue, file))
     }
+}
+
+pub(crate) fn file_name(queue: usize, file: u64) -> String {
+    format!("{file:016}.{}", QUEUES[queue])
 }
 
 /// A file's queue and number.

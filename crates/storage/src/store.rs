@@ -84,6 +84,11 @@ impl Stores {
         Ok(())
     }
 
+    /// How many files [`Self::find_vanished`] looks at.
+    pub(crate) fn watched_files(&self) -> usize {
+        self.landmarks.count()
+    }
+
     /// Names a file that a restart would no longer find.
     pub(crate) fn find_vanished(&self) -> Option<String> {
         let is_directory_gone = self.directory.try_exists().is_ok_and(|exists| !exists);

@@ -5,22 +5,21 @@
 use std::sync::PoisonError;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::shared::{Shared, Vanished};
 
-/// A look takes a few microseconds for each file, and the thread rests so many times as long.
-const REST_FACTOR: u32 = 200;
-/// A look that has waited for the disk, or put a file back, must not delay the next for longer than this.
+/// A look takes a few microseconds for each file. The rest does not go by the clock, or a busy machine would lengthen it.
+const REST_PER_FILE: Duration = Duration::from_micros(500);
 const LONGEST_REST: Duration = Duration::from_secs(20);
 
 /// Runs until the sender of `stop` is dropped.
 pub(crate) fn run(shared: &Shared, interval: Duration, stop: &Receiver<()>) {
     let mut rest = Duration::ZERO;
     while stop.recv_timeout(rest) == Err(RecvTimeoutError::Timeout) {
-        let began = Instant::now();
         look(shared);
-        rest = (began.elapsed() * REST_FACTOR).min(LONGEST_REST).max(interval);
+        let files = u32::try_from(shared.stores.watched_files()).unwrap_or(u32::MAX);
+        rest = (REST_PER_FILE * files).min(LONGEST_REST).max(interval);
     }
 }
 

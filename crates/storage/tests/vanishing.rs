@@ -64,6 +64,38 @@ fn no_write_counts_once_a_file_is_lost() {
     }
 }
 
+/// The watcher has had its only look.
+fn unwatched_machine() -> (Machine, Running) {
+    let machine = Machine::new();
+    let node = Running::new(Options { watch_interval: Duration::from_secs(3600), ..machine.options() });
+    std::thread::sleep(Duration::from_millis(200));
+    node.log(append(1..=10, 1, 1));
+    (machine, node)
+}
+
+#[test]
+fn not_one_write_counts_once_the_directory_of_the_log_is_gone() {
+    for (name, mishap) in ["data", "data/log"].into_iter().flat_map(|name| [(name, REMOVE), (name, RENAME)]) {
+        let (machine, node) = unwatched_machine();
+        mishap(&machine.path(name));
+        assert!(matches!(node.log(append([11], 1, 2)), Outcome::Stalled(_)), "{name}");
+    }
+}
+
+#[test]
+fn a_write_counts_only_once_its_file_has_been_put_back() {
+    for mishap in [REMOVE, RENAME, REPLACE] {
+        let (machine, node) = unwatched_machine();
+        for index in 11..=13 {
+            mishap(&machine.path(FIRST_LOG_FILE));
+            assert!(matches!(node.log(append([index], 1, index)), Outcome::Done));
+        }
+        drop(node);
+        let entries = machine.start().disk.read_entries(SHARD, LogIndex(1)..LogIndex(14), usize::MAX).unwrap();
+        assert_eq!(entries, (1..=13).map(|index| entry(index, 1)).collect::<Vec<_>>());
+    }
+}
+
 #[test]
 fn files_from_before_the_start_are_watched_too() {
     for name in [FIRST_LOG_FILE, SEGMENT, MANIFEST] {

@@ -203,6 +203,14 @@ impl Log {
         })
     }
 
+    /// Makes sure that a restart would find the last batch. A flush succeeds even if its file or directory has been removed.
+    pub(crate) fn check_last_file(&self) -> Result<(), DiskError> {
+        if self.change(|opened| Ok(opened.files.is_last_file_in_place()))? {
+            return Ok(());
+        }
+        self.put_back_vanished().map_err(DiskError::Unavailable)
+    }
+
     /// Looks whether a restart would find the log's files, and puts back those that it would not. Fails if some stay lost.
     pub(crate) fn put_back_vanished(&self) -> Result<(), String> {
         let files = self.opened.read().unwrap_or_else(PoisonError::into_inner).as_ref().map(|it| it.files.clone());

@@ -44,9 +44,14 @@ impl HeldFiles {
         self.by_path().remove(path);
     }
 
+    /// Whether the path still leads to the file that was opened there.
+    pub(super) fn is_in_place(&self, path: &Path) -> bool {
+        let Some(file) = self.by_path().get(path).cloned() else { return true };
+        identity(fs::metadata(path)) == identity(file.metadata())
+    }
+
     /// Whether the file's contents are intact, and its directory is still the log's. Another one may hold someone's data.
     pub(crate) fn can_put_back(&self, path: &Path) -> bool {
-        let identity = |directory: io::Result<fs::Metadata>| directory.ok().map(|it| (it.dev(), it.ino()));
         identity(fs::metadata(&self.directory)) == identity(self.opened_directory.metadata())
             && self.by_path().get(path).is_some_and(|file| self.landmarks.are_in(path, file))
     }
@@ -65,4 +70,8 @@ impl HeldFiles {
     fn by_path(&self) -> MutexGuard<'_, BTreeMap<PathBuf, Arc<File>>> {
         self.by_path.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+fn identity(file: io::Result<fs::Metadata>) -> Option<(u64, u64)> {
+    file.ok().map(|it| (it.dev(), it.ino()))
 }

@@ -29,7 +29,7 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use self::held::HeldFiles;
 use self::plain::PlainCursor;
 use crate::data_directory::{flush_listing, unless_missing};
-use crate::log_extent::{APPEND, Extent, Listing, Position, QUEUES, RECORD, SPARE, parse_name};
+use crate::log_extent::{APPEND, Extent, Listing, Position, QUEUES, RECORD, SPARE, file_name, parse_name};
 
 /// The byte of a file's header that has its version, and the version in which a batch's checksum covers the file's number.
 const VERSION_OFFSET: u64 = 60;
@@ -177,6 +177,12 @@ impl LogFiles {
     pub(crate) fn live_bytes(&self) -> io::Result<[u64; QUEUES.len()]> {
         let (listing, first_files) = (Listing::read(&self.0.directory)?, self.extent().first_files);
         Ok(std::array::from_fn(|queue| listing.queues[queue].range(first_files[queue]..).map(|(_, bytes)| bytes).sum()))
+    }
+
+    /// Whether the file that has the last batch is still at its path.
+    pub(crate) fn is_last_file_in_place(&self) -> bool {
+        let name = file_name(APPEND, self.extent().flushed[APPEND].file);
+        self.held().is_in_place(&self.0.directory.join(name))
     }
 
     pub(crate) fn held(&self) -> &HeldFiles {
