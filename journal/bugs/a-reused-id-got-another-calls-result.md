@@ -17,9 +17,9 @@ engine's table of open jobs, and the gateway's pipeline.
 | A hash of the decoded arguments | It needs the application's types, and would change with a deploy. |
 | **A hash of the value as JSON shows it** | Chosen. A map is the sum of its entries, and a number is its value. |
 
-The date plays no part: a call whose content differs is refused even if its `at` is the same. The refusal is `expired`, since that code
-says nothing about an earlier copy. So it stays true for a real retry that Loom can't recognize: one with `null` for a member that was left out,
-or with an integer of 128 bits in the other encoding.
+A call whose content differs is refused even if its `at` is the same. The refusal is `expired`, since that code
+says nothing about an earlier copy. So it stays true for a real retry that Loom can't recognize, such as one
+with an integer of 128 bits in the other encoding.
 
 A refusal does not lengthen the record's life. If it did, a program with a fixed name that restarts often would never get its first
 call through. So the id is free again after the retry window, like any other.
@@ -43,3 +43,11 @@ The first draft hashed a JSON integer of over 64 bits as the float that the read
 
 Four tests in `testing/system/tests/conformance/retries.rs` fail on the release before: those of moves, crashes, a race and one frame.
 `records/tests.rs` in the engine has failovers, restores and old records, and `records/digest.rs` the ways of writing a call.
+
+## An attempt to break it
+
+A model that had not written the code reviewed it. A retry that sent `null` for a member that was left out got `expired`, though its `at` was the same.
+Three bytes of the digest now ignore such members, and are enough under the same `at`. Under another, the fourth must agree too.
+Ignoring them always would have confused `{"a":null}` with `{"b":null}`, which differ as maps. `a_retry_may_send_null_for_a_member_that_was_left_out` failed before.
+
+An integer of 128 bits that is written once as a number and once as sixteen bytes still counts as a difference. Only the application's types could tell that from a list.

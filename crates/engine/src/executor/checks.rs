@@ -119,7 +119,8 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         let error = CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock");
         Outcome::from(CallError { is_early: true, ..error })
     };
-    let Ok(known) = records::look_up(&mut core.state, slot, &call.client, call.seq, call.digest) else {
+    let digest = call.digest.map(|digest| (digest, call.at));
+    let Ok(known) = records::look_up(&mut core.state, slot, &call.client, call.seq, digest) else {
         core.state.damaged = true;
         return Err(Stop::Over);
     };

@@ -11,7 +11,7 @@ use loom_protocol::{Call, CallError, Encoding, ErrorCode, Payload};
 use loom_units::{Random, stable_hash};
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 
-/// What a call asks for. Two different calls have the same once in four billion times.
+/// What a call asks for. Its first three bytes take a member that is `null` for one that is left out, and the last does not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CallDigest(pub(super) [u8; 4]);
 
@@ -20,7 +20,16 @@ impl CallDigest {
     #[inline]
     pub fn of(call: &Call) -> Self {
         let target = mix(stable_hash(call.to.as_str().as_bytes()), stable_hash(call.event.as_bytes()));
-        Self((mix(target, hash_arguments(&call.args)) as u32).to_le_bytes())
+        let (arguments, nulls) = hash_arguments(&call.args);
+        let [a, b, c, d, ..] = mix(target, arguments).to_le_bytes();
+        Self([a, b, c, if nulls == 0 { d } else { d ^ (1 + nulls % 255) as u8 }])
+    }
+
+    /// Whether two calls with one id are the same. Whether `null` means the same as a member that is left out depends on the
+    /// application's types. So it does if the calls have the same `at`, which shows that one is a retry.
+    #[inline]
+    pub fn matches(self, other: Self, has_same_date: bool) -> bool {
+        self == other || has_same_date && self.0[..3] == other.0[..3]
     }
 }
 
@@ -34,10 +43,11 @@ pub fn refuse_reused_id() -> CallError {
     )
 }
 
-fn hash_arguments(args: &Payload) -> u64 {
-    let may_be_rounded = Cell::new(false);
-    match (args.to_value_with(Value { may_be_rounded: &may_be_rounded }), args.encoding) {
-        (Ok(hash), Encoding::Json) if may_be_rounded.get() => {
+/// The hash of all but the members that are `null`, and that of those.
+fn hash_arguments(args: &Payload) -> (u64, u64) {
+    let notes = Notes::default();
+    let hash = match (args.to_value_with(Value(&notes)), args.encoding) {
+        (Ok(hash), Encoding::Json) if notes.may_be_rounded.get() => {
             let words = args.bytes.split(|&byte| !byte.is_ascii_digit() && byte != b'-');
             words.filter(|word| is_long_integer(word)).map(stable_hash).fold(hash, u64::wrapping_add)
         }
@@ -46,10 +56,11 @@ fn hash_arguments(args: &Payload) -> u64 {
         (Err(_), Encoding::Binary) => {
             let mut json = Payload { encoding: Encoding::Json, bytes: Vec::new() };
             let written = args.write_as(Encoding::Json, &mut json.bytes);
-            written.map_or_else(|_| stable_hash(&args.bytes), |()| hash_arguments(&json))
+            return written.map_or_else(|_| (stable_hash(&args.bytes), 0), |()| hash_arguments(&json));
         }
         (Err(_), Encoding::Json) => stable_hash(&args.bytes),
-    }
+    };
+    (hash, notes.nulls.get())
 }
 
 /// Whether it is an integer of 65 to 128 bits, which JSON's reader rounds.
@@ -85,9 +96,15 @@ impl Kind {
 
 /// Hashes any value.
 #[derive(Clone, Copy)]
-struct Value<'a> {
+struct Value<'a>(&'a Notes);
+
+/// What a value's hash leaves out.
+#[derive(Default)]
+struct Notes {
     /// Set by a number that may have been an integer of over 64 bits.
-    may_be_rounded: &'a Cell<bool>,
+    may_be_rounded: Cell<bool>,
+    /// The hash of the members that are `null`.
+    nulls: Cell<u64>,
 }
 
 impl<'de> DeserializeSeed<'de> for Value<'_> {
@@ -141,7 +158,7 @@ impl<'de> Visitor<'de> for Value<'_> {
             return self.visit_i64(number as i64);
         }
         if number.fract() == 0.0 {
-            self.may_be_rounded.set(true);
+            self.0.may_be_rounded.set(true);
         }
         Ok(Kind::Float.with(number.to_bits()))
     }
@@ -164,9 +181,13 @@ impl<'de> Visitor<'de> for Value<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<u64, A::Error> {
-        let mut sum: u64 = 0;
+        let (mut sum, mut nulls) = (0u64, 0u64);
         while let Some((key, value)) = entries.next_entry_seed(Key, self)? {
-            sum = sum.wrapping_add(mix(key, value));
+            let total = if value == Kind::Null.with(0) { &mut nulls } else { &mut sum };
+            *total = total.wrapping_add(mix(key, value));
+        }
+        if nulls != 0 {
+            self.0.nulls.update(|earlier| earlier.wrapping_add(mix(sum, nulls)));
         }
         Ok(Kind::Map.with(sum))
     }
@@ -254,6 +275,19 @@ mod tests {
             digests.push(CallDigest::of(&call(to, event, Payload::empty_object(Encoding::Json))));
         }
         assert_eq!(digests.iter().map(|digest| digest.0).collect::<BTreeSet<_>>().len(), digests.len());
+    }
+
+    #[test]
+    fn a_null_member_is_one_that_is_left_out_only_under_the_same_date() {
+        let without = of_json(r#"{"a":1,"b":{}}"#);
+        for text in [r#"{"a":1,"b":{},"c":null}"#, r#"{"a":1,"b":{"c":null}}"#] {
+            assert!(of_json(text).matches(without, true) && without.matches(of_json(text), true), "{text}");
+            assert!(!of_json(text).matches(without, false), "{text}");
+        }
+        for text in [r#"{"a":null,"b":{}}"#, r#"{"a":1,"b":null}"#, r#"{"a":1,"b":{},"c":[null]}"#] {
+            assert!(!of_json(text).matches(without, true), "{text}");
+        }
+        assert_eq!(of_binary(&BTreeMap::from([("a", None), ("b", Some(1))])), of_json(r#"{"b":1,"a":null}"#));
     }
 
     /// With another digest, every retry across an upgrade or a restore would be refused.

@@ -924,7 +924,8 @@ fn a_record_without_a_digest_answers_any_call_with_its_id() {
     loom_pages::Series::default().encode(&mut stored);
     let bytes = [&3u64.to_le_bytes()[..], &4u64.to_le_bytes(), &[0], b"result"].concat();
     loom_pages::SeriesItem { number: 1, time: 2, bytes: &bytes }.encode(&mut stored);
-    let known = super::read_record(super::parse_spilled(&stored).unwrap(), Some(super::digest::CallDigest([9; 4])));
+    let digest = Some((super::digest::CallDigest([9; 4]), 5));
+    let known = super::read_record(super::parse_spilled(&stored).unwrap(), digest);
     let result = Payload { encoding: Encoding::Binary, bytes: b"result".to_vec() };
     assert!(matches!(known, Ok(super::Known::Outcome(it)) if it == Outcome::Ok(Stamp { clock: 3, shard: 4 }, result)));
 }

@@ -71,6 +71,19 @@ fn of_different_calls_that_race_under_one_id_only_one_is_applied() {
 }
 
 #[test]
+fn a_retry_may_send_null_for_a_member_that_was_left_out() {
+    let mut region = Region::open(shared());
+    let first = region.caller.walk(&region.player);
+    let retry = with(&first, json!({"args": with(&first["args"], json!({"note": null}))}));
+    region.socket.send(&json!([first, retry]));
+    let reply = region.socket.receive();
+    assert!(reply["ok"]["steps"] == 1 || is_retryable(&reply), "{reply}");
+    for address in shared().addresses() {
+        assert_eq!(Socket::open(&address).settle(&retry)["ok"]["steps"], 1);
+    }
+}
+
+#[test]
 fn two_calls_with_one_id_in_one_frame_do_not_share_a_result() {
     let mut region = Region::open(shared());
     let first = region.caller.walk(&region.player);
