@@ -17,7 +17,7 @@ or not the file has a name, and a follower never opens its segments.
 | Compare each path's inode with the one that was opened | It misses `> file` and `cp` over the file, which keep the inode, and takes an identical copy for a loss. |
 | **A landmark for each file:** the last eight bytes that were flushed, and their place | Chosen. It asks just what a restart would ask, and costs one `stat` for a file that has not changed. |
 
-A thread looks every second, and rests 200 times as long as a look took, up to 20 s. It keeps the landmark of its last look as well as the
+A thread looks every second, or with many files after half a millisecond for each, up to 20 s. It keeps the landmark of its last look as well as the
 latest: a log file that is emptied and then written to has the latest.
 
 The first draft noted landmarks at the write. That was wrong, since a failed flush may take the bytes back, and a crash may leave zeros in
@@ -35,7 +35,7 @@ But the node holds each log file open. So it copies the file back from its descr
 In any other case every write stalls, and the node restarts itself and fetches its replicas again. A node with the only copy of a shard
 does not restart: it fails `/healthz`, and goes on if the files come back.
 
-Writes are confirmed for up to one look after a loss. Such a disk is one of those that `tolerate` allows for.
+Writes are confirmed for up to one look after the loss of a segment or an older file. Such a disk is one of those that `tolerate` allows for.
 
 ## Two smaller faults nearby
 
@@ -49,3 +49,19 @@ Writes are confirmed for up to one look after a loss. Such a disk is one of thos
 
 `crates/storage/tests/vanishing.rs`, `testing/system/tests/node/vanishing.rs`, and the two tests of another rollback guard in
 `crates/replica/tests/group/restarts.rs`. Scripts with the same three faults fail on the release before.
+
+## An attempt to break it
+
+A model that had not written the code reviewed it, and found three faults.
+
+- **Writes were confirmed into a file that was gone,** until the next look. If the node stopped first, the file was never put back, and the whole log was set aside.
+  Each batch now compares its file with that file's path before it counts, which takes two `stat` calls. Their cost was not measured.
+  The two tests of this in `vanishing.rs` fail without it.
+- **The rest was 200 times a look's duration by the clock.** So on a busy machine, a look that waited 100 ms for a core put the next off by 20 s. It now goes by the number of files.
+- **An intact disk could still be taken for an old one.** Each start that was too short to rejoin put a lineage into the ancestry, and eight of those pushed out the one that another guard had.
+  The state now says whether any guard has heard of its lineage, and only such lineages are kept. The test of restarts under two guards failed before.
+
+That fault was a wrong guess at why a new random test, which changes nodes between two guards, stopped a lone replica at seed 31. The true cause is still open, as guard-1: the node's replica had been removed and made again under one guard,
+and the other still had the mark of the old one. That costs a rebuild, or stops a shard if it befalls too many replicas. The random test leaves this case to one that is expected to fail.
+
+No false alarm came from random overwrites, trims, clearings, purges and renewals under a watcher that hardly rests (`renewals.rs`).

@@ -63,3 +63,21 @@ A subscriber that resumes at a quiet context after more than a retry window may 
 
 `testing/sim/tests/scripts/erasure.rs` holds the bound, `crates/cli/tests/commands/erasure.rs` searches real files and backups, and
 `crates/storage/tests/renewals.rs` has the log. The first two know only markers, and first see that they can find them.
+
+## An attempt to break it
+
+A model that had not written the code reviewed it, and found no lost or changed data. The replica's random tests had never renewed a segment, and now one does so under every fault.
+Another test overwrites, trims and clears three shards' entries at random while the log is renewed every few milliseconds.
+
+Each part was then switched off in turn:
+
+| part | tests that failed |
+| --- | --- |
+| renewing segments | three in the simulator |
+| renewing the log | `renewals.rs` |
+| ageing outputs | one in the simulator |
+| the limit on keeping entries for a follower | none, so `retention.rs` now has one |
+| giving up a stalled snapshot | none, so `retention.rs` now has one |
+| a copied tombstone counts as a change | none, and none was added |
+
+One more thing stays: a follow-up's record, with its sender's path and any rejection, until that sender acknowledges it.

@@ -40,3 +40,12 @@ It deletes the challenge, the ages in gossip, the saved lives and versions, and 
 
 `a_declaration_is_not_held_against_a_return_that_all_have_forgotten` and `nor_is_one_that_arrives_late` in `crates/replica/tests/group/lineages.rs` are the third run of
 that proof, and `testing/sim/tests/scripts/losses.rs` has it on whole nodes, with clocks that jump. They replace the membership's tests of ages, three of which were expected to fail.
+
+## An attempt to break it
+
+A model that had not written the code reviewed it, and found no way to lose a write. A new random test delivers declarations late and repeatedly, among disks that are rewound and rebooted.
+That test is weak: in 120 seeds it missed the removal of either of the two main rules, which only the scripted tests catch.
+
+Each rule was then switched off in turn. Tests failed without the voters' check, and without the occasion. None failed if a replica kept the declaration after it had heard from the node,
+or after it had had a leader. The test of the first had declared a node whose last messages had only just arrived, so no replica took it, and a test in `repair.rs` had declared nodes that were running.
+These tests now assert that the declaration is held, and both rules have a test that fails without them.

@@ -10,8 +10,8 @@ use crate::{FlushMark, RecoveryStatus};
 /// The ancestry is written with every append, at about seven bytes for each lineage.
 const MOST_LINEAGES: usize = 8;
 
-/// The last flush mark of each lineage that this disk has had before its present one, oldest first. A lineage is known
-/// by its lower half.
+/// The last flush mark of each lineage that this disk has had before its present one, oldest first, but for those that no
+/// guard was told of. A lineage is known by its lower half.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Ancestry(Vec<([u8; 4], u64)>);
 
@@ -28,11 +28,10 @@ impl Ancestry {
         }
     }
 
-    /// The lineage has ended at this mark. The lineage of `guarded_mark` is never the one that makes room for it.
-    pub(crate) fn add(&mut self, mark: FlushMark, guarded_mark: Option<FlushMark>) {
+    /// The lineage has ended at this mark.
+    pub(crate) fn add(&mut self, mark: FlushMark) {
         if self.0.len() >= MOST_LINEAGES {
-            let is_oldest_guarded = guarded_mark.is_some_and(|guarded| name(guarded) == self.0[0].0);
-            self.0.remove(usize::from(is_oldest_guarded));
+            self.0.remove(0);
         }
         self.0.push((name(mark), mark.serial));
     }

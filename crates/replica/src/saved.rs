@@ -22,14 +22,16 @@ pub(crate) struct State {
     pub(crate) hard_state: HardState,
     pub(crate) committed: LogIndex,
     pub(crate) last_index: LogIndex,
-    /// States from before data format 6 end without it.
+    /// States from before data format 6 end without it, and without what follows.
     pub(crate) ancestry: Ancestry,
+    /// Whether the rollback guard still has another lineage's mark, so that no guard has heard of this one.
+    pub(crate) is_unguarded: bool,
 }
 
 impl State {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
-        // The zero is an empty ancestry for a state that ends without one, and is not read otherwise.
-        decode(&[bytes, &[0]].concat())
+        // The zeros are the defaults of the fields that an earlier format lacks, and are not read otherwise.
+        decode(&[bytes, &[0; 2]].concat())
     }
 
     /// Whether the `stored` entries, whose positions `position` reads, go on from a checkpoint that covers `base`.

@@ -222,12 +222,14 @@ fn the_formats_stay_as_they_are() {
         committed: LogIndex(7),
         last_index: LogIndex(8),
         ancestry: Default::default(),
+        is_unguarded: false,
     };
     // An earlier build's states have no ancestry, and are still read.
     let earlier = [1, 1, 2, 3, 4, 2, 0, 5, 6, 0, 0, 7, 8];
     assert_eq!(saved::encode(&State::decode(&earlier).unwrap()), saved::encode(&state));
-    state.ancestry.add(FlushMark { lineage: 9, serial: 10 }, None);
-    assert_eq!(saved::encode(&state), [&earlier[..], &[1, 9, 0, 0, 0, 10]].concat());
+    state.ancestry.add(FlushMark { lineage: 9, serial: 10 });
+    state.is_unguarded = true;
+    assert_eq!(saved::encode(&state), [&earlier[..], &[1, 9, 0, 0, 0, 10, 1]].concat());
 
     let members = Members { version: LogIndex(1), voters: vec![NodeId(2)], learner: Some(NodeId(3)), leaving: None };
     assert_eq!(payload::encode_members(&members), [3, 1, 1, 2, 1, 3, 0][..]);
@@ -247,6 +249,11 @@ fn the_formats_stay_as_they_are() {
     let fields = [&fields[..], &[1, 2, 11, 12, 13]].concat();
     assert_eq!(saved::Manifest::decode(&saved::encode(&manifest)).unwrap().lineages, manifest.lineages);
     assert_eq!(payload::encode_lineages(&[(NodeId(2), 13)]), [10, 1, 2, 13][..]);
+    // Nor have those of format 5 a renewal.
+    let record = saved::Manifest::decode(&[&[1][..], &fields].concat()).unwrap();
+    assert_eq!(saved::encode(&record), saved::encode(&manifest));
+    manifest.renewal = crate::renewal::Renewal::NEEDLESS;
+    let fields = [&fields[..], &[1, 0, 0, 0, 0]].concat();
     assert_eq!(saved::encode(&manifest), [&[1][..], &fields].concat());
     assert_eq!(payload::encode_manifest(&manifest), [&[6][..], &fields].concat());
     let part = crate::SegmentPart { segment: id, offset: 6, pages: 7, data: "d".into() };
@@ -304,6 +311,7 @@ impl Disk for BusyDisk {
 fn a_failed_read_at_the_start_is_no_damage() {
     let state = saved::encode(&State {
         ancestry: Default::default(),
+        is_unguarded: false,
         mark: FlushMark::default(),
         hard_state: HardState::NONE,
         committed: LogIndex(1),

@@ -90,7 +90,9 @@ impl Writer {
     }
 
     pub(super) fn begin_lineage(&mut self, lineage: u64) {
-        self.ancestry.add(self.mark, self.foreign_mark);
+        if self.foreign_mark.is_none() {
+            self.ancestry.add(self.mark);
+        }
         self.mark.lineage = lineage;
     }
 
@@ -266,8 +268,15 @@ impl Replica {
             self.writer.written = Some(hard_state);
             self.writer.submitted = last_index;
             let mark = self.writer.mark;
-            let ancestry = self.writer.ancestry.clone();
-            let state = saved::encode(&State { mark, hard_state, committed: self.committed(), last_index, ancestry });
+            let (ancestry, is_unguarded) = (self.writer.ancestry.clone(), self.writer.foreign_mark.is_some());
+            let state = saved::encode(&State {
+                mark,
+                hard_state,
+                committed: self.committed(),
+                last_index,
+                ancestry,
+                is_unguarded,
+            });
             let open_job =
                 OpenLogJob::Append { serial: mark.serial, last_index, members_version: self.members.version };
             let mark = self.writer.foreign_mark.unwrap_or(mark);

@@ -38,6 +38,7 @@ fn a_node_that_returns_to_its_earlier_machine_does_not_elect_a_replica_that_lack
         assert_stuck(&mut world);
         assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Stale));
         world.declare_lost(&[2, 3, 4], &[0, 1]);
+        assert!((2..5).all(|node| world.replica(node).holds_lost(&[id(0), id(1)])));
         assert_stuck(&mut world);
         heal(&mut world);
     }
@@ -130,6 +131,7 @@ fn a_replica_that_was_cut_off_does_not_hold_an_old_declaration_against_a_node() 
     world.cut(&[4]);
     world.run(1000);
     world.declare_lost(&[4], &[0]);
+    assert!(world.replica(4).holds_lost(&[id(0)]));
     // Node 0 is not lost after all, and commits with two whose disks are then rewound.
     world.write(1);
     world.run(300);
@@ -189,8 +191,9 @@ fn a_declaration_ends_when_its_node_is_heard_from() {
     world.power_off(3);
     world.power_off(4);
     reboot(&mut world, &[0, 1, 2]);
-    world.run(100);
+    world.run(2000);
     world.declare_lost(&[0, 1, 2], &[3]);
+    assert!((0..3).all(|node| world.replica(node).holds_lost(&[id(3)])));
     world.start(3);
     assert_stuck(&mut world);
     world.power_off(3);
@@ -200,6 +203,19 @@ fn a_declaration_ends_when_its_node_is_heard_from() {
     world.declare_lost(&[0, 1, 2], &[3]);
     world.write(1);
     heal(&mut world);
+}
+
+#[test]
+fn a_declaration_ends_when_its_replica_has_a_leader() {
+    let mut world = World::five();
+    world.kill(4);
+    world.cut(&[3]);
+    world.run(2000);
+    world.declare_lost(&[3], &[4]);
+    assert!(world.replica(3).holds_lost(&[id(4)]));
+    world.cut(&[]);
+    world.run(2000);
+    assert!(!world.replica(3).holds_lost(&[id(4)]));
 }
 
 #[test]

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::panic::catch_unwind;
+use std::time::Duration;
 
-use loom_replica::{RecoveryStatus, Replication};
-use loom_units::{LogIndex, Random};
+use loom_replica::{FlushMark, Occasion, RecoveryStatus, Replication, Settings};
+use loom_units::{LogIndex, NodeId, Random};
 
 use crate::disk::DataDirectory;
 use crate::world::{Machine, NODES, Node, World, id, number, small_settings};
@@ -15,6 +16,10 @@ const CHANGE_OF_MACHINE: u64 = 24;
 const SALVAGE: u64 = 25;
 const USED_UP_DISK: u64 = 26;
 const LULL: u64 = 27;
+const OTHER_GUARD: u64 = 28;
+const PREPARE_DECLARATION: u64 = 29;
+const DELIVER_DECLARATION: u64 = 30;
+const REWIND_AND_REBOOT: u64 = 31;
 
 #[test]
 fn no_confirmed_write_is_lost_and_the_group_recovers() {
@@ -66,6 +71,29 @@ fn no_confirmed_write_is_lost_when_power_fails_while_disks_fail_every_write() {
     });
 }
 
+#[test]
+fn no_confirmed_write_is_lost_while_segments_are_renewed() {
+    for_each_seed(|seed| {
+        let settings = Settings { erase_within: Duration::from_secs(2 << (seed / 8 % 3)), ..small_settings() };
+        play_under(settings, seed, &Vec::from_iter(0..KINDS_OF_FAULT), 3000)
+    });
+}
+
+#[test]
+fn no_confirmed_write_is_lost_when_nodes_change_between_two_rollback_guards() {
+    const FAULTS: [u64; 12] = [OTHER_GUARD, OTHER_GUARD, OTHER_GUARD, 0, 5, 9, 10, 10, 15, 19, 20, LULL];
+    for_each_seed(|seed| play_with(seed, &FAULTS, 1000 << (seed / 8 % 3)));
+}
+
+#[test]
+fn no_confirmed_write_is_lost_when_declarations_come_late_and_disks_are_rewound_unseen() {
+    for_each_seed(|seed| {
+        let declarations = [PREPARE_DECLARATION, DELIVER_DECLARATION, DELIVER_DECLARATION];
+        let faults = [&declarations[..], &[REWIND_AND_REBOOT, REWIND_AND_REBOOT, 0, 2, 3, 5, 9, 19, 20]].concat();
+        play_with(seed, &faults, 2000 << (seed / 8 % 3))
+    });
+}
+
 /// These faults, a few others, cuts and healing.
 fn play_among_others(seed: u64, faults: &[u64]) -> World {
     let mut random = Random(!seed);
@@ -111,6 +139,12 @@ struct Mischief {
     moved: BTreeMap<usize, LogIndex>,
     /// The nodes whose disks are used up. Healing leaves them so.
     used_up: BTreeSet<usize>,
+    /// The rollback guard that each node is not using.
+    other_guards: [Option<FlushMark>; NODES],
+    /// The nodes whose disks have ever been lost, and which the other guard may therefore misjudge.
+    ever_lost: BTreeSet<usize>,
+    /// Each declaration that is on its way: to whom, on what occasion, and of whom.
+    declarations: Vec<(usize, Occasion, Vec<NodeId>)>,
     tolerance: usize,
 }
 
@@ -119,8 +153,11 @@ fn play(seed: u64) -> World {
 }
 
 fn play_with(seed: u64, faults: &[u64], most_steps_between: u64) -> World {
+    play_under(small_settings(), seed, faults, most_steps_between)
+}
+
+fn play_under(mut settings: Settings, seed: u64, faults: &[u64], most_steps_between: u64) -> World {
     let voters = [5, 5, 5, 5, 5, 5, 3, 1][seed as usize % 8];
-    let mut settings = small_settings();
     if seed.is_multiple_of(3) {
         settings.replication = Replication::Eager;
     }
@@ -133,7 +170,19 @@ fn play_with(seed: u64, faults: &[u64], most_steps_between: u64) -> World {
     let old_directories = (0..NODES).map(|node| world.directory(node)).collect();
     let (lost, moved, earlier_machines) = (BTreeSet::new(), BTreeMap::new(), vec![Vec::new(); NODES]);
     let (used_up, tolerance) = (BTreeSet::new(), voters / 2);
-    let mut mischief = Mischief { world, lost, old_directories, earlier_machines, moved, used_up, tolerance };
+    let (other_guards, ever_lost, declarations) = Default::default();
+    let mut mischief = Mischief {
+        world,
+        lost,
+        old_directories,
+        earlier_machines,
+        moved,
+        used_up,
+        other_guards,
+        ever_lost,
+        declarations,
+        tolerance,
+    };
     for round in 0..80 {
         mischief.strike(faults);
         if let Some(best) = mischief.world.best_stopped((0..NODES).filter(|_| round % 8 == 7)) {
@@ -166,6 +215,8 @@ impl Mischief {
 
     fn strike(&mut self, faults: &[u64]) {
         let world = &mut self.world;
+        // A guard that has missed a replica's removal takes the node's next replica for an old one.
+        (0..NODES).filter(|&node| !world.members.contains(id(node))).for_each(|node| self.other_guards[node] = None);
         let any = world.random.below(NODES as u64) as usize;
         let voter = number(world.members.voters[world.random.below(world.members.voters.len() as u64) as usize]);
         let (leader, now) = (world.leader(), world.now);
@@ -207,6 +258,21 @@ impl Mischief {
                 world.use_up_disk(node, true);
                 self.used_up.insert(node);
             }
+            OTHER_GUARD => self.change_guard(node),
+            PREPARE_DECLARATION => self.prepare_declaration(),
+            DELIVER_DECLARATION => {
+                for (told, occasion, lost) in &self.declarations {
+                    if world.nodes[*told].replica.is_some() && world.random.below(8) > 0 {
+                        world.replica(*told).declare_lost(now, *occasion, lost);
+                    }
+                }
+            }
+            REWIND_AND_REBOOT => {
+                if self.may_lose(node) {
+                    self.world.power_off(node);
+                    self.world.restart_with(node, self.old_directories[node].clone());
+                }
+            }
             LULL => {
                 self.heal();
                 self.world.write(1);
@@ -239,7 +305,35 @@ impl Mischief {
             return false;
         }
         self.lost.insert(node);
+        self.ever_lost.insert(node);
         true
+    }
+
+    /// The node's disk counts as lost until it has caught up, even if it trusts itself.
+    fn note_move(&mut self, node: usize) {
+        let ever_flushed = |node: &Node| node.disk.ever_flushed.borrow().last().map(|(index, _)| *index);
+        self.moved.insert(node, self.world.nodes.iter().filter_map(ever_flushed).max().unwrap_or_default());
+    }
+
+    /// Restarts the node with the same disk, and its other guard directory.
+    fn change_guard(&mut self, node: usize) {
+        if self.ever_lost.contains(&node) {
+            if !self.may_lose(node) {
+                return;
+            }
+            self.note_move(node);
+        }
+        self.world.stop(node);
+        self.other_guards[node] = self.world.nodes[node].disk.rollback_guard.replace(self.other_guards[node]);
+        self.world.start(node);
+    }
+
+    /// An operator gives up the voters that are down, as far as the group tolerates that, and reads how the others stand.
+    fn prepare_declaration(&mut self) {
+        let mut down: Vec<_> = self.world.members.voters.clone();
+        down.retain(|&node| self.world.nodes[number(node)].replica.is_none() && self.may_lose(number(node)));
+        let running = self.world.nodes.iter().enumerate().filter_map(|(node, it)| Some((node, it.replica.as_ref()?)));
+        self.declarations.extend(running.map(|(node, replica)| (node, replica.occasion(), down.clone())));
     }
 
     /// Moves the node to a spare machine, with an empty disk or a copy of its own, or back to one that it has left.
@@ -255,9 +349,8 @@ impl Mischief {
             0 => Machine { directory: world.directory(node), rollback_guard: None },
             _ => Machine::default(),
         };
-        let ever_flushed = |node: &Node| node.disk.ever_flushed.borrow().last().map(|(index, _)| *index);
-        self.moved.insert(node, world.nodes.iter().filter_map(ever_flushed).max().unwrap_or_default());
-        earlier.push(world.change_machine(node, machine));
+        self.note_move(node);
+        self.earlier_machines[node].push(self.world.change_machine(node, machine));
     }
 
     /// A majority goes on alone for a while, and then moves to spare machines. The rest is salvaged, as an earlier release could.

@@ -334,6 +334,7 @@ fn an_operators_declaration_does_not_omit_two_replicas_beside_a_stale_one() {
     world.restart_with(2, before[2].clone());
     world.run(2000);
     world.declare_lost(&[2, 3, 4], &[0, 1, 2]);
+    assert!((2..5).all(|node| world.replica(node).holds_lost(&[id(0), id(1)])));
     assert_stuck(&mut world);
     assert_eq!(world.view(3).recovery_election.unwrap().could_declare_lost, []);
     heal(&mut world);
@@ -460,6 +461,47 @@ fn intact_disks_that_have_run_under_another_rollback_guard_are_not_taken_for_old
         world.run(10);
     }
     heal(&mut world);
+}
+
+#[test]
+fn nor_is_one_that_keeps_restarting_under_two_guards_before_it_has_rejoined() {
+    let mut world = World::five();
+    let guard = |world: &World| *world.nodes[2].disk.rollback_guard.borrow();
+    let first = guard(&world);
+    reboot(&mut world, &[2]);
+    heal(&mut world);
+    let second = guard(&world);
+    reboot(&mut world, &[2]);
+    heal(&mut world);
+    world.cut(&[2]);
+    for guard in [first, second].repeat(10) {
+        world.stop(2);
+        world.nodes[2].disk.rollback_guard.replace(guard);
+        world.start(2);
+        assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Unverified));
+        world.run(10);
+    }
+    heal(&mut world);
+}
+
+/// It is still open: the new replica knows nothing of the old one's lineages.
+#[test]
+#[should_panic(expected = "guard-1")]
+fn nor_is_one_whose_replica_was_removed_and_made_again_under_another_guard() {
+    let mut world = World::five();
+    let first = *world.nodes[2].disk.rollback_guard.borrow();
+    reboot(&mut world, &[2]);
+    heal(&mut world);
+    for (old, new) in [(2, 5), (5, 2)] {
+        let leader = world.leader().unwrap();
+        world.replica(leader).replace_replica(id(old), id(new)).unwrap();
+        world.run_until("it is removed", |world| world.nodes[old].replica.is_none());
+        world.settle();
+    }
+    world.stop(2);
+    world.nodes[2].disk.rollback_guard.replace(first);
+    world.start(2);
+    assert_ne!(world.recovery_status(2), Some(RecoveryStatus::Stale), "guard-1");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What a replica keeps of its log for others, and how a follower gets from a snapshot back to the log.
 
+use std::time::Duration;
+
 use loom_replica::{Settings, Space};
 use loom_units::Moment;
 
@@ -47,6 +49,43 @@ fn a_leader_keeps_no_log_for_an_absent_follower_once_the_log_has_its_share_of_th
     };
     assert!(kept_entries(1 << 20) > 1000);
     assert!(kept_entries(11 << 20) < 500);
+}
+
+/// A leader keeps old entries and segments for a follower for ten seconds.
+fn five_that_erase_soon() -> World {
+    let erase_within = Duration::from_secs(320);
+    World::five_with(Settings { retained_log_bytes: 1 << 30, erase_within, ..small_settings() })
+}
+
+#[test]
+fn a_leader_keeps_entries_for_an_absent_follower_only_for_a_part_of_the_time_for_erasure() {
+    let mut world = five_that_erase_soon();
+    world.cut(&[4]);
+    world.write(300);
+    assert!(world.directory(0).entries.len() > 300);
+    world.run(20_000);
+    assert_eq!(world.directory(0).entries.len(), 0);
+    world.cut(&[]);
+    world.settle();
+}
+
+#[test]
+fn nor_the_segments_of_a_snapshot_that_stands_still() {
+    let mut world = five_that_erase_soon();
+    world.write(200);
+    world.loses = Box::new(|_, _, name| name == "chunk");
+    world.restart_with(4, DataDirectory::default());
+    world.run(1000);
+    world.cut(&[4]);
+    world.write(500);
+    let segments = |world: &World, node| Vec::from_iter(world.directory(node).segments.into_keys());
+    world.run(4000);
+    assert_ne!(segments(&world, 0), segments(&world, 1));
+    world.run(20_000);
+    assert_eq!(segments(&world, 0), segments(&world, 1));
+    assert_eq!(world.directory(0).entries.len(), 0);
+    world.cut(&[]);
+    world.settle();
 }
 
 #[test]

@@ -12,7 +12,7 @@ use loom_replica::{
     Completion, Disk, FlushMark, Host, KeptPages, Members, Message, Outcome, RecoveryStatus, Replica, Settings, Space,
     View,
 };
-use loom_units::{LogIndex, Moment, NodeId, Random, ShardId, Term};
+use loom_units::{LogIndex, Moment, NodeId, Now, Random, ShardId, Term};
 
 use self::checks::marker;
 use crate::disk::{DataDirectory, MemoryDisk};
@@ -117,6 +117,9 @@ impl KeptPages for NoPages {
 
 /// Does what a lane does for a leader's checkpoints, and returns when to call again.
 fn make_checkpoints(now: Moment, replica: &mut Replica) -> Moment {
+    if replica.serving_term().is_some() {
+        replica.note_date(Now { moment: now, unix_ms: (now - Moment(0)).as_millis() as u64 });
+    }
     if replica.checkpoint_due(now, false) <= now {
         replica.propose(&[]).unwrap();
         replica.begin_checkpoint(now);
