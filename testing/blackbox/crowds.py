@@ -12,6 +12,7 @@ from . import record, safety, timing, traffic
 from .clients import WINDOW, Client, Link, repeat_answered
 from .model import Model
 from .verdict import Event, outcome, percentile
+from .wire import with_id
 
 ROOM = "/region:0/room:0"
 OPEN_WORK = 2  # Seconds of work that the liars keep open: well under the 5 s at which the bound on waits ends.
@@ -211,7 +212,7 @@ async def a_backup_meets_a_failure(drill):
             node.erase()
         await drill.cluster.found(5)
         await loom("restore", file)
-        restored, model = [outcome((await drill.ask("/v1/call", read))[1]) for read in reads], Model()
+        restored, model = [outcome((await drill.ask("/v1/call", with_id(read)))[1]) for read in reads], Model()
         for count, event in enumerate(serial):
             model.run(event.call)
             if all(model.run(read) == reply for read, reply in zip(reads, restored)):

@@ -6,11 +6,10 @@ import itertools
 import shutil
 import signal
 import time
-import uuid
 
 from .safety import RESUME_WINDOW
 from .verdict import Verdict, outcome
-from .wire import BROKEN, Socket, http
+from .wire import BROKEN, Socket, http, with_id
 
 ANSWER_LIMIT = 5
 TREASURY = {"players": 0, "gold": 77}
@@ -45,15 +44,14 @@ class Drill:
         return answer
 
     async def open_a_region(self):
-        self.expect("opening a region", 200, (await self.ask("/v1/call", OPENING))[0])
+        self.expect("opening a region", 200, (await self.ask("/v1/call", with_id(OPENING)))[0])
 
     async def expect_audit(self, what, served, seconds=12):
         """Served with all its gold within this time, or else refused for all of it."""
         deadline, refusal = time.time() + seconds, ("error", "unavailable")
         got = refusal
         while got == refusal and time.time() < deadline:
-            call = {"client": uuid.uuid4().hex, "seq": 1, "at": int(time.time() * 1000), "to": "/", "event": "audit"}
-            got = outcome((await self.ask("/v1/call", call))[1])
+            got = outcome((await self.ask("/v1/call", with_id({"to": "/", "event": "audit"})))[1])
             await asyncio.sleep(0.1)
         self.expect(what, ("ok", TREASURY) if served else refusal, got)
 
@@ -122,7 +120,7 @@ async def a_subscriber_is_cut_off(drill):
     drill.nodes[4].labels.append("--allow-faults")
     await drill.cluster.found(5)
     await drill.open_a_region()
-    await drill.ask("/v1/call", {"to": "/region:0", "event": "open_room", "args": {"room": "0"}})
+    await drill.ask("/v1/call", with_id({"to": "/region:0", "event": "open_room", "args": {"room": "0"}}))
     await drill.ask("/v1/move", {"context": "/region:0/room:0", "node": "n0"})
     socket = await Socket.open(drill.nodes[4].address)
     socket.send({"op": "subscribe", "context": "/region:0/room:0"})
@@ -147,7 +145,7 @@ async def founding_is_cut_short(drill):
         answered = []
 
         async def found():
-            for path, body in ("/v1/init", {}), ("/v1/call", OPENING):
+            for path, body in ("/v1/init", {}), ("/v1/call", with_id(OPENING)):
                 answered.append((await http(nodes[0].address, path, body, ANSWER_LIMIT))[0] == 200)
 
         founder = asyncio.create_task(found())
@@ -158,7 +156,7 @@ async def founding_is_cut_short(drill):
         status = (await drill.ask_until("/v1/init", {}, (200, 409)))[0]
         drill.expect(f"init {what}", True, status == 409 or status == 200 and answered != [True, True])
         if answered != [True, True]:
-            await drill.ask_until("/v1/call", OPENING, (200, 422))
+            await drill.ask_until("/v1/call", with_id(OPENING), (200, 422))
         await drill.expect_audit(what, True)
         drill.expect(f"whole {what}", True, await drill.cluster.await_status(lambda status: status["tolerates"] == 2))
         for node in nodes:

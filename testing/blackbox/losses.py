@@ -5,6 +5,7 @@ import itertools
 import time
 
 from .verdict import outcome
+from .wire import with_id
 
 DELAYS = [0, 0.1, 0.6]
 WAITS_ON = 3  # Seconds for which a shard must be seen to wait.
@@ -12,7 +13,7 @@ WAITS_ON = 3  # Seconds for which a shard must be seen to wait.
 
 async def _open_room(drill, room):
     call = {"to": "/region:0", "event": "open_room", "args": {"room": str(room)}}
-    return outcome((await drill.ask_until("/v1/call", call, (200, 422)))[1])
+    return outcome((await drill.ask_until("/v1/call", with_id(call), (200, 422)))[1])
 
 
 async def _declare(drill, nodes, asked):

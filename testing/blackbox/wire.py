@@ -10,6 +10,7 @@ import ssl
 import struct
 import subprocess
 import time
+import uuid
 
 SILENCE = 1.0  # A client leaves a node that has been silent this long.
 PING_EVERY = 0.25
@@ -138,6 +139,11 @@ class Socket:
     def close(self):
         self.pinger.cancel()
         self.writer.transport.abort()
+
+
+def with_id(call):
+    """A call without an id gets `expired` where its outcome is unknown, and can't be repeated."""
+    return {"client": uuid.uuid4().hex, "seq": 1, "at": int(time.time() * 1000), **call}
 
 
 async def http(address, path, body=None, timeout=SILENCE):
