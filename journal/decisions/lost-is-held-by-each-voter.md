@@ -49,3 +49,5 @@ That test is weak: in 120 seeds it missed the removal of either of the two main 
 Each rule was then switched off in turn. Tests failed without the voters' check, and without the occasion. None failed if a replica kept the declaration after it had heard from the node,
 or after it had had a leader. The test of the first had declared a node whose last messages had only just arrived, so no replica took it, and a test in `repair.rs` had declared nodes that were running.
 These tests now assert that the declaration is held, and both rules have a test that fails without them.
+
+The drill `lost_right_after_restarts` failed once in 44 runs on a busy machine: a minute after two nodes had returned, the cluster was not whole. No write was lost. Its logs were not kept, and the cause is unknown.
