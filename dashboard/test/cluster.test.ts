@@ -158,4 +158,20 @@ test("a call that is sent again, by accident or after a lost reply, is applied o
   await fillIn("10");
   await sendBy(() => call.click(), "ok");
   expect(await gold()).toBe(12);
+
+  // The reply comes while another context is shown, so nobody sees it.
+  const goTo = async (path: string, shownField: string) => {
+    await context.getByLabel("Path").fill(path);
+    await context.getByLabel("Path").press("Enter");
+    await context.getByLabel("State").getByText(shownField, { exact: true }).waitFor();
+  };
+  await fillIn("100");
+  await page.route("**/v1/call", (route) => goTo("/region:1", "treasury").then(() => route.continue()), { times: 1 });
+  const replied = page.waitForResponse("**/v1/call");
+  await call.click();
+  await (await replied).finished();
+  await goTo("/", "regions");
+  await fillIn("100");
+  await sendBy(() => call.click(), "ok");
+  expect(await gold()).toBe(112);
 }, 300_000);

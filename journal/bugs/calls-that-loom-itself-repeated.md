@@ -19,3 +19,9 @@ A call that timed out got 503, `retry: true` and "try again", though sending it 
 | `expired` (410), only if some shard may have the call | Chosen. That code is final, and already says nothing about whether the call was applied. The gateway knew which calls are in doubt. |
 
 The test is `interface::a_call_without_an_id_is_told_to_retry_only_if_it_had_no_effect`, which got the 503 before.
+
+## An attempt to break it
+A model that wrote none of this found one way to a second event. If the operator looked at another context while a call was open, its reply closed the id though nobody saw it, and the same call paid again: 212 gold for 112.
+A form that is gone now leaves its id open. The browser's test has that case, and failed before.
+
+For calls without an id, it read each place where a gateway ends an open call, and found none that says to retry after a sending that had no answer. It ran nothing more for those.

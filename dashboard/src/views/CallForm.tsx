@@ -1,7 +1,7 @@
 // A form that sends one event. Sending it again, by accident or after a lost reply, is a retry and not a second event.
 
 import type { JSX } from "preact";
-import { useRef, useState } from "preact/hooks";
+import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { api } from "../data/api";
 import { closeId, type EventId, openId } from "../data/eventIds";
 import { eventsAt, fieldsOf, readArgs, type Schema } from "../data/schema";
@@ -22,6 +22,7 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
   const [name, setName] = useState(names.find((name) => events[name]!.read_only) ?? names[0] ?? "");
   const [outcome, setOutcome] = useState<{ kind: string; text: string }>();
   const sent = useRef<Sent>(undefined);
+  useLayoutEffect(() => () => void (sent.current = undefined), []);
   const event = events[name];
   if (!event) return <></>;
   const fields = fieldsOf(schema, event);
@@ -45,7 +46,7 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
     setOutcome({ kind: "sending", text: "" });
     const reply = await api.call(sending.id, path, name, args).catch(() => undefined);
     called();
-    // If the form has changed, nobody sees this outcome, so the id stays open.
+    // If the form has changed or is gone, nobody sees this outcome, so the id stays open.
     if (sent.current !== sending) return;
     const kind = ["ok", "rejected", "error"].find((kind) => reply && kind in reply);
     if (kind === "ok" || kind === "rejected") closeId(call);
