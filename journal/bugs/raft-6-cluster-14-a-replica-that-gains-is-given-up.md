@@ -29,3 +29,12 @@ A replica that gains very slowly is kept, where another machine might have been 
 
 It held. The busy script was run with another seed (225 s), with a quarter more events (323 s), with the new replica paused for 1.5 s in every 20 (220 s), and with it restarted after 90 s (325 s). Each repair ended.
 By reading, a replica is still given up if one setback takes it over 36 s to make good.
+
+## Twelve seeds (2027-01-08)
+
+The busy script once took 305 s, after `cx.random()` had changed. A copy of it was run with the seeds 1 to 12, and noted each change of the shard's learner. **No replica was given up:** each run had one learner from start to end.
+
+Ten runs took 220 to 285 s, seed 7 took 300.3 s, and seed 11 took 430 s. In that one the snapshot took 117 s in place of 70, for a reason that was not found, and left more log to catch up on.
+The replica gains only about 10 entries a second, so a small setback costs much time.
+
+So the limit of 300 s lies within the usual spread, and an unrelated change can fail the script with a message that is untrue. The script is unchanged. Asserting that the learner never changes would test what it means.
