@@ -75,7 +75,8 @@ impl<C> Cx<C> {
     }
 
     /// How many periods the timer that caused this event has [skipped](Timer::every), or has lost to a handler that
-    /// failed, since its last event ended. It is the same in every context that the event calls, and zero in any other event.
+    /// failed. Many lost periods may be told in parts, over several events. It is the same in every context that the event
+    /// calls, and zero in any other event.
     pub fn missed_periods(&self) -> u64 {
         self.scope.missed_periods()
     }

@@ -190,6 +190,7 @@ impl Post for Alarm<'_> {
             by_later_clock: None,
             never_skips: false,
             failed_periods: 0,
+            most_told: None,
         };
         match self.when {
             When::At(due) => self.scope.set_timer(self.name, &loom_engine::Timer { due, ..timer }),

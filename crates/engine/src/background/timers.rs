@@ -26,6 +26,8 @@ const BUCKETS_PER_TURN: usize = 1024;
 const ENTRIES_PER_TURN: usize = 4096;
 /// Clocks that differ by no more than this may be the same one, heard late. A timer simply goes by the later.
 const SLIGHT_MS: u64 = 2000;
+/// Up to so many failed periods are told at once, so that a slow timer has made them up one period after a fix.
+const FEW_PERIODS: u64 = 16;
 
 /// A durable timer of a context.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,9 +47,12 @@ pub struct Timer {
     /// If it repeats, whether it fires for each period that it has missed. Otherwise it skips them.
     #[serde(deserialize_with = "default_if_absent")]
     pub never_skips: bool,
-    /// If it repeats, the periods since its handler last succeeded, which the next event is told as missed.
+    /// If it repeats, the periods of events that failed, which later events are told as missed.
     #[serde(deserialize_with = "default_if_absent")]
     pub failed_periods: u64,
+    /// The most of those that its next event is told, if a handler may have failed because they were so many.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub most_told: Option<u64>,
 }
 
 /// Timers that were stored before they had their last fields end without them.
@@ -101,7 +106,11 @@ impl Timer {
 
     /// How many periods its event is told as missed: those that it skips, and those whose events failed.
     pub(crate) fn missed_periods(&self, reached_ms: u64, later_ms: u64) -> u64 {
-        self.skipped_periods(reached_ms, later_ms).saturating_add(self.failed_periods)
+        self.skipped_periods(reached_ms, later_ms).saturating_add(self.failed_periods_told())
+    }
+
+    fn failed_periods_told(&self) -> u64 {
+        self.failed_periods.min(self.most_told.unwrap_or(u64::MAX))
     }
 
     /// How many periods it skips if it fires at `reached_ms`. That must be a time which has certainly been reached, or a
@@ -117,12 +126,26 @@ impl Timer {
     /// What is left of it once it has fired at this event.
     pub(crate) fn next(self, event: &EventFacts) -> Option<Self> {
         let every = self.every?.max(1);
-        let skipped_ms = every.saturating_mul(event.missed_periods.saturating_sub(self.failed_periods));
+        let skipped_ms = every.saturating_mul(event.missed_periods.saturating_sub(self.failed_periods_told()));
         let period_after =
             |due: u64| due.saturating_add(skipped_ms)..due.saturating_add(skipped_ms).saturating_add(every);
-        let wait = self.by_later_clock.filter(|_| event.maybe_later_ms > SLIGHT_MS);
+        let wait = self.by_later_clock.as_ref().filter(|_| event.maybe_later_ms > SLIGHT_MS);
         let by_later_clock = wait.map(|wait| period_after(wait.end));
-        Some(Self { due: period_after(self.due).end, by_later_clock, failed_periods: 0, ..self })
+        let failed_periods = self.failed_periods - self.failed_periods_told();
+        // It outlasts the event that is told the last part, since that may fail too.
+        let most_told =
+            self.most_told.filter(|_| self.failed_periods > 0).map(|most| most.saturating_add(most / 2 + 1));
+        Some(Self { due: period_after(self.due).end, by_later_clock, failed_periods, most_told, ..self })
+    }
+
+    /// Gives the [`next`](Self::next) timer back the periods of an event that has failed.
+    ///
+    /// A handler that works through each period may have passed a limit, and would pass it for good if it were told ever
+    /// more. So the next event is told half as many. One that fails with none has another cause, and all are tried again.
+    pub(crate) fn after_failure(self, event: &EventFacts) -> Self {
+        let failed_periods = self.failed_periods.saturating_add(event.missed_periods).saturating_add(1);
+        let is_in_parts = event.missed_periods > 0 && (failed_periods > FEW_PERIODS || self.most_told.is_some());
+        Self { failed_periods, most_told: is_in_parts.then_some(event.missed_periods / 2), ..self }
     }
 }
 

@@ -1,7 +1,7 @@
 //! What becomes of a timer whose handler fails, so that a bug in the application loses none of its work.
 //!
 //! A timer that fires once becomes a dead letter to its own context, or stays set if that has no room for another.
-//! A repeating timer goes on, and its next event is told of the period as missed.
+//! A repeating timer goes on, and a later event is told of the period as missed.
 
 use loom_pages::Write;
 use loom_protocol::Rejection;
@@ -27,8 +27,7 @@ pub(super) fn keep(parts: &mut Parts, job: &Job, slot: Slot, entry: &TimerEntry,
     match core.state.pages[slot].cells.get(&key) {
         Some(next) => {
             let next: Timer = decode(next).expect("the run has just set this timer");
-            let next = Timer { failed_periods: job.facts.missed_periods.saturating_add(1), ..next };
-            core.state.write(slot, Write::Put(&key, &encode(&next)));
+            core.state.write(slot, Write::Put(&key, &encode(&next.after_failure(&job.facts))));
         }
         None => {
             let event = FollowUp { to: job.to.clone(), method: job.method.to_string(), args: job.args.clone() };

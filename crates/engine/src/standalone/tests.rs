@@ -63,6 +63,7 @@ impl Application for Obliging {
                     by_later_clock: None,
                     never_skips: false,
                     failed_periods: 0,
+                    most_told: None,
                 };
                 (0..limits::TIMERS).for_each(|number| scope.set_timer(&number.to_string(), &timer));
                 Vec::new()
@@ -96,6 +97,7 @@ impl Application for Obliging {
                         by_later_clock: None,
                         never_skips: false,
                         failed_periods: 0,
+                        most_told: None,
                     };
                     scope.set_timer(&number.to_string(), &timer);
                 }

@@ -38,6 +38,18 @@ impl Lot {
     }
 
     #[event]
+    fn start_growing(&self, cx: &Cx<Self>, most_at_once: u64) {
+        cx.timer("grow").every(PERIOD).grow(most_at_once);
+    }
+
+    /// Stands for a handler that works through each period, and so passes a limit if there are too many.
+    #[internal]
+    fn grow(&self, cx: &Cx, most_at_once: u64) {
+        assert!(cx.missed_periods() <= most_at_once);
+        self.periods.add(1 + cx.missed_periods() as i64);
+    }
+
+    #[event]
     fn set_bids(&self, bids: u32) {
         self.bids.set(bids);
     }
@@ -105,5 +117,16 @@ fn a_repeating_timer_reports_the_periods_that_failed_as_missed() {
         lot.advance(2 * PERIOD);
         assert_eq!(lot.inspect("/")["periods"], 8);
         assert!(lot.dead_letters().is_empty());
+    }
+}
+
+#[test]
+fn a_repeating_timer_that_fails_at_many_missed_periods_catches_up_in_parts() {
+    for (most_at_once, outage) in [(100, 1000), (4, 10), (2, 50)] {
+        let lot = Sandbox::<Lot>::new();
+        lot.root().start_growing(most_at_once);
+        lot.jump(outage * PERIOD);
+        lot.advance(200 * PERIOD);
+        assert_eq!(lot.inspect("/")["periods"], outage + 200);
     }
 }

@@ -12,6 +12,7 @@ fn handler(scope: &Scope, method: &str, number: u64) {
         by_later_clock: None,
         never_skips: false,
         failed_periods: 0,
+        most_told: None,
     };
     match method {
         "set_many" => (0..number).for_each(|number| scope.set_timer(&number.to_string(), &timer)),

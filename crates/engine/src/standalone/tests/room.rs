@@ -21,6 +21,7 @@ fn a_timer_that_is_too_large_for_the_disks_fires_as_soon_as_it_fits() {
                 by_later_clock: None,
                 never_skips: false,
                 failed_periods: 0,
+                most_told: None,
             };
             scope.set_timer_after("store", 100, timer);
         }
@@ -245,6 +246,7 @@ fn the_tasks_that_timers_start_are_bounded_too() {
                 by_later_clock: None,
                 never_skips: false,
                 failed_periods: 0,
+                most_told: None,
             };
             scope.set_timer_after(&number.to_string(), 100, timer);
         }
@@ -276,6 +278,7 @@ fn world_with_tasks_ordered_by(method: &str, layout: Layout) -> Standalone {
                 by_later_clock: None,
                 never_skips: false,
                 failed_periods: 0,
+                most_told: None,
             };
             scope.set_timer_after(&number.to_string(), 100, timer);
         }
