@@ -31,3 +31,16 @@ A first draft kept one stamp for each origin. That would have refused, for good,
 ## Tests
 `destinations.rs`, `subtrees::regions_are_taken_out_of_a_world` and `subtrees::a_cluster_is_not_put_together_from_two_stamps` of the command's tests. The last replaces the expected failure of restore-5, whose two files are now refused.
 Six tests of overlapping restores used two stamps of one cluster. They take their second file from another cluster, and assert what they did. Those of `--without` use a file that the old command wrote.
+
+## An attempt to break it
+A model that wrote none of this read it and tried it on real nodes. Four things broke, and each has a test that failed before its fix.
+- **The command of 0.1.0 made useless files.** A node ignored its `--without`, so it exited with 0 and left a file that no restore takes. A nightly job would have gone on so after an upgrade. The node now refuses.
+- **`loom backup - >FILE 2>&1`** put the closing message into the file, and exited with 0. That message is now left out.
+- **`loom restore -`** opened `/dev/stdin` by name, which fails for a socket. It now reads the input that it was given.
+- **Only one deletion could be undone after a disaster.** The older file's stamp then refused every other file, the world's own included. Such a restore now leaves no source of its own.
+
+These held: nine values of several chunks each, on three levels and three nodes, restored whole, by halls and by lots; and payments on their way between regions that were cut out of one file, in both orders.
+That expiry dates come along is tested only on parts, not with a real retry. By reading, a restored subtree that has since changed owner counts as gone, so another stamp is no longer refused beside it.
+
+The port of `a_world_comes_back_region_by_region` had dropped three checks: follow-ups that cross the cut, a root restored before or after its regions, and that root's second restore. Two new tests have them.
+The other ported tests are as strict as before.

@@ -23,7 +23,6 @@ impl Destination {
     /// `-` stands for standard output.
     pub(super) fn open(path: &Path, may_replace: bool) -> Result<Self> {
         let (name, stdout) = (path.display(), File::from(io::stdout().as_fd().try_clone_to_owned()?));
-        let identity = |file: &Metadata| (file.dev(), file.ino());
         let existing = std::fs::metadata(path).ok();
         if path == "-" || existing.as_ref().map(identity) == Some(identity(&stdout.metadata()?)) {
             return Self::stream(stdout, true);
@@ -63,6 +62,13 @@ impl Destination {
         matches!(self, Self::Stream { is_stdout: true, .. })
     }
 
+    /// Whether a message would end up in the backup, as after `2>&1`.
+    pub(super) fn is_stderr(&self) -> Result<bool> {
+        let Self::Stream { stream, .. } = self else { return Ok(false) };
+        let stderr = File::from(io::stderr().as_fd().try_clone_to_owned()?);
+        Ok(identity(&stream.metadata()?) == identity(&stderr.metadata()?))
+    }
+
     pub(super) fn deliver(self) -> Result<()> {
         match self {
             Self::File { partial, path, may_replace } => {
@@ -83,6 +89,10 @@ impl Destination {
         }
         Ok(())
     }
+}
+
+fn identity(file: &Metadata) -> (u64, u64) {
+    (file.dev(), file.ino())
 }
 
 /// The file that a symbolic link stands for, which need not exist yet. A rename would replace the link itself.

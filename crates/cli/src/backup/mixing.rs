@@ -18,10 +18,12 @@ pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, 
     let claim = Claim { root: source.extent.root.clone(), source: Some(source.clone()) };
     let mut mixed = Vec::new();
     for other in call::<Vec<Source>>(session, &Path::root(), backup::CLAIM, &claim).await? {
-        if other.stamp != source.stamp
-            && !undoes_deletion(source, &other)
-            && is_there(session, &other.extent.root).await?
-        {
+        let undoes_deletion = undoes_deletion(source, &other);
+        if (undoes_deletion || other.stamp != source.stamp) && is_there(session, &other.extent.root).await? {
+            if undoes_deletion {
+                // The source of the subtree around it stands for it too, or no other deletion could be undone.
+                return release(session, &source.extent.root).await;
+            }
             mixed.push(other);
         }
     }
@@ -43,15 +45,15 @@ pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, 
     Ok(())
 }
 
-/// Takes back the claim of a restore that was refused.
+/// Takes back the claim of a restore that was refused, or that needs none.
 pub(super) async fn release(session: &Session, root: &Path) -> Result<()> {
     let claim = Claim { root: root.clone(), source: None };
     call::<IgnoredAny>(session, &Path::root(), backup::CLAIM, &claim).await.map(drop)
 }
 
-/// Whether `source` brings back from an older backup what has been deleted within `other`, as a cluster's own backup may.
+/// Whether `source` brings back from the same or an older backup what has been deleted within `other`, as a cluster's own backup may.
 fn undoes_deletion(source: &Source, other: &Source) -> bool {
-    other.cluster == source.cluster && other.extent.contains(&source.extent.root) && source.stamp < other.stamp
+    other.cluster == source.cluster && other.extent.contains(&source.extent.root) && source.stamp <= other.stamp
 }
 
 /// Whether a restored subtree still exists, or is still being loaded.

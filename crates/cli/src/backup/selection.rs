@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Seek};
+use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
@@ -24,7 +25,8 @@ pub(super) struct Selection {
 
 /// Opens a backup so that it can be read again. `-` stands for standard input.
 pub(super) fn open(path: &std::path::Path) -> Result<File> {
-    let mut file = File::open(if path == "-" { "/dev/stdin".as_ref() } else { path })?;
+    // `/dev/stdin` can't be opened if it is a socket, or another user's pipe.
+    let mut file = if path == "-" { io::stdin().as_fd().try_clone_to_owned()?.into() } else { File::open(path)? };
     if file.metadata()?.is_file() {
         return Ok(file);
     }

@@ -1,5 +1,8 @@
 //! A backup that succeeds is where it was asked for.
 
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 
 use loom_local::{LocalCluster, Options};
@@ -39,4 +42,26 @@ pub(crate) fn a_backup_goes_where_a_link_or_a_named_pipe_leads() {
         mkfifo pipe; cat pipe >received & loom backup pipe; wait; test -p pipe; loom restore received --check
         loom backup store || echo refused");
     assert!(printed.matches("is whole").count() == 2 && printed.contains("is a folder"), "{printed}");
+}
+
+pub(crate) fn no_message_goes_into_a_backup() {
+    let printed = run("loom backup - >file 2>&1; loom restore file --check
+        loom --json backup - 2>&1 | loom restore - --check");
+    assert_eq!(printed.matches("is whole").count(), 2, "{printed}");
+}
+
+/// A socket can't be opened by its name in `/dev`. Nor can another user's pipe, as under `sudo -u`.
+pub(crate) fn a_restore_reads_an_input_that_it_could_not_open() {
+    let (mut ours, theirs) = UnixStream::pair().unwrap();
+    ours.write_all(include_bytes!("mint-without-regions.backup")).unwrap();
+    drop(ours);
+    let mut loom = Command::new(env!("CARGO_BIN_EXE_loom"));
+    let output = loom.args(["restore", "-", "--check"]).stdin(OwnedFd::from(theirs)).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// The command of 0.1.0 would put all that it was sent under a header that denies it, and no restore takes such a file.
+pub(crate) fn a_command_that_asks_to_leave_kinds_out_is_refused() {
+    let printed = run(r#"loom call / loom.backup.read '{"snapshot":[],"from":null,"without":["region"]}' || true"#);
+    assert!(printed.contains("--without"), "{printed}");
 }

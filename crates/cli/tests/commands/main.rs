@@ -1,5 +1,6 @@
 //! The `loom` command against real nodes. This program is also those nodes, which is why it has a `main` of its own.
 
+mod auction;
 mod backups;
 mod dead_letters;
 mod deploys;
@@ -9,6 +10,7 @@ mod everyday;
 mod founding;
 mod inn;
 mod mint;
+mod nested_pieces;
 mod old_backup;
 mod paused;
 mod rescues;
@@ -42,6 +44,7 @@ fn main() -> ExitCode {
             Ok("archive") => loom::main::<loom_test_apps::archive::Archive>(),
             Ok("port") => loom::main::<restored_names::Port>(),
             Ok("attic") => loom::main::<loom_test_apps::attic::Attic>(),
+            Ok("auction") => loom::main::<auction::Auction>(),
             Ok("cellar") => loom::main::<loom_test_apps::cellar::Cellar>(),
             Ok("bank") => loom::main::<rescues::bank::Bank>(),
             Ok("caravan") => loom::main::<loom_test_apps::caravan::Caravan>(),
@@ -74,6 +77,9 @@ fn main() -> ExitCode {
         deploys::an_upgrade_of_all_misses_no_context_that_has_left_its_address_to_a_namesake,
         deploys::a_restored_subtree_takes_its_unique_names_unless_one_is_taken,
         destinations::a_backup_goes_through_a_pipe_and_comes_back_through_one,
+        destinations::no_message_goes_into_a_backup,
+        destinations::a_restore_reads_an_input_that_it_could_not_open,
+        destinations::a_command_that_asks_to_leave_kinds_out_is_refused,
         destinations::a_backup_that_its_reader_drops_has_failed,
         destinations::a_backup_goes_where_a_link_or_a_named_pipe_leads,
         erasure::erased_data_leaves_backups_and_the_files_of_idle_nodes,
@@ -85,6 +91,11 @@ fn main() -> ExitCode {
         founding::a_restore_closes_a_cluster_that_init_has_founded_unless_it_is_refused,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
         subtrees::regions_are_taken_out_of_a_world,
+        nested_pieces::long_values_that_were_read_side_by_side_come_back_whole,
+        nested_pieces::each_timer_that_failed_runs_once_when_it_is_retried,
+        subtrees::a_payment_between_regions_that_are_taken_out_of_a_world_is_made_once,
+        subtrees::a_root_without_its_regions_comes_back_before_or_after_them,
+        subtrees::one_deletion_after_another_is_undone_after_a_disaster,
         subtrees::a_cluster_is_not_put_together_from_two_stamps,
         subtrees::one_whose_restore_was_interrupted_is_resumed,
         subtrees::a_restore_of_the_root_that_was_paused_overwrites_nothing,

@@ -134,6 +134,63 @@ pub(crate) fn regions_are_taken_out_of_a_world() {
     }
 }
 
+pub(crate) fn a_payment_between_regions_that_are_taken_out_of_a_world_is_made_once() {
+    let (cluster, loom) = with_payments_on_their_way();
+    let world = file(&cluster, "world");
+    loom.says(&format!("backup {world}"), "contexts");
+
+    for order in [["us", "eu"], ["eu", "us"]] {
+        let (_restored, loom) = start();
+        for region in order {
+            loom.says(&format!("restore {world} --context /region:{region}"), "Restored");
+        }
+        for receiver in [BOB, EVE] {
+            gate(&loom, receiver, false);
+        }
+        await_coins(&loom, BOB, 2);
+        assert!(dead_letters(&loom, 2).iter().all(|letter| letter["code"] == "restored"));
+        await_coins(&loom, EVE, 0);
+        loom.says("dead-letters retry --from /", "Sent again: 2.");
+        await_coins(&loom, EVE, 2);
+    }
+}
+
+pub(crate) fn a_root_without_its_regions_comes_back_before_or_after_them() {
+    let (cluster, loom) = with_payments_on_their_way();
+    let (world, rest) = (file(&cluster, "world"), all_but_the_regions());
+    loom.says(&format!("backup {world}"), "contexts");
+    let [eu, us] = ["eu", "us"].map(|region| format!("{world} --context /region:{region}"));
+
+    for order in [[&us, &eu, &rest], [&rest, &eu, &us]] {
+        let (_restored, loom) = start();
+        order.iter().for_each(|what| loom.says(&format!("restore {what} --yes"), "Restored"));
+        let root = loom.json("inspect /")["fields"].take();
+        assert_eq!(root, serde_json::json!({"motto": "thrift", "regions": ["eu", "us"]}));
+        loom.ends_with(3, &sign_up("eu", "eve"), "taken");
+        loom.ends_with(3, &format!("restore {rest} --yes"), "not_empty");
+    }
+}
+
+pub(crate) fn one_deletion_after_another_is_undone_after_a_disaster() {
+    let (cluster, loom) = start();
+    for (region, name) in [("eu", "ada"), ("us", "eve"), ("asia", "kim")] {
+        loom.says(&sign_up(region, name), "{}");
+    }
+    let [oldest, older, last, later] = ["oldest", "older", "last", "later"].map(|name| file(&cluster, name));
+    for file in [&oldest, &older, &last, &later] {
+        loom.says(r#"call / proclaim {"motto":"thrift"}"#, "{}");
+        loom.says(&format!("backup {file}"), "contexts");
+    }
+
+    let (_restored, loom) = start();
+    loom.says(&format!("restore {last}"), "Restored");
+    for (region, file) in [("eu", &older), ("us", &oldest), ("asia", &last)] {
+        loom.says(&format!(r#"call / raze {{"region":"{region}"}}"#), "{}");
+        loom.ends_with(1, &format!("restore {later} --context /region:{region}"), "would be lost or doubled");
+        loom.says(&format!("restore {file} --context /region:{region}"), "Restored");
+    }
+}
+
 pub(crate) fn a_cluster_is_not_put_together_from_two_stamps() {
     let (cluster, loom) = with_payments_on_their_way();
     let [eu, us] = ["eu", "us"].map(|name| file(&cluster, name));

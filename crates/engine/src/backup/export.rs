@@ -31,6 +31,13 @@ struct Cursor {
     unfinished: Option<Place>,
 }
 
+/// What the command of 0.1.0 may ask for. If it were ignored, that command would write a file that no restore takes.
+#[derive(Deserialize)]
+struct LeftOut {
+    #[serde(default)]
+    without: Vec<String>,
+}
+
 /// A cell's key, and an offset into its value.
 type Place = (Vec<u8>, usize);
 
@@ -42,6 +49,12 @@ pub(crate) fn read_chunk(
     args: &Payload,
 ) -> Result<Payload, Rejection> {
     let Read { snapshot, from } = arguments(args)?;
+    if !arguments::<LeftOut>(args)?.without.is_empty() {
+        return Err(Rejection::new(
+            "bad_request",
+            "a backup leaves no kinds out any more; take it again, with no --without",
+        ));
+    }
     let attempt = attempt_of(&snapshot)?;
     let mut cursor: Cursor =
         from.map(|from| postcard::from_bytes(&from)).transpose().map_err(malformed)?.unwrap_or_default();
