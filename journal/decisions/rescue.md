@@ -49,4 +49,25 @@ So a rescue does not make wrong totals rarer. The half of an event that was only
   The group tests forge such a world: they give every voter the best log, in a term of the next era.
 
 ## What it can't do
-It can't tell an old copy of a disk from a follower that was behind, unless a node has been started with it, or the rollback guard is at hand. Three such copies pass for intact.
+It can't tell an old copy of a disk from a follower that was behind, unless a node has been started with it, or the rollback guard is at hand. One such copy can complete a majority that passes for intact.
+
+## An attempt to break it
+A model that wrote none of the code reviewed it, and ran it on real nodes and in the simulator.
+
+In these cases the disks showed that something was amiss, and the rescue still ended with 0. Each has a test that failed first.
+
+| given | now |
+| --- | --- |
+| A lone node's damaged directory, and an earlier copy of it | A disk does not vouch if damage hides how far another disk of its node had come. |
+| Three old copies, and a disk with damaged pages whose log goes further | No shard is intact while a disk knows of later commits. |
+| An old copy that still owns a subtree which has moved | The finding `old_copy`. Before, the later claim won in silence, and the bank's total was off by 7. |
+| Three disks of a copy that had run for long, and two of the original | Only the logs' tails were compared. Now their branches are too, as between running replicas. |
+| One directory twice, and one of another cluster | It counted twice in the choice of the cluster. It is skipped. |
+
+It takes only one old copy, beside two survivors, to complete a majority. No log shows that. To refuse every witness that is behind would leave most rescues after a crash unproven, so the report
+names those on which a proof rests (`assumed_latest`), and the promise has its condition.
+
+On secure nodes the runbook's last step was refused, since the nodes still had the old cluster's id. It now has a step for that.
+
+These held: three cores a node, values of 900 kB, a counter beyond 64 bits, an old and a new disk of one node in either order, a follow-up sent by name, and the findings `twins`, `from_copy` and
+`half_restored`, which had no tests. The refusal of an unfinished salvage has a test now too. The rescue's doubt about such a shard has none.

@@ -24,13 +24,16 @@ pub(super) struct Disks {
 }
 
 /// What has become of one directory.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(super) struct Directory {
     pub(super) path: String,
     /// Why nothing is taken from it.
     pub(super) skipped: Option<String>,
     /// What of it could not be read.
     pub(super) damage: Vec<String>,
+    /// Whether a shard is intact only if this is its node's latest disk, though others are ahead of it.
+    #[serde(skip)]
+    pub(super) is_assumed_latest: bool,
 }
 
 impl Disks {
@@ -39,10 +42,14 @@ impl Disks {
         // Two files stay open for each directory. If the limit can't be raised, those beyond it are named as unreadable.
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
-        let (mut directories, mut opened) = (Vec::new(), Vec::new());
+        let (mut directories, mut opened, mut given) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (place, path) in paths.iter().enumerate() {
             bar.set_message(format!("Reading {}", path.display()));
-            let mut directory = Directory { path: path.display().to_string(), skipped: None, damage: Vec::new() };
+            let mut directory = Directory { path: path.display().to_string(), ..Directory::default() };
+            if path.canonicalize().is_ok_and(|path| !given.insert(path)) {
+                directories.push(Directory { skipped: Some("it is given twice".into()), ..directory });
+                continue;
+            }
             match StoppedDirectory::open(path, scratch) {
                 Ok(stopped) => {
                     directory.damage.clone_from(&stopped.damage);
@@ -70,7 +77,8 @@ impl Disks {
                 }
                 _ => None,
             };
-            directories[*place].skipped.is_none()
+            // One whose replicas are all lost still casts doubt on its node's other disks.
+            directories[*place].skipped.is_none() || stopped.replicas.is_empty() && stopped.cluster == cluster
         });
         let shards = choose_replicas(&opened, &mut directories, bar);
         Ok(Self { cluster, directories, shards, _locked: opened })
@@ -111,10 +119,15 @@ fn choose_replicas(
     };
     let mut shards = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
     for (place, stopped) in opened {
+        let namesakes = opened.iter().filter(|(other, it)| other != place && it.node == stopped.node);
+        let namesakes = Vec::from_iter(namesakes.map(|(_, namesake)| namesake));
         for (saved, disk) in &stopped.replicas {
             let (places, replicas) = shards.entry(saved.shard).or_default();
             match StoppedReplica::open(NodeId::of(&stopped.node), &stopped.node, disk.clone(), saved) {
-                Ok(replica) => {
+                Ok(mut replica) => {
+                    if namesakes.iter().any(|namesake| hides_end_of(namesake, saved.shard)) {
+                        replica.distrust();
+                    }
                     places.push(*place);
                     replicas.push(replica);
                 }
@@ -122,6 +135,7 @@ fn choose_replicas(
             }
         }
     }
+    let mut assumed_latest = BTreeSet::new();
     let choose = |(shard, (places, replicas)): (ShardId, (Vec<usize>, _))| {
         bar.set_message(format!("Checking the shard {:016x}", shard.0));
         let mut best = BestReplica::of(replicas, |nth, error| note(places[nth], shard, error));
@@ -131,9 +145,22 @@ fn choose_replicas(
         if let Some(best) = best.as_mut().filter(is_half_salvaged) {
             best.doubts.push("an earlier release has not finished salvaging it".into());
         }
+        assumed_latest.extend(best.iter().flat_map(|best| &best.laggards).map(|&nth| places[nth]));
         (shard, best)
     };
-    shards.into_iter().map(choose).collect()
+    let chosen = shards.into_iter().map(choose).collect();
+    assumed_latest.into_iter().for_each(|place| directories[place].is_assumed_latest = true);
+    chosen
+}
+
+/// Whether damage hides how far this directory's replica had come. It may then be later than any other disk of its node.
+fn hides_end_of(stopped: &StoppedDirectory, shard: ShardId) -> bool {
+    let mut replicas = stopped.replicas.iter().filter(|(saved, _)| saved.shard == shard);
+    !stopped.damage.is_empty()
+        || replicas.any(|(saved, disk)| {
+            saved.state.is_empty()
+                || StoppedReplica::open(NodeId::of(&stopped.node), &stopped.node, disk.clone(), saved).is_err()
+        })
 }
 
 struct Store(StoppedPages);

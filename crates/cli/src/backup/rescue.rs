@@ -40,8 +40,10 @@ const STEPS: &str = "\
 When a shard has lost more disks than it tolerates:
   1. Stop every node, and only then copy or mount each data directory on one machine.
   2. Run `loom rescue world.backup DIRECTORY...`, and read what it prints.
-  3. Start the nodes as a new cluster with empty directories, and run `loom restore world.backup`.
+  3. Take the old cluster's id from every node: --cluster, and `cluster.id` and `joined` among the keys.
+  4. Start the nodes with new, empty directories, and run `loom restore world.backup`.
 
+Give each node's latest disk. An earlier copy or snapshot can pass for it, and hide that events are missing.
 No directory is changed, so a rescue can be repeated if another disk turns up. TMPDIR needs room for the nodes' logs.
 The exit code is 4 if the backup is written, but may lack confirmed events or hold some in part.";
 
@@ -133,9 +135,15 @@ fn write(rescue: &Rescue<'_>, header: &Header, file: &File, side_file: Option<&F
     world.finish()
 }
 
-fn remarks(Directory { path, skipped, damage }: &Directory) -> Vec<String> {
+fn remarks(Directory { path, skipped, damage, is_assumed_latest }: &Directory) -> Vec<String> {
+    let assumed = is_assumed_latest.then(|| {
+        format!(
+            "{path} is behind other disks, and is needed to prove a shard intact. If it is an earlier copy or snapshot of its \
+             node's disk, confirmed events may be missing."
+        )
+    });
     let skipped = skipped.iter().map(|why| format!("{path} is skipped: {why}."));
-    skipped.chain(damage.iter().map(|what| format!("{path} is damaged: {what}."))).collect()
+    skipped.chain(damage.iter().map(|what| format!("{path} is damaged: {what}."))).chain(assumed).collect()
 }
 
 struct Report<'a> {
@@ -167,6 +175,8 @@ impl Report<'_> {
         });
         let mut report = summary(header, &self.totals);
         report["whole"] = json!(self.is_whole());
+        let assumed = self.disks.directories.iter().filter(|directory| directory.is_assumed_latest);
+        report["assumed_latest"] = assumed.map(|directory| directory.path.as_str()).collect();
         report["directories"] = json!(self.disks.directories);
         report["shards"] = shards.collect();
         report["findings"] = json!(self.rescue.findings);

@@ -24,6 +24,8 @@ pub(crate) mod bank {
     #[loom::context]
     pub(crate) struct Bank {
         branches: Children<Branch>,
+        vault: Counter,
+        scrolls: Map<u64, String>,
     }
 
     #[loom::context(owner = Bank, placement = Apart)]
@@ -53,6 +55,19 @@ pub(crate) mod bank {
         fn transfer(cx: &Cx<Self>, from: Address<Account>, to: Address<Account>, id: u64) {
             cx.owned(&from).unwrap().book(-(id as i64), id);
             cx.owned(&to).unwrap().book(id as i64, id);
+        }
+
+        /// Adds to the vault, and keeps a scroll that no chunk can hold.
+        #[event]
+        fn hoard(&self, amount: i64, scroll: u64) {
+            self.vault.add(amount);
+            self.scrolls.insert(&scroll, scroll.to_string().repeat(900_000));
+        }
+
+        #[event(read_only)]
+        fn hoarded(&self) -> (i64, Vec<u64>) {
+            let whole = self.scrolls.entries().into_iter().filter(|(id, text)| *text == id.to_string().repeat(900_000));
+            (self.vault.get(), whole.map(|(id, _)| id).collect())
         }
 
         /// Each account's balance, and the ids of its transfers.
@@ -257,6 +272,97 @@ pub(crate) fn a_wrong_total_is_never_silent() {
     println!("{wrong_totals} totals were wrong");
 }
 
+pub(crate) fn large_values_and_wide_counters_come_back_from_nodes_of_several_cores() {
+    let environment = vec![(APPLICATION.into(), "bank".into())];
+    let mut cluster = LocalCluster::start(Options { nodes: 5, cores: 3, environment, ..Options::default() }).unwrap();
+    let hoard = |amount, scroll| format!(r#"call / hoard {{"amount":{amount},"scroll":{scroll}}}"#);
+    let shell = Shell::of(&cluster);
+    for number in 0..BRANCHES {
+        shell.says(&format!(r#"call / open {{"branch":"{number}","account":"{number}"}}"#), "{}");
+        shell.says(
+            &format!(r#"call / transfer {{"from":"{}","to":"{}","id":{number}}}"#, account(0), account(number)),
+            "{}",
+        );
+    }
+    (1..=2).for_each(|scroll| shell.says(&hoard(i64::MAX, scroll), "{}"));
+    kill_all(&mut cluster);
+    let rescued = Rescued::of(&[4, 0, 2, 4].map(|node| cluster.data_directory(node)));
+    assert_eq!(rescued.report["whole"], true, "{}", rescued.text);
+    let (_cluster, shell) = rescued.restore("bank");
+    shell.says(&hoard(-i64::MAX, 3), "{}");
+    assert_eq!(shell.json("call / hoarded")["ok"], json!([i64::MAX, [1, 2, 3]]));
+    assert_eq!(books(&shell), (0, (0..BRANCHES).collect()));
+}
+
+/// Stops a node for as long as it takes to copy its directory.
+fn copy_of(cluster: &mut LocalCluster, node: usize) -> PathBuf {
+    let copy = cluster.folder().join("old");
+    cluster.kill(node);
+    assert!(Command::new("cp").arg("-r").arg(cluster.data_directory(node)).arg(&copy).status().unwrap().success());
+    cluster.restart(node).unwrap();
+    copy
+}
+
+/// A bank whose rollback guard the rescue does not see, as on another machine.
+fn bank_elsewhere(nodes: usize) -> (LocalCluster, Shell, TempDir) {
+    let guard = tempfile::tempdir().unwrap();
+    let (cluster, shell) = bank_with(nodes, vec![("LOOM_WITNESS_DIR".into(), guard.path().display().to_string())]);
+    (cluster, shell, guard)
+}
+
+fn transfer_seven(shell: &Shell) {
+    shell.says(&format!(r#"call / transfer {{"from":"{}","to":"{}","id":7}}"#, account(1), account(3)), "{}");
+}
+
+pub(crate) fn an_old_copy_is_not_whole_beside_its_nodes_damaged_disk() {
+    let (mut cluster, shell, _guard) = bank_elsewhere(1);
+    let (old, latest) = (copy_of(&mut cluster, 0), cluster.data_directory(0));
+    transfer_seven(&shell);
+    kill_all(&mut cluster);
+    for directories in [[old.clone(), latest.clone()], [latest.clone(), old.clone()]] {
+        let rescued = Rescued::of(&directories);
+        assert_eq!(rescued.report["whole"], true, "{}", rescued.text);
+        assert_eq!(books(&rescued.restore("bank").1), (0, [7].into()));
+    }
+    damage(&latest.join("log"), "raftlog");
+    let rescued = Rescued::of(&[old, latest]);
+    assert_eq!(rescued.report["whole"], false, "{}", rescued.text);
+}
+
+/// Each of two nodes has the only replica of its shard.
+pub(crate) fn an_old_copy_is_exposed_by_a_subtree_that_has_moved_since() {
+    let (mut cluster, shell, _guard) = bank_elsewhere(2);
+    let old = copy_of(&mut cluster, 1);
+    transfer_seven(&shell);
+    shell.says(&format!("move /branch:1 {}", cluster.name(0)), "");
+    kill_all(&mut cluster);
+    let rescued = Rescued::of(&[cluster.data_directory(0), old]);
+    assert_eq!(rescued.report["whole"], false, "{}", rescued.text);
+    let findings = rescued.report["findings"].as_array().unwrap();
+    assert!(findings.iter().any(|it| it["sort"] == "old_copy" && it["contexts"] == json!(["/branch:1"])));
+    assert_eq!(books(&rescued.restore("bank").1), (-7, [7].into()));
+}
+
+/// Nothing on these disks shows that one is a copy, so the report must say on which its proof rests.
+pub(crate) fn a_proof_that_rests_on_a_disk_that_is_behind_names_it() {
+    let (mut cluster, shell, _guard) = bank_elsewhere(5);
+    let old = copy_of(&mut cluster, 0);
+    transfer_seven(&shell);
+    transfer_seven(&shell);
+    kill_all(&mut cluster);
+    let rescued = Rescued::of(&[old.clone(), cluster.data_directory(1), cluster.data_directory(2)]);
+    let assumed = rescued.report["assumed_latest"].as_array().unwrap_or_else(|| panic!("{}", rescued.text));
+    assert!(assumed.contains(&json!(old)), "{}", rescued.report);
+    rescued.says(&old, "is behind");
+}
+
+pub(crate) fn a_directory_that_is_given_twice_does_not_choose_the_cluster() {
+    let ((mut one, _), (mut other, _)) = (bank(1), bank(1));
+    [&mut one, &mut other].into_iter().for_each(kill_all);
+    let twice = list(&[one.data_directory(0), one.data_directory(0).join("."), other.data_directory(0)]);
+    Shell(String::new()).ends_with(1, &format!("rescue {}/world.backup {twice}", one.folder().display()), "--cluster");
+}
+
 /// Each of two nodes has the only replica of its shard. The rescue is given an old copy of one's directory.
 pub(crate) fn an_old_copy_is_exposed_by_its_machine_and_what_was_deleted_since_is_left_out() {
     let guard = tempfile::tempdir().unwrap();
@@ -264,10 +370,7 @@ pub(crate) fn an_old_copy_is_exposed_by_its_machine_and_what_was_deleted_since_i
     shell.says(&format!("move / {}", cluster.name(0)), "");
     shell.says(&format!("move /branch:1 {}", cluster.name(1)), "");
     shell.says(&format!(r#"call / transfer {{"from":"{}","to":"{}","id":7}}"#, account(1), account(3)), "{}");
-    let (old, file) = (cluster.folder().join("old"), cluster.folder().join("world.backup"));
-    cluster.kill(1);
-    assert!(Command::new("cp").arg("-r").arg(cluster.data_directory(1)).arg(&old).status().unwrap().success());
-    cluster.restart(1).unwrap();
+    let (old, file) = (copy_of(&mut cluster, 1), cluster.folder().join("world.backup"));
     shell.says(r#"call / close {"branch":"1"}"#, "{}");
     kill_all(&mut cluster);
 

@@ -22,6 +22,8 @@ pub enum Sort {
     Lost,
     /// A subtree is taken from the copy that a move had made.
     FromCopy,
+    /// Two shards that seemed intact both own a subtree, so the disks of one are from before its move.
+    OldCopy,
     /// An event has taken effect on one shard, and another has lost its part.
     HalfDone,
     /// An event's part is dropped, though nothing shows whether the event committed.

@@ -39,11 +39,22 @@ impl Owners {
                 claimants.entry(prefix.clone()).or_default().extend(begins.then_some(shard));
             }
         }
-        let winner = |prefix: &Path| {
+        let (mut owners, mut outdated) = (Self(BTreeMap::new()), BTreeSet::new());
+        for prefix in claimants.keys() {
             let claimants = prefix.lineage().filter_map(|above| claimants.get(above)).flatten();
-            claimants.filter_map(|&shard| claim_to(prefix, shard, shards)).max()
-        };
-        let owners = Self(claimants.keys().map(|prefix| (prefix.clone(), winner(prefix))).collect());
+            let mut claims = BTreeSet::from_iter(claimants.filter_map(|&shard| claim_to(prefix, shard, shards)));
+            owners.0.insert(prefix.clone(), claims.pop_last());
+            for Claim { shard, .. } in claims.into_iter().filter(|claim| claim.is_sure) {
+                if shards[&shard].map.owns(prefix) && outdated.insert(shard) {
+                    let message = format!(
+                        "The shard {:016x} still has {prefix}, which has moved away. So it is read from an old copy of a disk, \
+                         and may lack confirmed events.",
+                        shard.0
+                    );
+                    findings.push(Finding::at(Sort::OldCopy, prefix, message));
+                }
+            }
+        }
         for (prefix, claim) in owners.outermost() {
             match claim {
                 None => {

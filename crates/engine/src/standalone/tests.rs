@@ -6,6 +6,7 @@ mod heat;
 mod large_views;
 mod limits_of_a_context;
 mod mirrors;
+mod old_salvages;
 mod outputs;
 mod restored_floors;
 mod room;

@@ -11,7 +11,7 @@ use loom_units::Term;
 
 use super::StoppedReplica;
 use crate::store::StoppedPages;
-use crate::{DiskError, Members};
+use crate::{DiskError, Kinship, Members};
 
 const KEYS_AT_ONCE: usize = 4096;
 
@@ -21,6 +21,8 @@ pub struct BestReplica {
     unreadable: BTreeSet<Vec<u8>>,
     /// Why it may lack confirmed writes. None is left if the shard is *intact*.
     pub doubts: Vec<String>,
+    /// The places of the replicas that are behind it, if it would not be intact without them. An old copy of a disk looks the same.
+    pub laggards: Vec<usize>,
 }
 
 impl BestReplica {
@@ -46,7 +48,8 @@ impl BestReplica {
         let (place, unreadable) = best?;
         let mut doubts = doubts_about(&replicas[place], &replicas);
         doubts.extend(unreadable.iter().map(|key| format!("its page {} is damaged, and lost", key.escape_ascii())));
-        Some(Self { replica: replicas.swap_remove(place), unreadable, doubts })
+        let laggards = if doubts.is_empty() { needed_laggards(&replicas[place], &replicas) } else { Vec::new() };
+        Some(Self { replica: replicas.swap_remove(place), unreadable, doubts, laggards })
     }
 
     /// The name of the node whose disk it is on.
@@ -79,7 +82,9 @@ fn find_unreadable(replica: &StoppedReplica) -> Result<BTreeSet<Vec<u8>>, DiskEr
 
 fn doubts_about(best: &StoppedReplica, all: &[StoppedReplica]) -> Vec<String> {
     let mut doubts = Vec::new();
-    let witnesses: BTreeSet<_> = all.iter().filter(|other| vouches_for(other, best)).map(|other| other.id).collect();
+    let mut witnesses = BTreeSet::from_iter(all.iter().filter(|other| vouches_for(other, best)).map(|other| other.id));
+    // Of a node's several disks, the latest speaks for it.
+    witnesses.retain(|&node| all.iter().all(|other| other.id != node || other.last <= best.last));
     let count = |members: &Members| members.voters.iter().filter(|voter| witnesses.contains(voter)).count();
     if let Some(members) = best.memberships.iter().find(|members| count(members) < members.quorum()) {
         doubts.push(format!(
@@ -92,9 +97,25 @@ fn doubts_about(best: &StoppedReplica, all: &[StoppedReplica]) -> Vec<String> {
     if !best.has_whole_events() {
         doubts.push("its checkpoint lacks the log that goes with it, so it may hold some events in part".to_owned());
     }
+    if let Some(later) = all.iter().find(|other| other.last_committed > best.last.max(best.last_committed)) {
+        doubts.push(format!("the disk of {} knows of later commits", later.node));
+    }
     let rivals = all.iter().filter(|other| contradicts(other, best));
     doubts.extend(rivals.map(|other| format!("the disk of {} has another history of it", other.node)));
     doubts
+}
+
+fn needed_laggards(best: &StoppedReplica, all: &[StoppedReplica]) -> Vec<usize> {
+    let level = all.iter().filter(|other| vouches_for(other, best) && other.last == best.last);
+    let level = BTreeSet::from_iter(level.map(|other| other.id));
+    let needs = |members: &Members, node| {
+        let level_voters = members.voters.iter().filter(|voter| level.contains(voter)).count();
+        level_voters < members.quorum() && members.voters.contains(&node) && !level.contains(&node)
+    };
+    let is_needed = |other: &StoppedReplica| {
+        vouches_for(other, best) && best.memberships.iter().any(|members| needs(members, other.id))
+    };
+    (0..all.len()).filter(|&place| is_needed(&all[place])).collect()
 }
 
 /// Whether `other` has all that its node has acknowledged, and none of that is missing from `best`.
@@ -106,8 +127,14 @@ fn vouches_for(other: &StoppedReplica, best: &StoppedReplica) -> bool {
     })
 }
 
-/// Whether they differ in the last entry that both know to be committed, as the disks of a cluster and of its copy may.
+/// Whether each has committed what the other never will, as the disks of a cluster and of its copy may.
 fn contradicts(other: &StoppedReplica, best: &StoppedReplica) -> bool {
+    let (theirs, ours) = (other.history(), best.history());
+    ours.judge(None, &theirs).max(theirs.judge(None, &ours)) == Kinship::Diverged || differ_in_tails(other, best)
+}
+
+/// Whether they differ in the last entry that both know to be committed. Earlier releases logged no branches.
+fn differ_in_tails(other: &StoppedReplica, best: &StoppedReplica) -> bool {
     let index = other.committed.min(best.committed);
     let is_in_both_tails = [other, best].iter().all(|it| it.manifest.covers.index < index && index <= it.last.index);
     is_in_both_tails

@@ -16,7 +16,7 @@ use crate::log::Position;
 use crate::payload::{self, Payload};
 use crate::saved::{Contents, Manifest, State};
 use crate::store::{Segment, Segments, StoppedPages, Tail};
-use crate::{DiskError, LogEntry, Members, Reader, RecoveryStatus, SavedReplica};
+use crate::{DiskError, History, LogEntry, Members, Reader, RecoveryStatus, SavedReplica};
 
 /// One disk's replica of one shard.
 pub struct StoppedReplica {
@@ -29,6 +29,8 @@ pub struct StoppedReplica {
     /// The last entry that can be read, or else the last that the manifest covers.
     last: Position,
     committed: LogIndex,
+    /// The last committed entry whose term it knows.
+    last_committed: Position,
     /// The last committed membership, and those after it.
     memberships: Vec<Members>,
     lineages: Lineages,
@@ -61,6 +63,7 @@ impl StoppedReplica {
             disk,
             last: manifest.covers,
             committed: state.as_ref().map_or(LogIndex::NONE, |state| state.committed).max(manifest.entry.index),
+            last_committed: manifest.entry,
             memberships: vec![manifest.members.clone()],
             lineages: manifest.lineages.clone(),
             word: None,
@@ -91,6 +94,16 @@ impl StoppedReplica {
             }
         }
         Ok(StoppedPages::new(self.disk.clone(), Segments::new(segments), tail))
+    }
+
+    /// Its node may have gone on with another disk, so it vouches for nothing.
+    pub fn distrust(&mut self) {
+        self.word = None;
+    }
+
+    fn history(&self) -> History {
+        let branches = self.lineages.branches().filter(|branch| branch.at <= self.last_committed);
+        History { branches: branches.collect(), committed: self.last_committed }
     }
 
     fn is_empty(&self) -> bool {
@@ -124,6 +137,9 @@ impl StoppedReplica {
                 Payload::Writes { .. } | Payload::Images(_) | Payload::Manifest(_) => {}
             }
             self.last = at;
+            if index <= self.committed {
+                self.last_committed = self.last_committed.max(at);
+            }
         }
         Ok(())
     }

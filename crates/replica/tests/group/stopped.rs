@@ -151,3 +151,37 @@ fn the_disks_of_a_copy_that_has_gone_its_own_way_are_named() {
     world.nodes[4].disk.directory.replace(copy.directory(4));
     assert!(doubts(world.best_stopped(0..NODES)).contains("has another history"));
 }
+
+/// Nodes 0 to 2 are given as they were before the last writes, and node 3 as it is, but with damaged pages.
+#[test]
+fn old_copies_are_not_intact_beside_a_damaged_disk_that_knows_of_later_commits() {
+    let mut world = World::five();
+    world.write(500);
+    world.run(5000);
+    let copies = [0, 1, 2].map(|node| world.directory(node));
+    world.write(3);
+    world.run(300);
+    ALL.into_iter().for_each(|node| world.power_off(node));
+    copies.into_iter().enumerate().for_each(|(node, copy)| drop(world.nodes[node].disk.directory.replace(copy)));
+    let segments = world.directory(3).segments;
+    world.nodes[3].disk.directory.borrow_mut().rotten_segments = segments.keys().map(|&it| (it, 0)).collect();
+    assert!(matches!(rescue(&world, &[0, 1, 2, 3]), Some((0..3, false, false))));
+}
+
+/// Both have long since trimmed the entries in which they differ.
+#[test]
+fn a_copy_that_was_started_elsewhere_is_named_however_long_ago_that_was() {
+    let [mut world, mut copy] = [(); 2].map(|()| World::five());
+    ALL.into_iter().for_each(|node| copy.power_off(node));
+    ALL.into_iter().for_each(|node| copy.start(node));
+    copy.run_until("the copy has a leader", |copy| copy.leader().is_some());
+    for (world, writes) in [(&mut world, 100), (&mut copy, 1000)] {
+        world.write(writes);
+        world.run(5000);
+    }
+    for node in [2, 3, 4] {
+        world.power_off(node);
+        world.nodes[node].disk.directory.replace(copy.directory(node));
+    }
+    assert!(doubts(world.best_stopped(ALL)).contains("the disk of n0 has another history"));
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loom_engine::{Rescue, Sort, Standalone};
-use loom_protocol::backup::{self, Enlist, EnlistStep, Import, Restore};
+use loom_protocol::backup::{self, Enlist, EnlistStep, Import, Progress, Restore, Step};
 use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role};
 use loom_sim::{Harm, Rescued, Shape, Simulation, Violation, node_name};
 use loom_units::{Random, ShardId};
@@ -90,6 +90,20 @@ mod keep {
             cx.owned(&to).ok_or(Refusal::No)?.adopt(parcel)
         }
 
+        /// `to` sends `from` a follow-up by its name alone.
+        #[event(home = from)]
+        fn prompt(cx: &Cx<Self>, from: Address<Tenant>, name: Name, to: Address<Tenant>) -> Result<(), Refusal> {
+            cx.owned(&from).ok_or(Refusal::No)?.book(0, 2);
+            cx.owned(&to).ok_or(Refusal::No)?.call_up(name);
+            Ok(())
+        }
+
+        #[event]
+        fn hoist(&self, cx: &Cx<Self>, from: Name, floor: Name, to: Address<Tower>) -> Result<(), Refusal> {
+            let parcel = self.towers.get(&from).ok_or(Refusal::No)?.give_up(floor, to.clone())?;
+            cx.owned(&to).ok_or(Refusal::No)?.adopt(parcel)
+        }
+
         #[event(read_only)]
         fn census(&self) -> Vec<Entry> {
             self.towers.at_once(|tower| tower.census()).into_iter().flatten().collect()
@@ -101,6 +115,16 @@ mod keep {
         #[event]
         fn add(&self, floor: Name) {
             self.floors.get_or_create(&floor);
+        }
+
+        #[internal]
+        fn give_up(&self, floor: Name, to: Address<Self>) -> Result<Parcel<Floor>, Refusal> {
+            self.floors.detach(&floor, &to).ok_or(Refusal::No)
+        }
+
+        #[internal]
+        fn adopt(&self, parcel: Parcel<Floor>) -> Result<(), Refusal> {
+            self.floors.attach(parcel).map(drop).map_err(|_| Refusal::No)
         }
 
         #[internal]
@@ -149,6 +173,11 @@ mod keep {
             self.marks.update(|marks| marks.push(id));
             cx.timer(&id.to_string()).after(Duration::from_millis(id * 37 % 1500)).ring(id);
             cx.send(&Address::<Town>::root().child::<Tower>(&"north".parse().unwrap())).receive(id);
+        }
+
+        #[internal]
+        fn call_up(&self, cx: &Cx<Self>, name: Name) {
+            cx.send_named::<Self>(&name).ring(77);
         }
 
         #[internal]
@@ -424,6 +453,25 @@ fn an_event_that_is_decided_and_has_not_reached_its_participant_is_finished() ->
 }
 
 #[test]
+fn a_follow_up_that_was_sent_by_name_arrives_once_though_the_names_are_made_anew() -> Verdict {
+    for pause in [None, Some(0), Some(1), Some(2), Some(3), Some(5), Some(8), Some(500)] {
+        let mut scene = Scene::with(&[BOB], &[])?;
+        scene.town.run_for(ms(500))?;
+        hold_all!(scene.town, BetweenShards::Resolve(_));
+        commit(&mut scene.town, "/", "prompt", json!({"from": ADA, "name": "ada", "to": BOB}))?;
+        scene.town.await_held()?;
+        if let Some(pause) = pause {
+            scene.town.release_all();
+            scene.town.run_for(ms(pause))?;
+        }
+        let restored = Restored::of(&mut scene.town);
+        let arrivals = restored.contexts[&path(ADA)].echoes.iter().filter(|&&id| id == 77).count();
+        assert!(restored.is_whole() && arrivals == 1, "{arrivals} after {pause:?}");
+    }
+    Ok(())
+}
+
+#[test]
 fn an_event_whose_participant_has_lost_its_part_is_reported_half_done() -> Verdict {
     let restored = Scene::with(&[BOB], &[])?.forget(|scene| {
         hold_all!(scene.town, BetweenShards::Resolve(_));
@@ -514,6 +562,53 @@ fn a_unique_name_that_was_freed_and_taken_again_stays_with_its_new_holder() -> V
         commit(&mut scene.town, "/", "house", json!({"tenant": OTHER_ADA}))
     })?;
     assert_eq!((restored.marks(ADA), restored.marks(OTHER_ADA)), (None, Some(&[][..])));
+    Ok(())
+}
+
+#[test]
+fn a_context_without_a_unique_name_that_may_have_changed_owner_is_kept_twice_and_reported() -> Verdict {
+    const ATTICS: [&str; 2] = ["/tower:north/floor:attic", "/tower:south/floor:attic"];
+    let mut scene = Scene::with(&[NORTH], &[])?;
+    commit(&mut scene.town, NORTH, "add", json!({"floor": "attic"}))?;
+    scene.town.place(&path(ATTICS[0]), scene.frail)?;
+    let hoist = json!({"from": "north", "floor": "attic", "to": "/tower:south"});
+    let restored = scene.forget(|scene| commit(&mut scene.town, "/", "hoist", hoist))?;
+    let twins = Vec::from_iter(restored.rescued.findings.iter().filter(|it| it.sort == Sort::Twins));
+    assert_eq!(Vec::from_iter(twins.iter().map(|it| it.contexts.clone())), [ATTICS.map(path)]);
+    assert!(ATTICS.iter().all(|attic| restored.marks(attic).is_some()));
+    Ok(())
+}
+
+#[test]
+fn the_copy_of_an_unfinished_move_stands_in_for_a_source_that_has_lost_every_disk() -> Verdict {
+    let Scene { mut town, safe, disks, .. } = Scene::with(&[FLOOR], &[])?;
+    town.run_for(ms(500))?;
+    town.cluster.hold(|packet| carries!(packet, BetweenShards::Resolve(it) if it.stamp.is_some()));
+    town.ask(safe, "move", json!({"context": FLOOR, "node": node_name(safe)}));
+    town.await_held()?;
+    disks.iter().for_each(|&node| town.cluster.harm(node, Harm::Wipe));
+    let restored = Restored::of(&mut town);
+    assert!(restored.has_found(Sort::FromCopy, FLOOR) && !restored.is_whole(), "{:#?}", restored.rescued.findings);
+    assert_eq!(restored.marks(ADA), Some(&[1][..]));
+    Ok(())
+}
+
+#[test]
+fn a_restore_that_has_not_ended_is_reported_and_what_it_has_loaded_is_kept() -> Verdict {
+    const ANNEX: &str = "/tower:south/floor:annex";
+    let mut source = Scene::new()?.town;
+    commit(&mut source, "/tower:south", "add", json!({"floor": "annex"}))?;
+    let Rescued { stamp, chunks, .. } = source.cluster.rescue();
+    let mut parts = Vec::from_iter(chunks.into_iter().flatten().filter(|part| part.context == path(ANNEX)));
+    parts.iter_mut().for_each(|part| part.sleeps = true);
+
+    let mut town = Scene::new()?.town;
+    let restore = Restore { id: 2, run: 0, extent: backup::Extent::subtree(path(ANNEX)) };
+    let progress = Progress { backup: stamp.to_string(), restore: restore.clone(), stage: backup::Stage::Loading };
+    commit(&mut town, ANNEX, backup::NOTE, json!(Step::Of { by: restore.clone(), args: progress }))?;
+    commit(&mut town, ANNEX, backup::IMPORT, json!(Import { stamp, parts, restore }))?;
+    let restored = Restored::of(&mut town);
+    assert!(restored.has_found(Sort::HalfRestored, ANNEX) && restored.marks(ANNEX).is_some());
     Ok(())
 }
 

@@ -25,10 +25,10 @@ impl Committed for Counting {
     }
 }
 
-/// Gives the shard a new leader, which works as one in a cluster does. Returns its count of listed keys.
-fn fail_over(world: &mut Standalone) -> Rc<Cell<usize>> {
+/// Those of the shard's next leader, which works as one in a cluster does.
+pub(super) fn next_settings(world: &Standalone) -> Settings {
     let old = &world.shards[0].engine.parts.core;
-    let settings = Settings {
+    Settings {
         builds: Default::default(),
         shard: old.shard,
         term: old.term.next(),
@@ -43,8 +43,12 @@ fn fail_over(world: &mut Standalone) -> Rc<Cell<usize>> {
         memory: crate::MemoryLimits::NONE,
         seed: 0,
         secret: loom_units::Secret::default(),
-    };
-    let listed = Rc::default();
+    }
+}
+
+/// Gives the shard such a leader. Returns its count of listed keys.
+fn fail_over(world: &mut Standalone) -> Rc<Cell<usize>> {
+    let (settings, listed) = (next_settings(world), Rc::default());
     let pages = Counting(world.shards[0].pages.clone(), Rc::clone(&listed));
     world.shards[0].engine = Engine::open(world.now, settings, Box::new(pages)).unwrap();
     listed
