@@ -40,14 +40,17 @@ impl Guarded {
             for field in &mut view.fields {
                 if let ViewShape::Value(show) | ViewShape::Map(show) | ViewShape::Recent(_, show) = &mut field.shape {
                     let (name, inner, quarantines) = (field.name, show.clone(), quarantines.clone());
-                    *show =
-                        Arc::new(move |key, value| read(&quarantines, (kind, name), key, value, || inner(key, value)));
+                    *show = Arc::new(move |key, value, is_declared| {
+                        read(&quarantines, (kind, name), key, value, || inner(key, value, is_declared))
+                    });
                 }
             }
             for (name, rule) in [("its viewers", &mut view.viewers), ("its groups", &mut view.groups)] {
                 if let Some((_, groups)) = rule {
                     let (inner, quarantines): (GroupsOfCell, _) = (groups.clone(), quarantines.clone());
-                    *groups = Arc::new(move |value| read(&quarantines, (kind, name), &[], value, || inner(value)));
+                    *groups = Arc::new(move |value, is_declared| {
+                        read(&quarantines, (kind, name), &[], value, || inner(value, is_declared))
+                    });
                 }
             }
         }

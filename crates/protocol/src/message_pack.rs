@@ -91,6 +91,23 @@ impl<'a> Tokens<'a> {
         Some(())
     }
 
+    /// Passes over one whole value, and returns its first token and the bytes of each of its items.
+    pub fn split(&mut self) -> Option<(Token<'a>, Vec<&'a [u8]>)> {
+        let first = self.read()?;
+        let items = (0..first.items()).map(|_| {
+            let rest = self.0;
+            self.skip()?;
+            Some(&rest[..rest.len() - self.0.len()])
+        });
+        Some((first, items.collect::<Option<_>>()?))
+    }
+
+    /// Reads one token, if that is a string in UTF-8.
+    pub fn text(&mut self) -> Option<&'a str> {
+        let Token::Text(text) = self.read()? else { return None };
+        str::from_utf8(text).ok()
+    }
+
     #[inline]
     fn read_rarer(&mut self, marker: u8) -> Option<Token<'a>> {
         Some(match marker {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use loom_engine::{FieldId, Group, KindView, Shown, ViewField, ViewShape};
+use loom_engine::{FieldId, Group, IsDeclared, KindView, Shown, ViewField, ViewShape};
 use loom_protocol::schema::{self, Kind};
 use schemars::{Schema, SchemaGenerator};
 use serde::Serialize;
@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::Data;
+use crate::data::{Exact, Reading, read_stored};
 use crate::encoding::{decode, try_encode_public};
 
 /// An author's function from a value to its groups.
@@ -98,17 +99,20 @@ impl ViewBuilder {
     }
 
     /// Makes the keys of a map the context's viewers.
-    pub(crate) fn viewers<V: DeserializeOwned + 'static>(&mut self, name: &str, groups: GroupsOf<V>) {
-        let of_cell = move |bytes: Option<&[u8]>| Some(groups(&read(bytes?)?));
+    pub(crate) fn viewers<V: Data>(&mut self, name: &str, groups: GroupsOf<V>) {
+        let of_cell =
+            move |bytes: Option<&[u8]>, is_declared: IsDeclared<'_>| Some(groups(&read_data(bytes?, is_declared)?));
         self.view.viewers = Some((FieldId::of(name), Arc::new(of_cell)));
     }
 
     /// Has a value say who sees the context in its owner's view.
     pub(crate) fn groups<T>(&mut self, name: &str, groups: GroupsOf<T>)
     where
-        T: DeserializeOwned + Default + 'static,
+        T: Data + Default,
     {
-        let of_cell = move |bytes: Option<&[u8]>| Some(groups(&read_or_default(bytes)?));
+        let of_cell = move |bytes: Option<&[u8]>, is_declared: IsDeclared<'_>| {
+            Some(groups(&read_or_default(bytes, is_declared)?))
+        };
         self.view.groups = Some((FieldId::of(name), Arc::new(of_cell)));
     }
 
@@ -138,7 +142,9 @@ impl ViewBuilder {
         T: Data + Default,
     {
         let groups = audience.groups();
-        let show = move |_: &[u8], bytes: Option<&[u8]>| shown("", &read_or_default::<T>(bytes)?, groups);
+        let show = move |_: &[u8], bytes: Option<&[u8]>, is_declared: IsDeclared<'_>| {
+            shown("", &read_or_default::<T>(bytes, is_declared)?, groups)
+        };
         self.add(name, audience, ViewShape::Value(Arc::new(show)), Some(SchemaGenerator::subschema_for::<T::Schema>));
     }
 }
@@ -166,8 +172,14 @@ pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     decode(bytes).ok()
 }
 
-fn read_or_default<T: DeserializeOwned + Default>(bytes: Option<&[u8]>) -> Option<T> {
-    bytes.map_or_else(|| Some(T::default()), read)
+/// Reads a value of the author's. None wherever an event could not read it.
+pub(crate) fn read_data<T: Exact>(bytes: &[u8], is_declared: IsDeclared<'_>) -> Option<T> {
+    let Reading { value, passed_over } = read_stored(bytes).ok()?;
+    passed_over.is_none_or(|members| is_declared(&members)).then_some(value)
+}
+
+fn read_or_default<T: Exact + Default>(bytes: Option<&[u8]>, is_declared: IsDeclared<'_>) -> Option<T> {
+    bytes.map_or_else(|| Some(T::default()), |bytes| read_data(bytes, is_declared))
 }
 
 /// A value is decoded and encoded again, so that new members have their defaults, and removed ones don't leak.

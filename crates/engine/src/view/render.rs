@@ -15,6 +15,7 @@ use loom_protocol::{Path, schema};
 use super::cache::{Audience, ViewCache};
 use super::part::{Changed, Dirty, Part};
 use super::spec::{Group, GroupsOfCell, KindView, Show, Shown, ViewField, ViewShape, Views};
+use crate::builds::PassedOver;
 use crate::state::FieldId;
 use crate::state::layout::{EXISTS, Key, is_closed, read_counter};
 
@@ -145,7 +146,7 @@ impl<'a> Renderer<'a> {
         let cells = cells_of(self.parts, path)?;
         let Some((_, field)) = keys.split_last() else { return Some(Audience::default()) };
         let rule = self.views.at(path).and_then(|view| view.groups.as_ref());
-        let groups = rule.map(|(id, groups)| self.groups_of(groups, cells.get(&id.prefix())).unwrap_or_default());
+        let groups = rule.map(|rule| self.groups_of(path, rule, cells.get(&rule.0.prefix())).unwrap_or_default());
         Some(self.narrowed(&self.cache.audience_of(field)?, groups, &path.parent()?, &keys[..keys.len() - 2]))
     }
 
@@ -197,13 +198,13 @@ impl<'a> Renderer<'a> {
 
     fn render_seats(&mut self, path: Path, keys: Vec<CompactString>, from: &[u8]) {
         let (view, cells) = self.begun(&path);
-        let (id, groups) = view.viewers.as_ref().expect("only a viewers' map has seats");
+        let rule @ (id, _) = view.viewers.as_ref().expect("only a viewers' map has seats");
         for (key, value) in cells.scan_from(from).take_while(|(key, _)| key.starts_with(&id.prefix())) {
             if self.spent > SLICE_ENTRIES {
                 return self.put_off(Chore::Seats(path, keys, key.into()));
             }
             self.spent += 1;
-            self.render_seat(&keys, groups, &key[size_of::<FieldId>()..], Some(value));
+            self.render_seat(&path, &keys, rule, &key[size_of::<FieldId>()..], Some(value));
         }
     }
 
@@ -216,7 +217,12 @@ impl<'a> Renderer<'a> {
             if self.spent > SLICE_ENTRIES {
                 return self.put_off(Chore::Members(path, keys, key.into()));
             }
-            self.put_member(&path, self.show(field, cells, &key[prefix.len()..], Some(value)), &audience, &mut keys);
+            self.put_member(
+                &path,
+                self.show(&path, field, cells, &key[prefix.len()..], Some(value)),
+                &audience,
+                &mut keys,
+            );
         }
     }
 
@@ -251,7 +257,7 @@ impl<'a> Renderer<'a> {
         let audience = self.narrowed(&audience, (field.audience == schema::Audience::Target).then(target), path, keys);
         let id = FieldId::of(field.name);
         if let ViewShape::Value(_) = field.shape {
-            return match self.show(field, cells, &[], cells.get(&id.prefix())) {
+            return match self.show(path, field, cells, &[], cells.get(&id.prefix())) {
                 Some(shown) => self.put(keys, Some(shown.value), self.narrowed(&audience, shown.groups, path, keys)),
                 None => self.spent += self.cache.remove(keys, 1),
             };
@@ -290,9 +296,9 @@ impl<'a> Renderer<'a> {
             let all = changed.cells.iter().filter_map(|(key, old)| Some((FieldId::split(key)?, key, old.as_deref())));
             all.filter(move |((its, _), ..)| *its == id).map(|((_, member), key, old)| (member, old, cells.get(key)))
         };
-        if let Some((id, groups)) = &view.viewers {
+        if let Some(rule @ (id, _)) = &view.viewers {
             for (name, _, value) in of_field(*id) {
-                self.render_seat(keys, groups, name, value);
+                self.render_seat(path, keys, rule, name, value);
             }
         }
         for field in &view.fields {
@@ -309,7 +315,7 @@ impl<'a> Renderer<'a> {
                 }
                 let audience = self.cache.audience_of(keys).expect("a collection is in the cache with its context");
                 for (key, _, new) in changes {
-                    self.put_member(path, self.show(field, cells, key, new), &audience, keys);
+                    self.put_member(path, self.show(path, field, cells, key, new), &audience, keys);
                 }
             } else {
                 self.render_field(path, field, cells, &context, keys);
@@ -328,14 +334,21 @@ impl<'a> Renderer<'a> {
                     .collect()
             }
             _ => {
-                let shown = code_for(field, key, old).and_then(|show| self.read(|| show(key, old)));
+                let shown = code_for(field, key, old).and_then(|show| self.read(|| show(key, old, &|_| true)));
                 Vec::from_iter(shown.map(|shown| shown.member))
             }
         }
     }
 
-    fn render_seat(&mut self, place: &[CompactString], groups: &GroupsOfCell, name: &[u8], value: Option<&[u8]>) {
-        let groups = value.and_then(|value| self.groups_of(groups, Some(value)));
+    fn render_seat(
+        &mut self,
+        path: &Path,
+        place: &[CompactString],
+        rule: &(FieldId, GroupsOfCell),
+        name: &[u8],
+        value: Option<&[u8]>,
+    ) {
+        let groups = value.and_then(|value| self.groups_of(path, rule, Some(value)));
         self.cache.set_seat(place, &String::from_utf8_lossy(name), groups);
     }
 
@@ -346,13 +359,23 @@ impl<'a> Renderer<'a> {
         read
     }
 
-    fn groups_of(&self, groups: &GroupsOfCell, value: Option<&[u8]>) -> Option<Vec<Group>> {
-        self.read(|| groups(value))
+    fn is_declared(&self, path: &Path, field: FieldId, passed_over: &PassedOver) -> bool {
+        self.views.members.declared(path, field).lacks(passed_over).is_none()
     }
 
-    fn show(&self, field: &ViewField, cells: &Cells, key: &[u8], value: Option<&[u8]>) -> Option<Shown> {
+    fn groups_of(
+        &self,
+        path: &Path,
+        (id, groups): &(FieldId, GroupsOfCell),
+        value: Option<&[u8]>,
+    ) -> Option<Vec<Group>> {
+        self.read(|| groups(value, &|members| self.is_declared(path, *id, members)))
+    }
+
+    fn show(&self, path: &Path, field: &ViewField, cells: &Cells, key: &[u8], value: Option<&[u8]>) -> Option<Shown> {
         let show = code_for(field, key, value)?;
-        let shown = self.read(|| show(key, value))?;
+        let shown =
+            self.read(|| show(key, value, &|members| self.is_declared(path, FieldId::of(field.name), members)))?;
         // A build that kept more entries may have left some.
         if let ViewShape::Recent(kept, _) = field.shape {
             let count = count_of(cells.get(&FieldId::of(field.name).prefix()));

@@ -9,7 +9,7 @@ use loom_protocol::{Encoding, Path, Payload};
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use crate::builds::{Builds, has_key_among};
+use crate::builds::{Builds, PassedOver, StoredMembers, has_key_among};
 use crate::state::FieldId;
 use crate::state::layout::Key;
 use crate::view_stream::{KindPlan, Plan};
@@ -58,11 +58,14 @@ const UNUSED_MARKER: u8 = 0xc1;
 /// No text has this.
 const NO_TEXT: u8 = 0xff;
 
+/// Says whether some build has declared each member that the reader of a cell has passed over. If not, the cell can't be read.
+pub type IsDeclared<'a> = &'a dyn Fn(&PassedOver) -> bool;
+
 /// The groups that a stored value gives, or that its default gives. None if it can't be read.
-pub type GroupsOfCell = Arc<dyn Fn(Option<&[u8]>) -> Option<Vec<Group>> + Send + Sync>;
+pub type GroupsOfCell = Arc<dyn Fn(Option<&[u8]>, IsDeclared<'_>) -> Option<Vec<Group>> + Send + Sync>;
 
 /// Shows a cell, given its key within its field and its value. None if it can't be read.
-pub(super) type Show = Arc<dyn Fn(&[u8], Option<&[u8]>) -> Option<Shown> + Send + Sync>;
+pub(super) type Show = Arc<dyn Fn(&[u8], Option<&[u8]>, IsDeclared<'_>) -> Option<Shown> + Send + Sync>;
 
 /// A cell as clients see it.
 pub struct Shown {
@@ -144,12 +147,13 @@ impl KindView {
         for field in self.fields.iter_mut().filter(|field| FieldId::of(field.name) == id) {
             if let ViewShape::Value(show) | ViewShape::Map(show) | ViewShape::Recent(_, show) = &mut field.shape {
                 let (inner, is_clear) = (show.clone(), is_clear.clone());
-                *show = Arc::new(move |key, value| is_clear(value).then(|| inner(key, value))?);
+                *show =
+                    Arc::new(move |key, value, is_declared| is_clear(value).then(|| inner(key, value, is_declared))?);
             }
         }
         for (_, groups) in self.viewers.iter_mut().chain(&mut self.groups).filter(|(field, _)| *field == id) {
             let (inner, is_clear) = (groups.clone(), is_clear.clone());
-            *groups = Arc::new(move |value| is_clear(value).then(|| inner(value))?);
+            *groups = Arc::new(move |value, is_declared| is_clear(value).then(|| inner(value, is_declared))?);
         }
     }
 
@@ -174,6 +178,7 @@ pub struct Views {
     kinds: Vec<(&'static str, KindView)>,
     /// The keys with which values are [not shown](Self::minding).
     shunned: Vec<(&'static str, FieldId, BTreeSet<String>)>,
+    pub(super) members: Arc<StoredMembers>,
 }
 
 impl Views {
@@ -204,9 +209,11 @@ impl Views {
         views
     }
 
-    /// These views, in which a value can't be read if another build has written a member under a name that this one would miss.
+    /// These views, in which a value can't be read if another build has written a member under a name that this one would miss,
+    /// or if it has a member that no build has declared.
     #[must_use]
     pub fn minding(mut self, builds: &Builds) -> Self {
+        self.members = builds.members.clone();
         for (kind, view) in &mut self.kinds {
             for (id, keys) in builds.respelled(if kind.is_empty() { ROOT } else { kind }) {
                 view.shun(id, keys);

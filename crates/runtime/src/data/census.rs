@@ -5,9 +5,10 @@
 
 use std::any::TypeId;
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
+use loom_engine::PassedOver;
 use loom_protocol::message_pack::{Token, Tokens};
 use loom_protocol::schema::{Member, Type};
 
@@ -20,8 +21,8 @@ const MAX_REFERENCES: u8 = 128;
 /// A stored value as one build has read it.
 pub(crate) struct Reading<T> {
     pub(crate) value: T,
-    /// The names of the members that were passed over.
-    pub(crate) unknown: Vec<String>,
+    /// None if it knows all the members.
+    pub(crate) passed_over: Option<Box<PassedOver>>,
 }
 
 /// Reads a cell. Fails if anything but members of structs would be missing from the value.
@@ -29,12 +30,12 @@ pub(crate) struct Reading<T> {
 pub(crate) fn read_stored<T: Exact>(bytes: &[u8]) -> Result<Reading<T>, String> {
     let (value, notes) = decode_noting::<T>(bytes).map_err(|error| error.to_string())?;
     let may_lack_something = notes.has_read_untyped || (notes.items > 1 && Walk::items_in(&value) < notes.items);
-    let unknown = if may_lack_something { compare(bytes, &value)? } else { Vec::new() };
-    Ok(Reading { value, unknown })
+    let passed_over = if may_lack_something { compare(bytes, &value)? } else { None };
+    Ok(Reading { value, passed_over })
 }
 
 #[cold]
-fn compare<T: Exact>(bytes: &[u8], value: &T) -> Result<Vec<String>, String> {
+fn compare<T: Exact>(bytes: &[u8], value: &T) -> Result<Option<Box<PassedOver>>, String> {
     let described = Described::of::<T>();
     let stored = described.census(bytes);
     if stored.keys > 1 || stored.beyond_json > 0 {
@@ -45,7 +46,7 @@ fn compare<T: Exact>(bytes: &[u8], value: &T) -> Result<Vec<String>, String> {
             return Err("it has a value that JSON lacks: read it as a `loom::Raw`".to_owned());
         }
     }
-    Ok(stored.unknown)
+    Ok((!stored.unknown.is_empty()).then(|| Box::new(PassedOver { bytes: bytes.to_vec(), names: stored.unknown })))
 }
 
 struct Described {
@@ -56,7 +57,8 @@ struct Described {
 /// What is in the bytes of a value.
 #[derive(Default)]
 struct Census {
-    unknown: Vec<String>,
+    /// Where the name of each member begins that the type lacks.
+    unknown: BTreeSet<usize>,
     /// Those of its sets and maps.
     keys: usize,
     /// Its `Some(None)`s, NaNs and infinities, where the type takes any value.
@@ -95,7 +97,7 @@ impl Described {
     fn census(&self, bytes: &[u8]) -> Census {
         let (mut census, mut open) = (Census::default(), vec![(&self.top, bytes)]);
         while let Some((place, value)) = open.pop() {
-            let Some((first, parts)) = split(value) else { continue };
+            let Some((first, parts)) = Tokens::new(value).split() else { continue };
             let entries = parts.as_chunks::<2>().0;
             match self.choose(place, first, entries, MAX_REFERENCES) {
                 Some(Type::Any) => census.add_any(value),
@@ -114,7 +116,7 @@ impl Described {
                         let Some(name) = text_of(key) else { continue };
                         match self.member(structure, name) {
                             Some(member) => open.push((&member.value, value)),
-                            None => census.unknown.push(name.to_owned()),
+                            None => _ = census.unknown.insert(key.as_ptr().addr() - bytes.as_ptr().addr()),
                         }
                     }
                 }
@@ -168,18 +170,5 @@ fn fits_tag(place: &Type, value: &[u8]) -> bool {
 }
 
 fn text_of(value: &[u8]) -> Option<&str> {
-    let Token::Text(text) = Tokens::new(value).read()? else { return None };
-    str::from_utf8(text).ok()
-}
-
-/// A value's first token, and the bytes of each of its items.
-fn split(value: &[u8]) -> Option<(Token<'_>, Vec<&[u8]>)> {
-    let mut tokens = Tokens::new(value);
-    let first = tokens.read()?;
-    let items = (0..first.items()).map(|_| {
-        let start = value.len() - tokens.bytes_left();
-        tokens.skip()?;
-        Some(&value[start..value.len() - tokens.bytes_left()])
-    });
-    Some((first, items.collect::<Option<_>>()?))
+    Tokens::new(value).text()
 }

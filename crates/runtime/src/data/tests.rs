@@ -128,10 +128,10 @@ fn subject<T: Data + Debug>(is_narrower: bool) -> Subject {
     let kind = Kind { version: 1, fields: [("f".to_owned(), field)].into(), types: types.finish(), ..Kind::default() };
     let rewrite = |bytes: &[u8]| {
         let reading = read_stored::<T>(bytes)?;
-        assert_eq!(reading.unknown, [""; 0], "{} passed over members", type_name::<T>());
+        assert_eq!(reading.passed_over, None, "{} passed over members", type_name::<T>());
         let written = encode(&reading.value);
         let back = read_stored::<T>(&written).unwrap_or_else(|why| panic!("{:?} is unreadable: {why}", reading.value));
-        assert_eq!((encode(&back.value), back.unknown.len()), (written.clone(), 0));
+        assert_eq!((encode(&back.value), back.passed_over), (written.clone(), None));
         if !type_name::<T>().contains("::hash::") {
             assert_eq!(format!("{:?}", back.value), format!("{:?}", reading.value));
         }

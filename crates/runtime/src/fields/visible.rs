@@ -3,11 +3,11 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use loom_engine::ViewShape;
+use loom_engine::{IsDeclared, ViewShape};
 use schemars::SchemaGenerator;
 
 use super::{Children, Counter, Key, Map, Recent, Value};
-use crate::view::{Audience, GroupsOf, ViewBuilder, Visible, read, shown};
+use crate::view::{Audience, GroupsOf, ViewBuilder, Visible, read, read_data, shown};
 use crate::{Context, Data, Name};
 
 impl<T: Data + Default> Visible for Value<T> {
@@ -23,7 +23,9 @@ impl Visible for Counter {
 
     fn show(name: &'static str, audience: Audience<i64>, builder: &mut ViewBuilder) {
         let groups = audience.groups();
-        let show = move |_: &[u8], bytes: Option<&[u8]>| shown("", &bytes.map_or(Some(0), read::<i64>)?, groups);
+        let show = move |_: &[u8], bytes: Option<&[u8]>, _: IsDeclared<'_>| {
+            shown("", &bytes.map_or(Some(0), read::<i64>)?, groups)
+        };
         builder.add(name, &audience, ViewShape::Value(Arc::new(show)), Some(SchemaGenerator::subschema_for::<i64>));
     }
 }
@@ -33,7 +35,9 @@ impl<K: Key + 'static, V: Data> Visible for Map<K, V> {
 
     fn show(name: &'static str, audience: Audience<V>, builder: &mut ViewBuilder) {
         let groups = audience.groups();
-        let show = move |key: &[u8], bytes: Option<&[u8]>| shown(K::from_bytes(key)?, &read::<V>(bytes?)?, groups);
+        let show = move |key: &[u8], bytes: Option<&[u8]>, is_declared: IsDeclared<'_>| {
+            shown(K::from_bytes(key)?, &read_data::<V>(bytes?, is_declared)?, groups)
+        };
         builder.add(name, &audience, ViewShape::Map(Arc::new(show)), Some(SchemaGenerator::subschema_for::<V::Schema>));
     }
 }
@@ -43,8 +47,8 @@ impl<T: Data, const N: u32> Visible for Recent<T, N> {
 
     fn show(name: &'static str, audience: Audience<T>, builder: &mut ViewBuilder) {
         let groups = audience.groups();
-        let show = move |_: &[u8], bytes: Option<&[u8]>| {
-            let (number, entry) = read::<(u64, T)>(bytes?)?;
+        let show = move |_: &[u8], bytes: Option<&[u8]>, is_declared: IsDeclared<'_>| {
+            let (number, entry) = read_data::<(u64, T)>(bytes?, is_declared)?;
             shown(number, &entry, groups)
         };
         let shape = ViewShape::Recent(N.into(), Arc::new(show));

@@ -34,11 +34,22 @@ enum Trick {
     Stay,
 }
 
+#[loom::data]
+#[derive(Default)]
+struct Kennel {
+    souls: u8,
+    pet: Pet,
+}
+
 #[loom::context]
 struct Camp {
+    #[visible]
     pet: Value<Pet>,
+    #[visible]
     pets: Map<u32, Pet>,
+    #[visible]
     last: Recent<Pet, 2>,
+    kennel: Value<Kennel>,
     internal: Value<Vec<Internal>>,
     adjacent: Value<Vec<Adjacent>>,
     tricks: Value<BTreeSet<Trick>>,
@@ -64,6 +75,7 @@ impl Camp {
             "pet" => self.pet.update(|pet| pet.age += 1),
             "pets" => self.pets.entries().into_iter().for_each(|(key, pet)| _ = self.pets.insert(&key, pet)),
             "last" => drop(self.last.take()),
+            "kennel" => self.kennel.update(|kennel| kennel.souls += 1),
             "internal" => self.internal.set(Vec::new()),
             "adjacent" => drop(self.adjacent.take()),
             "tricks" => self.tricks.update(|_| ()),
@@ -83,7 +95,8 @@ impl Camp {
 }
 
 fn planted(field: &str, value: &Json) -> Sandbox<Camp> {
-    let camp = Sandbox::<Camp>::together();
+    // Only after a deploy does a sandbox remember any build.
+    let camp = Sandbox::<Camp>::together().upgrade::<Camp>();
     camp.call("/", "plant", json!({"field": field, "value": value})).unwrap();
     camp
 }
@@ -123,6 +136,98 @@ fn so_it_does_where_serde_reads_through_its_own_buffer() {
     assert!(fails(json!({"is": "Cat", "lives": 9, "hat": 1})));
     assert!(fails(json!({"is": "Other", "age": 9, "hat": 1})));
     assert!(!fails(json!({"is": "Other", "age": 9, "lifes": 1})));
+}
+
+#[test]
+fn so_it_does_though_another_struct_in_the_field_has_a_member_of_that_name() {
+    let why = failure(&planted("kennel", &json!({"souls": 1, "pet": {"age": 1, "souls": 9}})), "kennel");
+    assert!(why.as_ref().is_some_and(|why| why.contains("`souls`")), "{why:?}");
+    let why = failure(&planted("internal", &json!([{"is": "Cat", "lives": 1, "souls": 9}])), "internal");
+    assert!(why.as_ref().is_some_and(|why| why.contains("`souls`")), "{why:?}");
+}
+
+#[test]
+fn neither_a_mirror_nor_an_inspection_shows_a_default_in_the_place_of_such_a_member() {
+    for field in ["pet", "pets", "last"] {
+        let camp = planted(field, &json!({"age": 1, "souls": 9}));
+        let shown = camp.inspect("/")[field].to_string();
+        assert!(shown.contains("unreadable") && shown.contains(r#""souls":9"#), "{shown}");
+        assert_eq!(camp.view("/").map_err(|declined| declined.code), Err("unavailable".to_owned()), "{field}");
+    }
+}
+
+macro_rules! zoo {
+    ($module:ident { $($member:tt)* }) => {
+        mod $module {
+            use std::collections::{BTreeMap, BTreeSet};
+
+            use loom::prelude::*;
+
+            #[loom::data]
+            #[derive(Default, Eq, PartialOrd, Ord)]
+            pub(super) struct Pet {
+                age: u8,
+                $($member)*
+            }
+
+            #[loom::data]
+            #[serde(tag = "is")]
+            pub(super) enum Pen {
+                Empty,
+                One(Pet),
+                Many { named: BTreeMap<String, (u8, Option<Pet>)>, herd: BTreeSet<Pet> },
+            }
+
+            #[loom::context]
+            pub(super) struct Zoo {
+                #[visible]
+                pet: Value<Pet>,
+                #[visible]
+                pens: Map<u32, Vec<Pen>>,
+                #[visible]
+                last: Recent<Pet, 2>,
+            }
+
+            #[loom::events]
+            impl Zoo {
+                #[event]
+                fn fill(&self) {
+                    let pet = Pet { age: 1, ..Pet::default() };
+                    let (named, herd) = ([("a".to_owned(), (1, Some(pet.clone())))].into(), [pet.clone()].into());
+                    self.pens.insert(&0, vec![Pen::Empty, Pen::One(pet.clone()), Pen::Many { named, herd }]);
+                    self.last.push(pet.clone());
+                    self.pet.set(pet);
+                }
+
+                #[event]
+                fn count(&self) -> usize {
+                    self.pens.entries().len() + self.last.entries().len() + usize::from(self.pet.get().age)
+                }
+            }
+        }
+    };
+}
+
+zoo!(without {
+    #[serde(default)]
+    legs: u8
+});
+zoo!(with {
+    #[serde(default)]
+    legs: u8,
+    #[serde(default)]
+    souls: u8
+});
+
+#[test]
+fn a_member_that_another_build_has_declared_in_that_place_is_passed_over_by_events_mirrors_and_inspections() {
+    let zoo = Sandbox::<with::Zoo>::together();
+    zoo.call("/", "fill", json!({})).unwrap();
+    let zoo = zoo.force_upgrade::<without::Zoo>();
+    assert_eq!(zoo.call("/", "count", json!({})), Ok(json!(3)));
+    assert_eq!(zoo.view("/").unwrap()["pet"], json!({"age": 1, "legs": 0}));
+    let shown = zoo.inspect("/").to_string();
+    assert!(!shown.contains("unreadable"), "{shown}");
 }
 
 #[test]

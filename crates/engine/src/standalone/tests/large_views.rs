@@ -8,7 +8,7 @@ use serde_json::Value;
 
 use super::bench::*;
 use super::*;
-use crate::view::{Assembly, Group, KindView, Shown, ViewField, ViewShape, Viewer, Views};
+use crate::view::{Assembly, Group, IsDeclared, KindView, Shown, ViewField, ViewShape, Viewer, Views};
 use crate::view_stream::{News, Record, Step, ViewFeed};
 
 const TILES: u64 = 50_000;
@@ -40,7 +40,7 @@ impl Table {
         commit(&mut world, "paint", TILES);
         let shown = Arc::new(AtomicUsize::new(0));
         let (count, groups) = (shown.clone(), |value: Option<&[u8]>| Some(vec![Group::of(value?[0])]));
-        let show = move |key: &[u8], value: Option<&[u8]>| {
+        let show = move |key: &[u8], value: Option<&[u8]>, _: IsDeclared<'_>| {
             count.fetch_add(1, Relaxed);
             let member = u64::from_be_bytes(key.try_into().ok()?).to_string().into();
             Some(Shown { member, value: value?.to_vec(), groups: groups(value) })
@@ -50,7 +50,12 @@ impl Table {
         let mut views = Views::default();
         views.add(
             "",
-            KindView { version: 1, fields, viewers: Some((FieldId::of("seats"), Arc::new(groups))), groups: None },
+            KindView {
+                version: 1,
+                fields,
+                viewers: Some((FieldId::of("seats"), Arc::new(move |value, _| groups(value)))),
+                groups: None,
+            },
         );
         let mut assembly = Assembly::new(world.now.moment, GATEWAY.0, Path::root(), Arc::new(views), 1).screened();
         assembly.expect(world.now.moment, &viewer(), false);
