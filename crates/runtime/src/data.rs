@@ -19,8 +19,9 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::census::{Reading, read_stored};
 pub use self::raw::{BadRaw, Raw, default_json};
+pub use self::standard::check_omissible;
 pub use self::types::{KeyForm, Spelling, Types};
-pub use self::walk::{Verdict, Walk, assert_readable, check_argument, walk};
+pub use self::walk::{Verdict, Walk, assert_readable, assert_writable, check_argument, walk};
 
 /// What a field, an argument, a result, a refusal, an output, or a task's input or result may hold. Such a value comes back as it was.
 ///
@@ -77,6 +78,21 @@ pub use self::walk::{Verdict, Walk, assert_readable, check_argument, walk};
 /// # #[loom::context] struct World { prizes: Map<Name, Prize> }
 /// # #[loom::events] impl World {}
 /// # loom::application::<World>();
+/// ```
+///
+/// A type of your own can't be left out when it is empty, since its default may be another value:
+///
+/// ```compile_fail,E0277
+/// #[loom::data]
+/// struct Kit(Vec<u8>);
+/// # impl Default for Kit { fn default() -> Self { Self(vec![1]) } }
+/// # impl std::ops::Deref for Kit { type Target = Vec<u8>; fn deref(&self) -> &Vec<u8> { &self.0 } }
+///
+/// #[loom::data]
+/// struct Hero {
+///     #[serde(default, skip_serializing_if = "Vec::is_empty")] // `Kit` has a `Deref`.
+///     kit: Kit,
+/// }
 /// ```
 #[diagnostic::on_unimplemented(
     message = "`{Self}` is not data, so Loom can't store it or give it to a client",

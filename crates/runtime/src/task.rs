@@ -202,7 +202,8 @@ pub(crate) fn start<T: TaskKind>(scope: &Scope, input: &T::Input) -> String {
 }
 
 /// Encodes an input or a result, with room for the level that the arguments of an `#[on_finished]` method add.
-fn encode_part(value: &impl Data) -> Vec<u8> {
+fn encode_part<T: Data>(value: &T) -> Vec<u8> {
+    crate::data::assert_writable::<T>(value);
     encode(&(value,)).split_off(1)
 }
 

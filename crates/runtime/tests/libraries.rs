@@ -131,3 +131,63 @@ fn clients_send_them_and_get_their_schemas() {
     assert_eq!([&note["result"]["maxItems"], &note["args"]["properties"]["place"]["minItems"]], [3, 3]);
     assert_eq!([&members["id"]["format"], &members["until"]["items"]["type"]], ["uuid", "string"]);
 }
+
+#[loom::context]
+struct Tower {
+    time: Value<Option<NaiveTime>>,
+    times: Recent<NaiveDateTime, 2>,
+    bells: Children<Bell>,
+    chimes: Outputs<DateTime<Utc>>,
+}
+
+#[loom::context(owner = Tower)]
+struct Bell {}
+
+fn leap_second(second: u32) -> NaiveDateTime {
+    use chrono::Timelike;
+    NaiveDateTime::default().with_second(second).unwrap().with_nanosecond(1_500_000_000).unwrap()
+}
+
+#[loom::events]
+impl Tower {
+    #[event]
+    fn strike(&self, cx: &Cx<Self>, how: String, second: u32) -> Option<NaiveDateTime> {
+        let (time, bell) = (leap_second(second), self.bells.get_or_create(&parsed("a")));
+        match &*how {
+            "store" => self.time.set(Some(time.time())),
+            "push" => _ = self.times.push(time),
+            "emit" => self.chimes.emit(time.and_utc()),
+            "pass" => bell.ring(&[time]),
+            "fetch" => _ = bell.tell(second),
+            "send" => cx.send(&cx.address()).keep(time),
+            "timer" => cx.timer("later").after(std::time::Duration::from_secs(1)).keep(time),
+            _ => return Some(time),
+        }
+        None
+    }
+
+    #[internal]
+    fn keep(&self, _time: NaiveDateTime) {}
+}
+
+#[loom::events]
+impl Bell {
+    #[internal]
+    fn ring(&self, _times: &[NaiveDateTime]) {}
+
+    #[internal]
+    fn tell(&self, second: u32) -> NaiveDateTime {
+        leap_second(second)
+    }
+}
+
+#[test]
+fn a_leap_second_that_would_be_read_as_the_next_second_fails_its_event() {
+    for tower in [Sandbox::<Tower>::new(), Sandbox::together()] {
+        for how in ["store", "push", "emit", "pass", "fetch", "send", "timer", "return"] {
+            let strike = |second: u32| tower.call("/", "strike", json!({"how": how, "second": second}));
+            assert_eq!(strike(5).map_err(|declined| declined.code), Err("handler_failed".to_owned()), "{how}");
+            assert!(strike(59).is_ok(), "{how}");
+        }
+    }
+}

@@ -207,7 +207,10 @@ fn members<'a>(fields: &'a [Field<'a>], defaults: &'a Default) -> impl Iterator<
             }
             Some(value) => quote!(::std::option::Option::Some(::loom::generated::default_json::<#ty>(&#value))),
         };
-        quote!(__types.member::<#ty>(&#name, #default))
+        let check = attrs
+            .skip_serializing_if()
+            .map(|_| quote_spanned!(ty.span()=> ::loom::generated::check_omissible::<#ty>();));
+        quote!({ #check __types.member::<#ty>(&#name, #default) })
     })
 }
 

@@ -36,14 +36,36 @@ plain! {
 // `DateTime<FixedOffset>` is left out, since Serde rounds its offset to minutes.
 #[cfg(feature = "chrono")]
 plain! {
-    chrono::DateTime<chrono::Utc> => text(None, Some("date-time"));
     chrono::NaiveDate => text(None, Some("date"));
-    chrono::NaiveTime => text(None, Some("partial-time"));
-    chrono::NaiveDateTime => text(None, Some("partial-date-time"));
     chrono::TimeDelta => Type::Tuple([i64::MIN, 0].map(|min| Type::Integer { min: min.into(), max: i64::MAX.into() }).into());
     chrono::Weekday => Type::OneOf(
         ["Mon", "Tue", "Wed", "Thu", "Fri", "Sat", "Sun"].map(|day| super::Spelling::plain(day).constant()).into()
     );
+}
+
+#[cfg(feature = "chrono")]
+macro_rules! times_of_day {
+    ($($ty:ty => $form:literal),*) => {$(
+        impl Exact for $ty {
+            type Schema = Self;
+
+            fn describe(_: &mut Types) -> Type {
+                text(None, Some($form))
+            }
+
+            #[inline]
+            fn walk<const BUFFERED: bool>(&self, walk: &mut super::Walk) {
+                walk.note_time(self);
+            }
+        }
+    )*};
+}
+
+#[cfg(feature = "chrono")]
+times_of_day! {
+    chrono::DateTime<chrono::Utc> => "date-time",
+    chrono::NaiveTime => "partial-time",
+    chrono::NaiveDateTime => "partial-date-time"
 }
 
 // The feature turns on `serde-human-readable`, so that no other crate of a program decides between text and tuples.

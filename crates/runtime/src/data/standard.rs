@@ -319,3 +319,30 @@ macro_rules! tuples {
 }
 
 tuples!(A B C D E F G H I J K L M N O P);
+
+/// A type whose default is its only value that is empty, `None` or false. Serde would also take any type that has a `Deref` to one.
+#[diagnostic::on_unimplemented(
+    message = "a `{Self}` that is left out might not come back as it was: remove `skip_serializing_if`",
+    note = "only an `Option`, a `bool`, text or a standard collection may be left out"
+)]
+pub trait Omissible {}
+
+macro_rules! omissible {
+    ($($([$($generics:tt)*])? $ty:path),*) => {$(
+        #[diagnostic::do_not_recommend]
+        impl$(<$($generics)*>)? Omissible for $ty {}
+    )*};
+}
+
+omissible!(
+    bool, str, String, Cow<'static, str>, [const MAX: usize] crate::Text<MAX>, [T] Option<T>, [T] Vec<T>, [T] VecDeque<T>,
+    [T] BTreeSet<T>, [K, V] BTreeMap<K, V>, [T, H] HashSet<T, H>, [K, V, H] HashMap<K, V, H>
+);
+
+#[cfg(feature = "indexmap")]
+omissible!([T, H] indexmap::IndexSet<T, H>, [K, V, H] indexmap::IndexMap<K, V, H>);
+
+omissible!([T: Omissible + ?Sized] Box<T>, [T: Omissible + ?Sized] Rc<T>, [T: Omissible + ?Sized] Arc<T>);
+
+/// Compiles only for a type that `skip_serializing_if` may leave out.
+pub const fn check_omissible<T: Omissible>() {}

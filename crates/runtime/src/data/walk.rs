@@ -13,6 +13,8 @@ pub struct Walk {
     /// How many items its lists, sets and maps have.
     items: usize,
     is_checking: bool,
+    /// Whether it has a time that would be written as another.
+    has_stray_leap_second: bool,
     complaint: Option<String>,
 }
 
@@ -48,6 +50,13 @@ impl Walk {
         self.items += items;
     }
 
+    /// `chrono` can put a leap second on any second, and writes it as the next one unless that ends a minute.
+    #[cfg(feature = "chrono")]
+    #[inline]
+    pub(super) fn note_time(&mut self, time: &impl chrono::Timelike) {
+        self.has_stray_leap_second |= time.nanosecond() >= 1_000_000_000 && time.second() != 59;
+    }
+
     /// Checks a `value` whose parts have been visited, and have passed their own checks.
     #[inline]
     pub fn check<T, V: Verdict>(&mut self, name: &str, value: &T, check: impl FnOnce(&T) -> V) {
@@ -67,6 +76,48 @@ pub fn walk<const BUFFERED: bool, T: Data>(part: &T, walk: &mut Walk) {
 #[inline]
 pub fn assert_readable<T: Exact>() {
     std::hint::black_box(T::walk::<false> as fn(&T, &mut Walk));
+}
+
+/// A `T`, or a reference that a method may take in its place.
+pub trait Lent<T> {
+    /// Visits what it holds.
+    fn walk_lent(&self, walk: &mut Walk);
+}
+
+macro_rules! lent {
+    ($([$($generics:tt)*] $ty:ty as $owned:ty: |$this:ident, $walk:pat_param| $visit:expr;)*) => {$(
+        impl<$($generics)*> Lent<$owned> for $ty {
+            #[inline]
+            fn walk_lent(&self, $walk: &mut Walk) {
+                let $this = self;
+                $visit
+            }
+        }
+    )*};
+}
+
+lent! {
+    [T: Exact] T as T: |value, walk| T::walk::<false>(value, walk);
+    [T: Exact] &T as T: |value, walk| T::walk::<false>(value, walk);
+    [T: Exact] &[T] as Vec<T>: |items, walk| items.iter().for_each(|item| item.walk::<false>(walk));
+    [] &str as String: |_text, _| ();
+}
+
+/// Precedes the storing, passing or returning of a value. Without the feature `chrono` every value is written as it is.
+///
+/// # Panics
+/// If the value would be read as another. That fails its handler, as any other value does that can't be encoded.
+#[inline]
+pub fn assert_writable<T>(value: &impl Lent<T>) {
+    if cfg!(feature = "chrono") {
+        let mut walk = Walk::default();
+        value.walk_lent(&mut walk);
+        assert!(
+            !walk.has_stray_leap_second,
+            "a time has a leap second that does not end a minute, and would be read as the next second: give \
+             `with_nanosecond` less than a billion"
+        );
+    }
 }
 
 /// Runs every `check` within an argument that a client has sent.
