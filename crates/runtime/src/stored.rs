@@ -38,7 +38,7 @@ fn describe_kind<C: Context>(name: &'static str, kinds: &mut Kinds) {
     C::describe_methods(&mut methods);
     kind.methods.extend(methods.methods);
     ViewBuilder::new(C::VERSION, C::describe_view).note_audiences(&mut kind);
-    kind.types = types.finish();
+    (kind.types, kind.is_exact) = (types.finish(), true);
     kinds.insert(name, kind);
 }
 

@@ -32,7 +32,7 @@ impl Kind {
                     format!("If it was renamed, {convert}. To abandon it, declare `retired = [\"{name}\"]`."),
                 ),
                 Some(is) => {
-                    let mut comparison = Comparison::new(&self.types, &old.types);
+                    let mut comparison = Comparison::new(self, old);
                     // Within one version an old node may need the member, so no build may drop it.
                     comparison.retired = is_upgraded.then_some(&self.retired);
                     let Err(how) = is.takes_over(was, name, comparison) else { continue };
@@ -94,7 +94,7 @@ impl Kind {
 
     /// Whether this reads all that it has not given up of what `old` stores in `field`, so that nothing needs to be converted.
     pub fn reads_unconverted(&self, old: &Self, field: &str) -> bool {
-        let mut comparison = Comparison::new(&self.types, &old.types);
+        let mut comparison = Comparison::new(self, old);
         comparison.retired = Some(&self.retired);
         let both = self.fields.get(field).zip(old.fields.get(field));
         both.is_some_and(|(is, was)| is.takes_over(was, field, comparison).is_ok())

@@ -49,7 +49,8 @@ impl Kind {
 
     /// This without all that a release may not have known of the same types.
     fn outline(&self) -> Self {
-        let mut outline = self.clone();
+        let mut outline = Self { is_exact: false, ..self.clone() };
+        outline.each_type(Type::forget_specials);
         outline.each_type(|part| match part {
             Type::Struct(members) => members.values_mut().for_each(|member| member.names = OtherNames::default()),
             Type::Variant(name, _) => *part = Type::of_variant(name.clone(), OtherNames::default()),

@@ -106,7 +106,7 @@ impl Kind {
         let compare = |is: &Type, was: &Type, place: String| {
             // No timer or follow-up can have stored an argument that has no schema.
             let may_be_stored = *was != Type::undescribed();
-            let mismatch = Comparison::new(&self.types, &old.types).reads(is, was, &place).err();
+            let mismatch = Comparison::new(self, old).reads(is, was, &place).err();
             mismatch.filter(|_| may_be_stored).map(|mismatch| (place, mismatch.to_string()))
         };
         let Some((is, was)) = self.arguments(method).zip(old.arguments(method)) else {

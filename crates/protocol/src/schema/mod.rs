@@ -6,6 +6,7 @@
 mod fields;
 mod likeness;
 mod methods;
+mod special;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +18,7 @@ use sha2::{Digest, Sha256};
 
 pub use self::fields::field_id;
 pub use self::methods::Method;
+pub use self::special::Special;
 use self::types::{Comparison, members_within};
 pub use self::types::{Member, MemberOf, OtherNames, Type};
 
@@ -82,6 +84,9 @@ pub struct Kind {
     /// Whether a `#[viewers]` field says who sees their fields, in their owner's view too.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub has_viewers: bool,
+    /// Whether its types say which of them are [`Special`].
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_exact: bool,
     /// The fields that their upgrade takes out or rewrites.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub converts: BTreeSet<String>,
@@ -262,7 +267,7 @@ impl Kind {
     /// of structs that it may store there. What an upgrade converts does not count.
     pub fn unread_in_field<'a>(&self, other: &'a Self, field: &str) -> Option<Vec<MemberOf<'a>>> {
         let (own, theirs) = (self.fields.get(field)?, other.fields.get(field)?);
-        let is_read = || own.takes_over(theirs, field, Comparison::new(&self.types, &other.types)).is_ok();
+        let is_read = || own.takes_over(theirs, field, Comparison::new(self, other)).is_ok();
         (self.version == other.version && !is_read()).then(|| members_within(&theirs.value, &other.types))
     }
 

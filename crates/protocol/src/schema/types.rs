@@ -5,6 +5,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Kind, Special};
+
 /// The values that a type may store. Only their form counts, so a Rust type may be renamed.
 ///
 /// ```
@@ -81,6 +83,8 @@ pub enum Type {
     Named(String),
     /// A type that reads only itself.
     Other(String),
+    /// A type whose values are not just those of its form.
+    Special(Special, Box<Type>),
 }
 
 /// A member of a struct.
@@ -237,6 +241,8 @@ pub(super) struct Mismatch {
 pub(super) struct Comparison<'a> {
     new_types: &'a BTreeMap<String, Type>,
     old_types: &'a BTreeMap<String, Type>,
+    /// Whether both records tell which types are special.
+    is_exact: bool,
     /// The pairs that have been found to fit, or are being compared. Taking the latter to fit ends the recursion.
     fitting: Vec<(&'a Type, &'a Type)>,
     /// The places of the members that may be gone.
@@ -244,18 +250,26 @@ pub(super) struct Comparison<'a> {
 }
 
 impl<'a> Comparison<'a> {
-    pub(super) fn new(new_types: &'a BTreeMap<String, Type>, old_types: &'a BTreeMap<String, Type>) -> Self {
-        Self { new_types, old_types, fitting: Vec::new(), retired: None }
+    pub(super) fn new(new: &'a Kind, old: &'a Kind) -> Self {
+        let is_exact = new.is_exact && old.is_exact;
+        Self { new_types: &new.types, old_types: &old.types, is_exact, fitting: Vec::new(), retired: None }
     }
 
     /// Whether `new` reads every value that `old` may have stored at `place`, and would store all of it again.
     pub(super) fn reads(&mut self, new: &'a Type, old: &'a Type, place: &str) -> Result<(), Mismatch> {
         let changed = || Mismatch { place: place.to_owned(), how: format!("was {old}, and is {new}") };
         let fits = match (new, old) {
+            (Type::Special(..), _) | (_, Type::Special(..)) if !self.is_exact => {
+                return self.reads(new.form(), old.form(), place);
+            }
             (Type::Named(_), _) | (_, Type::Named(_)) => return self.reads_named(new, old, place),
             (_, Type::OneOf(options)) => return options.iter().try_for_each(|old| self.reads(new, old, place)),
             (Type::OneOf(options), _) => return self.some_option_reads(options, old, place),
-            (Type::Any, _) => true,
+            (Type::Any, _) => {
+                let is_json_text = |part: &Type| matches!(part, Type::Special(Special::JsonText, _));
+                !self.is_exact || !parts_within(old, self.old_types).into_iter().any(is_json_text)
+            }
+            (Type::Special(..), _) | (_, Type::Special(..)) => self.reads_special(new, old, place),
             (Type::Integer { min, max }, Type::Integer { min: old_min, max: old_max }) => {
                 min <= old_min && max >= old_max
             }
@@ -303,6 +317,22 @@ impl<'a> Comparison<'a> {
             _ => new == old,
         };
         if fits { Ok(()) } else { Err(changed()) }
+    }
+
+    fn reads_special(&mut self, new: &'a Type, old: &'a Type, place: &str) -> bool {
+        match (new, old) {
+            (Type::Special(is, form), Type::Special(was, old_form)) if is == was => {
+                self.reads(form, old_form, place).is_ok()
+            }
+            (Type::Special(Special::Json, _), _) => parts_within(old, self.old_types).into_iter().all(Type::is_json),
+            (Type::Special(Special::Bytes, form), _) => self.reads(form, old, place).is_ok(),
+            (Type::Special(Special::NonZero, form), Type::Integer { min, max }) => {
+                !(*min..=*max).contains(&0) && self.reads(form, old, place).is_ok()
+            }
+            (Type::Special(..), _) => false,
+            (_, Type::Special(was, form)) => was.within(form).is_some_and(|old| self.reads(new, old, place).is_ok()),
+            _ => unreachable!("one of them is special"),
+        }
     }
 
     fn reads_named(&mut self, new: &'a Type, old: &'a Type, place: &str) -> Result<(), Mismatch> {
@@ -425,6 +455,8 @@ impl fmt::Display for Type {
             Self::Map { value, .. } => write!(f, "a map from text to {value}"),
             Self::OneOf(options) => write!(f, "{}", list(options, " or ")),
             Self::AllOf(parts) => write!(f, "{}", list(parts, " with ")),
+            Self::Special(Special::NonZero, form) => write!(f, "{form} other than 0"),
+            Self::Special(special, _) => write!(f, "{special}"),
             Self::Variant(name, _) => write!(f, "{name:?}"),
             Self::Constant(text) | Self::Named(text) | Self::Other(text) => write!(f, "{text}"),
         }

@@ -133,6 +133,7 @@ impl Described {
             (Type::Any, _)
             | (Type::List { .. } | Type::Tuple(_), Token::Array(_))
             | (Type::Map { .. }, Token::Map(_)) => Some(place),
+            (Type::Special(_, form), _) => within(form),
             (Type::Named(name), _) => within(self.types.get(name)?),
             (Type::OneOf(options), _) => options.iter().find_map(within),
             (Type::AllOf(parts), _) => parts.iter().all(|part| within(part).is_some()).then_some(place),

@@ -2,14 +2,14 @@
 //!
 //! Those of `indexmap` are with the [standard](super::standard) collections.
 
-use loom_protocol::schema::Type;
+use loom_protocol::schema::{Special, Type};
 
 use super::{Exact, Types, plain, text};
 
 plain! {
-    serde_json::Value => Type::Any;
-    serde_json::Number => Type::Float(64);
-    Box<serde_json::value::RawValue> => Type::Any;
+    serde_json::Value => Special::Json.of(Type::Any);
+    serde_json::Number => Special::Number.of(Type::Float(64));
+    Box<serde_json::value::RawValue> => Special::JsonText.of(Type::Any);
     serde_json::Map<String, serde_json::Value> => Types::default().map::<String, serde_json::Value>();
 }
 
@@ -20,7 +20,7 @@ macro_rules! byte_strings {
             type Schema = Vec<u8>;
 
             fn describe(types: &mut Types) -> Type {
-                types.named::<Self>("Bytes", |types| Type::OneOf(vec![types.list::<u8>(false), text(None, None)]))
+                types.named::<Self>("Bytes", |types| Type::OneOf(vec![types.list::<u8>(false), Special::Bytes.of(text(None, None))]))
             }
         }
     )*};
@@ -86,7 +86,7 @@ plain! {
             serde_json::to_value(rust_decimal::Decimal::ONE).is_ok_and(|written| written.is_string()),
             "a `Decimal` would be stored as a float, and lose digits: turn off the feature `serde-float` of rust_decimal"
         );
-        Type::OneOf(vec![text(None, Some(r"^-?\d+(\.\d+)?([eE]\d+)?$")), Type::Float(64)])
+        Type::OneOf(vec![text(None, Some(r"^-?\d+(\.\d+)?([eE]\d+)?$")), Special::Decimal.of(Type::Float(64))])
     };
 }
 

@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use loom_protocol::schema::Type;
+use loom_protocol::schema::{Special, Type};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -26,14 +26,14 @@ plain! {
     bool => Type::Bool;
     f32 => Type::Float(32);
     f64 => Type::Float(64);
-    char => text(Some(1), None);
+    char => Special::Char.of(text(Some(1), None));
     String => text(None, None);
     Box<str> => text(None, None);
     Rc<str> => text(None, None);
     Arc<str> => text(None, None);
     Cow<'static, str> => text(None, None);
     PathBuf => text(None, None);
-    SocketAddrV4 => text(None, None);
+    SocketAddrV4 => Special::Socket.of(text(None, None));
     IpAddr => text(None, Some("ip"));
     Ipv4Addr => text(None, Some("ipv4"));
     Ipv6Addr => text(None, Some("ipv6"));
@@ -55,20 +55,28 @@ impl<T: ?Sized + 'static> Exact for PhantomData<T> {
     }
 }
 
+fn range(min: i128, max: i128) -> Type {
+    Type::Integer { min, max }
+}
+
+fn range_without_zero(min: i128, max: i128) -> Type {
+    if min == 0 { range(1, max) } else { Special::NonZero.of(range(min, max)) }
+}
+
 macro_rules! integers {
     ($($primitive:ty),*) => {$(
-        integers!($primitive => $primitive, <$primitive>::MIN as i128);
-        integers!(NonZero<$primitive> => $primitive, if <$primitive>::MIN == 0 { 1 } else { <$primitive>::MIN as i128 });
-        integers!(Saturating<$primitive> as $primitive => $primitive, <$primitive>::MIN as i128);
+        integers!($primitive => $primitive, range);
+        integers!(NonZero<$primitive> => $primitive, range_without_zero);
+        integers!(Saturating<$primitive> as $primitive => $primitive, range);
     )*};
-    ($ty:ty $(as $schema:ty)? => $primitive:ty, $min:expr) => {
+    ($ty:ty $(as $schema:ty)? => $primitive:ty, $range:ident) => {
         impl Exact for $ty {
             type Schema = plain!(@first $($schema,)? Self);
 
             const KEY_FORM: KeyForm = KeyForm::Integer(<$primitive>::MIN as i128, <$primitive>::MAX as i128);
 
             fn describe(_: &mut Types) -> Type {
-                Type::Integer { min: $min, max: <$primitive>::MAX as i128 }
+                $range(<$primitive>::MIN as i128, <$primitive>::MAX as i128)
             }
         }
     };
@@ -78,12 +86,14 @@ integers!(u8, u16, u32, u64, usize, i8, i16, i32, i64, isize);
 
 /// These are stored as their sixteen bytes.
 macro_rules! wide_integers {
-    ($($ty:ty => $name:literal),*) => {$(
+    ($($ty:ty => $name:literal $(as $special:ident)?),*) => {$(
         impl Exact for $ty {
             type Schema = Self;
 
             fn describe(_: &mut Types) -> Type {
-                Type::Other($name.to_owned())
+                let form = Type::Other($name.to_owned());
+                $(let form = Special::$special.of(form);)?
+                form
             }
 
             #[inline]
@@ -99,7 +109,7 @@ macro_rules! wide_integers {
     )*};
 }
 
-wide_integers!(u128 => "u128", i128 => "i128", NonZero<u128> => "u128", NonZero<i128> => "i128");
+wide_integers!(u128 => "u128", i128 => "i128", NonZero<u128> => "u128" as NonZero, NonZero<i128> => "i128" as NonZero);
 
 /// Each is written as the value within it.
 macro_rules! wrappers {
@@ -201,7 +211,7 @@ macro_rules! times {
 
             fn describe(types: &mut Types) -> Type {
                 types.named::<Self>(stringify!($ty), |types| {
-                    structure([($seconds, u64::describe(types)), ($nanoseconds, u32::describe(types))])
+                    structure([($seconds, u64::describe(types)), ($nanoseconds, Special::Nanoseconds.of(u32::describe(types)))])
                 })
             }
         }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use loom_protocol::message_pack::SOME;
-use loom_protocol::schema::{Build, Field, Kind, Type};
+use loom_protocol::schema::{Build, Field, Kind, Special, Type};
 use loom_units::Random;
 use proptest::collection::{hash_map, hash_set, vec};
 use proptest::prelude::*;
@@ -118,14 +118,20 @@ struct Subject {
     rewrite: fn(&[u8]) -> Result<Vec<u8>, String>,
     /// The same, though it may pass over members.
     recode: fn(&[u8]) -> Option<Vec<u8>>,
-    /// Whether its decoder refuses values that its description allows. Clusters remember it so.
+    /// Whether its decoder refuses values that its form allows.
     is_narrower: bool,
 }
 
 fn subject<T: Data + Debug>(is_narrower: bool) -> Subject {
     let mut types = Types::default();
     let field = Field { shape: "value".into(), key: None, value: types.of::<T>(), kept: None };
-    let kind = Kind { version: 1, fields: [("f".to_owned(), field)].into(), types: types.finish(), ..Kind::default() };
+    let kind = Kind {
+        version: 1,
+        fields: [("f".to_owned(), field)].into(),
+        types: types.finish(),
+        is_exact: true,
+        ..Kind::default()
+    };
     let rewrite = |bytes: &[u8]| {
         let reading = read_stored::<T>(bytes)?;
         assert_eq!(reading.passed_over, None, "{} passed over members", type_name::<T>());
@@ -160,7 +166,7 @@ fn subjects() -> Vec<Subject> {
         External<u8>, External<u128>, External<Option<Option<u8>>>, Adjacent<u8>, Adjacent<u16>, Adjacent<Option<()>>,
         Adjacent<i128>, Internal<u8>, Internal<f32>, Internal<f64>, Internal<Raw>, Internal<Option<Option<Unit>>>,
         Internal<HashMap<i8, Wallet>>, Internal<(serde_bytes::ByteBuf, [u8; 2], External<Id<u8>>)>, Internal<Adjacent<u8>>;
-        char, NonZero<i8>, NonZero<u128>, SocketAddrV4, Duration, SystemTime, Json, serde_json::Number,
+        char, NonZero<i8>, NonZero<u128>, SocketAddrV4, Duration, SystemTime, Json, Option<Json>, Vec<Json>, NonZero<i16>, serde_json::Number,
         serde_json::Map<String, Json>
     )
 }
@@ -190,6 +196,8 @@ impl Draw<'_> {
                 let all = Type::OneOf(any.into_iter().chain([Types::default().map::<String, Vec<Raw>>()]).collect());
                 self.value(&all, depth);
             }
+            Type::Special(Special::Char, _) => self.put(if some > 1 { &'😀' } else { &'a' }),
+            Type::Special(_, form) => self.value(form, depth),
             Type::Null => self.put(&()),
             Type::Bool => self.put(&(some > 1)),
             Type::Integer { min, max } => match *self.pick(&[*min, *max, 0.clamp(*min, *max), min.midpoint(*max)]) {
@@ -305,12 +313,7 @@ proptest! {
                 changes += 1;
                 for sample in &samples {
                     let change = format!("from {} to {}, with {:?}", old.name, new.name, decode::<Raw>(sample));
-                    let rewritten = match (new.rewrite)(sample) {
-                        Ok(rewritten) => rewritten,
-                        // The value is then left as it is.
-                        Err(_) if new.is_narrower || old.name == "char" => continue,
-                        Err(why) => panic!("{change}: {why}"),
-                    };
+                    let rewritten = (new.rewrite)(sample).unwrap_or_else(|why| panic!("{change}: {why}"));
                     // A `Raw` keeps the order of a map's entries, which `serde_json` sorts.
                     let is_sorted = ["Raw", "Settings"].iter().any(|it| old.name.contains(it)) && new.name.contains("serde_json");
                     let is_same = |again: Vec<u8>| again == *sample || (is_sorted && again.len() == sample.len());

@@ -5,7 +5,7 @@
 use std::any::TypeId;
 use std::collections::BTreeMap;
 
-use loom_protocol::schema::{Member, OtherNames, Type};
+use loom_protocol::schema::{Member, OtherNames, Special, Type};
 
 use super::{Data, Exact};
 
@@ -147,7 +147,7 @@ impl Types {
     /// How many values of this type are nil within any number of `Some`s. Those that have been `seen` lead back to themselves.
     fn nils<'a>(&'a self, of: &'a Type, seen: &mut Vec<&'a str>) -> usize {
         match of {
-            Type::Null => 1,
+            Type::Null | Type::Special(Special::Json, _) => 1,
             Type::Named(name) if !seen.contains(&name.as_str()) => {
                 seen.push(name);
                 self.definitions.get(name).map_or(0, |definition| self.nils(definition, seen))
@@ -162,9 +162,9 @@ impl Types {
 
     pub(super) fn map<K: Exact, V: Exact>(&mut self) -> Type {
         let (key, value) = (Self::spelled_out::<K>(), V::describe(self));
-        let (keys, integer) = match (K::KEY_FORM, &key) {
+        let (keys, integer) = match (K::KEY_FORM, key.form()) {
             (KeyForm::Variants, Type::OneOf(variants)) => {
-                let is_option = matches!(&value, Type::OneOf(options) if options.contains(&Type::Null));
+                let is_option = matches!(&value, Type::OneOf(options) if options.contains(&Type::Null) && *options[0].form() != Type::Any);
                 let (value, default) = (&value, is_option.then(|| "null".to_owned()));
                 return Self::structure(variants.iter().filter_map(Type::variant).map(|(name, names)| {
                     (name, Member { value: value.clone(), required: false, default: default.clone(), names })

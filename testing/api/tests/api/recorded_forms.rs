@@ -2,7 +2,7 @@
 
 mod application;
 
-use loom_protocol::schema::Build;
+use loom_protocol::schema::{Build, Kind, Type};
 
 #[test]
 fn an_unchanged_application_takes_over_what_release_0_1_0_recorded_of_it() {
@@ -10,7 +10,15 @@ fn an_unchanged_application_takes_over_what_release_0_1_0_recorded_of_it() {
     let build = loom::application::<application::Root>().stored_schema();
     assert_eq!(build.differences(&recorded.kinds), []);
 
+    assert!(build.ids(&recorded.kinds).contains(&recorded.id()), "it is not taken for the same application");
+
     let [is, was] = [&build, &recorded].map(|build| build.kind("same").unwrap());
+    // That release did not tell special types from their forms.
+    let is = &mut Kind { is_exact: false, ..is.clone() };
+    is.each_type(|part| match part {
+        Type::OneOf(options) if *options[0].form() == Type::Any => *part = Type::Any,
+        _ => *part = part.form().clone(),
+    });
     for (name, definition) in &was.types {
         assert_eq!(is.types.get(name), Some(definition), "{name}");
     }
