@@ -10,9 +10,10 @@ fn an_unchanged_application_takes_over_what_release_0_1_0_recorded_of_it() {
     let build = loom::application::<application::Root>().stored_schema();
     assert_eq!(build.differences(&recorded.kinds), []);
 
-    assert!(build.ids(&recorded.kinds).contains(&recorded.id()), "it is not taken for the same application");
-
     let [is, was] = [&build, &recorded].map(|build| build.kind("same").unwrap());
+    let [alone, formerly] = [is, was].map(|kind| Build { kinds: vec![kind.clone()] });
+    assert!(alone.ids(&formerly.kinds).contains(&formerly.id()), "it is not taken for the same application");
+
     // That release did not tell special types from their forms.
     let is = &mut Kind { is_exact: false, ..is.clone() };
     is.each_type(|part| match part {

@@ -505,6 +505,7 @@ fn an_application_follows_itself_though_an_earlier_checkout_recorded_less_of_it(
     root!(Other() { slots: Value<BTreeMap<u16, u16>> });
 
     let mut recorded = loom::application::<Same>().stored_schema();
+    recorded.kinds[0].is_exact = false;
     recorded.kinds[0].each_type(|part| {
         if let Type::Map { integer, key, .. } = part {
             (*integer, *key) = (None, None);
