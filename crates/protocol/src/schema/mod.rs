@@ -6,7 +6,6 @@
 mod fields;
 mod likeness;
 mod methods;
-mod special;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,9 +17,8 @@ use sha2::{Digest, Sha256};
 
 pub use self::fields::field_id;
 pub use self::methods::Method;
-pub use self::special::Special;
 use self::types::{Comparison, members_within};
-pub use self::types::{Member, MemberOf, OtherNames, Type};
+pub use self::types::{Member, MemberOf, OtherNames, Special, Type};
 
 /// Every context's event that only upgrades its state. It gives `{"upgraded":…}`, which is whether that was due.
 pub const UPGRADE: &str = "loom.upgrade";

@@ -1,11 +1,14 @@
 //! The types of stored values, and whether one reads every value of another without losing anything.
 
+mod special;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Kind, Special};
+pub use self::special::Special;
+use super::Kind;
 
 /// The values that a type may store. Only their form counts, so a Rust type may be renamed.
 ///

@@ -73,7 +73,7 @@ impl Type {
     }
 
     /// Leaves out what release 0.1.0 did not record of this type itself.
-    pub(super) fn forget_specials(&mut self) {
+    pub(in crate::schema) fn forget_specials(&mut self) {
         match self {
             Self::Special(_, form) => *self = (**form).clone(),
             Self::OneOf(options) if options.iter().any(|option| *option.form() == Self::Any) => *self = Self::Any,
