@@ -19,6 +19,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::census::{Reading, read_stored};
 pub use self::raw::{BadRaw, Raw, default_json};
+pub(crate) use self::standard::Omissible;
 pub use self::standard::check_omissible;
 pub use self::types::{KeyForm, Spelling, Types};
 pub use self::walk::{Verdict, Walk, assert_readable, assert_writable, check_argument, walk};

@@ -10,7 +10,7 @@ use loom_protocol::schema::Type;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Serialize};
 
-use crate::data::{Exact, KeyForm, Types, plain, text};
+use crate::data::{Exact, KeyForm, Omissible, Types, plain, text};
 
 const NAME_PATTERN: &str = "^[A-Za-z0-9_.-]{1,64}$";
 
@@ -191,6 +191,9 @@ plain! {
     Name => text(None, Some(NAME_PATTERN));
     [const MAX: usize] Text<MAX> => text(Some(MAX as u64), None);
 }
+
+#[diagnostic::do_not_recommend]
+impl<const MAX: usize> Omissible for Text<MAX> {}
 
 impl<const MIN: i64, const MAX: i64> Exact for Bounded<MIN, MAX> {
     type Schema = Self;

@@ -345,7 +345,7 @@ macro_rules! omissible {
 }
 
 omissible!(
-    bool, str, String, Cow<'static, str>, [const MAX: usize] crate::Text<MAX>, [T] Option<T>, [T] Vec<T>, [T] VecDeque<T>,
+    bool, str, String, Cow<'static, str>, [T] Option<T>, [T] Vec<T>, [T] VecDeque<T>,
     [T] BTreeSet<T>, [K, V] BTreeMap<K, V>, [T, H] HashSet<T, H>, [K, V, H] HashMap<K, V, H>
 );
 
