@@ -24,7 +24,7 @@ Two nodes decide at the handshake, before any address, link, packet or record ch
    - Leaders gossip each shard's history once a term. So nodes that share no shard can compare, and a new node takes the side that it meets first.
    - Each message between replicas has the sender's last branch and committed position. That covers links that are older than the branch.
 
-   - A node that was away is a prefix of both sides. For its first 30 s it follows a node that is ahead only if it dialled that one itself,
+   - A node that was away is a prefix of both sides. It follows a node that is ahead only if it dialled that one itself,
      or that one is at the address which it knows. Its own seeds lead to its own side.
 
 `fork` gives copied directories a new cluster id, and makes them forget the original's addresses.
@@ -56,5 +56,25 @@ election and makes no branch. The guard then shows the original's disks to be ol
 - The check for a running original first ran after the lanes had started. On one machine the copy's first flush would have moved the
   original's rollback guard ahead of the original's disks. So the last address is a plain file, which is read before the log is opened.
 - Eight group tests of disks from before an earlier release's salvage failed, since those have truly diverged. Eras already decide between
-  such histories, so histories of different eras are not judged.
+  such histories, so replicas do not judge histories of different eras.
 - A branch needed no new format. It is a lineage of the node 0, which does not exist, so entries, manifests and snapshots carry it as they are.
+
+## An attempt to break it
+
+A model that had written none of the code attacked it on real nodes. Each of the first three faults has a test in `node/copies.rs`.
+
+| attack | what happened | the fix |
+| --- | --- | --- |
+| One node of an idle original runs alone, and the copy dials it | After 30 s it followed the copy, in silence. The limit was meant for a node whose seeds are all out of date. | The limit is gone. Such a node says that it needs a seed, which costs less than a wrong history. |
+| A new node has seeds on both sides, while the idle original has no leader | It linked to both, and gossip gave one side the other's addresses. An earlier test had met this window twice, and was made to wait until it had passed. | Until it has had gossip, a node admits only nodes on the timeline of the first that it met. The others are then second claimants. |
+| A test cluster is forked anew from snapshots, with the same label and on the same machines | It found the earlier fork's rollback guard, took all five disks for old, and never served. | Each forked directory has a guard folder with a random name. A rescue reads that one too. |
+| A copy that ran or was salvaged under 0.1.0 (by reading, then in a unit test) | It has no branch, so it passed for the original. | The handshake refuses a later term at an index that is not later, which one history can't have. A side that has a leader contests a later era. |
+
+A second claimant was told to empty its directory, though it may be the original. It is now told to stop the copy first. A directory that
+starts at a new address logs a warning, since it may be a copy whose original is down.
+
+These held: an upgrade of five secure nodes from 0.1.0 with read-only keys, and its advice; eight losses of power on all nodes, 0.3 to 2 s after
+their start; and a rolling move to new addresses.
+
+One idea was dropped. A moved node could keep asking at its former address, and give way when a namesake appears there. But a cluster that has
+moved by copying its disks would then stop for good when its old machines boot.

@@ -94,6 +94,11 @@ impl Standing {
         let is_ahead = |shard, theirs| own(shard).is_some_and(|own| own.history.judge(None, theirs) == Kinship::Ahead);
         self.shards.iter().any(|(&shard, theirs)| is_ahead(shard, &theirs.history))
     }
+
+    /// Whether either of two excerpts tells of a recovery election that the other has missed.
+    pub fn is_on_another_timeline(&self, other: &Self) -> bool {
+        self.is_ahead_of(|shard| other.shards.get(&shard)) || other.is_ahead_of(|shard| self.shards.get(&shard))
+    }
 }
 
 impl ShardStanding {

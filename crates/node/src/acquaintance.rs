@@ -86,12 +86,17 @@ impl Acquaintance {
         self.known.lock().holders.get(&NodeId::of(&claimant.name)).cloned()
     }
 
-    /// Makes it the holder of its name, unless another handshake has meanwhile changed what it was judged against.
+    /// Makes it the holder of its name, unless another handshake has meanwhile changed what it was judged against, or it
+    /// is too early to judge it.
     pub(crate) fn admit(&self, hello: &Hello, judged_against: Option<&Holder>) -> bool {
         let (mut known, node) = (self.known.lock(), NodeId::of(&hello.name));
         let claimant = Holder { generation: hello.generation, address: hello.peer_address.clone() };
         let holder = known.holders.get(&node);
         if ![judged_against, Some(&claimant)].contains(&holder) || known.estrangement(&hello.standing).is_some() {
+            return false;
+        }
+        // The two may be a copy and an original that has yet to commit again. Gossip will tell whose addresses count.
+        if known.first_met().is_some_and(|first| first.is_on_another_timeline(&hello.standing)) {
             return false;
         }
         if known.first_met().is_none() && !hello.standing.shards.is_empty() {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use loom_lane::ClusterId;
-use loom_storage::Provenance;
+use loom_storage::{Fork, Provenance};
 
 use crate::config::Config;
 use crate::peers;
@@ -32,8 +32,9 @@ impl ForkArgs {
         ensure!(loom_protocol::is_name(label), "a label is 1 to 64 of `A-Z a-z 0-9 _ . -`");
         let node = Provenance::owner(&self.data).with_context(|| format!("can't read {data}"))?;
         let node = node.with_context(|| format!("{data} is not a node's data directory"))?;
-        let id =
-            Provenance::open(&self.data, &node)?.make_fork(label).with_context(|| format!("can't change {data}"))?;
+        let id = Provenance::open(&self.data, &node)?
+            .make_fork(label, rand::random())
+            .with_context(|| format!("can't change {data}"))?;
         let id = ClusterId(id.with_context(|| format!("{data} names no cluster. Empty it, and it joins any"))?);
         println!(
             "{data} is now {node} of the new cluster {id}.\n\
@@ -43,8 +44,9 @@ impl ForkArgs {
     }
 }
 
-/// Fails if the data directory is a copy whose original runs, or was once found running. Returns the directory's cluster.
-pub(crate) async fn check(config: &mut Config) -> anyhow::Result<Option<ClusterId>> {
+/// Fails if the data directory is a copy whose original runs, or was once found running. Returns the directory's cluster, and
+/// what a fork has made of it.
+pub(crate) async fn check(config: &mut Config) -> anyhow::Result<(Option<ClusterId>, Option<Fork>)> {
     let provenance = Provenance::open(&config.data, &config.settings.identity.name)?;
     let data = config.data.display().to_string();
     let unreadable = || format!("can't use {data}");
@@ -69,12 +71,18 @@ pub(crate) async fn check(config: &mut Config) -> anyhow::Result<Option<ClusterI
             identity.name
         );
     }
+    if let Some(address) = last_address.as_ref().filter(|&last| cluster.is_some() && *last != identity.peer_address) {
+        tracing::warn!(
+            "{data} last ran at {address}, where its node does not answer, so this process takes that node's place. If the \
+             directory is a copy and that node will return, stop this process and use the `fork` command"
+        );
+    }
     if last_address.as_ref() != Some(&identity.peer_address)
         && let Err(error) = provenance.set_last_address(&identity.peer_address)
     {
         tracing::warn!(%error, "can't note this node's address in its data directory");
     }
     let fork = provenance.fork().with_context(unreadable)?;
-    Arc::make_mut(&mut config.settings).identity.fork = fork.map(|(id, _)| ClusterId(id));
-    Ok(cluster)
+    Arc::make_mut(&mut config.settings).identity.fork = fork.as_ref().map(|fork| ClusterId(fork.cluster));
+    Ok((cluster, fork))
 }

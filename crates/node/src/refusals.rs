@@ -82,10 +82,11 @@ fn explain(other: &Hello, refusal: &Refusal, is_ours: bool) -> String {
             format!("its cluster has another leader of the shard {:016x}. {COPY_REMEDY}", shard.0)
         }
         Refusal::Unvouched if is_ours => {
-            "it has been through a recovery election that this node has missed, and no seed has vouched for it yet"
+            "it has been through a recovery election that this node has missed, and no seed has vouched for it. It may have \
+             been started from copied disks. If it is of this node's own cluster, add it to this node's --seeds"
                 .into()
         }
-        Refusal::Unvouched => "it has just started, and waits to hear of this node from its own seeds".into(),
+        Refusal::Unvouched => "it has been away, and waits to hear of this node from its own --seeds".into(),
         Refusal::Namesake { address, .. } if is_ours => {
             format!("the running node at {address} has that name. Stop the second, or give it a --name of its own")
         }

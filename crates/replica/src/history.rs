@@ -63,6 +63,14 @@ impl History {
 
     /// How `other` stands to it, if its holder has a leader of `served_term`. Only both ways together find every divergence.
     pub fn judge(&self, served_term: Option<Term>, other: &Self) -> Kinship {
+        // Earlier releases made no branches, so only terms and indexes can tell a copy that has run under one.
+        let (ours, theirs) = (self.committed, other.committed);
+        if ours.term.era() < theirs.term.era() {
+            let is_served = served_term.is_some_and(|term| term.era() < theirs.term.era());
+            return if is_served { Kinship::Contested } else { Kinship::Ahead };
+        } else if ours.term.era() == theirs.term.era() && ours.term < theirs.term && ours.index >= theirs.index {
+            return Kinship::Diverged;
+        }
         let tip = Tip { branch: other.branches.last().copied().unwrap_or_default(), committed: other.committed };
         tip.judged_by(self.branches.iter().copied(), self.committed, served_term)
     }
@@ -123,6 +131,24 @@ mod tests {
             (history(&[(3, 11, 70), (9, 500, 81)], (9, 500)), None, [Diverged, Diverged]),
         ] {
             assert_eq!([other.judge(served_term.map(Term), &copy), copy.judge(None, &other)], found, "{other:?}");
+        }
+    }
+
+    #[test]
+    fn copies_that_have_run_under_an_earlier_release_are_told_by_terms_and_eras() {
+        use Kinship::{Ahead, Contested, Diverged, Shared};
+        const SALVAGED: u64 = 1 << 28;
+        for (copy, served_term, found) in [
+            ((9, 501), Some(2), Shared),
+            ((2, 400), Some(2), Shared),
+            ((9, 500), None, Diverged),
+            ((9, 20), Some(2), Diverged),
+            ((SALVAGED, 20), Some(2), Contested),
+            ((SALVAGED, 20), None, Ahead),
+            ((SALVAGED, 20), Some(SALVAGED), Ahead),
+        ] {
+            let (original, copy) = (history(&[], (2, 500)), history(&[], copy));
+            assert_eq!([original.judge(served_term.map(Term), &copy), copy.judge(None, &original)], [found, Shared]);
         }
     }
 }

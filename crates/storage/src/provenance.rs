@@ -16,8 +16,37 @@ use crate::data_directory::{DataDirectory, flush_listing, parse_identity, replac
 const ADDRESS: &str = "address";
 /// The address at which the original was found running.
 const COPY: &str = "copy";
-/// The id of the new cluster that the directory was made a part of, and that cluster's label.
+/// The id of the new cluster that the directory was made a part of, the [`Fork::nonce`], and that cluster's label.
 const FORK: &str = "fork";
+
+/// What [`Provenance::make_fork`] has made of a directory.
+pub struct Fork {
+    /// The new cluster's id.
+    pub cluster: u64,
+    /// Tells the directory from one that an earlier copy has become under the same label.
+    nonce: u64,
+    label: String,
+}
+
+impl Fork {
+    /// The folder for its rollback guard, within the usual one. Its original, and each earlier fork, has the same shards and
+    /// names, and may have run on the same machine.
+    pub fn guard_folder(&self) -> String {
+        format!("fork-{:016x}", self.nonce)
+    }
+
+    pub(crate) fn of(directory: &Path) -> io::Result<Option<Self>> {
+        let Some(line) = read(directory, FORK)? else { return Ok(None) };
+        let damaged = || io::Error::other(format!("its file `{FORK}` is damaged: copy another node's"));
+        Self::parse(&line).map(Some).ok_or_else(damaged)
+    }
+
+    fn parse(line: &str) -> Option<Self> {
+        let mut words = line.split(' ');
+        let mut number = || u64::from_str_radix(words.next()?, 16).ok();
+        Some(Self { cluster: number()?, nonce: number()?, label: words.next()?.into() })
+    }
+}
 
 /// A locked data directory, whose log and page stores are not open.
 pub struct Provenance(DataDirectory);
@@ -37,25 +66,23 @@ impl Provenance {
     /// The id of its cluster, unless it has none or that can't be read.
     pub fn cluster(&self) -> io::Result<Option<u64>> {
         let saved = || Some(u64::from_le_bytes(self.0.read_cluster_id().ok()??.try_into().ok()?));
-        Ok(self.fork()?.map(|(id, _)| id).or_else(saved))
+        Ok(self.fork()?.map(|fork| fork.cluster).or_else(saved))
     }
 
-    /// The id and the label that [`Self::make_fork`] last gave it.
-    pub fn fork(&self) -> io::Result<Option<(u64, String)>> {
-        let Some(line) = self.read(FORK)? else { return Ok(None) };
-        let fork = line.split_once(' ').and_then(|(id, label)| Some((u64::from_str_radix(id, 16).ok()?, label.into())));
-        fork.map(Some).ok_or_else(|| io::Error::other(format!("its file `{FORK}` is damaged: copy another node's")))
+    /// What [`Self::make_fork`] last made of it.
+    pub fn fork(&self) -> io::Result<Option<Fork>> {
+        Fork::of(self.0.path())
     }
 
     /// Makes it a part of a new cluster, and returns that one's id. All directories of one cluster get the same id from the
-    /// same label. `None` if it belongs to no cluster.
-    pub fn make_fork(&self, label: &str) -> io::Result<Option<u64>> {
-        let id = match (self.fork()?, self.cluster()?) {
-            (Some((id, given)), _) if given == label => id,
-            (_, Some(original)) => stable_hash(&[&original.to_le_bytes(), label.as_bytes()].concat()).max(1),
+    /// same label. `None` if it belongs to no cluster. `nonce` is a random number.
+    pub fn make_fork(&self, label: &str, nonce: u64) -> io::Result<Option<u64>> {
+        let (id, nonce) = match (self.fork()?, self.cluster()?) {
+            (Some(fork), _) if fork.label == label => (fork.cluster, fork.nonce),
+            (_, Some(original)) => (stable_hash(&[&original.to_le_bytes(), label.as_bytes()].concat()).max(1), nonce),
             (_, None) => return Ok(None),
         };
-        self.write(FORK, &format!("{id:016x} {label}"))?;
+        self.write(FORK, &format!("{id:016x} {nonce:016x} {label}"))?;
         for name in [ADDRESS, COPY] {
             unless_missing(fs::remove_file(self.0.path().join(name)))?;
         }
@@ -65,7 +92,7 @@ impl Provenance {
 
     /// The peer address at which its node last ran.
     pub fn last_address(&self) -> io::Result<Option<String>> {
-        self.read(ADDRESS)
+        read(self.0.path(), ADDRESS)
     }
 
     /// Its node runs at this peer address now.
@@ -75,7 +102,7 @@ impl Provenance {
 
     /// Where the node was found running, of whose directory this is a copy.
     pub fn original(&self) -> io::Result<Option<String>> {
-        self.read(COPY)
+        read(self.0.path(), COPY)
     }
 
     /// Marks it as a copy, until it is forked.
@@ -83,12 +110,12 @@ impl Provenance {
         self.write(COPY, address)
     }
 
-    fn read(&self, name: &str) -> io::Result<Option<String>> {
-        let bytes = unless_missing(fs::read(self.0.path().join(name)))?;
-        Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned()))
-    }
-
     fn write(&self, name: &str, line: &str) -> io::Result<()> {
         replace(self.0.path(), name, format!("{line}\n").as_bytes())
     }
+}
+
+fn read(directory: &Path, name: &str) -> io::Result<Option<String>> {
+    let bytes = unless_missing(fs::read(directory.join(name)))?;
+    Ok(bytes.map(|bytes| String::from_utf8_lossy(&bytes).trim().to_owned()))
 }

@@ -92,9 +92,9 @@ impl RollbackGuard {
     }
 }
 
-/// The guarded mark that a node on this machine has left in the usual directory, if any. It changes nothing.
-pub(crate) fn peek(node: NodeId, shard: ShardId) -> Option<FlushMark> {
-    let [boot, lineage, serial] = read(&path(&usual_directory(), node, shard)).ok()??;
+/// The guarded mark that a node on this machine has left in `directory`, if any. It changes nothing.
+pub(crate) fn peek(directory: &Path, node: NodeId, shard: ShardId) -> Option<FlushMark> {
+    let [boot, lineage, serial] = read(&path(directory, node, shard)).ok()??;
     (Some(boot) == present_boot()).then_some(FlushMark { lineage, serial })
 }
 

@@ -19,6 +19,7 @@ use crate::damage::{classify, classify_read};
 use crate::data_directory::{self, shard_of, unless_missing};
 use crate::log::{Log, LoggedReplica};
 use crate::log_extent::SPARE;
+use crate::provenance::Fork;
 use crate::set_aside::{self, SetAsideDirectory};
 use crate::{rollback_guard, store};
 
@@ -83,6 +84,12 @@ impl StoppedDirectory {
         });
         let cluster = cluster.and_then(|id| id.first_chunk().copied()).map(u64::from_le_bytes);
 
+        let mut guard = rollback_guard::usual_directory();
+        match Fork::of(path) {
+            Ok(fork) => guard.extend(fork.map(|fork| fork.guard_folder())),
+            Err(error) => damage.push(error.to_string()),
+        }
+
         let spool = Rc::new(tempfile::tempfile_in(scratch).map_err(Unusable::Scratch)?);
         let mut logged = spool_log(&path.join("log"), scratch, &spool, &mut damage).map_err(Unusable::Scratch)?;
         let mut stores = BTreeMap::from_iter(logged.keys().map(|&shard| (store_path(path, shard), shard)));
@@ -94,7 +101,7 @@ impl StoppedDirectory {
         for (store, shard) in stores {
             let log = if store == store_path(path, shard) { logged.remove(&shard) } else { None };
             let (log, entries) = log.unzip();
-            match saved_replica(&node, shard, &store, log) {
+            match saved_replica(&node, shard, &store, &guard, log) {
                 Ok(saved) => {
                     let reader = Files { store, spool: spool.clone(), entries: entries.unwrap_or_default() };
                     replicas.push((saved, Rc::new(reader) as Rc<dyn Reader>));
@@ -123,10 +130,16 @@ fn list_stores(directory: &Path) -> io::Result<Vec<(PathBuf, ShardId)>> {
     Ok(stores)
 }
 
-fn saved_replica(node: &str, shard: ShardId, store: &Path, log: Option<LoggedReplica>) -> io::Result<SavedReplica> {
+fn saved_replica(
+    node: &str,
+    shard: ShardId,
+    store: &Path,
+    guard: &Path,
+    log: Option<LoggedReplica>,
+) -> io::Result<SavedReplica> {
     let (state, entries) = log.map_or((Bytes::new(), None), |log| (log.state, log.entries));
     let (record, segments) = (store::read_record(store, shard)?, store::list_segments(store)?);
-    let guarded_mark = rollback_guard::peek(NodeId::of(node), shard);
+    let guarded_mark = rollback_guard::peek(guard, NodeId::of(node), shard);
     Ok(SavedReplica { shard, state, entries, record, segments, guarded_mark })
 }
 

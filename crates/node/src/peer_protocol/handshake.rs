@@ -90,7 +90,7 @@ pub(crate) enum BadHandshake {
         /// If it is of another cluster: whether it is in company, and its uptime.
         other_cluster: Option<(bool, Duration)>,
     },
-    #[error("another node was admitted meanwhile, against which it must be judged")]
+    #[error("another node has just been admitted, against which it must be judged")]
     Overtaken,
 }
 

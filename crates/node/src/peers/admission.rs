@@ -21,8 +21,6 @@ use crate::stream::{self, Stream};
 
 /// How long the holder of a name has to answer. A node that has moved away from a dead machine waits this long.
 const PROBE_LIMIT: Duration = Duration::from_millis(1500);
-/// See [`is_unvouched`]. After this, a node whose seeds are all out of date can still be found.
-const OWN_CLUSTER_FIRST_FOR: Duration = Duration::from_secs(30);
 
 /// The dialler's part of a handshake. `dialled` is the address that this node had for the other, if it had one.
 pub(super) async fn introduce(
@@ -78,10 +76,9 @@ pub(crate) async fn is_name_held_at(config: &Config, cluster: ClusterId, address
 }
 
 /// The history of a node that was away is a prefix of its own cluster's and of a copy's alike. But its seeds and its saved
-/// addresses lead to its own. So it waits for those before it follows a node that dials it from somewhere else.
+/// addresses lead to its own. So it never follows a node that dials it from somewhere else, until those have told of that one.
 fn is_unvouched(node: &Node, dialler: &Hello) -> bool {
-    uptime() < OWN_CLUSTER_FIRST_FOR
-        && node.address_of(NodeId::of(&dialler.name)).is_none_or(|known| known != dialler.peer_address)
+    node.address_of(NodeId::of(&dialler.name)).is_none_or(|known| known != dialler.peer_address)
         && node.acquaintance.is_behind(&dialler.standing)
         && node.acquaintance.estrangement(&dialler.standing).is_none()
 }
@@ -151,8 +148,9 @@ fn give_way_if_claimant(node: &Node, refusal: &Refusal) {
     {
         let name = &node.config.settings.identity.name;
         node.notify(Notice::Halt(format!(
-            "the node at {address} is already called `{name}`. Give this one another --name and an empty data directory. \
-             To make a new cluster of copied directories, use the `fork` command"
+            "the node at {address} is already called `{name}`. If that one was started from a copy of this data \
+             directory, stop it and start this one again. If this is a new machine, give it another --name and an empty data \
+             directory. To make a new cluster of copied directories, use the `fork` command"
         )));
     }
 }

@@ -3,6 +3,8 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::thread::sleep;
+use std::time::Duration;
 
 use loom_local::{LocalCluster, Options};
 use serde_json::Value;
@@ -43,6 +45,14 @@ fn start_on(folder: &Path) -> Fixture {
 
 /// A copy that has been used while its original was down, and so never found it. Both run afterwards.
 fn with_a_copy(original: &mut Fixture, meanwhile: impl FnOnce(&Fixture)) -> (TempDir, Fixture) {
+    let copy = stopped_for_a_copy(original, meanwhile);
+    original.cluster.restart_all(&ALL).unwrap();
+    original.cluster.await_health().unwrap();
+    copy
+}
+
+/// The same, but the original stays down.
+fn stopped_for_a_copy(original: &mut Fixture, meanwhile: impl FnOnce(&Fixture)) -> (TempDir, Fixture) {
     let folder = snapshots(&mut original.cluster);
     meanwhile(original);
     original.cluster.kill_all(&ALL);
@@ -53,8 +63,6 @@ fn with_a_copy(original: &mut Fixture, meanwhile: impl FnOnce(&Fixture)) -> (Tem
         copy.cluster.restart_all(&ALL).unwrap();
     }
     copy.cluster.await_health().unwrap();
-    original.cluster.restart_all(&ALL).unwrap();
-    original.cluster.await_health().unwrap();
     (folder, copy)
 }
 
@@ -203,6 +211,46 @@ fn a_new_node_that_meets_a_cluster_and_its_copy_joins_only_one() {
 }
 
 #[test]
+fn a_new_node_does_not_join_a_copy_to_an_idle_original_that_has_no_leader() {
+    let mut original = original();
+    let (_folder, copy) = stopped_for_a_copy(&mut original, |_| ());
+    for node in ALL {
+        original.cluster.cut(&[node]).unwrap();
+        original.cluster.restart(node).unwrap();
+    }
+    original.cluster.options_mut().flags = vec![seeds_of(&copy.cluster)];
+    let new = original.cluster.join().unwrap();
+    eventually("it to join one side", || status(&original, new)["nodes"][5].is_object());
+    for _ in 0..30 {
+        for (side, other) in [(&original, &copy), (&copy, &original)] {
+            for node in ALL {
+                let listed = status(side, node)["nodes"].take();
+                assert!(ALL.iter().all(|&it| listed[it]["address"] != other.cluster.address(it)), "{listed}");
+            }
+        }
+        sleep(Duration::from_millis(100));
+    }
+    original.cluster.reconnect(&ALL).unwrap();
+    assert_eq!((original.socket(0, "last").count(), copy.socket(0, "last").count()), (2, 5));
+}
+
+#[test]
+fn a_node_of_an_idle_original_never_follows_a_copy_that_dials_it_however_long_it_is_alone() {
+    let mut original = original();
+    let (_folder, mut copy) = stopped_for_a_copy(&mut original, |_| ());
+    original.cluster.restart(4).unwrap();
+    copy.cluster.kill(4);
+    copy.cluster.options_mut().flags = vec![format!("--seeds={}", original.cluster.peer_address(4))];
+    copy.cluster.restart(0).unwrap();
+    sleep(Duration::from_secs(35));
+    assert_eq!(status(&original, 4)["nodes"][0]["address"], original.cluster.address(0));
+    assert!(refuses(&original, "--seeds"));
+    original.cluster.restart_all(&[0, 1, 2, 3]).unwrap();
+    original.cluster.await_health().unwrap();
+    assert_unharmed(&mut original, 1);
+}
+
+#[test]
 fn another_cluster_with_the_same_names_is_refused() {
     let (mut production, mut staging) = (original(), original());
     staging.cluster.options_mut().flags = vec![seeds_of(&production.cluster)];
@@ -242,6 +290,28 @@ fn forked_copies_are_a_new_cluster_with_the_same_data() {
     assert_unharmed(&mut staging, 2);
     assert_unharmed(&mut original, 1);
     assert!(!refuses(&original, "another cluster"), "a fork forgets the original's addresses");
+}
+
+#[test]
+fn a_fork_may_be_made_anew_from_snapshots_on_the_same_machines() {
+    let mut original = original();
+    let (folder, guards) = (snapshots(&mut original.cluster), tempfile::tempdir().unwrap());
+    for _ in 0..2 {
+        let staging = tempfile::tempdir().unwrap();
+        for node in ALL {
+            let copied = Command::new("cp").arg("-a").arg(directory(&folder, node)).arg(staging.path()).status();
+            assert!(copied.unwrap().success() && fork(&directory(&staging, node), "staging").status.success());
+        }
+        let environment = vec![("LOOM_WITNESS_DIR".into(), guards.path().to_str().unwrap().into())];
+        let options = Options { data_folder: Some(staging.path().into()), environment, ..Options::new(PROGRAM) };
+        let mut forked = Fixture { cluster: LocalCluster::start_unfounded(options).unwrap(), keys: None };
+        forked.cluster.await_health().unwrap();
+        assert_unharmed(&mut forked, 1);
+        // It keeps its guard from one start to the next, or it would now wait for the fifth.
+        forked.cluster.kill_all(&ALL);
+        forked.cluster.restart_all(&[0, 1, 2, 3]).unwrap();
+        assert_eq!(forked.socket(0, "restarted").count(), 3);
+    }
 }
 
 #[test]
