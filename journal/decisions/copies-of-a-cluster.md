@@ -74,7 +74,8 @@ A second claimant was told to empty its directory, though it may be the original
 starts at a new address logs a warning, since it may be a copy whose original is down.
 
 These held: an upgrade of five secure nodes from 0.1.0 with read-only keys, and its advice; eight losses of power on all nodes, 0.3 to 2 s after
-their start; and a rolling move to new addresses.
+their start; and a rolling move to new addresses. After the fixes these held again, and two nodes rejoined that had missed three recovery elections
+and a move of all others.
 
 One idea was dropped. A moved node could keep asking at its former address, and give way when a namesake appears there. But a cluster that has
 moved by copying its disks would then stop for good when its old machines boot.
