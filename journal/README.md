@@ -108,7 +108,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [What an event costs](decisions/cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
 - [The worst window](decisions/the-worst-window.md): repair that hurt more than the failure, and the gaps between turns.
 - [The checker](decisions/checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
-- [Can the simulator's checks fail?](decisions/simulator.md): planted bugs, speed, and how many seeds have run.
+- [Can the simulator's checks fail?](decisions/simulator.md): planted bugs, speed, and how many seeds have run. *Replaced in part.*
 - [Testing every placement](decisions/testing-every-placement.md): a shard for each context in the test kit, and generated handlers.
 - [CI runs its steps side by side](decisions/ci.md): filters on the README's command, cores for steps that judge time, and how much slower the simulator has become.
 - [What a new project is built with](decisions/a-new-projects-profiles.md): quick rebuilds, and the allocator.
@@ -135,6 +135,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [`create_unique` did not hold its address to `PATH_BYTES`](bugs/long-path-in-create-unique.md)
 - [An intent near three limits at once was larger than a packet](bugs/intent-too-large-for-a-packet.md)
 - [A reused id got another call's result](bugs/a-reused-id-got-another-calls-result.md)
+- [A full cache refused an operator's move for good](bugs/a-full-cache-refused-an-operators-move.md)
 
 ### Nodes, moves and balancing
 - [Moves never ended in a cool cluster whose lanes stall](bugs/balancer-1-stalls-taken-for-load.md) (balancer-1)

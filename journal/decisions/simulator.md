@@ -1,6 +1,6 @@
 # Can the simulator's checks fail?
 
-2027-01-01 · testing and measuring · current
+2027-01-01 · testing and measuring · replaced in part by [CI runs its steps side by side](ci.md)
 
 **The problem.** Our first storms passed 2,400 seeds in a row. That meant either a sound system or weak storms, and
 planted bugs told us which: `cargo run --release -p loom-sim --features planted -- 0..300 --planted`.
