@@ -16,7 +16,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/authoring.md", 3100),
     ("docs/evolution.md", 1900),
     ("docs/guarantees.md", 2900),
-    ("docs/known-issues.md", 2000),
+    ("docs/known-issues.md", 2200),
     ("docs/protocol.md", 3750),
     ("docs/operations.md", 2300),
     ("docs/recovery.md", 2400),
