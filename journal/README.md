@@ -135,7 +135,6 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [`create_unique` did not hold its address to `PATH_BYTES`](bugs/long-path-in-create-unique.md)
 - [An intent near three limits at once was larger than a packet](bugs/intent-too-large-for-a-packet.md)
 - [A reused id got another call's result](bugs/a-reused-id-got-another-calls-result.md)
-- [A full cache refused an operator's move for good](bugs/a-full-cache-refused-an-operators-move.md)
 
 ### Nodes, moves and balancing
 - [Moves never ended in a cool cluster whose lanes stall](bugs/balancer-1-stalls-taken-for-load.md) (balancer-1)
@@ -155,6 +154,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A `move` that was asked for twice left its first caller without an answer](bugs/promises-5-the-same-move-twice.md) (promises-5)
 - [A move on slow disks pauses its context for over 300 ms](bugs/promises-6-moves-on-slow-disks.md) (promises-6)
 - [After some moves, the redirects for a path went round in a circle](bugs/redirects-1-a-circle-of-redirects.md) (redirects-1)
+- [A full cache refused an operator's move for good](bugs/a-full-cache-refused-an-operators-move.md)
 
 ### Overload
 - [A large burst was dropped at every try](bugs/engine-9-bursts-that-overfill-a-link.md) (engine-9)
