@@ -76,6 +76,9 @@ impl TokenChecker {
             files.push(TOKEN_SECRET);
         }
         let listed = issuers::read(&self.folder, &mut files, &self.rules)?;
+        for (earlier, _) in &old.issuers {
+            listed.iter().try_for_each(|issuer| issuers::check_change(earlier, issuer))?;
+        }
         let mut sources: Vec<_> = old.issuers.iter().map(|(issuer, source)| (&issuer.keys, source.clone())).collect();
         // Files come first, or a bad one would have each new URL fetched at every try.
         let (urls, others): (Vec<_>, Vec<_>) =

@@ -126,8 +126,26 @@ fn check_prefixes(issuers: &[Issuer]) -> anyhow::Result<()> {
                 "the prefixes `{second}` and `{first}` would let two issuers have the same players. \
                  The issuer of {LOGIN_KEYS} has the empty prefix"
             );
+            ensure!(
+                first == second || !one.shares_tokens_with(other),
+                "the prefixes `{second}` and `{first}` would give each player of {} two subjects. \
+                 The issuer of {LOGIN_KEYS} has the empty prefix",
+                one.name()
+            );
         }
     }
+    Ok(())
+}
+
+/// Under another prefix a player would be somebody else: its retries would be applied again, and its ban would end.
+pub(crate) fn check_change(old: &Issuer, new: &Issuer) -> anyhow::Result<()> {
+    ensure!(
+        old.prefix == new.prefix || !old.shares_tokens_with(new),
+        "{ISSUERS} changes the prefix of {} from `{}` to `{}`, which would make all its players new ones",
+        new.name(),
+        old.prefix,
+        new.prefix
+    );
     Ok(())
 }
 
@@ -167,6 +185,18 @@ impl TryFrom<Entry> for Issuer {
 }
 
 impl Issuer {
+    fn name(&self) -> &str {
+        self.names.first().map_or(LOGIN_KEYS, String::as_str)
+    }
+
+    /// Whether the settings show both to be one login service, with an audience in common.
+    fn shares_tokens_with(&self, other: &Self) -> bool {
+        let meet = |one: &[String], other: &[String]| one.iter().any(|text| other.contains(text));
+        let is_unnamed = self.names.is_empty() || other.names.is_empty();
+        let is_one_service = if is_unnamed { self.keys == other.keys } else { meet(&self.names, &other.names) };
+        is_one_service && meet(&self.audiences, &other.audiences)
+    }
+
     /// Whether a token says that it is this issuer's, and meant for this cluster.
     pub(crate) fn accepts(&self, token: &Contents) -> bool {
         let claim = |name: &str| token.others.get(name).filter(|value| !value.is_null());
@@ -188,7 +218,7 @@ impl Issuer {
     pub(crate) fn grant<'a>(
         &self,
         token: Contents,
-        mut all: impl Iterator<Item = &'a Self>,
+        mut all: impl Iterator<Item = &'a Self> + Clone,
         unix_ms: u64,
     ) -> Result<Grant, BadToken> {
         let role = match (token.role(), self.role) {
@@ -198,6 +228,11 @@ impl Issuer {
             (_, usual) => usual.ok_or(BadToken::Malformed)?,
         };
         let is_own = self.role.is_none();
+        // Otherwise the subject would depend on which of the two has the token's key just now.
+        let is_rival = |other: &Self| other.prefix != self.prefix && !other.names.is_empty() && other.accepts(&token);
+        if !is_own && all.clone().any(is_rival) {
+            return Err(BadToken::Ambiguous);
+        }
         let has_prefix_of = |other: &Self| !other.prefix.is_empty() && token.sub.starts_with(&other.prefix);
         if !is_own && self.prefix.is_empty() && all.any(has_prefix_of) {
             return Err(BadToken::Subject);

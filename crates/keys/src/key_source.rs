@@ -69,6 +69,8 @@ struct State {
     fault: Option<String>,
     /// When the latest fetch ended.
     fetched: Option<Instant>,
+    /// The text that the keys in force came from.
+    in_force: String,
     /// Good keys that the cache lacks.
     unsaved: Option<String>,
 }
@@ -80,7 +82,9 @@ impl KeySource {
         let source =
             Self { folder: folder.into(), location: location.clone(), keys, state, fetcher: None, cache: None };
         let Location::Url { url, .. } = location else {
-            *source.keys.write() = source.parse(&folder::read(folder, location.name())?)?.0.into();
+            let text = folder::read(folder, location.name())?;
+            *source.keys.write() = source.parse(&text)?.0.into();
+            source.state.lock().in_force = text;
             return Ok(Arc::new(source));
         };
         let name = format!("key-set-{}.json", hex::encode(&digest(&SHA256, url.as_bytes()).as_ref()[..8]));
@@ -160,11 +164,15 @@ impl KeySource {
         let (source, is_fetched) = (self.location.name(), self.fetcher.is_some());
         // An operator may withdraw every key, by a file that lists none.
         ensure!(!keys.is_empty() || (listed == 0 && !is_fetched), "{source} has no key that can check a token");
+        // Most of a secret still looks like one.
+        let is_cut = self.state.lock().in_force.trim().strip_prefix(text.trim()).is_some_and(|rest| !rest.is_empty());
+        ensure!(!is_cut, "{source} is cut short");
         if !is_first {
             tracing::info!(source, keys = keys.len(), "took new keys for tokens");
         }
         *self.keys.write() = keys.into();
-        self.state.lock().unsaved = is_fetched.then(|| text.to_owned());
+        let mut state = self.state.lock();
+        (state.in_force, state.unsaved) = (text.to_owned(), is_fetched.then(|| text.to_owned()));
         Ok(())
     }
 

@@ -156,6 +156,9 @@ pub enum BadToken {
         "a token's subject is 1 to 128 bytes of text, and begins neither with `/` nor with another issuer's prefix"
     )]
     Subject,
+    /// Two issuers would take it, and give it different subjects.
+    #[error("the token's issuer has two prefixes: the operator must mend issuers.toml, or remove jwks.json")]
+    Ambiguous,
     /// It claims more than its issuer may grant.
     #[error(
         "the token's `role` is more than its issuer may grant: the operator can allow it with --token-max-role, or with \

@@ -164,6 +164,43 @@ fn each_issuer_has_its_own_subjects_roles_and_claims() {
 }
 
 #[test]
+fn a_subject_does_not_depend_on_which_key_has_signed() {
+    let (folder, [old, new]) = (Folder::new(), [Signer::new("old"), Signer::new("new")]);
+    folder.write("jwks.json", old.set()).write("new.json", new.set());
+    folder.write("issuers.toml", entry("one", "one:", "jwks = 'new.json'"));
+    let error = format!("{:#}", folder.try_load(None).err().expect("one service has two prefixes"));
+    assert!(error.contains("each player of one two subjects"), "{error}");
+
+    // Without `--token-issuer`, only a token shows whose keys `jwks.json` holds.
+    let rules = TokenRules { audience: Some("game".into()), ..Default::default() };
+    let keys = Keyring::load(folder.0.path(), &rules, folder.0.path()).unwrap();
+    assert!(caller(&keys, &old.sign(json!({}))).is_err_and(|why| why.to_string().contains("two prefixes")));
+    assert_eq!(caller(&keys, &new.sign(json!({}))), player("one:ada"));
+    assert_eq!(caller(&keys, &old.sign(json!({"iss": "other"}))), player("ada"));
+
+    let keys = folder.write("issuers.toml", entry("one", "", "jwks = 'new.json'")).load();
+    assert_eq!([&old, &new].map(|key| caller(&keys, &key.sign(json!({})))), [player("ada"), player("ada")]);
+}
+
+#[test]
+fn a_running_node_does_not_take_another_prefix() {
+    let (folder, key) = (Folder::new(), Signer::new("k"));
+    let keys = folder.write("jwks.json", key.set()).write("two.json", key.set()).load();
+    let two = |prefix| entry("two", prefix, "jwks = 'two.json'");
+    folder.write("issuers.toml", two("two:"));
+    assert_eq!(faults(&keys), "");
+    for text in [two("second:"), entry("one", "one:", "jwks = 'jwks.json'") + &two("two:")] {
+        folder.write("issuers.toml", &text);
+        let fault = faults(&keys);
+        assert_eq!(caller(&keys, &key.sign(json!({}))), player("ada"), "{text}");
+        assert_eq!(caller(&keys, &key.sign(json!({"iss": "two"}))), player("two:ada"), "{text}");
+        assert!(fault.contains("changes the prefix"), "{fault}");
+    }
+    folder.write("issuers.toml", entry("one", "", "jwks = 'jwks.json'") + &two("two:"));
+    assert_eq!(faults(&keys), "");
+}
+
+#[test]
 fn a_mistake_in_the_issuers_is_named() {
     let (folder, file) = (Folder::new(), "jwks = 'set.json'");
     folder.write("set.json", Signer::new("k").set());
@@ -206,6 +243,22 @@ fn keys_follow_their_files_and_a_bad_file_leaves_the_old_ones_in_force() {
     folder.write("jwks.json", r#"{"keys": []}"#);
     keys.refresh();
     assert_eq!(verdicts(), [false, false]);
+}
+
+#[test]
+fn a_secret_that_is_cut_short_is_not_taken() {
+    let folder = Folder::new();
+    let (keys, secret) = (folder.load(), fs::read(folder.path("token.secret")).unwrap());
+    let is_taken = |secret: &[u8]| {
+        let (claims, key) = (claims(json!({"aud": null, "role": "player"})), EncodingKey::from_secret(secret).unwrap());
+        caller(&keys, &jsonwebtoken::encode(&Header::default(), &claims, &key).unwrap()).is_ok()
+    };
+    for length in [48, 0, 63] {
+        folder.write("token.secret", &secret[..length]);
+        assert!(faults(&keys).contains("token.secret") && is_taken(&secret), "{length}");
+    }
+    folder.write("token.secret", [b's'; 40]);
+    assert!(faults(&keys).is_empty() && is_taken(&[b's'; 40]) && !is_taken(&secret));
 }
 
 fn issue_public_certificate(folder: &Folder, last_year: i32) {
