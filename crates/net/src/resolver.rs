@@ -189,8 +189,10 @@ impl Name {
     fn candidates(&self) -> Result<Candidates, Unresolved> {
         let doubt = self.doubt();
         // An address that has worked comes first, unless the name has since been pointed elsewhere. Even then it comes
-        // last, since a name server can be wrong.
-        let first = self.worked.filter(|worked| doubt.is_some() || self.found.contains(worked));
+        // last, since a name server can be wrong. A look-up that is under way does not undo the answer before it.
+        let has_answer = self.answered.is_some() && self.failure.is_none();
+        let is_vouched_for = |worked: &SocketAddr| doubt.is_some() && (!has_answer || self.seen == Some(*worked));
+        let first = self.worked.filter(|worked| self.found.contains(worked) || is_vouched_for(worked));
         let mut addresses = Vec::new();
         for address in first.iter().chain(&self.found).chain(&self.worked) {
             if !addresses.contains(address) {

@@ -113,6 +113,19 @@ async fn a_name_that_moves_is_followed_though_its_old_address_still_answers() {
 }
 
 #[tokio::test]
+async fn a_slow_look_up_does_not_lead_back_to_where_a_name_has_moved_from() {
+    let (old, new) = (listener(1).await, listener(1).await);
+    let (server, resolver) = NameServer::start(Some(vec![old]), NEVER);
+    assert_eq!(dial(&resolver).await.unwrap(), old);
+    server.set(Some(vec![new]));
+    sleep(A_WHILE).await;
+    resolver.confirm(NAME).await.unwrap();
+    server.set(None);
+    sleep(A_WHILE).await;
+    assert_eq!(resolver.resolve(NAME).await.unwrap(), [new, old]);
+}
+
+#[tokio::test]
 async fn one_slow_look_up_outlives_the_dials_that_gave_up_on_it() {
     let (server, resolver) = NameServer::start(None, Duration::from_millis(10));
     for _ in 0..20 {
