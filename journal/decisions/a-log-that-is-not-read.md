@@ -21,3 +21,8 @@ Each waits at most a second. A SIGKILL loses what is still queued.
 ## Tests
 
 Both tests of `testing/system/tests/node/stalled_log.rs` fail when the relay is not started.
+
+## An attempt to break it
+
+A model that wrote none of this looked for lost last words on a loaded machine. The error of 40 failed starts, a handler's panic, and the reports of a stack overflow
+and of a failed allocation all reached the log. A handler that hangs while it holds the lock of standard error still keeps the watchdog's line out.

@@ -25,3 +25,8 @@ and only in a cluster with that many.
 ## Tests
 
 `testing/sim/tests/scripts/bans.rs` has the protocol through deaths, a loss of power, a wrong clock and a cut, and `testing/system/tests/node/bans.rs` the connections.
+
+## An attempt to break it
+
+A model that wrote none of this banned five subjects of 160 bytes on three real nodes. HTTP calls were refused before each ban was answered, and all 30 WebSockets
+ended within 0.9 s. Of some 2,000 requests while all nodes restarted, none got in. A node that was down during the ban let one call in before it had heard the cluster.

@@ -34,3 +34,8 @@ The four in `testing/system/tests/node/names.rs` failed with the previous releas
 
 The TypeScript, Python and C# clients have the same cache and race. They can't all see when a connection has been taken, so their head start
 doubles from 250 ms to 1 s. A browser resolves inside its WebSocket, so its first dial of a name gets 15 s. `testing/clients/names.py` tests all four.
+
+## An attempt to break it
+
+A model that wrote none of this read the resolver. Each look-up of over 50 ms put the address that had last worked first again, though the answer before had left it. So
+with a slow name server, a client never followed a name whose old address still answered. A test in `dialling.rs` failed, and passes now. The other three clients lack that rule.

@@ -31,3 +31,18 @@ compare `iss` too.
 
 Checks on real nodes of each accident above failed before this change and pass after it. The project's own are `crates/keys/tests/issuers.rs` and
 `testing/system/tests/node/logins.rs`.
+
+## An attempt to break it
+
+A model that wrote none of this tried it on real nodes, with a mock issuer. Three things broke, and each fix has a test in `issuers.rs` that was seen to fail.
+
+- A service in `jwks.json` that was also listed with a prefix gave `ada` or `login:ada`, by the key that had signed. Such settings are now refused. Without
+  `--token-issuer` they don't show it, so the token is refused.
+- A changed `prefix` took effect within a second, and one call with one id was applied twice. A running node now keeps its issuers and names the fault.
+- Three quarters of `token.secret` counted as a new secret, which locked the operator out. The beginning of the secret in force is now a bad file.
+
+These held: empty, cut and UTF-16 files of every other kind; a URL that hangs (its tokens get `unavailable` after 2 s, and others don't wait); a restart while it
+hangs; and retries across an upgrade from efc0df5e, in each role.
+
+A restart still takes another prefix, since an operator must be able to mend a wrong one. A changed `role` or `max-role` is taken at once, since an operator must be
+able to withdraw one. A retry across either change is applied again.
