@@ -81,3 +81,10 @@ Each part was then switched off in turn:
 | a copied tombstone counts as a change | none, and none was added |
 
 One more thing stays: a follow-up's record, with its sender's path and any rejection, until that sender acknowledges it.
+
+## A renewal that met an overwrite
+
+On a quiet machine `renewals_and_purges_among_random_jobs…` failed twelve times of twelve, though it had passed on a busy one. `raft-engine` panics if an index
+is used again while it copies the entry. The log recovered, but a write stalled meanwhile. Holding all writes during the copy would stall every
+shard of the node. So only a write that replaces or clears entries, which takes a change of leader or a snapshot, waits for a renewal.
+One run of sixteen still failed after that. A purge copies entries too, and has always had the same race, so it now takes the same lock. What that wait costs a failover was not measured.

@@ -55,6 +55,8 @@ pub(crate) struct Log {
     recovery: Mutex<()>,
     /// Held during a write, and during the steps of a renewal that the engine can't take beside one.
     writing: Mutex<()>,
+    /// Held while the engine may copy entries, and during a write that [replaces entries](replaces_entries). It is taken before `writing`.
+    copying: Mutex<()>,
 }
 
 struct Opened {
@@ -128,6 +130,7 @@ impl Log {
             opened: RwLock::new(Some(opened)),
             recovery: Mutex::new(()),
             writing: Mutex::new(()),
+            copying: Mutex::new(()),
         })
     }
 
@@ -140,6 +143,7 @@ impl Log {
     pub(crate) fn write(&self, jobs: &[Job], serial: u64) -> Result<usize, DiskError> {
         // `LogFiles` flushes it.
         self.change(|opened| {
+            let _copying = replaces_entries(&opened.engine, jobs).then(|| self.lock_copying());
             let _writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
             let written = encode(opened, jobs, serial).and_then(|mut batch| opened.engine.write(&mut batch, false));
             written.map_err(|error| DiskError::Unavailable(error.to_string()))
@@ -160,7 +164,9 @@ impl Log {
         self.change(|Opened { engine, files }| {
             let live_bytes = files.live_bytes().map_err(|error| classify(&error))?;
             let is_due = live_bytes[APPEND] > self.purge_bytes || live_bytes[REWRITE] > self.purge_bytes / 2;
+            let copying = self.lock_copying();
             let purged = if is_due { engine.purge_expired_files().map(drop).map_err(convert) } else { Ok(()) };
+            drop(copying);
             // One that has failed half way may have freed files too, and a full disk needs those most.
             purged.and(files.remove_purged(self.purge_bytes * 3 / 2).map_err(|error| classify(&error)))
         })
@@ -173,6 +179,7 @@ impl Log {
             let remove_purged = || files.remove_purged(0).map_err(|error| classify(&error));
             remove_purged()?;
             if files.live_bytes().map_err(|error| classify(&error))?[REWRITE] > self.purge_bytes / 4 {
+                let _copying = self.lock_copying();
                 // It panics at any failure, which then costs a recovery.
                 engine.purge_manager().must_rewrite_rewrite_queue();
             }
@@ -183,6 +190,7 @@ impl Log {
     /// Copies all that is live to new files, and removes the others and the spares. Then no file has an entry that was trimmed before.
     pub(crate) fn renew(&self) -> Result<(), DiskError> {
         self.change(|Opened { engine, files }| {
+            let _copying = self.lock_copying();
             let remove_purged = || files.remove_purged(0).map_err(|error| classify(&error));
             // The next file must not be a spare, which keeps its old bytes until they are written over.
             remove_purged()?;
@@ -294,6 +302,10 @@ impl Log {
         }
     }
 
+    fn lock_copying(&self) -> std::sync::MutexGuard<'_, ()> {
+        self.copying.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
     fn put_back_exclusively(&self) -> Result<(), String> {
         self.opened.write().unwrap_or_else(PoisonError::into_inner).as_ref().map_or(Ok(()), Opened::put_back_vanished)
     }
@@ -377,6 +389,17 @@ fn encode(Opened { engine, files }: &Opened, jobs: &[Job], serial: u64) -> raft_
     batch.put(NODE_GROUP, SERIAL.to_vec(), serial.to_le_bytes().to_vec())?;
     batch.put(NODE_GROUP, FLUSHED.to_vec(), files.extent().copy_of_positions())?;
     Ok(batch)
+}
+
+/// Whether these jobs let a stored entry's index be used again. The engine panics if that happens while it copies the entry.
+fn replaces_entries(engine: &Engine, jobs: &[Job]) -> bool {
+    jobs.iter().any(|job| match job {
+        Job::Shard(shard, LogJob::Append { entries, .. }) => {
+            entries.first().is_some_and(|first| Some(first.index.0) <= engine.last_index(shard.0))
+        }
+        Job::Shard(_, LogJob::Clear | LogJob::Remove) => true,
+        Job::Shard(_, LogJob::Trim(_)) | Job::Metadata { .. } => false,
+    })
 }
 
 fn to_protobuf(entry: &LogEntry) -> Entry {
