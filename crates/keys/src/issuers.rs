@@ -138,6 +138,7 @@ fn check_prefixes(issuers: &[Issuer]) -> anyhow::Result<()> {
 }
 
 /// Under another prefix a player would be somebody else: its retries would be applied again, and its ban would end.
+/// Retries are kept by role too.
 pub(crate) fn check_change(old: &Issuer, new: &Issuer) -> anyhow::Result<()> {
     ensure!(
         old.prefix == new.prefix || !old.shares_tokens_with(new),
@@ -145,6 +146,14 @@ pub(crate) fn check_change(old: &Issuer, new: &Issuer) -> anyhow::Result<()> {
         new.name(),
         old.prefix,
         new.prefix
+    );
+    // Without a prefix, a claim beyond `max_role` is refused, so no token changes its role with that.
+    let keeps_roles = old.role == new.role && (old.max_role == new.max_role || new.prefix.is_empty());
+    ensure!(
+        keeps_roles || !old.shares_tokens_with(new),
+        "{ISSUERS} changes the roles of {}, so its callers' retries could be applied again. \
+         Stop those callers, and then restart the node",
+        new.name()
     );
     Ok(())
 }

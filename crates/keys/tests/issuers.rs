@@ -201,6 +201,22 @@ fn a_running_node_does_not_take_another_prefix() {
 }
 
 #[test]
+fn a_running_node_does_not_take_other_roles() {
+    let (folder, key) = (Folder::new(), Signer::new("k"));
+    let two = |roles: &str| entry("two", "two:", &format!("jwks = 'two.json'\n{roles}"));
+    let keys = folder.write("two.json", key.set()).write("issuers.toml", two("max-role = 'server'")).load();
+    let tokens = [json!({"iss": "two"}), json!({"iss": "two", "role": "server"})].map(|claims| key.sign(claims));
+    let roles = || tokens.each_ref().map(|token| caller(&keys, token).unwrap().role);
+    // The first is what a file that is cut off between two lines would say.
+    for text in [two(""), two("role = 'server'")] {
+        folder.write("issuers.toml", &text);
+        let fault = faults(&keys);
+        assert_eq!(roles(), [Role::Player, Role::Server], "{text}");
+        assert!(fault.contains("changes the roles"), "{fault}");
+    }
+}
+
+#[test]
 fn a_mistake_in_the_issuers_is_named() {
     let (folder, file) = (Folder::new(), "jwks = 'set.json'");
     folder.write("set.json", Signer::new("k").set());
