@@ -44,3 +44,6 @@ That expiry dates come along is tested only on parts, not with a real retry. By 
 
 The port of `a_world_comes_back_region_by_region` had dropped three checks: follow-ups that cross the cut, a root restored before or after its regions, and that root's second restore. Two new tests have them.
 The other ported tests are as strict as before.
+
+## A subtree that has left its address
+A restored subtree that was no longer at its address kept no other stamp out, though it might only have changed owner. The command now asks in that case.

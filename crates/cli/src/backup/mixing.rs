@@ -13,10 +13,11 @@ use crate::screen::Screen;
 
 /// Notes the source of a restore that has its note, and refuses it if the cluster has a subtree of another moment.
 ///
-/// Two files that can't be shown to be of one cluster are let in if the operator agrees.
+/// The operator may agree to two files that can't be shown to be of one cluster, and to any file if the other subtree
+/// has left its address. That may have been deleted, but it may also have changed owner.
 pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, screen: Screen) -> Result<()> {
     let claim = Claim { root: source.extent.root.clone(), source: Some(source.clone()) };
-    let mut mixed = Vec::new();
+    let (mut mixed, mut departed) = (Vec::new(), Vec::new());
     for other in call::<Vec<Source>>(session, &Path::root(), backup::CLAIM, &claim).await? {
         let undoes_deletion = undoes_deletion(source, &other);
         if (undoes_deletion || other.stamp != source.stamp) && is_there(session, &other.extent.root).await? {
@@ -25,6 +26,8 @@ pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, 
                 return release(session, &source.extent.root).await;
             }
             mixed.push(other);
+        } else if other.stamp != source.stamp {
+            departed.push(other);
         }
     }
     let differ = |other: &Source| {
@@ -37,7 +40,12 @@ pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, 
     if let Some(other) = mixed.iter().find(|other| other.cluster.is_some() && other.cluster == source.cluster) {
         bail!("{}. Restore one backup of `/`, or take each subtree out of it with --context", differ(other));
     }
-    match mixed.first().map(|other| format!("The stamps differ: {}, if it touched both.", differ(other))) {
+    match mixed
+        .iter()
+        .chain(&departed)
+        .next()
+        .map(|other| format!("The stamps differ: {}, if it touched both.", differ(other)))
+    {
         Some(warning) if has_agreed => eprintln!("{warning}"),
         Some(warning) => screen.confirm(&warning)?,
         None => {}

@@ -210,7 +210,9 @@ pub(crate) fn a_cluster_is_not_put_together_from_two_stamps() {
 
         // A copy for a test can be replaced by another.
         loom.says(&format!(r#"call / raze {{"region":"{first_region}"}}"#), "{}");
-        loom.says(&format!("restore {second}"), &format!("Restored /region:{second_region}"));
+        // Nothing shows whether the first was deleted or has changed owner, so the operator is asked.
+        loom.ends_with(1, &format!("restore {second}"), "The stamps differ");
+        loom.says(&format!("restore {second} --yes"), &format!("Restored /region:{second_region}"));
     }
 }
 
