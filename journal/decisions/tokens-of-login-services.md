@@ -44,5 +44,5 @@ A model that wrote none of this tried it on real nodes, with a mock issuer. Thre
 These held: empty, cut and UTF-16 files of every other kind; a URL that hangs (its tokens get `unavailable` after 2 s, and others don't wait); a restart while it
 hangs; and retries across an upgrade from efc0df5e, in each role.
 
-A restart still takes another prefix, since an operator must be able to mend a wrong one. A changed `role` or `max-role` is taken at once, since an operator must be
-able to withdraw one. A retry across either change is applied again.
+A restart still takes another prefix, since an operator must be able to mend a wrong one. A changed `role` or `max-role` was at first taken at once, so that an operator
+could withdraw one, but a file that was cut short changed it too. That change now needs a restart as well. A retry across either change is applied again.
