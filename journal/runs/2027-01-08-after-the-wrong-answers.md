@@ -1,0 +1,27 @@
+# Checks after the wrong answers were removed
+
+2027-01-08 · runs · current
+
+## CI
+
+At 40fb2f1f `.ci/run` took 653 s on 32 cores, with other people's crates already built. Two steps failed: two pages were over their budgets, and the log's
+renewal [raced with an overwrite](../decisions/erased-data-goes.md). The builds ended at 170 s and the tests that only compute at 418 s. Those that judge time took the rest.
+
+## Accidents on real nodes
+
+At 7330dc91, 28 scripted accidents were run once each, and all were survived: copies and namesakes of a cluster, files that vanish, a read-only disk, a backup
+to a pipe, another rollback guard, trouble with names, a stalled log, keys and tokens, and mistakes in settings.
+
+## The promises
+
+A model that wrote none of the code made these runs at 7330dc91, once each, on 20 cores with the data in memory. They are the first part of the set.
+Compilers were busy on the machine's other twelve cores meanwhile, which may be why `flood` could not be judged.
+
+| run | verdict |
+| --- | --- |
+| `failures`, `blackbox`, `caravan`, `busy-moves` and ten drills | Held. |
+| `lose-two` | Broke P40, as it did before: the bystander at p99 took 513 ms. |
+| `mirrors` | Broke P55. In one of 69 moves, other rooms at one node committed nothing for 333 ms, where 300 are allowed. Two nodes were cut off at the time, and the cause is not established. |
+| `flood` | Not judged, since the load was sent late. |
+
+No run lost, doubled or misanswered an event.
