@@ -25,3 +25,9 @@ Compilers were busy on the machine's other twelve cores meanwhile, which may be 
 | `flood` | Not judged, since the load was sent late. |
 
 No run lost, doubled or misanswered an event.
+
+## A cold run of CI, and a test that lacked its precondition
+
+At 9949e687 a fresh clone took 759 s, with Debian's packages installed and the crates downloaded. `copies::another_cluster_with_the_same_names_is_refused` failed.
+It demands that a node exits whose seeds are all another cluster's. A node that has found its own cluster does so only if a seed has run 3 s longer than itself,
+and on a quiet machine the test got there sooner. It had passed when the seeds answered before the node's own cluster. The test now lets those 3 s pass first, and asserts what it did.
