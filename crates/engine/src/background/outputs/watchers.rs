@@ -1,0 +1,111 @@
+//! Feeds the gateways that watch a context's outputs, and answers their questions.
+
+use std::time::Duration;
+
+use loom_protocol::{Path, Stamp};
+use loom_units::Moment;
+use serde_bytes::ByteBuf;
+
+use super::{Outputs, output_counter, read_outputs};
+use crate::background::incarnations::Incarnations;
+use crate::core::Core;
+use crate::message::{Existence, Feed, GatewayId, Incarnation, ToGateway, Watch};
+use crate::outbox::Outbox;
+use crate::state::layout::EXISTS;
+use crate::state::{Holder, Slot, Usage};
+
+/// How long a context counts as having subscribers after the last has gone.
+pub(super) const STILL_WATCHED: Duration = Duration::from_secs(30);
+/// A gateway that wants to go on watching says so more often than this.
+pub(super) const LEASE: Duration = Duration::from_secs(4);
+const MAX_FEED_BYTES: usize = 256 << 10;
+
+#[derive(Default)]
+pub(super) struct Watched {
+    /// Each with the end of its lease.
+    pub(super) gateways: Vec<(GatewayId, Moment)>,
+    pub(super) last_renewed: Moment,
+    /// The incarnation that emitted `fresh`, and the number of the first.
+    pub(super) incarnation: u64,
+    pub(super) first_fresh: u64,
+    pub(super) fresh: Vec<(Stamp, ByteBuf)>,
+}
+
+impl Watched {
+    /// Queues the fresh outputs, once for each gateway. If `current` is a later incarnation, the gateways ask about it.
+    pub(super) fn feed(&mut self, context: Path, current: u64, outbox: &mut Outbox) {
+        let (first, outputs) = (self.first_fresh, std::mem::take(&mut self.fresh));
+        let feed = Feed {
+            context,
+            token: 0,
+            current,
+            existence: Existence::Unknown,
+            incarnation: Incarnation { number: self.incarnation, first: 0, end: None },
+            oldest: 0,
+            next: first + outputs.len() as u64,
+            first,
+            outputs,
+        };
+        for &(gateway, _) in &self.gateways {
+            outbox.to_gateway_after_commit(gateway, ToGateway::Feed(Box::new(feed.clone())));
+        }
+    }
+}
+
+impl Outputs {
+    /// Queues the open batch's outputs, once for each gateway that watches.
+    pub(crate) fn feed_watchers(&mut self, core: &mut Core) {
+        for context in self.fresh.drain(..) {
+            if let Some(watched) = self.watched.get_mut(&context).filter(|watched| !watched.fresh.is_empty()) {
+                watched.feed(context, watched.incarnation, &mut core.outbox);
+            }
+        }
+    }
+
+    pub(crate) fn handle_watch(
+        &mut self,
+        core: &mut Core,
+        from: GatewayId,
+        Watch { context, token, from: wanted, incarnation, rivals }: Watch,
+    ) {
+        if core.state.frozen_by(context.as_str()).is_some() {
+            // No hint: the gateway is to ask again in a moment, when the move has ended one way or the other.
+            return core.outbox.to_gateway(from, ToGateway::Redirect(context, None));
+        }
+        let Some(slot) = core.state.open(&context) else {
+            let hint = core.state.redirect(&context).cloned();
+            return core.outbox.to_gateway(from, ToGateway::Redirect(context, hint));
+        };
+        let watched = self.watched.entry_ref(&context).or_default();
+        watched.gateways.retain(|&(gateway, _)| gateway != from);
+        watched.gateways.push((from, core.now.moment + LEASE));
+        watched.last_renewed = core.now.moment;
+
+        let (counter, incarnations) = (output_counter(core, slot), Incarnations::load(&mut core.state, slot));
+        let (current, next) = (incarnations.current(), counter.emitted + 1);
+        let number = match (incarnation, wanted) {
+            (Some(number), _) => number,
+            (None, Some(wanted)) => incarnations.containing(&mut core.state, slot, wanted),
+            (None, None) => current,
+        };
+        let incarnation = incarnations.describe(&mut core.state, slot, number);
+        let oldest = counter.oldest().max(incarnation.first);
+        let first = wanted.map_or(next, |wanted| wanted.max(oldest));
+        let end = incarnation.end.as_ref().map_or(next, |end| end.next);
+        let outputs = read_outputs(core, slot, first, end, MAX_FEED_BYTES.div_ceil(rivals.saturating_add(1)));
+        let existence = existence(core, slot, &incarnations);
+        let feed = Feed { context, token, current, existence, incarnation, oldest, next, first, outputs };
+        core.outbox.to_gateway_after_commit(from, ToGateway::Feed(Box::new(feed)));
+    }
+}
+
+fn existence(core: &mut Core, slot: Slot, incarnations: &Incarnations) -> Existence {
+    let page = &core.state.pages[slot];
+    if page.locks.conflicting(EXISTS, Usage::Read).any(|holder| matches!(holder, Holder::Intent { .. })) {
+        Existence::Unknown
+    } else if page.path.is_root() || page.cells.get(EXISTS).is_some() {
+        Existence::Exists
+    } else {
+        Existence::Missing(incarnations.last_moved_to(&mut core.state, slot))
+    }
+}
