@@ -24,10 +24,15 @@ Compilers were busy on the machine's other twelve cores meanwhile, which may be 
 | `mirrors` | Broke P55. In one of 69 moves, other rooms at one node committed nothing for 333 ms, where 300 are allowed. Two nodes were cut off at the time, and the cause is not established. |
 | `flood` | Not judged, since the load was sent late. |
 
+Three more runs followed on a nearly quiet machine. One held. `festival-kill` broke P39 (a wait of 10.9 s), P40 (4.5 s) and P57, since it never folded back.
+`hot-move`, which had always held, broke P55 with 1,035 ms, and had a p99 of about 5 s from second 51. Eleven runs were not made.
+
 No run lost, doubled or misanswered an event.
 
-## A cold run of CI, and a test that lacked its precondition
+## A cold run of CI, and a node that did not exit
 
 At 9949e687 a fresh clone took 759 s, with Debian's packages installed and the crates downloaded. `copies::another_cluster_with_the_same_names_is_refused` failed.
 It demands that a node exits whose seeds are all another cluster's. A node that has found its own cluster does so only if a seed has run 3 s longer than itself,
-and on a quiet machine the test got there sooner. It had passed when the seeds answered before the node's own cluster. The test now lets those 3 s pass first, and asserts what it did.
+and on a quiet machine the test got there sooner. It had passed when the seeds answered before the node's own cluster. The first remedy let those 3 s pass in the test.
+A second reader, also a model, refused that: it changed a fault test's timing, and hid that the manual promised more than the code did. So the wait is gone,
+and a node now exits once every one of its seeds has turned it away as a member of another running cluster.

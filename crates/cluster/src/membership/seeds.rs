@@ -39,13 +39,16 @@ struct Seed {
     address: String,
     node: Option<NodeId>,
     answered: bool,
+    /// It has turned us away as a member of another running cluster, and has not started later than this node.
+    is_foreign: bool,
 }
 
 impl Seeds {
     pub(super) fn new(addresses: &[String], state: &mut State) -> Self {
         let others = addresses.iter().filter(|&address| *address != state.own.peer_address);
-        let seeds: Vec<_> =
-            others.map(|address| Seed { address: address.clone(), node: None, answered: false }).collect();
+        let seeds: Vec<_> = others
+            .map(|address| Seed { address: address.clone(), node: None, answered: false, is_foreign: false })
+            .collect();
         Self {
             next_seed: state.random.below(seeds.len() as u64) as usize,
             seeds,
@@ -113,7 +116,11 @@ impl Seeds {
     ) {
         let our_uptime = now - state.started;
         let is_senior = uptime > our_uptime + SENIORITY;
-        if is_senior || (in_company && !self.in_company && uptime + SENIORITY > our_uptime) {
+        // A seed that is alone, or has only just started, may itself be the one with the wrong disk.
+        let is_established = in_company && uptime + SENIORITY > our_uptime;
+        self.seeds.iter_mut().filter(|it| it.address == seed).for_each(|it| it.is_foreign = is_established);
+        let are_all_foreign = self.seeds.iter().filter(|it| it.is_foreign).count() == self.given;
+        if is_senior || (is_established && (are_all_foreign || !self.in_company)) {
             self.foreign.get_or_insert_with(|| (now + DOUBT, seed.to_owned()));
         }
     }

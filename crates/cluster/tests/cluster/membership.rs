@@ -328,6 +328,23 @@ fn a_data_directory_of_another_node_or_cluster_halts_its_node() {
 }
 
 #[test]
+fn a_node_in_company_halts_once_all_its_seeds_are_of_another_running_cluster() {
+    let mut network = Network::founded(6, 1);
+    network.nodes[5].identity.seeds = ["10", "11", "12"].map(String::from).into();
+    network.restart(5);
+    network.run(1.0);
+    let mut turn_away = |seed: &str, in_company: bool| {
+        let (now, node) = (network.now, &mut network.nodes[5]);
+        node.lanes[0].handle_other_cluster(now, seed, in_company, std::time::Duration::from_secs(3));
+        network.run(if seed == "12" { 2.0 } else { 0.0 });
+        network.nodes[5].halted.is_some()
+    };
+    assert!(!turn_away("10", true) && !turn_away("11", true));
+    assert!(!turn_away("12", false), "a lone seed may itself have the wrong disk");
+    assert!(turn_away("12", true));
+}
+
+#[test]
 fn an_idle_nodes_peers_and_messages_do_not_grow_with_the_cluster() {
     for count in [25, 200] {
         let mut network = Network::founded(count, 1);

@@ -261,10 +261,7 @@ fn another_cluster_with_the_same_names_is_refused() {
     eventually("the refusal", || refuses(&production, &format!("another cluster, {}", id.as_str().unwrap())));
     assert_unharmed(&mut production, 1);
 
-    // A node that has found its own cluster gives way only to a seed that has run for this much longer than itself.
-    const SENIORITY: Duration = Duration::from_secs(3);
     staging.cluster.kill(0);
-    sleep(SENIORITY);
     let said = refused_start(&staging.cluster.data_directory(0), "n0", &seeds_of(&production.cluster));
     assert!(said.contains("belongs to another cluster than the seed"), "{said}");
     assert_unharmed(&mut production, 2);
