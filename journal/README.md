@@ -299,6 +299,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Any web page was an operator of an insecure node](bugs/dev-1-any-page-was-an-operator.md) (dev-1)
 - [A player with no right to a context learnt whether it exists, and where it went](bugs/gateway-8-a-stranger-learns-paths.md) (gateway-8)
 - [A server could rewrite the directory of names](bugs/gateway-9-features-8-forged-relisting.md) (gateway-9 and features-8 (d))
+- [A restart could change a caller's subject or role](bugs/issuers-across-restarts.md)
 - [An unknown login key stopped a node, and `use` and `alg` were ignored](bugs/jwks-1-jwks-2-keys-of-a-login-service.md) (jwks-1, jwks-2)
 - [Other users of the machine could read a data directory](bugs/data-directory-mode.md)
 - [A server could call an internal method through an old gateway](bugs/internal-method-through-an-old-gateway.md)

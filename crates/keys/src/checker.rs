@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use jsonwebtoken::errors::ErrorKind;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 use crate::folder::{ISSUERS, LOGIN_KEYS, TOKEN_SECRET};
 use crate::issuers::{self, Issuer, TokenRules};
 use crate::key_source::{KeySource, Location};
+use crate::known_issuers::KnownIssuers;
 use crate::token::{BadToken, Contents, Grant, MAX_TOKEN_BYTES};
 
 /// Checks tokens against the cluster's secret and the keys of the studio's login services.
@@ -32,6 +33,7 @@ pub struct TokenChecker {
     rules: TokenRules,
     /// Where fetched key sets are kept for the next start.
     cache: Option<PathBuf>,
+    known: Mutex<KnownIssuers>,
     trusted: RwLock<Arc<Trusted>>,
 }
 
@@ -49,7 +51,8 @@ impl TokenChecker {
     }
 
     pub(crate) fn load_with_cache(folder: &Path, rules: &TokenRules, cache: Option<PathBuf>) -> anyhow::Result<Self> {
-        let checker = Self { folder: folder.into(), rules: rules.clone(), cache, trusted: RwLock::default() };
+        let known = cache.as_deref().map(KnownIssuers::load).transpose()?.unwrap_or_default().into();
+        let checker = Self { folder: folder.into(), rules: rules.clone(), cache, known, trusted: RwLock::default() };
         checker.read_issuers()?;
         let can_check = checker.trusted.read().issuers.iter().any(|(_, source)| source.may_have_keys());
         ensure!(can_check, "no issuer has a key that can check a token, and there is no {TOKEN_SECRET}");
@@ -76,9 +79,7 @@ impl TokenChecker {
             files.push(TOKEN_SECRET);
         }
         let listed = issuers::read(&self.folder, &mut files, &self.rules)?;
-        for (earlier, _) in &old.issuers {
-            listed.iter().try_for_each(|issuer| issuers::check_change(earlier, issuer))?;
-        }
+        self.known.lock().check(&listed)?;
         let mut sources: Vec<_> = old.issuers.iter().map(|(issuer, source)| (&issuer.keys, source.clone())).collect();
         // Files come first, or a bad one would have each new URL fetched at every try.
         let (urls, others): (Vec<_>, Vec<_>) =
@@ -88,6 +89,7 @@ impl TokenChecker {
                 sources.push((keys, KeySource::open(&self.folder, keys, self.cache.as_deref())?));
             }
         }
+        self.known.lock().add(&listed)?;
         let with_source = |issuer: &Issuer| {
             let (_, source) = sources.iter().find(|(keys, _)| **keys == issuer.keys).expect("each has been opened");
             (issuer.clone(), source.clone())

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
 use loom_protocol::Role;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::folder::{self, ISSUERS, LOGIN_KEYS, TOKEN_SECRET};
@@ -34,7 +34,8 @@ pub struct TokenRules {
     pub claims: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+/// Data directories [store](crate::known_issuers) these, so a new field needs a default.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Issuer {
     pub(crate) keys: Location,
     /// Empty for any.
@@ -151,8 +152,7 @@ pub(crate) fn check_change(old: &Issuer, new: &Issuer) -> anyhow::Result<()> {
     let keeps_roles = old.role == new.role && (old.max_role == new.max_role || new.prefix.is_empty());
     ensure!(
         keeps_roles || !old.shares_tokens_with(new),
-        "{ISSUERS} changes the roles of {}, so its callers' retries could be applied again. \
-         Stop those callers, and then restart the node",
+        "{ISSUERS} changes the roles of {}, so its callers' retries could be applied again",
         new.name()
     );
     Ok(())
@@ -194,6 +194,11 @@ impl TryFrom<Entry> for Issuer {
 }
 
 impl Issuer {
+    /// Whether it is a login service, and not the cluster itself.
+    pub(crate) fn is_outside(&self) -> bool {
+        self.role.is_some()
+    }
+
     fn name(&self) -> &str {
         self.names.first().map_or(LOGIN_KEYS, String::as_str)
     }
@@ -236,7 +241,7 @@ impl Issuer {
             (Some(_), _) if self.prefix.is_empty() => return Err(BadToken::Role),
             (_, usual) => usual.ok_or(BadToken::Malformed)?,
         };
-        let is_own = self.role.is_none();
+        let is_own = !self.is_outside();
         // Otherwise the subject would depend on which of the two has the token's key just now.
         let is_rival = |other: &Self| other.prefix != self.prefix && !other.names.is_empty() && other.accepts(&token);
         if !is_own && all.clone().any(is_rival) {

@@ -26,7 +26,7 @@ const FETCH_LIMIT: Duration = Duration::from_secs(30);
 const MAX_SET_BYTES: u64 = 1 << 20;
 
 /// Files are named from the key folder.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
 pub(crate) enum Location {
     Secret(String),
     File(String),

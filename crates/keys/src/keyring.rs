@@ -33,11 +33,12 @@ pub struct Keyring {
 }
 
 impl Keyring {
-    /// Reads a key folder. Key sets that are fetched are kept in the folder `cache`, for a start while their URLs are down.
-    pub fn load(folder: &Path, rules: &TokenRules, cache: &Path) -> anyhow::Result<Self> {
+    /// Reads a key folder. The folder `data` keeps the issuers that the node has known, and the key sets that it has fetched,
+    /// for a start while their URLs are down.
+    pub fn load(folder: &Path, rules: &TokenRules, data: &Path) -> anyhow::Result<Self> {
         let tls_files = read_tls_files(folder).into();
         let tls = Arc::new(Tls::load(folder)?).into();
-        let tokens = TokenChecker::load_with_cache(folder, rules, Some(cache.into()))?;
+        let tokens = TokenChecker::load_with_cache(folder, rules, Some(data.into()))?;
         Ok(Self { folder: folder.into(), tokens, tls, tls_files, faults: Mutex::default() })
     }
 

@@ -18,6 +18,7 @@ mod issuers;
 mod key_set;
 mod key_source;
 mod keyring;
+mod known_issuers;
 mod tls;
 mod token;
 mod validity;

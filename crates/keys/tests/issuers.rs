@@ -178,6 +178,7 @@ fn a_subject_does_not_depend_on_which_key_has_signed() {
     assert_eq!(caller(&keys, &new.sign(json!({}))), player("one:ada"));
     assert_eq!(caller(&keys, &old.sign(json!({"iss": "other"}))), player("ada"));
 
+    std::fs::remove_file(folder.0.path().join("known-issuers.json")).unwrap();
     let keys = folder.write("issuers.toml", entry("one", "", "jwks = 'new.json'")).load();
     assert_eq!([&old, &new].map(|key| caller(&keys, &key.sign(json!({})))), [player("ada"), player("ada")]);
 }
@@ -214,6 +215,22 @@ fn a_running_node_does_not_take_other_roles() {
         assert_eq!(roles(), [Role::Player, Role::Server], "{text}");
         assert!(fault.contains("changes the roles"), "{fault}");
     }
+}
+
+#[test]
+fn a_restart_changes_no_subject_or_role_until_the_operator_confirms_it() {
+    let (folder, key) = (Folder::new(), Signer::new("k"));
+    let two = |prefix: &str, roles: &str| entry("two", prefix, &format!("jwks = 'two.json'\n{roles}"));
+    folder.write("two.json", key.set()).write("issuers.toml", two("two:", "")).load();
+    // An issuer is remembered while it is off the list.
+    folder.write("issuers.toml", entry("three", "three:", "jwks = 'two.json'")).load();
+    for (text, fault) in [(two("two:", "role = 'server'"), "changes the roles"), (two("2:", ""), "changes the prefix")]
+    {
+        let error = format!("{:#}", folder.write("issuers.toml", text).try_load(None).err().expect("it started"));
+        assert!(error.contains(fault) && error.contains("known-issuers.json"), "{error}");
+    }
+    std::fs::remove_file(folder.0.path().join("known-issuers.json")).unwrap();
+    assert_eq!(caller(&folder.load(), &key.sign(json!({"iss": "two"}))), player("2:ada"));
 }
 
 #[test]
