@@ -12,12 +12,13 @@ use loom_units::ShardId;
 use crate::damage::{classify, seal, unseal};
 
 /// The version of everything in the directory.
-const FORMAT: &str = "6";
+const FORMAT: &str = "7";
 /// A directory of these formats gets the new number, so that no older build changes it afterwards. All that it holds stays
 /// readable. The log's recovery converts a log of format 4, which it knows by its record of flushes.
-const EARLIER_FORMATS: [&str; 2] = ["4", "5"];
+const EARLIER_FORMATS: [&str; 3] = ["4", "5", "6"];
 /// All that belongs in a data directory, without extensions.
-const CONTENTS: [&str; 7] = ["lock", "identity", CLUSTER_ID_METADATA, "log", "pages", "set-aside", "lost+found"];
+const CONTENTS: [&str; 8] =
+    ["lock", "identity", "known-issuers", CLUSTER_ID_METADATA, "log", "pages", "set-aside", "lost+found"];
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);

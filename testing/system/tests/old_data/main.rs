@@ -174,8 +174,18 @@ fn five_nodes_of_format_5_open_with_all_that_they_held() {
 }
 
 #[test]
+fn a_lone_node_of_format_6_opens_with_all_that_it_held() {
+    assert_it_opens("format-6/one-node.tar.gz", 1);
+}
+
+#[test]
+fn five_nodes_of_format_6_open_with_all_that_they_held() {
+    assert_it_opens("format-6/five-nodes.tar.gz", 5);
+}
+
+#[test]
 fn the_old_stored_schema_still_keeps_out_a_build_that_would_lose_state() {
-    for name in ["format-4/one-node.tar.gz", "format-5/one-node.tar.gz"] {
+    for name in ["format-4/one-node.tar.gz", "format-5/one-node.tar.gz", "format-6/one-node.tar.gz"] {
         let folder = unpack(name);
         // The node may end before it has answered, or after.
         if let Ok(mut cluster) = LocalCluster::start_unfounded(options(&folder, 1, "guild-first")) {
