@@ -222,7 +222,8 @@ mod tests {
         let between = |message| Envelope::Between { from: shard, to, message, authors: Authors::new() };
         let attempt = AttemptId { shard, term: Term(7), number: 8 };
         let leader_info = LeaderInfo { shard, term: Term(6), serving: true, members: vec![NodeId(7)], map: None };
-        let allowances = Box::new(Allowances { shard: Allowance(-1), units: vec![(Path::root(), Allowance(6))] });
+        let allowances =
+            Box::new(Allowances { shard: Allowance(-1), units: vec![(Path::root(), Allowance(6))], is_guest: true });
         let response = |response| Envelope::ToGateway(shard, ToGateway::Response(RequestId(6), response));
         let mut stages = Stages::default();
         stages.push(Span::new(Stage::Replicating, Cause::Flush, NodeId(7), 8));
@@ -234,7 +235,7 @@ mod tests {
             (response(Response::OutOfOrder), &[2, 5, 0, 6, 2]),
             (response(Response::Declined(Duration::from_secs(7))), &[2, 5, 0, 6, 4, 7, 0]),
             (response(Response::Misnumbered(7)), &[2, 5, 0, 6, 5, 7]),
-            (Envelope::ToGateway(shard, ToGateway::Allowances(allowances)), &[2, 5, 3, 255, 1, 1, b'/', 6]),
+            (Envelope::ToGateway(shard, ToGateway::Allowances(allowances)), &[2, 5, 3, 255, 1, 1, b'/', 6, 1]),
             (between(BetweenShards::QueryStatus { attempt, wound: true }), &[3, 5, 6, 7, 5, 7, 8, 1, 0]),
             (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 14, 5, 7, 8, 9, 0]),
             (Envelope::Lookup { shard, with_map: true }, &[4, 5, 1]),

@@ -465,11 +465,11 @@ fn gateways_are_told_whether_one_home_is_flooded_or_the_whole_shard() {
             swamp.offer(client, if is_one_home && client % 20 > 0 { 0 } else { client % 100 });
         }
         swamp.run_for(50);
-        let Allowances { shard, units } = swamp.allowances.clone().unwrap();
+        let Allowances { shard, units, .. } = swamp.allowances.clone().unwrap();
         let flooded = vec![("/kind:0".parse().unwrap(), Allowance::ONE)];
         assert_eq!((shard, units), if is_one_home { (Allowance::WIDEST, flooded) } else { (Allowance::ONE, vec![]) });
         swamp.run_for(2000);
-        assert_eq!(swamp.allowances, Some(Allowances { shard: Allowance::WIDEST, units: vec![] }));
+        assert_eq!(swamp.allowances, Some(Allowances { shard: Allowance::WIDEST, units: vec![], is_guest: false }));
     }
 }
 

@@ -69,12 +69,14 @@ pub(crate) struct Timing {
     turn_began: Moment,
     /// The flush whose completions are being handled.
     pub(crate) flush: Flush,
+    /// Whether the lane has a guest that it can't serve in full.
+    pub(crate) is_short_of_time: bool,
 }
 
 impl Timing {
     pub(crate) fn new(now: Moment, me: NodeId, stopwatch: Stopwatch, meter: ThreadMeter) -> Self {
         let ledger = Ledger::new(now, stopwatch, meter);
-        Self { turn_began: ledger.now(), ledger, me, flush: Flush::default() }
+        Self { turn_began: ledger.now(), ledger, me, flush: Flush::default(), is_short_of_time: false }
     }
 
     #[inline]

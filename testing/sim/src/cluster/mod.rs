@@ -75,7 +75,7 @@ pub struct Cluster {
     /// That of the next node to be added.
     pub(crate) tuning: Tuning,
     /// Whether a node counts as silent in a long turn, so that clients leave it, and it owes no answer in time.
-    pub(crate) excuses_stalls: bool,
+    pub excuses_stalls: bool,
     /// The budget of each disk that no fault has shrunk.
     pub(crate) disk_size: Option<u64>,
     /// How many of the first nodes every node is told of.

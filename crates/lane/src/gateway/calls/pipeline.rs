@@ -46,6 +46,8 @@ pub(super) struct ClientPipeline {
     declined: Option<(u64, Moment)>,
     /// The end of the pause, if the first gap is that of a declined call.
     paused_until: Option<Moment>,
+    /// The last of the open calls that have become gaps, and when that one had come. They have all waited at least since then.
+    waiting: Option<(u64, Moment)>,
     /// Since when the client has sent later calls again, but not that of the first gap.
     skipping_since: Option<Moment>,
 }
@@ -69,6 +71,18 @@ impl ClientPipeline {
 
     pub(super) fn pause_until(&mut self, until: Moment) {
         self.paused_until = self.paused_until.max(Some(until));
+    }
+
+    /// The open call `seq`, which had `arrived` then, has become a gap.
+    pub(super) fn note_wait(&mut self, seq: u64, arrived: Moment) {
+        if self.waiting.is_none_or(|(last, _)| last < seq) {
+            self.waiting = Some((seq, arrived));
+        }
+    }
+
+    /// How long the call that fills the gap at `seq` is known to have waited. Its `at` is only its client's word.
+    pub(super) fn waited(&self, now: Moment, seq: u64) -> Duration {
+        self.waiting.filter(|&(last, _)| seq <= last).map_or(Duration::ZERO, |(_, since)| now - since)
     }
 
     /// The slot of its last call and the number of its calls, unless something keeps later ones from being sent.

@@ -149,7 +149,7 @@ const DECLINED: Response = Response::Declined(Duration::from_secs(1));
 
 fn narrow(bench: &mut Bench, shard: Allowance, flooded: Option<&str>) {
     let units = flooded.into_iter().map(|unit| (unit.parse().unwrap(), Allowance::ONE)).collect();
-    bench.calls.windows.handle_allowances(bench.now, SHARD, Allowances { shard, units });
+    bench.calls.windows.handle_allowances(bench.now, SHARD, Allowances { shard, units, is_guest: false });
 }
 
 fn sent(bench: &Bench) -> usize {
@@ -515,7 +515,8 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
                     }
                     16 => calls.handle_change(uplink, clients, SHARD, Change::Leader),
                     17 => {
-                        let allowances = Allowances { shard: Allowance(below(256) as i8), units: Vec::new() };
+                        let allowances =
+                            Allowances { shard: Allowance(below(256) as i8), units: Vec::new(), is_guest: false };
                         calls.windows.handle_allowances(bench.now, SHARD, allowances);
                     }
                     18 => {
@@ -535,6 +536,55 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
             bench.poll();
             assert_eq!(bench.clients.owed_messages(), calls_made, "seed {seed}");
             assert!(bench.calls.len() == 0 && bench.calls.pipelines.is_empty(), "seed {seed}");
+        });
+    }
+}
+
+/// Three calls come, of which the window lets one go to the shard. That one is in doubt when the shard turns it away, at 1.5 s.
+fn fail_a_call_in_doubt(bench: &mut Bench) {
+    narrow(bench, Allowance::ONE, None);
+    (1..=3).for_each(|seq| bench.take(request(seq, "/")));
+    respond_to(bench, 1, Response::Misnumbered(9));
+    bench.now = at_ms(1500);
+    respond_to(bench, 1, Response::Done(full().into()));
+}
+
+#[test]
+fn unsent_calls_behind_one_in_doubt_are_declined() {
+    with_gateway(|bench| {
+        fail_a_call_in_doubt(bench);
+        assert_eq!(replies(bench), [(1, false), (2, true), (3, true)]);
+    });
+}
+
+#[test]
+fn only_a_call_that_has_waited_here_counts_as_older_when_it_comes_again() {
+    with_gateway(|bench| {
+        fail_a_call_in_doubt(bench);
+        bench.take(request(4, "/"));
+        (1..=5).for_each(|seq| bench.take(Request { arrived_ms: 5000, ..request(seq, "/") }));
+        let mut ages: Vec<_> =
+            bench.calls.open.iter().map(|(_, it)| (it.seq(), 5000 - it.request().arrived_ms)).collect();
+        ages.sort_unstable();
+        assert_eq!(ages, [(1, 1500), (2, 1500), (3, 1500), (4, 0), (5, 0)]);
+    });
+}
+
+#[test]
+fn a_guest_narrows_no_connection_that_it_shares() {
+    for (is_guest, is_shared, narrows) in [(false, true, true), (true, false, true), (true, true, false)] {
+        with_gateway(|bench| {
+            let (windows, clients) = (&mut bench.calls.windows, &mut bench.clients);
+            let allowances = Allowances { shard: Allowance::NARROWEST, units: Vec::new(), is_guest };
+            windows.handle_allowances(at_ms(0), SHARD, allowances);
+            (0..200).for_each(|client| windows.note_call(at_ms(0), CONNECTION, &format!("{client}")));
+            for shard in [SHARD; 20].into_iter().chain(is_shared.then_some(ShardId(SHARD.0 + 1))) {
+                windows.note_reply(at_ms(0), clients, CONNECTION, Some((shard, "/")));
+            }
+            // The other shard has no reply in the later reviews.
+            (1..4).for_each(|review| _ = windows.poll(at_ms(25 * review), clients));
+            let is_told = clients.take_messages().iter().any(|(_, message)| matches!(message, NodeMessage::Window(_)));
+            assert_eq!(is_told, narrows, "guest: {is_guest}, shared: {is_shared}");
         });
     }
 }

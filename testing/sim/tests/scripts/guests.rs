@@ -1,0 +1,95 @@
+//! A lane that leads a failed node's shard beside its own, and has no time for both.
+
+use loom_protocol::Outcome;
+use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::{Shape, Simulation, Violation};
+
+use crate::stage::*;
+
+const BRANCHES: [&str; 5] =
+    ["/branch:b", "/branch:a/branch:c", "/branch:a/branch:d", "/branch:b/branch:c", "/branch:b/branch:d"];
+const FAILING: usize = 4;
+const CLIENTS_OF_A_BRANCH: usize = 40;
+/// A client that has so many events open gives further ones up unsent, as their deadlines would.
+const MOST_OPEN: usize = 3;
+
+/// What the clients of some branches have met.
+#[derive(Debug, Default)]
+struct Service {
+    longest_wait_ms: u128,
+    committed: usize,
+    given_up: usize,
+}
+
+/// Five nodes each have a branch that keeps them so busy, and one is killed. Nothing moves. Returns how the survivors'
+/// branches are served in the next 12 s, and how the failed one is.
+fn service_after_a_kill(busy_percent: u32) -> Result<[Service; 2], Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.stopwatch = Some(loom_sim::stopwatch);
+    shape.tuning.is_balancing_off = true;
+    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    grove.cluster.excuses_stalls = true;
+    let mut clients = Vec::new();
+    for (node, branch) in BRANCHES.into_iter().enumerate() {
+        grove.place(&path(branch), node)?;
+        clients.push([(); CLIENTS_OF_A_BRANCH].map(|()| grove.add_client(Some(node))));
+    }
+    clients.iter().flatten().for_each(|&client| grove.give_up_when_declined(client));
+    grove.cluster.slow_down("run", ms(10) * busy_percent / 100);
+    let (mut open, mut services) = (Vec::new(), <[Service; 2]>::default());
+    for step in 0..1300 {
+        if step == 100 {
+            grove.cluster.kill(FAILING);
+        }
+        for (node, branch) in BRANCHES.into_iter().enumerate() {
+            let client = clients[node][step % CLIENTS_OF_A_BRANCH];
+            if open.iter().filter(|&&(_, other, _, _)| other == client).count() < MOST_OPEN {
+                let call = grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Add(1)]));
+                open.push((node, client, call, grove.cluster.time()));
+            } else {
+                services[usize::from(node == FAILING)].given_up += 1;
+            }
+        }
+        grove.run_for(ms(10))?;
+        open.retain(|&(node, _, call, sent)| {
+            let service = &mut services[usize::from(node == FAILING)];
+            service.longest_wait_ms = service.longest_wait_ms.max((grove.cluster.time() - sent).as_millis());
+            match grove.outcome(call) {
+                None => return true,
+                Some(Outcome::Error(_)) => service.given_up += 1,
+                Some(_) => service.committed += 1,
+            }
+            false
+        });
+    }
+    grove.finish()?;
+    Ok(services)
+}
+
+fn check_that_bystanders_do_not_pay(busy_percent: u32) -> Verdict {
+    let [bystanders, failed] = service_after_a_kill(busy_percent)?;
+    println!("{busy_percent}%: {bystanders:?} {failed:?}");
+    assert!(bystanders.given_up == 0 && bystanders.longest_wait_ms < 200, "{bystanders:?}");
+    assert!(failed.given_up > 0 && failed.longest_wait_ms < 10_000, "{failed:?}");
+    // The guest gets most of the time that the lane's own shard leaves.
+    let fits = 1200 * (100 - busy_percent as usize) / busy_percent as usize;
+    assert!(failed.committed > 100 + fits * 3 / 4, "{failed:?}, where {fits} more fit");
+    Ok(())
+}
+
+#[test]
+fn bystanders_do_not_pay_for_a_failure_on_lanes_that_are_70_percent_busy() -> Verdict {
+    check_that_bystanders_do_not_pay(70)
+}
+
+#[test]
+fn bystanders_do_not_pay_for_a_failure_on_lanes_that_are_90_percent_busy() -> Verdict {
+    check_that_bystanders_do_not_pay(90)
+}
+
+#[test]
+fn a_guest_for_which_the_lane_has_time_gives_nothing_up() -> Verdict {
+    let [bystanders, failed] = service_after_a_kill(45)?;
+    assert_eq!(bystanders.given_up + failed.given_up, 0, "{bystanders:?} {failed:?}");
+    Ok(())
+}
