@@ -38,6 +38,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Windows, and one queue](decisions/windows.md): why refusing calls could not end an overload, and a queue that hid in the sockets.
 - [Credit, and one budget of each kind](decisions/credit.md): bounds that add up, and a disk that must not fill before its checkpoint.
 - [Declining a call for good](decisions/declining-for-good.md): saying that a call will never be applied, when packets may come twice.
+- [A lane's own shards come first](decisions/guests.md): what a failed node's shard may take from its successor.
 
 ### Replication and disks
 - [Copies store pages](decisions/copies-store-pages.md): why the log holds only blind writes. *Replaced in part.*
