@@ -40,6 +40,10 @@ pub enum Bug {
     EarlyViewFeed,
     /// A change to an entry is sent even to those who may not see it.
     UnguardedUpdate,
+    /// A range does not lock the keys before a cell that it finds.
+    UnlockedGap,
+    /// A length or a rank locks nothing.
+    UnlockedCount,
 }
 
 thread_local! {

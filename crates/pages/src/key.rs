@@ -34,6 +34,12 @@ pub(crate) fn starts_with(key: &[u8], prefix: &[u8]) -> bool {
     key.get(..prefix.len()).is_some_and(|start| same(start, prefix))
 }
 
+/// The least key that sorts after all those that start with `prefix`, if there is one.
+pub fn after_all_with(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|&byte| byte < u8::MAX)?;
+    Some([&prefix[..last], &[prefix[last] + 1]].concat())
+}
+
 /// Up to eight of a key's first bytes, as the high bytes of a number.
 #[inline(always)]
 pub(crate) fn word(key: &[u8]) -> u64 {

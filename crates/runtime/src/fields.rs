@@ -5,17 +5,21 @@
 
 mod children;
 mod counter;
+mod key;
 mod map;
 mod outputs;
+mod ranked;
 mod recent;
 mod value;
 mod visible;
 
 pub use children::{Children, Parcel};
 pub use counter::Counter;
+pub use key::{Key, MapKey, Prefix};
 use loom_engine::{FieldId, Scope};
-pub use map::{Key, Map};
+pub use map::{Map, Range};
 pub use outputs::Outputs;
+pub use ranked::{Ranked, Standing};
 pub use recent::Recent;
 pub use value::Value;
 
@@ -39,7 +43,7 @@ const MAX_INSPECTED: usize = 1_000;
 /// ```
 #[diagnostic::on_unimplemented(
     message = "`{Self}` can't be a field of the context `{C}`",
-    note = "a field is a `Value<T>`, a `Map<K, V>`, a `Counter`, a `Recent<T, N>`, `Children<T>` or `Outputs<T>`",
+    note = "a field is a `Value<T>`, a `Map<K, V>`, a `Ranked<K, S>`, a `Counter`, a `Recent<T, N>`, `Children<T>` or `Outputs<T>`",
     note = "what it holds must be `loom::Data`: put `#[loom::data]` on your struct or enum, or keep it in a `loom::Raw`"
 )]
 pub trait Field<C> {

@@ -10,6 +10,7 @@ pub mod caravan;
 pub mod cellar;
 pub mod guild;
 pub mod harbor;
+pub mod ladders;
 pub mod market;
 pub mod realm;
 pub mod skirmish;

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use loom_engine::planted as engine;
 use loom_replica::planted as replica;
 
-use crate::{Failure, MIRROR_SEEDS, TASK_SEEDS, for_each_seed, run_seed};
+use crate::{Failure, MIRROR_SEEDS, RANGE_SEEDS, TASK_SEEDS, for_each_seed, run_seed};
 
 /// A deliberate bug.
 pub struct Bug {
@@ -20,11 +20,13 @@ enum Site {
     Tasks(engine::Bug),
     /// The same for the seeds that have mirrors.
     Mirrors(engine::Bug),
+    /// The same for the seeds that read ranges.
+    Ranges(engine::Bug),
     Replica(replica::Bug),
 }
 
 /// All of them.
-pub const BUGS: [Bug; 19] = [
+pub const BUGS: [Bug; 21] = [
     Bug { name: "a reply before commit", site: Site::Engine(engine::Bug::EarlyReply) },
     Bug { name: "commit on two replicas", site: Site::Replica(replica::Bug::CommitOnTwo) },
     Bug { name: "a skipped flush", site: Site::Replica(replica::Bug::SkippedFlush) },
@@ -41,24 +43,29 @@ pub const BUGS: [Bug; 19] = [
     Bug { name: "a removal that is not mirrored", site: Site::Mirrors(engine::Bug::UnmirroredRemoval) },
     Bug { name: "a view published before commit", site: Site::Mirrors(engine::Bug::EarlyViewFeed) },
     Bug { name: "a hidden entry's change sent to all", site: Site::Mirrors(engine::Bug::UnguardedUpdate) },
+    Bug { name: "a range that locks only what it finds", site: Site::Ranges(engine::Bug::UnlockedGap) },
+    Bug { name: "a rank that locks nothing", site: Site::Ranges(engine::Bug::UnlockedCount) },
     Bug { name: "an image with writes that are not in the log yet", site: Site::Replica(replica::Bug::EarlyImage) },
     Bug { name: "a manifest that drops a live segment", site: Site::Replica(replica::Bug::DroppedSegment) },
     Bug { name: "trimming before the manifest is saved", site: Site::Replica(replica::Bug::EarlyTrim) },
 ];
 
 impl Bug {
-    /// Runs these seeds with the bug in place, and returns the failures by seed. For a bug in tasks or mirrors, they count
-    /// from the first of [`TASK_SEEDS`] or [`MIRROR_SEEDS`].
+    /// Runs these seeds with the bug in place, and returns the failures by seed. For a bug that only one workload
+    /// meets, they count from that workload's first seed.
     pub fn hunt(&self, seeds: Range<u64>, threads: usize) -> Vec<Failure> {
         let run = |seed| {
             // These threads end with the hunt, and their switches with them.
             match self.site {
-                Site::Engine(bug) | Site::Tasks(bug) | Site::Mirrors(bug) => engine::plant(Some(bug)),
+                Site::Engine(bug) | Site::Tasks(bug) | Site::Mirrors(bug) | Site::Ranges(bug) => {
+                    engine::plant(Some(bug))
+                }
                 Site::Replica(bug) => replica::plant(Some(bug)),
             }
             let first = match self.site {
                 Site::Tasks(_) => TASK_SEEDS.start,
                 Site::Mirrors(_) => MIRROR_SEEDS.start,
+                Site::Ranges(_) => RANGE_SEEDS.start,
                 Site::Engine(_) | Site::Replica(_) => 0,
             };
             run_seed(first + seed).err()

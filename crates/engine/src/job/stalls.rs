@@ -47,13 +47,17 @@ impl Job {
 
 fn hash_reads(core: &Core, mut hash: u64, accesses: &[(Slot, Access)]) -> u64 {
     let mut mix = |bytes: &[u8]| hash = Random(hash ^ stable_hash(bytes)).next_u64();
-    for (slot, Access { key, usage }) in accesses {
+    for (slot, access @ Access { key, usage }) in accesses {
         // A page that has been unloaded since then counts as changed.
         let Some(page) = core.state.pages.get(*slot) else { continue };
         mix(page.path.as_str().as_bytes());
         match usage {
             Usage::Add => {}
             Usage::Read | Usage::Write => page.cells.get(key).into_iter().for_each(&mut mix),
+            Usage::ReadBetween => {
+                let (start, end) = access.bounds();
+                page.cells.scan_from(start).take_while(|cell| cell.0 < end).flat_map(<[_; 2]>::from).for_each(&mut mix);
+            }
             Usage::ReadAll | Usage::WriteAll => page.cells.scan(key).flat_map(<[_; 2]>::from).for_each(&mut mix),
         }
     }

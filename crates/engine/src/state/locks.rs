@@ -7,14 +7,14 @@ use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
-use super::layout::Key;
+use super::layout::{Key, join};
 use super::subtree::Subtree;
 use crate::message::{AttemptId, IntentId, JobId, Priority};
 
 /// Claims of local events, on one page.
 const CROWD_OF_CLAIMS: usize = 32;
 
-/// How a run uses a cell, or all the cells with a prefix.
+/// How a run uses a cell, all the cells with a prefix, or those between two keys. Intents store this.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Access {
     pub(crate) key: Key,
@@ -28,15 +28,45 @@ pub(crate) enum Usage {
     Write,
     ReadAll,
     WriteAll,
+    /// Its access has [two keys in one](Access::between).
+    ReadBetween,
+}
+
+impl Access {
+    /// A read of the keys from `start` on and before `end`.
+    pub(crate) fn between(start: &[u8], end: &[u8]) -> Self {
+        let start_bytes = u16::try_from(start.len()).expect("a bound is about as short as a key");
+        Self { key: join(&[start, end, &start_bytes.to_le_bytes()]), usage: Usage::ReadBetween }
+    }
+
+    /// What [`Self::between`] was given.
+    pub(crate) fn bounds(&self) -> (&[u8], &[u8]) {
+        bounds(&self.key)
+    }
+
+    /// Has this stand for a read between `start` and `end` too, if it is of a stretch that ends or starts right there.
+    pub(crate) fn extend(&mut self, start: &[u8], end: &[u8]) -> bool {
+        *self = match (self.usage == Usage::ReadBetween).then(|| self.bounds()) {
+            Some((first, seam)) if seam == start => Self::between(first, end),
+            Some((seam, last)) if seam == end => Self::between(start, last),
+            _ => return false,
+        };
+        true
+    }
+}
+
+fn bounds(key: &[u8]) -> (&[u8], &[u8]) {
+    let (both, &start_bytes) = key.split_last_chunk().expect("it ends with a length");
+    both.split_at(u16::from_le_bytes(start_bytes).into())
 }
 
 impl Usage {
     pub(crate) fn is_read(self) -> bool {
-        matches!(self, Self::Read | Self::ReadAll)
+        matches!(self, Self::Read | Self::ReadAll | Self::ReadBetween)
     }
 
     fn is_range(self) -> bool {
-        matches!(self, Self::ReadAll | Self::WriteAll)
+        matches!(self, Self::ReadAll | Self::WriteAll | Self::ReadBetween)
     }
 
     fn commutes(self, other: Self) -> bool {
@@ -45,7 +75,16 @@ impl Usage {
 
     /// Whether this use of `key` reaches `cell`.
     fn covers(self, key: &[u8], cell: &[u8]) -> bool {
-        if self.is_range() { cell.starts_with(key) } else { cell == key }
+        match self {
+            Self::Read | Self::Add | Self::Write => cell == key,
+            Self::ReadAll | Self::WriteAll => cell.starts_with(key),
+            Self::ReadBetween => (bounds(key).0..bounds(key).1).contains(&cell),
+        }
+    }
+
+    /// The least key that this use of `key` reaches. Two uses overlap if one covers the other's.
+    fn first(self, key: &[u8]) -> &[u8] {
+        if self == Self::ReadBetween { bounds(key).0 } else { key }
     }
 }
 
@@ -142,14 +181,16 @@ impl Locks {
     /// The holders of the locks that conflict with an access. Of those on one cell, the newest come first.
     pub(crate) fn conflicting<'a>(&'a self, key: &'a [u8], usage: Usage) -> impl Iterator<Item = Holder> + 'a {
         self.0.iter().flat_map(move |table| {
-            let from_key = table.cells.range::<[u8], _>((Bound::Included(key), Bound::Unbounded));
+            let from_key = table.cells.range::<[u8], _>((Bound::Included(usage.first(key)), Bound::Unbounded));
             let cells = from_key.take_while(move |(cell, _)| usage.covers(key, cell)).flat_map(move |(_, by_usage)| {
                 let held =
                     [Usage::Read, Usage::Add, Usage::Write].into_iter().filter(move |held| !held.commutes(usage));
                 held.flat_map(|held| by_usage[held as usize].iter().rev())
             });
             let ranges = table.ranges.iter().filter(move |(held, _)| {
-                !held.usage.commutes(usage) && (held.usage.covers(&held.key, key) || usage.covers(key, &held.key))
+                !held.usage.commutes(usage)
+                    && (held.usage.covers(&held.key, usage.first(key))
+                        || usage.covers(key, held.usage.first(&held.key)))
             });
             cells.chain(ranges.map(|(_, holder)| holder)).copied()
         })

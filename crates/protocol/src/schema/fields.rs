@@ -150,6 +150,15 @@ fn has_place(value: &Type, place: &str, types: &BTreeMap<String, Type>, indirect
     }
 }
 
+/// Signed keys are stored differently, so that negative ones come first. So are the parts of a tuple, and scores.
+fn is_signed_alike(key: &Type, other: &Type) -> bool {
+    let is_signed = |key: &Type| matches!(key, Type::Integer { min, .. } if *min < 0);
+    match (key, other) {
+        (Type::Tuple(parts), Type::Tuple(others)) => parts.iter().zip(others).all(|(a, b)| is_signed_alike(a, b)),
+        _ => is_signed(key) == is_signed(other),
+    }
+}
+
 impl Field {
     pub(super) fn takes_over<'a>(
         &'a self,
@@ -160,12 +169,13 @@ impl Field {
         if self.shape != old.shape {
             return Err(format!("`{name}` was a {} field, and is a {} field", old.shape, self.shape));
         }
-        if let (Some(is), Some(was)) = (&self.key, &old.key) {
-            // Signed keys are stored differently, so that negative ones come first.
-            let is_signed = |key: &Type| matches!(key, Type::Integer { min, .. } if *min < 0);
-            if is_signed(is) != is_signed(was) || comparison.reads(is, was, name).is_err() {
-                return Err(format!("the keys of `{name}` were {was}, and are {is}"));
-            }
+        if let (Some(is), Some(was)) = (&self.key, &old.key)
+            && (!is_signed_alike(is, was) || comparison.reads(is, was, name).is_err())
+        {
+            return Err(format!("the keys of `{name}` were {was}, and are {is}"));
+        }
+        if self.shape == "ranked" && !is_signed_alike(&self.value, &old.value) {
+            return Err(format!("the scores of `{name}` were {}, and are {}", old.value, self.value));
         }
         let place = if self.key.is_some() { format!("{name}[]") } else { name.to_owned() };
         comparison.reads(&self.value, &old.value, &place).map_err(|mismatch| mismatch.to_string())

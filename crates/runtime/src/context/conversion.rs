@@ -1,6 +1,6 @@
 //! Checks that an `#[upgrade]` has converted the fields that it names, since the check of a deploy takes its word for those.
 
-use loom_engine::{FieldId, Scope};
+use loom_engine::{Collection, FieldId, Scope};
 use loom_protocol::message_pack::{Token, Tokens};
 
 use crate::context::FieldVisitor;
@@ -15,11 +15,12 @@ type IsWhole = fn(&[u8], &[u8]) -> bool;
 pub(crate) fn unconverted<C: Context>(scope: &Scope, stored: u32) -> Option<&'static str> {
     let is_due = |field: &&str| !C::RETIRED.contains(field) && !scope.reads_unconverted(FieldId::of(field), stored);
     C::CONVERTS.iter().copied().filter(is_due).find(|&field| {
-        let mut reader = Reader { field, is_whole: |_, _| false };
+        let has_no_order = |scope: &Scope, id| scope.count(&Collection::Order(id).all()) == 0;
+        let mut reader = Reader { field, is_whole: |_, _| false, is_in_order: has_no_order };
         C::each_field(&mut reader);
         let mut is_converted = true;
         scope.scan(FieldId::of(field), |key, value| is_converted = is_converted && (reader.is_whole)(key, value));
-        !is_converted
+        !is_converted || !(reader.is_in_order)(scope, FieldId::of(field))
     })
 }
 
@@ -27,12 +28,19 @@ pub(crate) fn unconverted<C: Context>(scope: &Scope, stored: u32) -> Option<&'st
 struct Reader {
     field: &'static str,
     is_whole: IsWhole,
+    is_in_order: fn(&Scope, FieldId) -> bool,
 }
 
 impl<C> FieldVisitor<C> for Reader {
     fn reads(&mut self, name: &'static str, is_whole: IsWhole) {
         if name == self.field {
             self.is_whole = is_whole;
+        }
+    }
+
+    fn orders(&mut self, name: &'static str, is_in_order: fn(&Scope, FieldId) -> bool) {
+        if name == self.field {
+            self.is_in_order = is_in_order;
         }
     }
 

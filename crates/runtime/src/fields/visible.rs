@@ -6,7 +6,7 @@ use std::sync::Arc;
 use loom_engine::{IsDeclared, ViewShape};
 use schemars::SchemaGenerator;
 
-use super::{Children, Counter, Key, Map, Recent, Value};
+use super::{Children, Counter, Map, MapKey, Ranked, Recent, Value};
 use crate::view::{Audience, GroupsOf, ViewBuilder, Visible, read, read_data, shown};
 use crate::{Context, Data, Name};
 
@@ -30,15 +30,23 @@ impl Visible for Counter {
     }
 }
 
-impl<K: Key + 'static, V: Data> Visible for Map<K, V> {
+impl<K: MapKey + 'static, V: Data> Visible for Map<K, V> {
     type Entry = V;
 
     fn show(name: &'static str, audience: Audience<V>, builder: &mut ViewBuilder) {
         let groups = audience.groups();
         let show = move |key: &[u8], bytes: Option<&[u8]>, is_declared: IsDeclared<'_>| {
-            shown(K::from_bytes(key)?, &read_data::<V>(bytes?, is_declared)?, groups)
+            shown(K::from_stored(key)?.label(), &read_data::<V>(bytes?, is_declared)?, groups)
         };
         builder.add(name, &audience, ViewShape::Map(Arc::new(show)), Some(SchemaGenerator::subschema_for::<V::Schema>));
+    }
+}
+
+impl<K: MapKey + 'static, S: Data> Visible for Ranked<K, S> {
+    type Entry = S;
+
+    fn show(name: &'static str, audience: Audience<S>, builder: &mut ViewBuilder) {
+        Map::<K, S>::show(name, audience, builder);
     }
 }
 

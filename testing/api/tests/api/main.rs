@@ -21,6 +21,7 @@ mod nesting;
 mod old_gateways;
 mod placement;
 mod randomness;
+mod ranges;
 mod recorded_forms;
 mod renamed_members;
 mod restores;
