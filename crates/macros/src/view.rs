@@ -11,6 +11,8 @@ use crate::without_self;
 /// Takes the marks off the struct's fields, and returns the statements that tell a `builder` of them.
 pub(crate) fn take_marks(item: &mut ItemStruct) -> Result<TokenStream> {
     let (mut statements, mut taken) = (TokenStream::new(), Vec::new());
+    // With a field's span, this would not be found where a `macro_rules!` writes the struct.
+    let builder = quote!(builder);
     for field in &mut item.fields {
         let is_mark =
             |attribute: &mut Attribute| ["visible", "viewers", "groups"].iter().any(|it| attribute.path().is_ident(it));
@@ -29,14 +31,14 @@ pub(crate) fn take_marks(item: &mut ItemStruct) -> Result<TokenStream> {
             taken.push(slot);
             let statement = if is_visible {
                 let audience = audience(&mark)?;
-                quote_spanned!(ty.span()=> <#ty as ::loom::generated::Visible>::show(#name, #audience, builder))
+                quote_spanned!(ty.span()=> <#ty as ::loom::generated::Visible>::show(#name, #audience, #builder))
             } else {
                 let groups = match &mark.meta {
                     Meta::Path(path) if path.is_ident("viewers") => quote!(|_| ::std::vec::Vec::new()),
                     _ => groups(&mark.parse_args()?),
                 };
                 let method = if mark.path().is_ident("viewers") { quote!(mark_viewers) } else { quote!(mark_groups) };
-                quote_spanned!(ty.span()=> <#ty>::#method(#name, #groups, builder))
+                quote_spanned!(ty.span()=> <#ty>::#method(#name, #groups, #builder))
             };
             statements.extend(quote!(#conditions #statement;));
         }
