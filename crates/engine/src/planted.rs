@@ -44,6 +44,8 @@ pub enum Bug {
     UnlockedGap,
     /// A length or a rank locks nothing.
     UnlockedCount,
+    /// A query is answered without a commit, since it has nothing to log.
+    HastyQuery,
 }
 
 thread_local! {

@@ -56,6 +56,7 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `#[event(read_only)]` | It fails if it writes. |
 /// | `#[event(allow = RULE)]` | Players may send it if `RULE`, which sees `caller` and the arguments, is true. |
 /// | `#[event(home = ARGUMENT)]` | It runs where that `Address` is, which may also be a member of the `#[args]` struct. It has no `self`, only what its context owns. |
+/// | `#[query]` | A read-only event that leaves no retry record, so a retry may get a newer answer. It may have `allow` and `home`. |
 /// | `#[internal]` | Owners, follow-ups and timers may call it, but no client. |
 /// | `#[on_rejected(Account::deposit)]` | Runs when such a follow-up of this context was rejected. |
 /// | `#[on_rejected]` | Runs for any other rejected follow-up. |

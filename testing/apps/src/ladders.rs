@@ -78,10 +78,21 @@ impl League {
         let visit = |(ladder, steps)| cx.owned::<Ladder>(&ladder)?.play(steps).ok();
         visits.into_iter().filter_map(visit).flatten().collect()
     }
+
+    /// The same for steps that only read.
+    #[query(home = at)]
+    fn survey(cx: &Cx<Self>, at: Address<Ladder>, visits: Vec<(Address<Ladder>, Vec<Step>)>) -> Vec<i64> {
+        Self::tour(cx, at, visits)
+    }
 }
 
 #[loom::events]
 impl Ladder {
+    #[query]
+    fn look(&self, steps: Vec<Step>) -> Result<Vec<i64>, Refusal> {
+        self.play(steps)
+    }
+
     #[event]
     fn play(&self, steps: Vec<Step>) -> Result<Vec<i64>, Refusal> {
         let mut seen = Vec::new();

@@ -48,7 +48,7 @@ pub(crate) fn check<W: Workload>(
     for (seq, event) in (1..).zip(workload.closing_reads(&events, &exchanges)) {
         let (request, sent) = (W::request(&event), now + Duration::from_millis(seq));
         let outcome = world.call(&operator(), &request.to, request.event, request.args.clone());
-        exchanges.push(Exchange { client, seq, request, at: 0, sent, ending: Some((sent, outcome)) });
+        exchanges.push(Exchange { client, seq, request, is_query: false, at: 0, sent, ending: Some((sent, outcome)) });
         events.push(event);
     }
     let verdict = workload.check(&events, &exchanges, &[], true);

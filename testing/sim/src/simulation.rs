@@ -136,7 +136,9 @@ impl<W: Workload> Simulation<W> {
 
     /// Has a client send an event, behind its earlier ones.
     pub fn submit(&mut self, client: usize, event: W::Event) -> EventHandle {
-        self.clients[client].submit(W::request(&event), &mut self.exchanges);
+        let request = W::request(&event);
+        let is_query = W::QUERIES.contains(&request.event);
+        self.clients[client].submit(request, is_query, &mut self.exchanges);
         self.events.push(event);
         EventHandle(self.events.len() - 1)
     }

@@ -170,7 +170,8 @@ impl Event {
         let mut rejections: Vec<_> = rows(&schema["rejections"]).iter().map(text).collect();
         rejections.extend(["no_such_context", "handler_failed"].map(String::from));
         let (args, result) = (Type::read(&schema["args"]), Type::read(&schema["result"]));
-        Self { name: name.to_owned(), about: about(schema), args, result, rejections }
+        let note = if schema["query"] == true { " This is a query, so a retry may get a newer answer." } else { "" };
+        Self { name: name.to_owned(), about: (about(schema) + note).trim_start().to_owned(), args, result, rejections }
     }
 }
 

@@ -199,6 +199,10 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
             forget_predecessor(job);
             return Ok(());
         }
+        _ if jobs.recent_queries.contains(&call.id.client, after.seq) => {
+            forget_predecessor(job);
+            return Ok(());
+        }
         _ => {
             if let Some(open) = jobs.of_call(&call.id.client, after.seq).filter(|_| after.seq < call.id.seq) {
                 return Err(Stop::Wait(Blocker::Predecessor(open)));

@@ -74,6 +74,7 @@ impl Executor {
         }
         let Parts { core, background, outgoing_moves, .. } = parts;
         match (&job.origin, &outcome) {
+            (Origin::Call(call), _) if self.runner.footprint.is_query => self.jobs.recent_queries.note(&call.id),
             (Origin::Call(call), _) => background.reclaimer.remember(core, slot, &call.id, &outcome),
             (Origin::Admin { reply_to, operation }, Outcome::Ok(..)) => {
                 if **operation == AdminOp::ListNames {
@@ -104,6 +105,10 @@ impl Executor {
         core.note_activity();
         #[cfg(feature = "planted")]
         if crate::planted::answers_early(self.runner.footprint.read_only && self.runner.footprint.used.len() == 0) {
+            job.respond_now(core, &Response::Done(outcome.clone()));
+        }
+        #[cfg(feature = "planted")]
+        if self.runner.footprint.is_query && crate::planted::is_planted(crate::planted::Bug::HastyQuery) {
             job.respond_now(core, &Response::Done(outcome.clone()));
         }
         job.respond_after_commit(core, outcome);

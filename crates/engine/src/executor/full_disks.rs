@@ -9,15 +9,16 @@ use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{Failure, Mode, Response};
 use crate::parts::Parts;
+use crate::run::Footprint;
 use crate::state::{Blocker, Slot, layout};
 
 type RunResult = Result<Vec<u8>, Failure>;
 
 /// How much of a result goes into a retry record.
 #[inline]
-fn recorded_bytes(job: &Job, result: &RunResult) -> usize {
+fn recorded_bytes(job: &Job, footprint: &Footprint, result: &RunResult) -> usize {
     match (&job.origin, result) {
-        (Origin::Call(_), Ok(result)) => result.len(),
+        (Origin::Call(_), Ok(result)) if !footprint.is_query => result.len(),
         _ => 0,
     }
 }
@@ -49,7 +50,7 @@ impl Executor {
     /// Whether the disks have space for a run that has finished, whose own effects are those of the write set from `mark` on.
     #[inline]
     pub(super) fn fits_on_disks(&self, core: &Core, job: &Job, mark: usize, result: &RunResult) -> bool {
-        let (limits, recorded) = (&core.log_limits, recorded_bytes(job, result));
+        let (limits, recorded) = (&core.log_limits, recorded_bytes(job, &self.runner.footprint, result));
         let spent = &self.runner.footprint.spent;
         if limits.growth >= Growth::Events
             && spent.written_bytes + spent.deleted_task_bytes + recorded <= limits.event_bytes
@@ -69,7 +70,7 @@ impl Executor {
     #[cold]
     pub(super) fn refuse_growth(&mut self, parts: &mut Parts, mut job: Lent<Job>, mark: usize, result: &RunResult) {
         let core = &mut parts.core;
-        let bytes = core.state.write_set.sizes_since(mark).0 + recorded_bytes(&job, result);
+        let bytes = core.state.write_set.sizes_since(mark).0 + recorded_bytes(&job, &self.runner.footprint, result);
         if bytes > core.log_limits.event_bytes {
             core.awaited_event_bytes = Some(core.awaited_event_bytes.map_or(bytes, |least| least.min(bytes)));
         }

@@ -16,12 +16,14 @@ impl EventSchemas<'_> {
         name: &str,
         description: &str,
         read_only: bool,
+        is_query: bool,
         returns: fn(&mut SchemaGenerator) -> (Schema, &'static [&'static str]),
     ) {
         let (result, rejections) = returns(self.generator);
         let event = json!({
             "description": description,
             "read_only": read_only,
+            "query": is_query,
             "args": A::json_schema(self.generator),
             "result": result,
             "rejections": rejections,

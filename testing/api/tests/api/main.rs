@@ -20,6 +20,7 @@ mod limits;
 mod nesting;
 mod old_gateways;
 mod placement;
+mod queries;
 mod randomness;
 mod ranges;
 mod recorded_forms;

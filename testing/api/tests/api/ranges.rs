@@ -151,7 +151,10 @@ fn the_highest_score_is_first_and_ties_go_to_the_lesser_key() {
     assert_eq!((ranks(3, 1), ranks(5, 1), ranks(u64::MAX, usize::MAX)), (vec![(3, 2)], vec![], vec![]));
     assert_eq!((board.root().rank(2), board.root().rank(9)), ((Some(3), 4), (None, 4)));
     assert_eq!(board.inspect("/")["scores"][1], json!([3, [9, -10]]));
-    assert_eq!(board.view("/").unwrap()["scores"], json!({"1": [10, -30], "2": [9, -20], "3": [9, -10], "4": [9, -20]}));
+    assert_eq!(
+        board.view("/").unwrap()["scores"],
+        json!({"1": [10, -30], "2": [9, -20], "3": [9, -10], "4": [9, -20]})
+    );
 }
 
 #[test]

@@ -76,11 +76,19 @@ impl Client {
         [&self.uplink, &self.spare].iter().any(|uplink| uplink.connection == Some(connection))
     }
 
-    pub(crate) fn submit(&mut self, request: Request, exchanges: &mut Vec<Exchange>) {
+    pub(crate) fn submit(&mut self, request: Request, is_query: bool, exchanges: &mut Vec<Exchange>) {
         self.outbox.push((exchanges.len(), None), Moment::NEVER);
         self.places.push(exchanges.len());
         let seq = self.places.len() as u64;
-        exchanges.push(Exchange { client: self.number, seq, request, at: 0, sent: Moment::NEVER, ending: None });
+        exchanges.push(Exchange {
+            client: self.number,
+            seq,
+            request,
+            is_query,
+            at: 0,
+            sent: Moment::NEVER,
+            ending: None,
+        });
     }
 
     /// Leaves its node for another, with whatever is in flight.
@@ -194,7 +202,8 @@ impl Client {
         demand("declines", error.is_some() || !exchange.is_given_up(), || {
             format!("{exchange}\n  and then got {}", describe(&outcome))
         })?;
-        let is_same = error.is_some() || matches!(original, Outcome::Error(_)) || *original == outcome;
+        let is_same =
+            exchange.is_query || error.is_some() || matches!(original, Outcome::Error(_)) || *original == outcome;
         demand("retries", is_same, || format!("{exchange}\n  and then got {}", describe(&outcome))).map(|()| None)
     }
 }

@@ -45,6 +45,7 @@ pub struct Exchange {
     pub(crate) client: usize,
     pub(crate) seq: u64,
     pub(crate) request: Request,
+    pub(crate) is_query: bool,
     /// The call's `at`, once it has been sent.
     pub(crate) at: u64,
     pub(crate) sent: Moment,
@@ -54,7 +55,10 @@ pub struct Exchange {
 impl Exchange {
     /// Whether it expired, so that nobody knows if it took effect.
     pub(crate) fn is_in_doubt(&self) -> bool {
-        matches!(self.ending, Some((_, Outcome::Error(_)))) && !self.request.is_malformed && !self.is_given_up()
+        matches!(self.ending, Some((_, Outcome::Error(_))))
+            && !self.request.is_malformed
+            && !self.is_query
+            && !self.is_given_up()
     }
 
     /// Whether its client gave it up because every copy was declined, so that it must never take effect.

@@ -43,6 +43,8 @@ pub trait Workload {
     const HAS_DEAD_LETTERS: bool = false;
     /// Whether it starts tasks. If so, the operator retries parked ones amid the faults.
     const HAS_TASKS: bool = false;
+    /// The names of its queries, whose retries may get other answers.
+    const QUERIES: &[&str] = &[];
 
     /// A workload that draws from `random`.
     fn new(random: Random) -> Self;

@@ -37,6 +37,10 @@ pub enum LadderEvent {
     Play(usize, Vec<Step>),
     /// Runs at one, and takes steps at others.
     Tour(usize, Vec<(usize, Vec<Step>)>),
+    /// The query that is like `Play`.
+    Look(usize, Vec<Step>),
+    /// The query that is like `Tour`.
+    Survey(usize, Vec<(usize, Vec<Step>)>),
 }
 
 fn ladder(number: usize) -> Path {
@@ -75,6 +79,8 @@ impl Ladders {
 impl Workload for Ladders {
     type Event = LadderEvent;
 
+    const QUERIES: &[&str] = &["look", "survey"];
+
     fn new(random: Random) -> Self {
         Self { random }
     }
@@ -90,6 +96,10 @@ impl Workload for Ladders {
         let (to, event, args) = match event {
             LadderEvent::Found(at) => (Path::root(), "found", json!({"ladder": at.to_string()})),
             LadderEvent::Play(at, steps) => (ladder(*at), "play", json!({"steps": steps})),
+            LadderEvent::Look(at, steps) => (ladder(*at), "look", json!({"steps": steps})),
+            LadderEvent::Survey(at, visits) => {
+                (Path::root(), "survey", json!({"at": ladder(*at), "visits": addressed(visits)}))
+            }
             LadderEvent::Tour(at, visits) => {
                 (Path::root(), "tour", json!({"at": ladder(*at), "visits": addressed(visits)}))
             }
@@ -112,10 +122,12 @@ impl Workload for Ladders {
     fn draw(&mut self) -> LadderEvent {
         let only_reads = self.random.one_in(3);
         let (at, steps) = self.draw_visit(only_reads);
+        let is_query = only_reads && !self.random.one_in(4);
         if self.random.one_in(2) {
-            return LadderEvent::Play(at, steps);
+            return if is_query { LadderEvent::Look(at, steps) } else { LadderEvent::Play(at, steps) };
         }
-        LadderEvent::Tour(self.random.index(LADDERS), vec![(at, steps), self.draw_visit(only_reads)])
+        let (home, visits) = (self.random.index(LADDERS), vec![(at, steps), self.draw_visit(only_reads)]);
+        if is_query { LadderEvent::Survey(home, visits) } else { LadderEvent::Tour(home, visits) }
     }
 
     fn draw_context(&mut self) -> Path {

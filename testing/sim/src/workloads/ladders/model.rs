@@ -37,8 +37,10 @@ pub(super) fn check(events: &[LadderEvent], exchanges: &[Exchange]) -> Result<()
         let before = ladders.clone();
         let (visits, expected) = match event {
             LadderEvent::Found(_) => continue,
-            LadderEvent::Play(at, steps) => (&vec![(*at, steps.clone())], ladders[*at].play(steps).ok_or("failed")),
-            LadderEvent::Tour(_, visits) => {
+            LadderEvent::Play(at, steps) | LadderEvent::Look(at, steps) => {
+                (&vec![(*at, steps.clone())], ladders[*at].play(steps).ok_or("failed"))
+            }
+            LadderEvent::Tour(_, visits) | LadderEvent::Survey(_, visits) => {
                 (visits, Ok(visits.iter().filter_map(|(at, steps)| ladders[*at].play(steps)).flatten().collect()))
             }
         };
@@ -55,7 +57,8 @@ pub(super) fn check(events: &[LadderEvent], exchanges: &[Exchange]) -> Result<()
             let is_reached = changes || visits.iter().all(|(_, steps)| !steps.contains(&Step::Fail));
             let users = users.entry((at, player)).or_default();
             for (earlier, _) in users.iter().filter(|(_, changed)| is_reached && (*changed || changes)) {
-                let overtook = exchange.client == earlier.client && exchange.seq < earlier.seq;
+                // The answer to a query may be that to a retry, which came after its client's later events.
+                let overtook = !exchange.is_query && exchange.client == earlier.client && exchange.seq < earlier.seq;
                 demand("order", ended >= earlier.sent && !overtook, || {
                     format!("this\n  {earlier}\n  took effect before\n  {exchange}")
                 })?;
