@@ -103,6 +103,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A new `version` excuses only what it names](decisions/a-version-excuses-only-what-it-names.md)
 - [Listing the contexts that `find` did not know](decisions/listing-older-contexts.md)
 - [A closed set of types](decisions/closed-set-of-types.md)
+- [Ranges and ranks](decisions/ranges-and-ranks.md): a second cell for each score, pages that count, and locks between two keys.
+- [Queries](decisions/queries.md): an ordinary call that leaves no record.
 
 ### Testing and measuring
 - [The folders, a quick check, and overflow checks](decisions/layout-and-overflow-checks.md): where tests live, cycles between modules, and 2% more instructions.
