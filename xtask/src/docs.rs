@@ -13,7 +13,7 @@ use regex_lite::Regex;
 const BUDGETS: &[(&str, usize)] = &[
     ("README.md", 930),
     ("docs/guide.md", 1440),
-    ("docs/authoring.md", 3130),
+    ("docs/authoring.md", 3320),
     ("docs/evolution.md", 1900),
     ("docs/guarantees.md", 3020),
     ("docs/known-issues.md", 2260),
