@@ -81,12 +81,6 @@ pub(crate) enum Signal {
 }
 
 impl Envelope {
-    /// The gateway's request that this answers, if it is a response.
-    #[inline]
-    pub(crate) fn answered_request(&self) -> Option<loom_engine::RequestId> {
-        if let Self::ToGateway(_, ToGateway::Response(id, _)) = self { Some(*id) } else { None }
-    }
-
     pub(crate) fn takes_detours(&self) -> bool {
         match self {
             Self::FromGateway(..) | Self::ToGateway(..) | Self::Served(_) | Self::Between { .. } => true,

@@ -2,7 +2,7 @@
 
 use compact_str::CompactString;
 
-use crate::{Call, CallError, ErrorCode, MAX_CALL_BYTES, NodeMessage, Reply};
+use crate::{CallError, ErrorCode, MAX_CALL_BYTES, NodeMessage, Reply};
 
 /// The longest name that a client may pick.
 pub const MAX_CLIENT_BYTES: usize = 64;
@@ -60,12 +60,13 @@ pub(crate) fn too_large(bytes: usize) -> CallError {
 }
 
 /// Checks a call's id and encoded size, lets `read` make the rest, and ties any fault to the event.
+#[inline]
 pub(crate) fn checked_call(
     client: &str,
     seq: u64,
     bytes: usize,
-    read: impl FnOnce() -> Result<Call, CallError>,
-) -> Result<Call, Refusal> {
+    read: impl FnOnce() -> Result<(), CallError>,
+) -> Result<(), Refusal> {
     let call = if bytes > MAX_CALL_BYTES {
         Err(too_large(bytes))
     } else if !(1..=MAX_CLIENT_BYTES).contains(&client.len()) {

@@ -1,5 +1,6 @@
 //! A leader's batches, from the seal to the commit. That time is explained by the replica that completed the quorum.
 
+use std::cell::OnceCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -32,12 +33,14 @@ enum Durable {
     AtFollower(Rc<Answer>),
 }
 
+/// Few batches have a call that is explained, so their stages are worked out on demand.
 pub(super) struct CommittedBatch {
-    /// When the batch before it was sealed.
-    pub(super) opened: Moment,
-    pub(super) sealed: Moment,
-    /// From the seal until the turn began in which it was applied.
-    pub(super) stages: Stages,
+    batch: Batch,
+    /// The place in [`Batch::durable`] of the replica that completed the quorum.
+    decisive: Option<usize>,
+    /// When the turn began in which it was applied.
+    applied: Moment,
+    stages: OnceCell<Stages>,
 }
 
 impl Batches {
@@ -88,19 +91,37 @@ impl Batches {
     /// The oldest batch has been applied.
     pub(super) fn commit(&mut self, timing: &Timing, members: &Members) -> CommittedBatch {
         let batch = self.uncommitted.pop_front().expect("only a sealed batch can commit");
-        let until = timing.turn_began.max(batch.sealed);
-        let mut voters = batch.durable.iter().filter(|(node, _)| members.voters.contains(node));
-        let mut stages = Stages::with_room();
-        match voters.nth(members.quorum().saturating_sub(1)) {
-            Some((_, Durable::Here(flush))) => explain_flush(timing, &mut stages, batch.sealed, *flush, until),
-            Some((_, Durable::AtFollower(answer))) => batch.explain_follower(timing, &mut stages, answer, until),
-            None => {}
-        }
-        let unknown = stages.fit(micros_between(batch.sealed, until));
-        stages.push(Span::new(Stage::Replicating, Cause::Unknown, timing.me, unknown));
-        stages.set_stage(Stage::Replicating);
-        stages.condense();
-        CommittedBatch { opened: batch.opened, sealed: batch.sealed, stages }
+        let mut voters = (0..batch.durable.len()).filter(|&at| members.voters.contains(&batch.durable[at].0));
+        let decisive = voters.nth(members.quorum().saturating_sub(1));
+        CommittedBatch { decisive, applied: timing.turn_began.max(batch.sealed), batch, stages: OnceCell::new() }
+    }
+}
+
+impl CommittedBatch {
+    /// When the batch before it was sealed.
+    pub(super) fn opened(&self) -> Moment {
+        self.batch.opened
+    }
+
+    pub(super) fn sealed(&self) -> Moment {
+        self.batch.sealed
+    }
+
+    /// From the seal until the turn began in which it was applied.
+    pub(super) fn stages(&self, timing: &Timing) -> &Stages {
+        self.stages.get_or_init(|| {
+            let (batch, until, mut stages) = (&self.batch, self.applied, Stages::with_room());
+            match self.decisive.map(|at| &batch.durable[at].1) {
+                Some(Durable::Here(flush)) => explain_flush(timing, &mut stages, batch.sealed, *flush, until),
+                Some(Durable::AtFollower(answer)) => batch.explain_follower(timing, &mut stages, answer, until),
+                None => {}
+            }
+            let unknown = stages.fit(micros_between(batch.sealed, until));
+            stages.push(Span::new(Stage::Replicating, Cause::Unknown, timing.me, unknown));
+            stages.set_stage(Stage::Replicating);
+            stages.condense();
+            stages
+        })
     }
 }
 

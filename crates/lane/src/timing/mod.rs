@@ -11,12 +11,15 @@
 //! | a leader | [`requests`] | from reading a request to its response |
 //! | a gateway | [`calls`] | from reading a call to its reply, and keeps the slow ones in [`slow_calls`] |
 //!
+//! Moments are noted for batches, and are turned into stages only for a call that has been slow, or for another lane.
+//!
 //! No decision of the lane depends on any of this, and what is missing or out of order only makes a cause unknown.
 
 mod batches;
 mod calls;
 mod ledger;
 mod log;
+mod receipts;
 mod report;
 mod requests;
 mod slow_calls;
@@ -24,7 +27,7 @@ mod threshold;
 
 use std::time::Duration;
 
-pub(crate) use calls::{CallClock, CallTimes, Served};
+pub(crate) use calls::{CallClock, CallTimes, Explanation};
 use ledger::micros_between;
 pub use ledger::{Activity, Ledger, ThreadMeter, ThreadTimes, Usage};
 pub use log::Flush;
@@ -33,7 +36,7 @@ use loom_engine::Stopwatch;
 use loom_protocol::timing::{Cause, Span, Stage};
 use loom_units::{Moment, NodeId};
 pub(crate) use report::why;
-pub(crate) use requests::ShardTimes;
+pub(crate) use requests::{Served, ShardTimes};
 pub use slow_calls::MachineTimes;
 pub(crate) use slow_calls::{LaneReport, SlowCalls, WhyQuestion};
 
@@ -69,14 +72,12 @@ pub(crate) struct Timing {
     turn_began: Moment,
     /// The flush whose completions are being handled.
     pub(crate) flush: Flush,
-    /// Whether the lane has a guest that it can't serve in full.
-    pub(crate) is_short_of_time: bool,
 }
 
 impl Timing {
     pub(crate) fn new(now: Moment, me: NodeId, stopwatch: Stopwatch, meter: ThreadMeter) -> Self {
         let ledger = Ledger::new(now, stopwatch, meter);
-        Self { turn_began: ledger.now(), ledger, me, flush: Flush::default(), is_short_of_time: false }
+        Self { turn_began: ledger.now(), ledger, me, flush: Flush::default() }
     }
 
     #[inline]
@@ -100,11 +101,6 @@ impl Timing {
         let micros = |delay: Duration| delay.as_micros().try_into().unwrap_or(u32::MAX);
         let PacketDelay { unsent, relayed, unread } = delay;
         Receipt { from, at: self.now(), unsent: micros(unsent), relayed: micros(relayed), unread: micros(unread) }
-    }
-
-    /// The receipt of a direct call that was sent then.
-    pub(crate) fn direct_receipt(&self, sent: Moment) -> Receipt {
-        Receipt { at: sent, ..self.receipt(self.me, PacketDelay::default()) }
     }
 
     /// Adds the time in which something waited for this lane.

@@ -9,7 +9,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 
 use compact_str::CompactString;
-use loom_protocol::{CallError, Caller, ErrorCode, Role};
+use loom_protocol::{CallError, Caller, Overload, Role, Timeouts};
 use loom_units::Moment;
 use parking_lot::Mutex;
 
@@ -118,8 +118,7 @@ impl ConnectionLimits {
     pub(crate) fn permit_for_caller(&self, caller: &Caller) -> Result<Permit, CallError> {
         let quota = if caller.role == Role::Player { self.limits.player } else { self.limits.server };
         let Some(permit) = self.permit(Holder::Subject(caller.subject.clone(), caller.role), quota) else {
-            let why = format!("a player may have {} connections to a node", quota.connections);
-            return Err(CallError::new(ErrorCode::Overloaded, why));
+            return Err(Overload::CallerConnections(quota.connections).error(Timeouts::STANDARD));
         };
         if permit.account.debt(clock::moment()).is_zero() { Ok(permit) } else { Err(permit.over_rate_error()) }
     }
@@ -193,11 +192,7 @@ impl Permit {
     /// What to tell a caller that has gone beyond its rate.
     pub(crate) fn over_rate_error(&self) -> CallError {
         let rate = self.account.quota().rate.map_or(0, u32::from);
-        let why = format!(
-            "this caller may send a node {rate} messages a second, and fewer if they or their replies are large"
-        );
-        let after_ms = self.account.debt(clock::moment()).as_millis() as u32 + 1000;
-        CallError { after_ms: Some(after_ms), ..CallError::new(ErrorCode::Overloaded, why) }
+        Overload::CallerRate { rate, debt: self.account.debt(clock::moment()) }.error(Timeouts::STANDARD)
     }
 }
 
@@ -236,9 +231,7 @@ fn set_memory(account: &Account, counted: &mut usize, bytes: usize) -> Result<()
         *counted = bytes;
     }
     if bytes > 0 && account.is_too_much_memory(bytes) {
-        let mib = account.quota().memory_bytes >> 20;
-        let why = format!("this caller's connections may take {mib} MiB of a node's memory");
-        return Err(CallError::new(ErrorCode::Overloaded, why));
+        return Err(Overload::CallerMemory(account.quota().memory_bytes >> 20).error(Timeouts::STANDARD));
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use super::fields::{Fields, read_message};
 use super::scanner::{Scanner, not_json};
-use crate::{BadFrame, FrameStep};
+use crate::{BadFrame, Call, Found, FrameStep};
 
 /// The most white space that one step skips.
 const BLANKS_PER_STEP: usize = 16 << 10;
@@ -30,7 +30,7 @@ impl Cursor {
     }
 
     #[inline]
-    pub(crate) fn step(&mut self, frame: &[u8]) -> Result<FrameStep, BadFrame> {
+    pub(crate) fn step(&mut self, frame: &[u8], call: &mut Call) -> Result<FrameStep<Found>, BadFrame> {
         let start = self.at;
         while self.at - start < BLANKS_PER_STEP && !self.is_finished() {
             self.expects = match (self.expects, frame.get(self.at)) {
@@ -42,14 +42,14 @@ impl Cursor {
                 (Expects::Frame, _) => {
                     let fields = read_message(&frame[self.at..])?;
                     self.expects = Expects::Nothing;
-                    return Ok(FrameStep { bytes: frame.len() - start, message: Some(fields.into_client_message()) });
+                    return Ok(FrameStep { bytes: frame.len() - start, message: Some(fields.client_message(call)) });
                 }
                 (Expects::FirstMessage | Expects::Message, Some(_)) => {
                     let mut scanner = Scanner::new(&frame[self.at..]);
                     let fields = Fields::scan(&mut scanner)?;
                     self.at += scanner.offset();
                     self.expects = if frame[self.at..] == *b"]" { Expects::Nothing } else { Expects::Comma };
-                    return Ok(FrameStep { bytes: self.at - start, message: Some(fields.into_client_message()) });
+                    return Ok(FrameStep { bytes: self.at - start, message: Some(fields.client_message(call)) });
                 }
                 _ => return Err(not_json("an array is `[`, messages with commas between them, and `]`")),
             };

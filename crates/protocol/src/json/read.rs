@@ -10,20 +10,21 @@ use serde::Deserialize;
 use super::fields::Fields;
 use super::scanner::{Scanner, unquote};
 use crate::message::{mirror_id, window_of};
+use crate::reading::BorrowedCall;
 use crate::refusal::{checked_call, malformed};
 use crate::timing::{Cause, Span, Stage, Stages};
 use crate::{
-    BadFrame, BadPath, Call, CallError, Change, ClientMessage, Encoding, ErrorCode, EventId, MirrorUpdate, NodeMessage,
-    Outcome, Output, Path, Payload, Refusal, Rejection, Reply, Stamp,
+    BadFrame, BadPath, Call, CallError, Change, ClientMessage, Encoding, ErrorCode, EventId, Found, MirrorUpdate,
+    NodeMessage, Outcome, Output, Path, Payload, Refusal, Rejection, Reply, Stamp,
 };
 
 /// What is wrong with a field, in words for the sender.
 type Fault = String;
 
 impl Fields<'_> {
-    pub(crate) fn into_client_message(self) -> Result<ClientMessage, Refusal> {
+    pub(crate) fn client_message(&self, call: &mut Call) -> Found {
         let message = match string("op", self.op).as_deref() {
-            Ok("call") => return self.call().map(ClientMessage::Call),
+            Ok("call") => return Found::of_call(self.call(call)),
             Ok("subscribe") => path("context", self.context).and_then(|context| {
                 let incarnation = optional("incarnation", self.incarnation, number)?;
                 let (from, cluster) =
@@ -48,31 +49,37 @@ impl Fields<'_> {
                      `unmirror`, `auth` or `ping`"
                 .into()),
         };
-        message.map_err(Refusal::of_frame)
+        Found::Other(Box::new(message.map_err(Refusal::of_frame)))
     }
 
     pub(crate) fn into_http_call(self, mint: impl FnOnce() -> EventId) -> Result<Call, Refusal> {
         if optional("op", self.op, string).map_err(Refusal::of_frame)?.is_some_and(|op| op != "call") {
             return Err(Refusal::of_frame("`op` must be `call`, or left out"));
         }
+        let mut call = Call::default();
         if [self.client, self.seq, self.at].into_iter().any(is_given) {
-            return self.call();
+            self.call(&mut call)?;
+        } else {
+            let EventId { client, seq, at } = mint();
+            checked_call(&client, seq, self.bytes, || self.call_as(&client, seq, at, 0, &mut call).map_err(malformed))?;
         }
-        let EventId { client, seq, at } = mint();
-        checked_call(&client, seq, self.bytes, || self.call_as(&client, seq, at, 0).map_err(malformed))
+        Ok(call)
     }
 
-    fn call(&self) -> Result<Call, Refusal> {
+    fn call(&self, call: &mut Call) -> Result<(), Refusal> {
         let client = string("client", self.client).map_err(Refusal::of_frame)?;
         let seq = number("seq", self.seq).map_err(Refusal::of_frame)?;
-        let read = || self.call_as(&client, seq, time("at", self.at)?, optional("ack", self.ack, number)?.unwrap_or(0));
+        let mut read = || {
+            let (at, ack) = (time("at", self.at)?, optional("ack", self.ack, number)?.unwrap_or(0));
+            self.call_as(&client, seq, at, ack, call)
+        };
         checked_call(&client, seq, self.bytes, || read().map_err(malformed))
     }
 
-    fn call_as(&self, client: &str, seq: u64, at: u64, ack: u64) -> Result<Call, Fault> {
-        let (to, event) = (path("to", self.to)?, string("event", self.event)?.into());
-        let args = payload(self.args.filter(|_| is_given(self.args)).unwrap_or("{}"));
-        Ok(Call { client: client.into(), seq, at, ack, to, event, args })
+    fn call_as(&self, client: &str, seq: u64, at: u64, ack: u64, call: &mut Call) -> Result<(), Fault> {
+        let (to, event) = (&*string("to", self.to)?, &*string("event", self.event)?);
+        let args = (Encoding::Json, self.args.filter(|_| is_given(self.args)).unwrap_or("{}").as_bytes());
+        BorrowedCall { client, seq, at, ack, to, event, args }.copy_into(call).map_err(|error| format!("`to`: {error}"))
     }
 
     /// `None` for an `op` that this version does not know.

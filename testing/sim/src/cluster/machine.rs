@@ -214,11 +214,11 @@ impl Core {
         for (connection, input) in self.sockets.read() {
             match input {
                 FromClient::Message(message) => match *message {
-                    ClientMessage::Call(call) => {
+                    ClientMessage::Call(mut call) => {
                         self.stages.note_call(now.moment, connection, &caller, &call);
                         // Each client is a subject of its own, so that it can meet its bound alone.
                         let caller = Caller::new(call.client.clone(), caller.role);
-                        lane.handle_call(now, connection, &caller, call)
+                        lane.handle_call(now, connection, &caller, &mut call, usize::MAX)
                     }
                     ClientMessage::Subscribe { context, from, incarnation, cluster } => {
                         lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation, cluster })

@@ -27,6 +27,7 @@ pub(super) struct OpenCalls {
     /// The size of their arguments.
     bytes: usize,
     max_bytes: usize,
+    /// That of the last request id.
     serial: u64,
     /// That of the last numbered sending.
     last_sending: u64,
@@ -34,7 +35,12 @@ pub(super) struct OpenCalls {
 
 pub(super) struct OpenCall {
     connection: ConnectionId,
+    /// Its client's slot in the [table](super::table).
+    client: u32,
     request: Rc<Request>,
+    /// Its sendings have had ids from the one to the other, and its request has the last.
+    first_id: RequestId,
+    last_id: RequestId,
     arrived: Moment,
     /// Where and when it was last sent, unless that sending has come to nothing.
     sent: Option<(ShardId, Moment)>,
@@ -72,21 +78,23 @@ impl OpenCalls {
         self.serial
     }
 
-    /// Opens a call, gives it its request id, and returns its slot.
+    /// Opens a call of the client in this slot, and returns the call's own.
     #[inline]
     pub(super) fn insert(
         &mut self,
         now: Moment,
-        connection: ConnectionId,
-        mut request: Request,
+        (connection, client): (ConnectionId, usize),
+        request: Rc<Request>,
         clock: CallClock,
     ) -> usize {
-        self.serial = self.serial.wrapping_add(1);
         self.bytes += request.call.args.bytes.len();
-        request.id = request_id::new(self.serial, self.slots.vacant_key());
+        let id = self.next_id(self.slots.vacant_key());
         self.slots.insert(OpenCall {
             connection,
-            request: Rc::new(request),
+            client: client as u32,
+            request,
+            first_id: id,
+            last_id: id,
             arrived: now,
             sent: None,
             was_out_of_order: false,
@@ -97,18 +105,10 @@ impl OpenCalls {
         })
     }
 
-    /// The same for a direct call, which `shard` has had since it arrived.
-    pub(super) fn insert_sent(
-        &mut self,
-        arrived: Moment,
-        connection: ConnectionId,
-        request: Request,
-        clock: CallClock,
-        shard: ShardId,
-    ) -> usize {
-        let slot = self.insert(arrived, connection, request, clock);
-        self.slots[slot].sent = Some((shard, arrived));
-        slot
+    #[inline]
+    fn next_id(&mut self, slot: usize) -> RequestId {
+        self.serial = self.serial.wrapping_add(1);
+        request_id::new(self.serial, slot)
     }
 
     #[inline]
@@ -123,20 +123,13 @@ impl OpenCalls {
     #[inline]
     pub(super) fn slot_of(&self, id: RequestId) -> Option<usize> {
         let slot = request_id::slot(id);
-        request_id::is_same_call(self.get(slot)?.request().id, id).then_some(slot)
+        let call = self.get(slot)?;
+        request_id::is_between(id, call.first_id, call.last_id).then_some(slot)
     }
 
+    #[inline]
     pub(super) fn get(&self, slot: usize) -> Option<&OpenCall> {
         self.slots.get(slot)
-    }
-
-    /// Fetches the calls that these responses are for into the cache, from which they have gone if they waited long.
-    #[inline]
-    pub(super) fn prefetch(&self, ids: impl Iterator<Item = RequestId>) {
-        for call in ids.filter_map(|id| self.slots.get(request_id::slot(id))) {
-            prefetch(call);
-            prefetch(&*call.request);
-        }
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (usize, &OpenCall)> {
@@ -147,7 +140,8 @@ impl OpenCalls {
     #[inline]
     pub(super) fn send(&mut self, uplink: &mut Uplink<'_>, slot: usize, shard: ShardId, after: Option<Predecessor>) {
         self.last_sending = self.last_sending.saturating_add(1);
-        self.slots[slot].send(uplink, shard, after, self.last_sending);
+        let id = self.next_id(slot);
+        self.slots[slot].send(uplink, shard, after, id, self.last_sending);
     }
 
     /// A shard has had this number from an earlier process of this node, or from this one.
@@ -182,6 +176,24 @@ impl OpenCall {
     }
 
     #[inline]
+    pub(super) fn client(&self) -> usize {
+        self.client as usize
+    }
+
+    #[inline]
+    pub(super) fn duplicates(&self) -> u32 {
+        self.duplicates
+    }
+
+    /// Fetches what a call that follows this one needs of it into the cache.
+    #[inline]
+    pub(super) fn prefetch_home(&self) {
+        prefetch(self);
+        prefetch(&self.request.home);
+        prefetch(&self.request.call.to);
+    }
+
+    #[inline]
     pub(super) fn request(&self) -> &Request {
         &self.request
     }
@@ -209,7 +221,7 @@ impl OpenCall {
 
     /// Whether `id` names its latest sending, and that has not been given up.
     pub(super) fn awaits(&self, id: RequestId) -> bool {
-        self.sent.is_some() && self.request().id == id
+        self.sent.is_some() && self.last_id == id
     }
 
     /// Whether it may go to `shard` while `before` is open. The shard can keep the order only of calls that it has.
@@ -237,38 +249,51 @@ impl OpenCall {
     }
 
     /// The shard has declined the last sending, or has not taken it in since it `may_be_repeated`.
-    pub(super) fn note_turned_away(&mut self, may_be_repeated: bool) {
-        self.sent = None;
+    pub(super) fn note_turned_away(&mut self, timing: &Timing, may_be_repeated: bool) {
+        self.note_back(timing);
         self.is_in_doubt |= may_be_repeated;
     }
 
     pub(super) fn note_duplicate(&mut self) {
-        self.duplicates = self.duplicates.saturating_add(1);
+        self.duplicates += 1;
     }
 
-    pub(super) fn note_redirect(&mut self) {
-        self.sent = None;
+    pub(super) fn note_redirect(&mut self, timing: &Timing) {
+        self.note_back(timing);
         self.hops = self.hops.saturating_add(1);
     }
 
-    pub(super) fn note_denial(&mut self, denial: Box<CallError>) {
-        self.sent = None;
+    pub(super) fn note_denial(&mut self, timing: &Timing, denial: Box<CallError>) {
+        self.note_back(timing);
         Rc::make_mut(&mut self.request).purpose = Purpose::Denied(denial);
     }
 
-    pub(super) fn note_out_of_order(&mut self) {
-        self.sent = None;
+    pub(super) fn note_out_of_order(&mut self, timing: &Timing) {
+        self.note_back(timing);
         self.was_out_of_order = true;
     }
 
+    /// The last sending has come back without an outcome.
+    fn note_back(&mut self, timing: &Timing) {
+        self.sent = None;
+        self.clock.note_turned_back(timing);
+    }
+
     #[inline]
-    fn send(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, after: Option<Predecessor>, serial: u64) {
+    fn send(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        shard: ShardId,
+        after: Option<Predecessor>,
+        id: RequestId,
+        serial: u64,
+    ) {
         assert!(self.sent.is_none(), "a call has one sending at a time");
         let request = Rc::make_mut(&mut self.request);
         assert!(after.as_ref().is_none_or(|before| before.seq < request.call.seq), "a call follows an earlier one");
-        // An admin operation has nobody to give it up. And once ids repeat, an old response may pass for a new one.
-        self.is_in_doubt |= !request.purpose.is_event() || request_id::is_last_sending(request.id);
-        request.id = request_id::next_sending(request.id);
+        // An admin operation has nobody to give it up.
+        self.is_in_doubt |= !request.purpose.is_event();
+        (request.id, self.last_id) = (id, id);
         request.after = after;
         self.clock.note_sent(uplink.timing());
         uplink.send_request(shard, &mut self.request, Some(serial).filter(|_| !self.is_in_doubt));

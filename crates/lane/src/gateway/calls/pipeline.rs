@@ -3,44 +3,51 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use compact_str::CompactString;
 use loom_engine::Predecessor;
 use loom_protocol::Call;
 use loom_units::Moment;
 use smallvec::SmallVec;
 
-use super::gaps::BlockedClients;
-use super::open::{OpenCall, OpenCalls};
-use crate::ConnectionId;
+use super::open::OpenCalls;
 use crate::gateway::uplink::Uplink;
 use crate::gateway::windows::Windows;
 
 /// Bounds a pipeline's open calls, and also its gaps.
 pub(super) const MAX_CALLS: usize = 16_384;
 
-/// A connection's subject and role never change, so the client's name is enough.
-pub(super) type PipelineKey = (ConnectionId, CompactString);
-
-#[inline]
-pub(super) fn key_of(call: &OpenCall) -> PipelineKey {
-    (call.connection(), call.request().call.client.clone())
-}
-
 /// No open call is behind a gap.
 #[derive(Default)]
 pub(super) struct ClientPipeline {
-    /// By `seq`, with each one's slot in the table.
-    calls: SmallVec<[(u64, usize); 2]>,
+    /// From `first` on, the open calls by `seq`, with each one's slot. They mostly end in order, and so are seldom moved.
+    calls: SmallVec<[(u64, usize); 4]>,
+    first: usize,
+    /// The highest call that has been answered `ok` or `rejected`.
+    latest_outcome: u64,
+    /// The first call that was held back for the client's window.
+    held: Option<u64>,
+    /// Absent until a call fails.
+    setbacks: Option<Box<Setbacks>>,
+}
+
+static NO_SETBACKS: Setbacks = Setbacks {
+    gaps: BTreeSet::new(),
+    refused: None,
+    is_closed: false,
+    declined: None,
+    paused_until: None,
+    waiting: None,
+    skipping_since: None,
+};
+
+/// What a client's failed calls mean for its others.
+#[derive(Default)]
+struct Setbacks {
     /// The calls that got a retryable error and have not come again.
     gaps: BTreeSet<u64>,
     /// The lowest and the highest call that got a refusal which the client may lack, and which another build might not give.
     refused: Option<(u64, u64)>,
     /// No further call will join, so a refusal matters only while calls are open.
     is_closed: bool,
-    /// The highest call that has been answered `ok` or `rejected`.
-    latest_outcome: u64,
-    /// The first call that was held back for the client's window.
-    held: Option<u64>,
     /// The first open call that its shard has declined, and the end of the pause that came with that. It is answered once
     /// the later ones are back from the shard too, since only then can they be declined with it.
     declined: Option<(u64, Moment)>,
@@ -53,56 +60,68 @@ pub(super) struct ClientPipeline {
 }
 
 impl ClientPipeline {
+    #[inline]
+    fn calls(&self) -> &[(u64, usize)] {
+        &self.calls[self.first..]
+    }
+
+    #[inline]
+    fn setbacks(&self) -> &Setbacks {
+        self.setbacks.as_deref().unwrap_or(&NO_SETBACKS)
+    }
+
     /// Whether it can be forgotten.
     #[inline]
     pub(super) fn is_idle(&self) -> bool {
-        self.calls.is_empty() && self.gaps() == 0
+        self.calls().is_empty() && self.gaps() == 0
     }
 
     #[inline]
     pub(super) fn is_full(&self) -> bool {
-        self.calls.len() >= MAX_CALLS
+        self.calls().len() >= MAX_CALLS
+    }
+
+    #[inline]
+    pub(super) fn last_slot(&self) -> Option<usize> {
+        self.calls().last().map(|&(_, slot)| slot)
     }
 
     #[inline]
     pub(super) fn paused_until(&self) -> Option<Moment> {
-        self.paused_until
+        self.setbacks().paused_until
     }
 
     pub(super) fn pause_until(&mut self, until: Moment) {
-        self.paused_until = self.paused_until.max(Some(until));
+        let setbacks = self.setbacks.get_or_insert_default();
+        setbacks.paused_until = setbacks.paused_until.max(Some(until));
     }
 
     /// The open call `seq`, which had `arrived` then, has become a gap.
     pub(super) fn note_wait(&mut self, seq: u64, arrived: Moment) {
-        if self.waiting.is_none_or(|(last, _)| last < seq) {
-            self.waiting = Some((seq, arrived));
+        let waiting = &mut self.setbacks.get_or_insert_default().waiting;
+        if waiting.is_none_or(|(last, _)| last < seq) {
+            *waiting = Some((seq, arrived));
         }
     }
 
     /// How long the call that fills the gap at `seq` is known to have waited. Its `at` is only its client's word.
     pub(super) fn waited(&self, now: Moment, seq: u64) -> Duration {
-        self.waiting.filter(|&(last, _)| seq <= last).map_or(Duration::ZERO, |(_, since)| now - since)
-    }
-
-    /// The slot of its last call and the number of its calls, unless something keeps later ones from being sent.
-    pub(super) fn last_if_plain(&self) -> Option<(usize, usize)> {
-        let is_plain = self.gaps() == 0 && self.declined.is_none() && self.paused_until.is_none();
-        self.calls.last().filter(|_| is_plain).map(|&(_, slot)| (slot, self.calls.len()))
+        self.setbacks().waiting.filter(|&(last, _)| seq <= last).map_or(Duration::ZERO, |(_, since)| now - since)
     }
 
     /// Nothing more is sent from the call `seq` on.
     pub(super) fn note_declined(&mut self, seq: u64, pause_ends: Moment) {
-        if self.declined.is_none_or(|(first, _)| seq < first) {
-            self.declined = Some((seq, pause_ends));
+        let declined = &mut self.setbacks.get_or_insert_default().declined;
+        if declined.is_none_or(|(first, _)| seq < first) {
+            *declined = Some((seq, pause_ends));
         }
     }
 
     /// The slot of the declined call and the end of its pause, if it can be answered now.
     #[inline]
     pub(super) fn declined_call(&self, open: &OpenCalls) -> Option<(usize, Moment)> {
-        let (seq, pause_ends) = self.declined?;
-        let calls = &self.calls[self.position(seq)..];
+        let (seq, pause_ends) = self.setbacks().declined?;
+        let calls = &self.calls()[self.position(seq)..];
         // Responses mostly come in order, so the last that was sent is found soonest from the back.
         if calls.iter().rev().any(|&(_, slot)| open[slot].sent_to().is_some()) {
             return None;
@@ -112,58 +131,76 @@ impl ClientPipeline {
 
     pub(super) fn note_refusal(&mut self, seq: u64, open: &OpenCalls) {
         // An answered call may be sent again, and the `ack` that covers it then comes before its second refusal.
-        if self.calls.last().is_some_and(|&(last, slot)| last > seq && open[slot].request().call.ack >= seq) {
+        if self.calls().last().is_some_and(|&(last, slot)| last > seq && open[slot].request().call.ack >= seq) {
             return;
         }
-        let (lowest, highest) = self.refused.unwrap_or((seq, seq));
-        self.refused = Some((lowest.min(seq), highest.max(seq)));
+        let refused = &mut self.setbacks.get_or_insert_default().refused;
+        let (lowest, highest) = refused.unwrap_or((seq, seq));
+        *refused = Some((lowest.min(seq), highest.max(seq)));
     }
 
     /// The call `seq` is acknowledged, has an outcome or has left a gap, so the refusals up to it hold nothing up any more.
     #[inline]
     fn pass_refusals(&mut self, seq: u64) {
-        let later = self.refused.filter(|&(_, highest)| highest > seq);
-        self.refused = later.map(|(lowest, highest)| (lowest.max(seq), highest));
+        if let Some(setbacks) = &mut self.setbacks {
+            let later = setbacks.refused.filter(|&(_, highest)| highest > seq);
+            setbacks.refused = later.map(|(lowest, highest)| (lowest.max(seq), highest));
+        }
     }
 
     #[inline]
     fn has_refusal_before(&self, seq: u64) -> bool {
-        self.refused.is_some_and(|(lowest, _)| lowest < seq)
+        self.setbacks().refused.is_some_and(|(lowest, _)| lowest < seq)
     }
 
     /// The slot of the first call, if sending it again could let it overtake a refused one. The later calls fail with it, so it
     /// waits until they are back from the shard, which may be refusing them too.
     #[inline]
     pub(super) fn overtaking_call(&self, open: &OpenCalls) -> Option<usize> {
-        let &(seq, slot) = self.calls.first()?;
-        let are_all_back = || self.calls.iter().rev().all(|&(_, slot)| open[slot].sent_to().is_none());
+        let &(seq, slot) = self.calls().first()?;
+        let are_all_back = || self.calls().iter().rev().all(|&(_, slot)| open[slot].sent_to().is_none());
         (self.has_refusal_before(seq) && open[slot].was_out_of_order() && are_all_back()).then_some(slot)
     }
 
     /// Where the call `seq` is, or would be.
     #[inline]
     fn position(&self, seq: u64) -> usize {
-        self.calls.partition_point(|&(other, _)| other < seq)
+        match self.calls() {
+            [] => 0,
+            [(first, _), ..] if seq <= *first => 0,
+            calls @ [.., (last, _)] if seq >= *last => calls.len() - usize::from(seq == *last),
+            calls => calls.partition_point(|&(other, _)| other < seq),
+        }
     }
 
     /// The slot of the call `seq`, if it is open.
     #[inline]
     pub(super) fn slot_of(&self, seq: u64) -> Option<usize> {
-        self.calls.get(self.position(seq)).filter(|&&(other, _)| other == seq).map(|&(_, slot)| slot)
+        self.calls().get(self.position(seq)).filter(|&&(other, _)| other == seq).map(|&(_, slot)| slot)
     }
 
     #[inline]
     pub(super) fn insert(&mut self, seq: u64, slot: usize) {
         assert!(!self.has_gap_before(seq), "call {seq} would pass a gap");
         let at = self.position(seq);
-        assert!(self.calls.get(at).is_none_or(|&(next, _)| next > seq), "call {seq} is open already");
-        self.calls.insert(at, (seq, slot));
+        assert!(self.calls().get(at).is_none_or(|&(next, _)| next > seq), "call {seq} is open already");
+        if self.calls.len() == self.calls.capacity() && 4 * self.first >= self.calls.len() {
+            self.calls.drain(..std::mem::take(&mut self.first));
+        }
+        self.calls.insert(self.first + at, (seq, slot));
     }
 
     #[inline]
     pub(super) fn remove(&mut self, seq: u64, slot: usize) {
-        assert_eq!(self.calls.remove(self.position(seq)), (seq, slot), "the pipeline and the table disagree");
-        self.declined.take_if(|&mut (declined, _)| declined == seq);
+        let at = self.position(seq);
+        assert_eq!(self.calls()[at], (seq, slot), "the pipeline and the table disagree");
+        if at > 0 {
+            self.calls[self.first..].copy_within(..at, 1);
+        }
+        self.first += 1;
+        if let Some(setbacks) = &mut self.setbacks {
+            setbacks.declined.take_if(|&mut (declined, _)| declined == seq);
+        }
     }
 
     /// Sends the calls from `seq` on, and those that were held back, as far as they are unsent and may leave.
@@ -176,38 +213,45 @@ impl ClientPipeline {
         }
     }
 
-    fn send_run(&mut self, seq: u64, open: &mut OpenCalls, windows: &Windows, uplink: &mut Uplink<'_>) {
-        for at in self.position(seq)..self.calls.len() {
-            let slot = self.calls[at].1;
+    fn send_run(&mut self, from: u64, open: &mut OpenCalls, windows: &Windows, uplink: &mut Uplink<'_>) {
+        for at in self.position(from)..self.calls().len() {
+            let (seq, slot) = self.calls()[at];
             let call = &open[slot];
-            if call.sent_to().is_some() || self.declined.is_some_and(|(declined, _)| declined <= call.seq()) {
+            if call.sent_to().is_some() || self.setbacks().declined.is_some_and(|(declined, _)| declined <= seq) {
                 return;
             }
             let home = call.request().home();
             // The router learns of the root shard only at the start of a turn.
             let Some(shard) = uplink.shard_for(call.request()) else { return };
             let mut after = None;
-            if self.has_refusal_before(call.seq()) {
+            if self.has_refusal_before(seq) {
                 if at > 0 || call.was_out_of_order() {
                     return;
                 }
                 // The shard can still give the call's recorded outcome, or refuse it too.
-                after = Some(Predecessor { seq: call.seq() - 1, home: None });
+                after = Some(Predecessor { seq: seq - 1, home: None });
             } else if at > 0 {
-                let before = &open[self.calls[at - 1].1];
+                let (its_seq, its_slot) = self.calls()[at - 1];
+                let before = &open[its_slot];
                 if !call.may_follow(before, shard) {
                     return;
                 }
                 // So a client that ignores its window gets no more of the shard than one that keeps it.
                 if at >= windows.of_client(shard, home.as_str()).get() as usize {
-                    self.held = Some(call.seq());
+                    self.held = Some(seq);
                     return;
                 }
                 let its_home = before.request().home();
-                after = Some(Predecessor { seq: before.seq(), home: (its_home != home).then(|| its_home.clone()) });
+                after = Some(Predecessor { seq: its_seq, home: (its_home != home).then(|| its_home.clone()) });
             }
             open.send(uplink, slot, shard, after);
         }
+    }
+
+    /// The slots of the calls that may be sent once the first has ended: the second, and the one that is held back.
+    #[inline]
+    pub(super) fn next_slots(&self) -> (Option<usize>, Option<usize>) {
+        (self.calls().get(1).map(|&(_, slot)| slot), self.held.and_then(|held| self.slot_of(held)))
     }
 
     #[inline]
@@ -217,81 +261,90 @@ impl ClientPipeline {
     }
 
     /// Replies come in any order, so the latest outcome may be ahead of a call that still awaits its own.
+    #[inline]
     pub(super) fn answered_up_to(&self) -> u64 {
-        let awaited = self.calls.first().map(|&(seq, _)| seq).into_iter().chain(self.gaps.first().copied());
-        awaited.map(|seq| seq.saturating_sub(1)).fold(self.latest_outcome, u64::min)
+        let awaited = [self.calls().first().map(|(seq, _)| seq), self.setbacks().gaps.first()];
+        awaited.into_iter().flatten().map(|seq| seq.saturating_sub(1)).fold(self.latest_outcome, u64::min)
     }
 
     /// Its refusals count as one, since they too are kept for as long as the connection lasts.
     #[inline]
     pub(super) fn gaps(&self) -> usize {
-        self.gaps.len() + usize::from(self.refused.is_some() && !self.is_closed)
+        self.setbacks.as_ref().map_or(0, |it| it.gaps.len() + usize::from(it.refused.is_some() && !it.is_closed))
     }
 
     #[inline]
     pub(super) fn has_gap_before(&self, seq: u64) -> bool {
-        self.gaps.first().is_some_and(|&gap| gap < seq)
+        self.setbacks.as_ref().is_some_and(|it| it.gaps.first().is_some_and(|&gap| gap < seq))
     }
 
     /// Opens a gap at `seq`. The later open calls become gaps too, and their slots are returned, for them to be refused.
     pub(super) fn open_gap(&mut self, seq: u64) -> Vec<usize> {
-        self.gaps.insert(seq);
-        self.declined.take_if(|&mut (declined, _)| declined > seq);
-        let first_later = self.calls.partition_point(|&(other, _)| other <= seq);
+        let first_later = self.first + self.calls().partition_point(|&(other, _)| other <= seq);
+        let Setbacks { gaps, declined, .. } = &mut **self.setbacks.get_or_insert_default();
+        gaps.insert(seq);
+        declined.take_if(|&mut (declined, _)| declined > seq);
         let (mut slots, mut last) = (Vec::new(), seq);
         for (later, slot) in self.calls.drain(first_later..) {
-            self.gaps.insert(later);
+            gaps.insert(later);
             slots.push(slot);
             last = later;
         }
-        // The gaps hold up no call that stays open.
-        if self.calls.last().is_none_or(|&(open, _)| !self.has_refusal_before(open)) {
-            self.pass_refusals(last);
-        }
         // The client sends all its unanswered calls again, lowest first, so the lowest are the ones that matter.
-        while self.gaps.len() > MAX_CALLS {
-            self.gaps.pop_last();
+        while gaps.len() > MAX_CALLS {
+            gaps.pop_last();
+        }
+        // The gaps hold up no call that stays open.
+        if self.calls().last().is_none_or(|&(open, _)| !self.has_refusal_before(open)) {
+            self.pass_refusals(last);
         }
         slots
     }
 
     /// Closes the gaps that a call fills or acknowledges. Returns whether it fills one, and so is a retry.
     #[inline]
-    pub(super) fn close_gaps(&mut self, call: &Call, blocked: &mut BlockedClients) -> bool {
+    pub(super) fn close_gaps(&mut self, call: &Call) -> bool {
         if self.gaps() == 0 {
             return false;
         }
         self.pass_refusals(call.ack);
-        while self.gaps.first().is_some_and(|&gap| gap <= call.ack) {
-            self.gaps.pop_first();
+        let gaps = &mut self.setbacks.get_or_insert_default().gaps;
+        while gaps.first().is_some_and(|&gap| gap <= call.ack) {
+            gaps.pop_first();
         }
-        self.close_gap(call.seq, &call.client, blocked)
+        gaps.remove(&call.seq)
     }
 
-    /// Returns whether there was a gap at `seq`.
-    pub(super) fn close_gap(&mut self, seq: u64, client: &str, blocked: &mut BlockedClients) -> bool {
-        let was_gap = self.gaps.remove(&seq);
-        blocked.note(client, self.gaps());
-        was_gap
+    #[inline]
+    pub(super) fn close_gap(&mut self, seq: u64) {
+        if let Some(setbacks) = &mut self.setbacks {
+            setbacks.gaps.remove(&seq);
+        }
     }
 
+    /// No call will come to fill the present gaps.
     pub(super) fn close(&mut self) {
-        self.gaps.clear();
-        self.is_closed = true;
+        if let Some(setbacks) = &mut self.setbacks {
+            setbacks.gaps.clear();
+            setbacks.is_closed = true;
+        }
     }
 
     /// A call has come that has no gap before it.
     #[inline]
     pub(super) fn note_in_order(&mut self) {
-        self.skipping_since = None;
-        self.paused_until = None;
+        if let Some(setbacks) = &mut self.setbacks {
+            setbacks.skipping_since = None;
+            setbacks.paused_until = None;
+        }
     }
 
     /// Notes that a retry has come before that of the first gap. A client that keeps doing so has the first one's outcome
     /// from another connection, and will never send it. The gateway can't be sure enough of that to close the gap, but it is
     /// always safe to close the connection.
     pub(super) fn has_skipped_too_long(&mut self, now: Moment, longest: Duration) -> bool {
-        let since = *self.skipping_since.get_or_insert(now);
-        now - since.max(self.paused_until.unwrap_or(since)) > longest
+        let setbacks = self.setbacks.get_or_insert_default();
+        let since = *setbacks.skipping_since.get_or_insert(now);
+        now - since.max(setbacks.paused_until.unwrap_or(since)) > longest
     }
 }

@@ -1,6 +1,6 @@
 //! Clients that the simulator's well-behaved ones don't resemble.
 
-use loom_engine::{Allowance, Allowances, Placement, Purpose};
+use loom_engine::{Allowance, Allowances, Placement, Purpose, Request, Response};
 use loom_protocol::{Call, Caller, Encoding, NodeMessage, Payload, Role, Stamp};
 use loom_units::Random;
 
@@ -13,6 +13,7 @@ const CONNECTION: ConnectionId = ConnectionId(1);
 /// The calls of a gateway, and what surrounds them.
 struct Bench {
     now: Moment,
+    limit: usize,
     calls: Calls,
     clients: ClientOutbox,
     lane: FakeLane,
@@ -20,15 +21,25 @@ struct Bench {
 
 impl Bench {
     fn take(&mut self, request: Request) {
-        self.calls.handle_request(&mut self.lane.uplink(self.now), &mut self.clients, CONNECTION, request);
+        self.take_on(CONNECTION, request, None);
     }
 
-    fn refuse(&mut self, key: PipelineKey, seq: u64, error: CallError) {
-        self.calls.refuse(&mut self.lane.uplink(self.now), &mut self.clients, key, seq, error);
+    fn take_on(&mut self, connection: ConnectionId, request: Request, objection: Option<CallError>) {
+        let uplink = &mut self.lane.uplink(self.now);
+        self.calls.add_arrival(uplink, (connection, self.limit), request.into(), objection.map(Box::new));
+        self.calls.admit_arrivals(uplink, &mut self.clients);
+    }
+
+    fn refuse(&mut self, (connection, client): (ConnectionId, CompactString), seq: u64, error: CallError) {
+        let mut request = request(seq, "/");
+        request.call.client = client;
+        self.take_on(connection, request, Some(error));
     }
 
     fn respond(&mut self, id: RequestId, response: Response) {
-        self.calls.handle_response(&mut self.lane.uplink(self.now), &mut self.clients, SHARD, id, response);
+        let uplink = &mut self.lane.uplink(self.now);
+        self.calls.add_response(uplink, &mut self.clients, SHARD, id, response);
+        self.calls.handle_responses(uplink, &mut self.clients);
     }
 
     fn poll(&mut self) {
@@ -40,7 +51,13 @@ fn with_gateway(test: impl FnOnce(&mut Bench)) {
     let placement = |kind: &str| if kind == "player" { Placement::WithOwner } else { Placement::Free };
     let windows = Windows::new(Timeouts::STANDARD, Box::new(placement));
     let calls = Calls::new(0, crate::MemoryShares::default().open_calls, Duration::ZERO, Timeouts::STANDARD, windows);
-    test(&mut Bench { now: Moment(0), calls, clients: ClientOutbox::default(), lane: FakeLane::new() });
+    test(&mut Bench {
+        now: Moment(0),
+        limit: usize::MAX,
+        calls,
+        clients: ClientOutbox::default(),
+        lane: FakeLane::new(),
+    });
 }
 
 /// Of a client that never acknowledges.
@@ -72,7 +89,7 @@ fn answer_first(bench: &mut Bench, outcome: Outcome) {
 fn a_call_to_a_path_that_no_context_can_have_goes_nowhere() {
     with_gateway(|bench| {
         bench.take(request(1, &"/a:b".repeat(1000)));
-        assert!(bench.calls.len() == 0 && bench.calls.pipelines.is_empty());
+        assert!(bench.calls.len() == 0 && bench.calls.table.is_idle());
     });
 }
 
@@ -93,7 +110,7 @@ fn calls_that_fail_after_their_connection_has_closed_leave_nothing() {
         (1..=3).for_each(|seq| bench.take(request(seq, "/")));
         bench.calls.handle_close(CONNECTION);
         answer_first(bench, full().into());
-        assert!(bench.calls.len() == 0 && bench.calls.pipelines.is_empty());
+        assert!(bench.calls.len() == 0 && bench.calls.table.is_idle());
     });
 }
 
@@ -104,7 +121,7 @@ fn a_connection_is_released_only_without_open_calls_and_takes_its_gaps_along() {
         assert!(old.calls.release(CONNECTION).is_none());
         answer_first(old, full().into());
         let released = old.calls.release(CONNECTION).unwrap();
-        assert!(old.calls.pipelines.is_empty() && old.calls.connections.is_empty());
+        assert!(old.calls.table.is_empty());
         with_gateway(|new| {
             new.calls.adopt(new.now, CONNECTION, released);
             new.take(request(2, "/"));
@@ -121,11 +138,10 @@ fn at_ms(ms: u64) -> Moment {
     Moment(0) + Duration::from_millis(ms)
 }
 
-/// Whether the call is let in, on a connection that has been used before.
+/// Whether the call is let in.
 fn gets_in(bench: &mut Bench, (client, seq): (&str, u64), to: &str) -> bool {
     let (mut request, open) = (request(seq, to), bench.calls.len());
     request.call.client = client.into();
-    bench.calls.connections.entry(CONNECTION).or_default();
     bench.take(request);
     bench.calls.len() > open
 }
@@ -324,7 +340,7 @@ fn a_duplicate_of_an_answered_call_that_fails_holds_up_no_later_one() {
         assert_eq!(bench.calls.len(), 1);
         answer_seq(bench, 2, ok());
         bench.refuse((CONNECTION, "a".into()), 1, full());
-        assert!(bench.calls.pipelines.is_empty());
+        assert!(bench.calls.table.is_idle());
     });
 }
 
@@ -365,7 +381,7 @@ fn a_call_behind_a_refusal_is_applied_only_once_its_client_is_known_to_have_that
             }
             assert_eq!((sent(bench), awaited(bench)), (1, None));
             answer_seq(bench, 2, ok());
-            assert_eq!(bench.calls.pipelines.is_empty(), acks, "only the third call's gap may be left");
+            assert_eq!(bench.calls.table.is_idle(), acks, "only the third call's gap may be left");
         });
     }
 }
@@ -381,7 +397,7 @@ fn a_call_is_not_applied_behind_a_refusal_that_its_closed_connection_has_lost() 
             answer_seq(bench, 1, CallError::new(ErrorCode::UnknownEvent, "no").into());
             bench.calls.handle_close(CONNECTION);
             respond_to(bench, 2, Response::OutOfOrder);
-            assert!(bench.calls.len() == 0 && bench.calls.pipelines.is_empty());
+            assert!(bench.calls.len() == 0 && bench.calls.table.is_idle());
         });
     }
 }
@@ -434,7 +450,7 @@ fn calls_that_are_all_refused_need_no_retry() {
         bench.take(request(4, "/"));
         answer_seq(bench, 4, forbidden().into());
         bench.calls.handle_close(CONNECTION);
-        assert!(bench.calls.pipelines.is_empty());
+        assert!(bench.calls.table.is_idle());
     });
 }
 
@@ -447,9 +463,9 @@ fn blocked_clients_are_counted_and_too_many_close_their_connection() {
             bench.clients.take_messages();
         }
         assert!(bench.clients.will_close(CONNECTION));
-        assert!(bench.calls.connection_bytes(CONNECTION) > MAX_OPEN * size_of::<(PipelineKey, ClientPipeline)>());
+        assert!(bench.calls.connection_bytes(CONNECTION) > MAX_OPEN * size_of::<table::Client>());
         bench.calls.handle_close(CONNECTION);
-        assert!(bench.calls.pipelines.is_empty() && bench.calls.connection_bytes(CONNECTION) == 0);
+        assert!(bench.calls.table.is_idle() && bench.calls.connection_bytes(CONNECTION) == 0);
     });
 }
 
@@ -474,6 +490,50 @@ fn a_client_is_not_stuck_for_good_behind_a_refused_duplicate_of_a_call_that_was_
     }
 }
 
+#[test]
+fn limits_and_bytes_are_kept_in_whatever_order_calls_are_repeated_and_answered() {
+    with_gateway(|bench| {
+        bench.limit = 6;
+        let (mut owed, mut random) = (Vec::new(), Random(1));
+        for _ in 0..10_000 {
+            let events = owed.iter().collect::<std::collections::BTreeSet<_>>().len();
+            assert_eq!((bench.calls.len(), bench.calls.open_bytes(CONNECTION)), (events, events));
+            if random.below(20) < owed.len() as u64 {
+                let seq = owed[random.below(owed.len() as u64) as usize];
+                let before = bench.clients.owed_messages();
+                answer_seq(bench, seq, ok());
+                assert_eq!(bench.clients.owed_messages() - before, owed.extract_if(.., |other| *other == seq).count());
+                bench.clients.take_messages();
+                continue;
+            }
+            // Each client has one call, and sits out its pauses.
+            bench.now = bench.now + Timeouts::STANDARD.longest_pause();
+            let seq = 1 + random.below(10);
+            let count = if owed.contains(&seq) { owed.len() - events } else { events };
+            gets_in(bench, (&seq.to_string(), seq), "/");
+            assert_eq!(replies(bench), Vec::from_iter((count >= bench.limit).then_some((seq, true))));
+            owed.extend((count < bench.limit).then_some(seq));
+        }
+    });
+}
+
+#[test]
+fn a_response_to_an_ended_call_does_not_answer_the_next_in_its_slot() {
+    with_gateway(|bench| {
+        bench.take(request(1, "/"));
+        let first = bench.calls.open[0].request().id;
+        answer_seq(bench, 1, ok());
+        bench.take(request(2, "/"));
+        let second = bench.calls.open[0].request().id;
+        respond_to(bench, 2, Response::Misnumbered(9));
+        bench.respond(first, Response::Done(ok()));
+        bench.respond(second, DECLINED);
+        assert_eq!(replies(bench), [(1, false)]);
+        bench.respond(second, Response::Done(ok()));
+        assert_eq!(replies(bench), [(2, false)], "an outcome counts for whichever sending it comes");
+    });
+}
+
 /// Clients that keep no rule, and a shard whose responses are late, repeated and of any kind.
 #[test]
 fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
@@ -489,17 +549,21 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
                 let code = [ErrorCode::Overloaded, ErrorCode::Forbidden][below(2) as usize];
                 let uplink = &mut bench.lane.uplink(bench.now);
                 let (calls, clients) = (&mut bench.calls, &mut bench.clients);
-                match below(20) {
-                    0..8 => {
+                let input = below(20);
+                // Calls and responses gather in batches until something else comes.
+                if input > 8 {
+                    calls.admit_arrivals(uplink, clients);
+                }
+                if !(9..16).contains(&input) {
+                    calls.handle_responses(uplink, clients);
+                }
+                match input {
+                    0..=8 => {
                         let mut request = request(seq, "/");
                         request.call.client = client.into();
                         request.call.ack = [0, 0, 0, 2, u64::MAX][below(5) as usize];
-                        calls.handle_request(uplink, clients, connection, request);
-                        calls_made += 1;
-                    }
-                    8 => {
-                        let key = (connection, client.into());
-                        calls.refuse(uplink, clients, key, seq, CallError::new(code, ""));
+                        let objection = (input == 8).then(|| CallError::new(code, "").into());
+                        calls.add_arrival(uplink, (connection, 10), request.into(), objection);
                         calls_made += 1;
                     }
                     9..16 => {
@@ -511,7 +575,7 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
                             4 => Response::Misnumbered([0, u64::MAX][below(2) as usize]),
                             _ => Response::OutOfOrder,
                         };
-                        calls.handle_response(uplink, clients, SHARD, ids[below(ids.len() as u64) as usize], response);
+                        calls.add_response(uplink, clients, SHARD, ids[below(ids.len() as u64) as usize], response);
                     }
                     16 => calls.handle_change(uplink, clients, SHARD, Change::Leader),
                     17 => {
@@ -531,11 +595,13 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
                 ids.extend(calls.open.iter().map(|(_, call)| call.request().id));
                 ids.drain(..ids.len().saturating_sub(16));
             }
+            bench.calls.admit_arrivals(&mut bench.lane.uplink(bench.now), &mut bench.clients);
             bench.calls.handle_close(connection);
             bench.now = bench.now + Duration::from_secs(10);
             bench.poll();
             assert_eq!(bench.clients.owed_messages(), calls_made, "seed {seed}");
-            assert!(bench.calls.len() == 0 && bench.calls.pipelines.is_empty(), "seed {seed}");
+            assert_eq!(bench.calls.answered.iter().map(|&(.., replies)| replies as usize).sum::<usize>(), calls_made);
+            assert!(bench.calls.len() == 0 && bench.calls.table.is_empty(), "seed {seed}");
         });
     }
 }
@@ -577,7 +643,7 @@ fn a_guest_narrows_no_connection_that_it_shares() {
             let (windows, clients) = (&mut bench.calls.windows, &mut bench.clients);
             let allowances = Allowances { shard: Allowance::NARROWEST, units: Vec::new(), is_guest };
             windows.handle_allowances(at_ms(0), SHARD, allowances);
-            (0..200).for_each(|client| windows.note_call(at_ms(0), CONNECTION, &format!("{client}")));
+            (0..200).for_each(|client| windows.note_call(at_ms(0), CONNECTION, loom_units::table_hash(&[client])));
             for shard in [SHARD; 20].into_iter().chain(is_shared.then_some(ShardId(SHARD.0 + 1))) {
                 windows.note_reply(at_ms(0), clients, CONNECTION, Some((shard, "/")));
             }

@@ -1,0 +1,185 @@
+//! Decides what becomes of each call that has been read: it is opened, joins an open copy of itself, or is refused.
+//!
+//! Calls are admitted in batches. What each needs of the table has mostly left the cache, and a batch waits for that together.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use loom_engine::{CallDigest, Request, limits, refuse_reused_id};
+use loom_protocol::{CallError, ErrorCode, Overload};
+use loom_units::{Random, table_hash};
+
+use super::{Calls, behind_gap};
+use crate::ConnectionId;
+use crate::gateway::client_outbox::ClientOutbox;
+use crate::gateway::uplink::Uplink;
+use crate::timing::CallClock;
+
+/// As many as an engine starts together.
+const BATCH: usize = 16;
+/// A call with larger arguments ends its batch, so that no connection takes much memory that is not counted.
+const LARGE_CALL_BYTES: usize = 1024;
+
+/// A call that has been read.
+pub(super) struct Arrival {
+    pub(super) connection: ConnectionId,
+    /// The keyed hash of its client's name.
+    hash: u64,
+    /// Nothing else refers to it yet.
+    request: Rc<Request>,
+    clock: CallClock,
+    /// How many calls its connection may have open, and how many duplicates of them.
+    limit: usize,
+    /// What the access rule or the driver has against it.
+    objection: Option<Box<CallError>>,
+}
+
+enum Verdict {
+    /// It counts as having waited so long already.
+    Open(Duration),
+    /// It repeats the open call in this slot.
+    Duplicate(usize),
+}
+
+impl Calls {
+    /// Adds a call to the batch. Returns whether the batch should be [admitted](Self::admit_arrivals) now.
+    #[inline]
+    pub(in crate::gateway) fn add_arrival(
+        &mut self,
+        uplink: &Uplink<'_>,
+        (connection, limit): (ConnectionId, usize),
+        request: Rc<Request>,
+        objection: Option<Box<CallError>>,
+    ) -> bool {
+        let (hash, clock) = (table_hash(request.call.client.as_bytes()), self.times.start(uplink.timing(), &request));
+        let is_large = request.call.args.bytes.len() > LARGE_CALL_BYTES;
+        self.arrivals.push(Arrival { connection, hash, request, clock, limit, objection });
+        self.arrivals.len() >= BATCH || is_large
+    }
+
+    #[inline]
+    pub(in crate::gateway) fn has_arrivals(&self) -> bool {
+        !self.arrivals.is_empty()
+    }
+
+    /// Opens the calls of the batch, and sends them as far as their pipelines allow. Or else refuses them.
+    pub(in crate::gateway) fn admit_arrivals(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) {
+        let mut arrivals = std::mem::take(&mut self.arrivals);
+        self.prefetch_pipelines(&arrivals);
+        for arrival in arrivals.drain(..) {
+            let connection = self.table.open_connection(arrival.connection);
+            let client = self.table.open_client(connection, &arrival.request.call.client, arrival.hash as u32);
+            self.admit(uplink, clients, client, arrival);
+            self.table.settle(client);
+        }
+        self.arrivals = arrivals;
+    }
+
+    /// Fetches the calls' clients into the cache, and the open calls that they will follow.
+    fn prefetch_pipelines(&mut self, arrivals: &[Arrival]) {
+        let mut slots = [None; BATCH];
+        for (slot, arrival) in slots.iter_mut().zip(arrivals) {
+            let connection = self.table.open_connection(arrival.connection);
+            *slot = self.table.prefetch_by_hash(connection, arrival.hash as u32);
+        }
+        for slot in &mut slots {
+            *slot = slot.and_then(|client| self.table[client].pipeline.last_slot());
+        }
+        for slot in slots.into_iter().flatten() {
+            self.open[slot].prefetch_home();
+        }
+    }
+
+    #[inline]
+    fn admit(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, client: usize, mut arrival: Arrival) {
+        let (now, seq) = (uplink.now(), arrival.request.call.seq);
+        match self.judge(uplink, clients, client, &mut arrival) {
+            Ok(Verdict::Open(age)) => {
+                let Arrival { connection, hash, mut request, mut clock, .. } = arrival;
+                if !age.is_zero() {
+                    let request = Rc::make_mut(&mut request);
+                    request.arrived_ms = request.arrived_ms.saturating_sub(age.as_millis() as u64);
+                }
+                let load = &mut self.table.connection_of(client).load;
+                load.calls += 1;
+                load.bytes += request.call.args.bytes.len();
+                self.windows.note_call(now, connection, hash);
+                clock.note_admitted(uplink.timing());
+                let slot = self.open.insert(now, (connection, client), request, clock);
+                self.scan.watch(now, &self.open[slot]);
+                let pipeline = &mut self.table[client].pipeline;
+                pipeline.insert(seq, slot);
+                pipeline.send_from(seq, &mut self.open, &self.windows, uplink);
+            }
+            Ok(Verdict::Duplicate(slot)) => {
+                self.table.connection_of(client).load.duplicates += 1;
+                self.open[slot].note_duplicate();
+            }
+            Err(error) => self.refuse(uplink, clients, client, seq, *error),
+        }
+    }
+
+    /// Every reason for which a gateway refuses a call as it comes.
+    #[inline]
+    fn judge(
+        &mut self,
+        uplink: &Uplink<'_>,
+        clients: &mut ClientOutbox,
+        client: usize,
+        arrival: &mut Arrival,
+    ) -> Result<Verdict, Box<CallError>> {
+        if let Some(error) = arrival.objection.take() {
+            return Err(error);
+        }
+        let (now, timeouts, call, limit) = (uplink.now(), self.timeouts, &arrival.request.call, arrival.limit);
+        let overloaded = |reason: Overload| Err(reason.error(timeouts).into());
+        // Routing such a path takes time that grows with the square of its length, and no map could hold it.
+        if arrival.request.home().as_str().len() > limits::PATH_BYTES {
+            let why = format!("a path has at most {} bytes", limits::PATH_BYTES);
+            return Err(CallError::new(ErrorCode::BadRequest, why).into());
+        }
+        let load = self.table.connection_of(client).load;
+        let pipeline = &mut self.table[client].pipeline;
+        let original = pipeline.slot_of(call.seq);
+        if original.map_or(load.calls, |_| load.duplicates) >= limit {
+            return overloaded(Overload::ConnectionCalls(limit));
+        }
+
+        // The client's order comes before all else.
+        let is_retry = pipeline.close_gaps(call);
+        if pipeline.has_gap_before(call.seq) {
+            if is_retry && pipeline.has_skipped_too_long(now, timeouts.answer()) {
+                clients.close(arrival.connection);
+            }
+            return match pipeline.paused_until() {
+                Some(until) => overloaded(Overload::EarlierCall((until - now).max(timeouts.queue_target()))),
+                None => Err(behind_gap().into()),
+            };
+        }
+        // A duplicate adds no work, so no further limit applies to it.
+        if let Some(slot) = original {
+            let open = &self.open[slot].request().call;
+            let is_same = CallDigest::of(open).matches(CallDigest::of(call), open.at == call.at);
+            return if is_same { Ok(Verdict::Duplicate(slot)) } else { Err(refuse_reused_id().into()) };
+        }
+        if let Some(until) = pipeline.paused_until().filter(|&until| now < until) {
+            return overloaded(Overload::Pausing(until - now));
+        }
+        let has_paused = pipeline.paused_until().is_some();
+        pipeline.note_in_order();
+        if !uplink.is_founded() {
+            return Err(CallError::new(ErrorCode::Unavailable, "this node is not part of a founded cluster yet").into());
+        }
+        if pipeline.is_full() || self.open.is_full() {
+            return overloaded(Overload::NodeCalls(Random(self.open.serial() ^ self.turned_away).next_u64()));
+        }
+        if !is_retry {
+            return Ok(Verdict::Open(Duration::ZERO));
+        }
+        // Else a call that can't be given up might be declined again and again, while new ones get in.
+        // And a client that must repeat several calls would wait the whole queue out for each.
+        let least = if has_paused { timeouts.queue_limit() } else { Duration::ZERO };
+        let most = timeouts.longest_queued() - timeouts.queue_limit();
+        Ok(Verdict::Open(pipeline.waited(now, call.seq).clamp(least, most)))
+    }
+}

@@ -1,0 +1,134 @@
+//! Acts on the shards' responses. They are taken in batches, since their calls have left the cache while they waited.
+
+use std::rc::Rc;
+
+use loom_engine::{Purpose, RequestId, Response, is_denial};
+use loom_pages::prefetch;
+use loom_protocol::Outcome;
+use loom_units::ShardId;
+
+use super::{Calls, Source};
+use crate::gateway::client_outbox::ClientOutbox;
+use crate::gateway::uplink::Uplink;
+use crate::timing::Explanation;
+
+const BATCH: usize = 32;
+/// So much of a result is fetched ahead of its encoding.
+const PREFETCHED_RESULT_BYTES: usize = 128;
+
+type Received = (RequestId, Response, Option<Rc<Explanation>>);
+
+/// Responses of one shard.
+#[derive(Default)]
+pub(super) struct Responses {
+    from: Option<ShardId>,
+    batch: Vec<Received>,
+}
+
+impl Calls {
+    /// Adds a response to the batch. [`Self::handle_responses`] must follow before any other input.
+    #[inline]
+    pub(in crate::gateway) fn add_response(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        clients: &mut ClientOutbox,
+        from: ShardId,
+        id: RequestId,
+        response: Response,
+    ) {
+        if self.responses.batch.len() == BATCH || self.responses.from != Some(from) {
+            self.handle_responses(uplink, clients);
+            self.responses.from = Some(from);
+        }
+        self.responses.batch.push((id, response, self.times.explanation()));
+    }
+
+    pub(in crate::gateway) fn handle_responses(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) {
+        let Some(from) = self.responses.from.take() else { return };
+        let mut batch = std::mem::take(&mut self.responses.batch);
+        self.prefetch_calls(&batch);
+        let source = Source::leader_of(uplink, from);
+        for (id, response, explanation) in batch.drain(..) {
+            // The call may have ended already, by another response or by a timeout.
+            let Some(slot) = self.open.slot_of(id) else { continue };
+            let (client, call) = (self.open[slot].client(), &mut self.open[slot]);
+            // An event's outcome is the same whichever sending it answers. All else is only true of that sending.
+            if matches!(response, Response::Done(Outcome::Ok(..) | Outcome::Rejected(..))) || call.awaits(id) {
+                call.clock().note_response(explanation);
+                self.handle_response(uplink, clients, (from, &source), slot, response);
+                self.table.settle(client);
+            }
+        }
+        self.responses.batch = batch;
+    }
+
+    /// Each pass fetches what the one before has led to: the calls, their requests and clients, and their clients' next calls.
+    fn prefetch_calls(&self, batch: &[Received]) {
+        let mut calls = [None; BATCH];
+        for (call, (id, response, _)) in calls.iter_mut().zip(batch) {
+            *call = self.open.slot_of(*id).map(|slot| &self.open[slot]).inspect(|&call| prefetch(call));
+            if let Response::Done(Outcome::Ok(_, result)) = response {
+                prefetch(&result.bytes[..result.bytes.len().min(PREFETCHED_RESULT_BYTES)]);
+            }
+        }
+        let calls = || calls[..batch.len()].iter().flatten();
+        for call in calls() {
+            prefetch(call.request());
+            self.table.prefetch(call.client());
+        }
+        for call in calls() {
+            let (second, held) = self.table[call.client()].pipeline.next_slots();
+            second.into_iter().for_each(|slot| prefetch(&self.open[slot]));
+            held.into_iter().for_each(|slot| prefetch(self.open[slot].request()));
+        }
+    }
+
+    #[inline]
+    fn handle_response(
+        &mut self,
+        uplink: &mut Uplink<'_>,
+        clients: &mut ClientOutbox,
+        (from, source): (ShardId, &Source),
+        slot: usize,
+        response: Response,
+    ) {
+        let (call, timing) = (&mut self.open[slot], uplink.timing());
+        match response {
+            Response::Done(Outcome::Error(error))
+                if call.request().purpose == Purpose::Unadmitted && is_denial(&error) && !uplink.is_root(from) =>
+            {
+                call.note_denial(timing, error);
+            }
+            Response::Done(outcome) => {
+                if !matches!(outcome, Outcome::Error(_)) {
+                    self.direct += u64::from(source.via.is_none() && source.lane.is_none());
+                    if let Some(sent_at) = call.sent_at() {
+                        self.scan.note_answer(uplink.now() - sent_at);
+                    }
+                }
+                return self.finish(uplink, clients, slot, outcome, source);
+            }
+            Response::NotOwner(hint) => {
+                uplink.correct_route(from, call.request().home(), hint.map(|hint| *hint));
+                uplink.fetch_map(from);
+                call.note_redirect(timing);
+                if call.waits_for_scan() {
+                    return self.redirected.push(call.request().id);
+                }
+            }
+            Response::OutOfOrder | Response::Postponed(_) => call.note_out_of_order(timing),
+            Response::Misnumbered(highest) => {
+                call.note_turned_away(timing, true);
+                self.open.number_sendings_above(highest);
+                // The leader's answer tells its term.
+                uplink.fetch_map(from);
+            }
+            Response::Declined(pause) => {
+                call.note_turned_away(timing, false);
+                let pause_ends = uplink.now() + pause.min(self.timeouts.longest_pause());
+                self.table[call.client()].pipeline.note_declined(call.seq(), pause_ends);
+            }
+        }
+        self.send(uplink, clients, slot);
+    }
+}

@@ -1,0 +1,295 @@
+//! All that a gateway keeps of each connection's calls: its clients, each with its pipeline, and what they come to.
+//!
+//! A client's name is hashed and looked up once, as a call arrives. From then on calls, clients and connections name each other
+//! by their slots.
+
+use std::ops::{Index, IndexMut};
+
+use compact_str::CompactString;
+use hashbrown::HashTable;
+use loom_pages::prefetch;
+use loom_units::HashMap;
+use slab::Slab;
+
+use super::pipeline::ClientPipeline;
+use super::request_id;
+use crate::ConnectionId;
+use crate::gateway::client_outbox::ADMIN;
+
+/// A connection with more blocked clients than this is closed. One with more remembered clients has them forgotten.
+const MAX_CLIENTS: usize = request_id::SLOTS;
+/// What a client takes at most, with a name of the greatest length; one that is blocked; and each of its gaps.
+const CLIENT_BYTES: usize = 256;
+const BLOCKED_CLIENT_BYTES: usize = 768;
+const GAP_BYTES: usize = 24;
+
+/// Whoever changes a client must [settle](Self::settle) it afterwards. Its slot is good until then.
+#[derive(Default)]
+pub(super) struct Table {
+    /// The slots of the connections that have not closed.
+    by_id: HashMap<ConnectionId, usize>,
+    connections: Slab<Connection>,
+    clients: Slab<Client>,
+}
+
+/// A closed connection stays until its open calls have ended.
+pub(super) struct Connection {
+    pub(super) id: ConnectionId,
+    /// Each one's hash and slot.
+    clients: HashTable<(u32, u32)>,
+    pub(super) load: Load,
+    /// How many of its clients have gaps, and how many gaps those are.
+    blocked: usize,
+    gaps: usize,
+    /// How many of its clients have [`Client::answered`].
+    remembered: usize,
+    is_closed: bool,
+}
+
+/// A connection's open calls.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Load {
+    pub(super) calls: usize,
+    /// How many replies they are owed beside their first ones.
+    pub(super) duplicates: usize,
+    /// The size of their arguments.
+    pub(super) bytes: usize,
+}
+
+/// One client on one connection, whose subject and role never change. It has an open call, a gap, or something `answered`.
+pub(super) struct Client {
+    pub(super) name: CompactString,
+    hash: u32,
+    connection: u32,
+    pub(super) pipeline: ClientPipeline,
+    /// Its part of [`Connection::gaps`].
+    counted_gaps: usize,
+    /// How far its calls have been answered, as an `ack` would say, or zero.
+    ///
+    /// A duplicate may cross the answer to its call, and then be refused. If that left a gap, a client that sends no `ack`
+    /// would be stuck for good, since it never sends an answered call again.
+    answered: u64,
+}
+
+impl Client {
+    pub(super) fn has_had_answer(&self, seq: u64) -> bool {
+        (1..=self.answered).contains(&seq)
+    }
+}
+
+impl Connection {
+    /// Whether its clients may send further calls, for which gaps and answers must be remembered.
+    #[inline]
+    pub(super) fn expects_calls(&self) -> bool {
+        !self.is_closed && self.id != ADMIN
+    }
+
+    /// A gap can't be forgotten while its connection lasts.
+    pub(super) fn has_too_many_gaps(&self) -> bool {
+        self.blocked > MAX_CLIENTS
+    }
+
+    /// About how much memory its clients take, beside their open calls.
+    pub(super) fn bytes(&self) -> usize {
+        self.remembered * CLIENT_BYTES + self.blocked * BLOCKED_CLIENT_BYTES + self.gaps * GAP_BYTES
+    }
+}
+
+impl Table {
+    #[inline]
+    pub(super) fn connection(&self, id: ConnectionId) -> Option<&Connection> {
+        self.by_id.get(&id).map(|&slot| &self.connections[slot])
+    }
+
+    #[inline]
+    pub(super) fn connection_of(&mut self, client: usize) -> &mut Connection {
+        &mut self.connections[self.clients[client].connection as usize]
+    }
+
+    /// The slot of the connection, which its first call opens.
+    #[inline]
+    pub(super) fn open_connection(&mut self, id: ConnectionId) -> usize {
+        *self.by_id.entry(id).or_insert_with(|| {
+            let (clients, load) = (HashTable::new(), Load::default());
+            self.connections.insert(Connection {
+                id,
+                clients,
+                load,
+                blocked: 0,
+                gaps: 0,
+                remembered: 0,
+                is_closed: false,
+            })
+        })
+    }
+
+    /// Fetches the client that very probably has this hash into the cache, and returns its slot.
+    #[inline]
+    pub(super) fn prefetch_by_hash(&self, connection: usize, hash: u32) -> Option<usize> {
+        let &(_, slot) = self.connections[connection].clients.find(spread(hash), |&(other, _)| other == hash)?;
+        self.prefetch(slot as usize);
+        Some(slot as usize)
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self, client: usize) {
+        prefetch(&self.clients[client]);
+    }
+
+    /// The slot of the client whose name has this keyed hash. It is added if it is new.
+    #[inline]
+    pub(super) fn open_client(&mut self, connection: usize, name: &CompactString, hash: u32) -> usize {
+        let known = &mut self.connections[connection].clients;
+        let is_same = |&(other, slot): &(u32, u32)| other == hash && self.clients[slot as usize].name == *name;
+        if let Some(&(_, slot)) = known.find(spread(hash), is_same) {
+            return slot as usize;
+        }
+        let (name, connection, pipeline) = (name.clone(), connection as u32, ClientPipeline::default());
+        self.insert(Client { name, hash, connection, pipeline, counted_gaps: 0, answered: 0 })
+    }
+
+    #[inline]
+    fn insert(&mut self, client: Client) -> usize {
+        let (known, hash) = (&mut self.connections[client.connection as usize].clients, client.hash);
+        let slot = self.clients.insert(client);
+        known.insert_unique(spread(hash), (hash, slot as u32), |&(hash, _)| spread(hash));
+        slot
+    }
+
+    /// The client awaits no outcome up to `seq`, and no later call could pass one of those.
+    pub(super) fn remember_answers(&mut self, slot: usize, seq: u64) {
+        if seq > 0 && self.clients[slot].answered == 0 {
+            if self.connection_of(slot).remembered >= MAX_CLIENTS {
+                for other in self.clients_of(self.clients[slot].connection as usize).filter(|&other| other != slot) {
+                    self.forget_answers(other, u64::MAX);
+                    self.settle(other);
+                }
+            }
+            self.connection_of(slot).remembered += 1;
+        }
+        self.clients[slot].answered = seq.max(self.clients[slot].answered);
+    }
+
+    /// The client's own `ack` says as much as is remembered, if it is high enough.
+    #[inline]
+    pub(super) fn forget_answers(&mut self, slot: usize, ack: u64) {
+        if (1..=ack).contains(&self.clients[slot].answered) {
+            self.clients[slot].answered = 0;
+            self.connection_of(slot).remembered -= 1;
+        }
+    }
+
+    /// Charges the client's gaps to its connection.
+    #[inline]
+    pub(super) fn count_gaps(&mut self, slot: usize) {
+        let client = &mut self.clients[slot];
+        let gaps = client.pipeline.gaps();
+        if gaps != client.counted_gaps {
+            let connection = &mut self.connections[client.connection as usize];
+            connection.gaps = connection.gaps + gaps - client.counted_gaps;
+            connection.blocked = connection.blocked + usize::from(gaps > 0) - usize::from(client.counted_gaps > 0);
+            client.counted_gaps = gaps;
+        }
+    }
+
+    /// Brings the client's connection up to date, and forgets both if nothing is left of them.
+    #[inline]
+    pub(super) fn settle(&mut self, slot: usize) {
+        self.count_gaps(slot);
+        let client = &mut self.clients[slot];
+        if !client.pipeline.is_idle() {
+            return;
+        }
+        if client.answered > 0 {
+            client.pipeline = ClientPipeline::default();
+            return;
+        }
+        let (hash, its_connection) = (client.hash, client.connection as usize);
+        self.clients.remove(slot);
+        let known = &mut self.connections[its_connection].clients;
+        let entry = known.find_entry(spread(hash), |&(_, other)| other as usize == slot);
+        entry.expect("a client is in its connection's table").remove();
+        self.remove_if_ended(its_connection);
+    }
+
+    #[inline]
+    fn remove_if_ended(&mut self, slot: usize) {
+        if self.connections[slot].is_closed && self.connections[slot].clients.is_empty() {
+            let Connection { load, gaps, remembered, .. } = self.connections.remove(slot);
+            assert!(load == Load::default() && gaps + remembered == 0, "a connection without clients counts nothing");
+        }
+    }
+
+    fn clients_of(&self, connection: usize) -> impl Iterator<Item = usize> + use<> {
+        Vec::from_iter(self.connections[connection].clients.iter().map(|&(_, slot)| slot as usize)).into_iter()
+    }
+
+    /// The connection's open calls run their course, unheard.
+    pub(super) fn close(&mut self, id: ConnectionId) {
+        let Some(connection) = self.by_id.remove(&id) else { return };
+        for slot in self.clients_of(connection) {
+            self.clients[slot].pipeline.close();
+            self.forget_answers(slot, u64::MAX);
+            self.settle(slot);
+        }
+        self.connections[connection].is_closed = true;
+        self.remove_if_ended(connection);
+    }
+
+    /// Removes a connection that has no open call, and returns its clients.
+    pub(super) fn release(&mut self, id: ConnectionId) -> Vec<Client> {
+        let Some(slot) = self.by_id.remove(&id) else { return Vec::new() };
+        let connection = self.connections.remove(slot);
+        assert_eq!(connection.load, Load::default(), "a connection leaves with open calls");
+        connection.clients.into_iter().map(|(_, slot)| self.clients.remove(slot as usize)).collect()
+    }
+
+    pub(super) fn adopt(&mut self, id: ConnectionId, clients: Vec<Client>) {
+        assert!(!self.by_id.contains_key(&id), "a connection is adopted under an id that is in use");
+        let connection = self.open_connection(id);
+        for client in clients {
+            self.connections[connection].remembered += usize::from(client.answered > 0);
+            let slot = self.insert(Client { connection: connection as u32, counted_gaps: 0, ..client });
+            self.count_gaps(slot);
+        }
+    }
+
+    /// Gives back the memory of a crowd that has left.
+    pub(super) fn shrink(&mut self) {
+        self.clients.shrink_to_fit();
+        self.connections.shrink_to_fit();
+    }
+
+    /// Whether no client has an open call or a gap.
+    #[cfg(test)]
+    pub(super) fn is_idle(&self) -> bool {
+        self.clients.iter().all(|(_, client)| client.pipeline.is_idle() && client.answered > 0)
+    }
+
+    #[cfg(test)]
+    pub(super) fn is_empty(&self) -> bool {
+        self.clients.is_empty() && self.connections.is_empty() && self.by_id.is_empty()
+    }
+}
+
+impl Index<usize> for Table {
+    type Output = Client;
+
+    #[inline]
+    fn index(&self, slot: usize) -> &Client {
+        &self.clients[slot]
+    }
+}
+
+impl IndexMut<usize> for Table {
+    #[inline]
+    fn index_mut(&mut self, slot: usize) -> &mut Client {
+        &mut self.clients[slot]
+    }
+}
+
+/// A [`HashTable`] uses both the lowest and the highest bits of a hash.
+#[inline]
+fn spread(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
