@@ -67,7 +67,11 @@ impl Declaration {
             self.stances().filter(|(.., it)| *it == Stance::Serves).map(|(shard, ..)| shard).collect();
         let waiting: Vec<_> = directory.shards().filter(is_affected).filter(|it| !serving.contains(&it.id)).collect();
         let names: Vec<_> = self.nodes.iter().map(|&node| name_of(directory, node)).collect();
-        if waiting.is_empty() && self.rounds >= 3 {
+        // A blackout may have kept the news of a shard's founding from this node.
+        let has_untold_stranger = self.stances().any(|(shard, _, stance)| {
+            matches!(stance, Stance::Lacks(_)) && !directory.shard(shard).is_some_and(ShardRecord::is_founded)
+        });
+        if waiting.is_empty() && !has_untold_stranger && self.rounds >= 3 {
             return Ok(Some(json!({ "nodes": names, "serving": true })));
         }
         if is_late {
