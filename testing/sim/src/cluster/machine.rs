@@ -126,7 +126,7 @@ impl Machine {
                 wake_at: Moment::NEVER,
                 spins: 0,
                 is_in_long_turn: false,
-                stages: StageCheck::new(settings.tuning.slow_call),
+                stages: StageCheck::new(&settings.tuning),
             }
         });
         let (lanes, can_dial) = (lanes.collect(), HashSet::default());
@@ -183,6 +183,8 @@ impl Core {
         if !was_idle && (has_calls || lane.has_work()) {
             lane.finish(now, &mut Recorder(effects));
         }
+        // Handlers may take time, and replies leave only when the finish or the turn that made them ends.
+        let finished = (effects.len(), self.stages.time_within(now.moment));
         if has_calls {
             self.read_clients(now);
         }
@@ -199,8 +201,9 @@ impl Core {
         }
         let sleep = deadline - now.moment;
         for at in 0..effects.len() {
+            let left = if at < finished.0 { finished.1 } else { self.stages.time_within(now.moment) };
             if let Effect::Client(connection, NodeMessage::Reply(reply)) = &effects[at]
-                && let Err(how) = self.stages.check_reply(now.moment, *connection, reply)
+                && let Err(how) = self.stages.check_reply(left, *connection, reply)
             {
                 effects.push(Effect::WrongStages(how));
             }
@@ -215,7 +218,7 @@ impl Core {
             match input {
                 FromClient::Message(message) => match *message {
                     ClientMessage::Call(mut call) => {
-                        self.stages.note_call(now.moment, connection, &caller, &call);
+                        self.stages.note_call(self.stages.time_within(now.moment), connection, &caller, &call);
                         // Each client is a subject of its own, so that it can meet its bound alone.
                         let caller = Caller::new(call.client.clone(), caller.role);
                         lane.handle_call(now, connection, &caller, &mut call, usize::MAX)

@@ -1,8 +1,6 @@
 //! Checks that a reply's stages add up to the time for which its lane had the call.
 
-use std::time::Duration;
-
-use loom_lane::ConnectionId;
+use loom_lane::{ConnectionId, Tuning};
 use loom_protocol::backup::RESTORE;
 use loom_protocol::timing::Stages;
 use loom_protocol::{Call, Caller, Outcome, Reply};
@@ -11,12 +9,22 @@ use loom_units::{HashMap, Moment};
 /// When one lane was given each call, by the simulator's own account. A client may send a call many times.
 pub(crate) struct StageCheck {
     slow_micros: u64,
+    stopwatch: Option<fn() -> Moment>,
     arrivals: HashMap<(ConnectionId, Box<str>, u64), Vec<Moment>>,
 }
 
 impl StageCheck {
-    pub(super) fn new(slow_call: Duration) -> Self {
-        Self { slow_micros: slow_call.as_micros() as u64, arrivals: HashMap::default() }
+    pub(super) fn new(tuning: &Tuning) -> Self {
+        Self {
+            slow_micros: tuning.slow_call.as_micros() as u64,
+            stopwatch: tuning.stopwatch,
+            arrivals: HashMap::default(),
+        }
+    }
+
+    /// How far the turn has come that `began` then, if the lane can tell.
+    pub(super) fn time_within(&self, began: Moment) -> Moment {
+        self.stopwatch.map_or(began, |stopwatch| stopwatch())
     }
 
     /// The reads of a backup are an operator's business, and are not explained.
