@@ -1,6 +1,6 @@
 # Direct calls
 
-2027-01-01 · events · current
+2027-01-01 · events · replaced by [One path for every call](one-path-for-calls.md)
 
 ## The problem
 With the engine's share of a trade down to about 5 µs on a real node, the profile showed as much again between the socket and the engine. A call

@@ -30,7 +30,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/internals/transactions.md", 1720),
     ("docs/internals/replication.md", 3490),
     ("docs/internals/storage.md", 2550),
-    ("docs/internals/flow-control.md", 2200),
+    ("docs/internals/flow-control.md", 2420),
     ("docs/internals/cluster.md", 1490),
     ("docs/internals/testing.md", 1460),
 ];
