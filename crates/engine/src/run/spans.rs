@@ -140,6 +140,13 @@ impl Scope {
         };
     }
 
+    /// The first `most` names after `after`, among the children of one kind.
+    pub fn children_after(&self, kind: &str, after: &str, most: usize) -> Vec<String> {
+        let mut rest = Collection::Children(kind).between(Bound::Excluded(after.as_bytes()), Bound::Unbounded);
+        let next = || self.next(&mut rest, End::Front, |name, _| String::from_utf8_lossy(name).into_owned());
+        std::iter::from_fn(next).take(most).collect()
+    }
+
     /// Moves an entry within its field's [order](Collection::Order), or into it, or out of it.
     pub fn reorder(&self, field: FieldId, from: Option<&[u8]>, to: Option<&[u8]>) {
         let (mut run, slot) = self.own_page();
