@@ -40,8 +40,8 @@ fn log_entry_seeds() -> Vec<Vec<u8>> {
         (0..pages).for_each(|page| batch.extend(&[page], &run()));
         loom_replica::fuzzing::entry_of(&batch.take())
     };
-    // The longer one is compressed.
-    vec![entry(1), entry(4), vec![3, 1, 1, 1, 1, 1, 1]]
+    // The longer ones are compressed, each in its own way.
+    vec![entry(1), entry(4), entry(20), vec![3, 1, 1, 1, 1, 1, 1]]
 }
 
 /// Memory and the page store must make the same page of a run.
