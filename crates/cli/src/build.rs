@@ -15,6 +15,8 @@ use serde_json::{Value, json};
 use crate::screen::Screen;
 
 const NO_VALUE_PROFILE: &str = "-Cllvm-args=-disable-vp";
+/// So many of the profile's busiest functions are looked for in the build that uses it.
+const CHECKED_FUNCTIONS: usize = 20;
 
 #[derive(clap::Args)]
 pub(crate) struct BuildArgs {
@@ -30,7 +32,7 @@ pub(crate) struct BuildArgs {
 }
 
 pub(crate) fn build(args: &BuildArgs, screen: Screen) -> Result<()> {
-    let programs = if args.profile_guided { build_guided(args)? } else { compile(&mut cargo_build(args))? };
+    let programs = if args.profile_guided { build_guided(args)? } else { compile(&mut cargo_build(args))?.programs };
     let lines = Vec::from_iter(programs.iter().map(|program| program.display().to_string()));
     screen.show(&json!({ "programs": programs }), |_| lines.join("\n"))
 }
@@ -44,12 +46,13 @@ fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
         .join("profile-guided");
     let counts = folder.join("counts");
     let profile = folder.join("merged.profdata");
-    let compile_with = |name: &str, lto: &str, flags: &[String]| {
+    let compile_with = |name: &str, flags: &[String]| {
         let mut command = cargo_build(args);
         // With a target named, the flags spare build scripts and macros.
         command.args(["--target", &compiler.host, "--target-dir"]).arg(folder.join(name));
-        // The thin link-time optimization of Rust 1.95, and that of its linker, crash on some profiles.
-        command.env("CARGO_PROFILE_RELEASE_LTO", lto);
+        // The thin link-time optimization of Rust 1.95, and that of its linker, crash on some profiles. Cargo hashes this
+        // setting into every function's name, so both builds need the same.
+        command.env("CARGO_PROFILE_RELEASE_LTO", "fat");
         add_compiler_flags(&mut command, flags);
         compile(&mut command)
     };
@@ -60,15 +63,37 @@ fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
         "-Cllvm-args=-runtime-counter-relocation".into(),
         NO_VALUE_PROFILE.into(),
     ];
-    let programs = compile_with("counting", "off", &counting)?;
+    let programs = compile_with("counting", &counting)?.programs;
 
     eprintln!("2 of 3: training");
     let files = train(&args.training, &programs[0], &counts)?;
     // A process that was killed as it started leaves half a file, which is skipped.
-    output_of(Command::new(merger).args(["merge", "--failure-mode=all", "-o"]).arg(&profile).args(files))?;
+    output_of(Command::new(&merger).args(["merge", "--failure-mode=all", "-o"]).arg(&profile).args(files))?;
 
     eprintln!("3 of 3: building for the profile");
-    compile_with("optimized", "fat", &[format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()])
+    let built = compile_with("optimized", &[format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()])?;
+    let summary = output_of(Command::new(merger).args(["show", &format!("--topn={CHECKED_FUNCTIONS}")]).arg(&profile))?;
+    check_profile_matches(&summary, &built.files)?;
+    Ok(built.programs)
+}
+
+/// The compiler silently ignores the counts of functions whose names it does not meet.
+fn check_profile_matches(summary: &str, files: &[PathBuf]) -> Result<()> {
+    let names = summary.lines().filter_map(|line| Some(line.split_once(", max count = ")?.0.trim()));
+    // A private function's name follows that of its unit of code.
+    let mut missing = Vec::from_iter(names.filter_map(|name| name.rsplit(';').next()));
+    let busiest = missing.len();
+    for file in files {
+        let bytes = std::fs::read(file).with_context(|| format!("can't read {}", file.display()))?;
+        missing.retain(|name| memchr::memmem::find(&bytes, name.as_bytes()).is_none());
+    }
+    // Inlining removes many names, but other settings change them all.
+    ensure!(
+        missing.len() < busiest,
+        "the profile does not match the build, which has none of its {busiest} busiest functions. \
+         The training must run the program that it finds in $PATH, and must not change the project or its settings"
+    );
+    Ok(())
 }
 
 /// Runs the training, and returns the files of counts that it left.
@@ -159,15 +184,24 @@ fn add_compiler_flags(cargo: &mut Command, flags: &[String]) {
     };
 }
 
-/// Returns the programs that were built, of which there is at least one.
-fn compile(cargo: &mut Command) -> Result<Vec<PathBuf>> {
-    let mut programs = Vec::new();
+struct Built {
+    /// At least one.
+    programs: Vec<PathBuf>,
+    /// The programs, and the libraries that they were linked from. Those keep their names if the programs are stripped.
+    files: Vec<PathBuf>,
+}
+
+fn compile(cargo: &mut Command) -> Result<Built> {
+    let (mut programs, mut files) = (Vec::new(), Vec::new());
     for line in output_of(cargo.stderr(Stdio::inherit()))?.lines() {
         let message: Value = serde_json::from_str(line).unwrap_or_default();
         programs.extend(message["executable"].as_str().map(PathBuf::from));
+        let outputs = message["filenames"].as_array().into_iter().flatten().filter_map(Value::as_str);
+        files.extend(outputs.filter(|file| file.ends_with(".rlib")).map(PathBuf::from));
     }
     ensure!(!programs.is_empty(), "this package has no program; name the one that does with `--package`");
-    Ok(programs)
+    files.extend(programs.clone());
+    Ok(Built { programs, files })
 }
 
 fn output_of(command: &mut Command) -> Result<String> {
@@ -175,6 +209,19 @@ fn output_of(command: &mut Command) -> Result<String> {
     let output = command.output().with_context(|| format!("can't start {program}"))?;
     ensure!(output.status.success(), "{program} failed\n{}", String::from_utf8_lossy(&output.stderr));
     Ok(String::from_utf8(output.stdout)?)
+}
+
+#[test]
+fn a_profile_of_other_names_is_refused() {
+    let summary = "Top 2 functions with the largest internal block counts: \n  \
+                   game.1-cgu.0;_ZN4game5trade17h01E, max count = 90\n  _ZN4game4walk17h02E, max count = 7\n";
+    let library = tempfile::NamedTempFile::new().unwrap();
+    let check = |names: &str| {
+        std::fs::write(&library, names).unwrap();
+        check_profile_matches(summary, &[library.path().into()])
+    };
+    assert!(check("\0_ZN4game5trade17h01E\0").is_ok());
+    assert!(check("\0_ZN4game5trade17h03E\0").unwrap_err().to_string().contains("none of its 2 busiest"));
 }
 
 #[test]
