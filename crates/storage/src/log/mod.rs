@@ -53,8 +53,9 @@ pub(crate) struct Log {
     opened: RwLock<Option<Opened>>,
     /// Held by the thread that does that.
     recovery: Mutex<()>,
-    /// Held during a write, and during the steps of a renewal that the engine can't take beside one.
-    writing: Mutex<()>,
+    /// Held during a write, and during the steps of a renewal that the engine can't take beside one. It keeps the last batch,
+    /// which the engine has emptied, for its buffer.
+    writing: Mutex<LogBatch>,
     /// Held while the engine may copy entries, and during a write that [replaces entries](replaces_entries). It is taken before `writing`.
     copying: Mutex<()>,
 }
@@ -129,7 +130,7 @@ impl Log {
             purge_bytes,
             opened: RwLock::new(Some(opened)),
             recovery: Mutex::new(()),
-            writing: Mutex::new(()),
+            writing: Mutex::default(),
             copying: Mutex::new(()),
         })
     }
@@ -144,9 +145,12 @@ impl Log {
         // `LogFiles` flushes it.
         self.change(|opened| {
             let _copying = replaces_entries(&opened.engine, jobs).then(|| self.lock_copying());
-            let _writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
-            let written = encode(opened, jobs, serial).and_then(|mut batch| opened.engine.write(&mut batch, false));
-            written.map_err(|error| DiskError::Unavailable(error.to_string()))
+            let mut writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
+            let mut batch = std::mem::take(&mut *writing);
+            assert!(batch.is_empty(), "jobs would be done twice");
+            let written =
+                encode(opened, jobs, serial, &mut batch).and_then(|()| opened.engine.write(&mut batch, false));
+            written.inspect(|_| *writing = batch).map_err(|error| DiskError::Unavailable(error.to_string()))
         })
     }
 
@@ -344,8 +348,12 @@ fn number(engine: &Engine, group: u64, key: &[u8]) -> u64 {
     engine.get(group, key).and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes)
 }
 
-fn encode(Opened { engine, files }: &Opened, jobs: &[Job], serial: u64) -> raft_engine::Result<LogBatch> {
-    let mut batch = LogBatch::default();
+fn encode(
+    Opened { engine, files }: &Opened,
+    jobs: &[Job],
+    serial: u64,
+    batch: &mut LogBatch,
+) -> raft_engine::Result<()> {
     // Only each shard's last state is written, and after any `Clean` that would drop it.
     let mut states: HashMap<u64, Option<Vec<u8>>> = HashMap::new();
     // Each shard's last entry, where this batch has changed it.
@@ -387,8 +395,7 @@ fn encode(Opened { engine, files }: &Opened, jobs: &[Job], serial: u64) -> raft_
         }
     }
     batch.put(NODE_GROUP, SERIAL.to_vec(), serial.to_le_bytes().to_vec())?;
-    batch.put(NODE_GROUP, FLUSHED.to_vec(), files.extent().copy_of_positions())?;
-    Ok(batch)
+    batch.put(NODE_GROUP, FLUSHED.to_vec(), files.extent().copy_of_positions())
 }
 
 /// Whether these jobs let a stored entry's index be used again. The engine panics if that happens while it copies the entry.
