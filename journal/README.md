@@ -32,6 +32,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The parts of the engine](decisions/parts-of-the-engine.md): one cause for a cycle through 18 files, and a job's states.
 - [One backup, one stamp](decisions/one-backup-one-stamp.md)
 
+- [Compressing batches](decisions/compressing-batches.md)
 ### Flow control
 - [Overload](decisions/overload.md): why calls wait rather than being refused, and when a flood is refused early. *Replaced.*
 - [A line outside the door](decisions/a-line-outside.md): how refusals came to be all that a saturated node did, and four tries at stopping that. *Replaced.*
@@ -58,6 +59,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A rescue in place of a salvage](decisions/rescue.md)
 - [`lost` is held by each voter](decisions/lost-is-held-by-each-voter.md)
 
+- [A longer period for a busy lane](decisions/a-longer-period-for-a-busy-lane.md)
 ### Nodes and the cluster
 - [Membership without a registry](decisions/no-registry.md): gossip along fixed rings, placing copies, and founding.
 - [Malformed gossip](decisions/malformed-gossip.md): checking a record once, where it enters the directory.
