@@ -6,7 +6,7 @@ import os
 import sys
 import tomllib
 
-from . import bindings, names, real, scripted
+from . import addresses, bindings, names, real, scripted, sleep
 from .driving import DRIVERS, HERE, ROOT, Failure, compile_csharp, expect
 
 
@@ -49,6 +49,8 @@ async def main(languages, pattern):
     results = await asyncio.gather(*(play(title, *it) for title, it in plays.items() if pattern in title))
     results += [await play(title, *it) for title, it in heavy.items() if pattern in title]
     for title, test in {
+        "addresses: all clients refuse the same ones, and name them": addresses.are_refused_alike,
+        "real nodes: the first call after a long sleep is applied": sleep.past_the_retry_window,
         "bindings: awkward types compile, and fit what serde writes": bindings.for_awkward_types,
         "packages: all have one version, and Unity's has a `.meta` for each file": check_packages,
         "real nodes: nothing is lost or doubled when one is killed, and another paused": real.through_faults,

@@ -75,6 +75,9 @@ class Driver:
         command = {"do": action, "as": label, "session": "s", "to": "/room:1", "event": label, "args": {}, **fields}
         self._process.stdin.write(json.dumps(command).encode() + b"\n")
 
+    def signal(self, number):
+        self._process.send_signal(number)
+
     async def report(self, label, wait=LONGEST_WAIT):
         return await take(self.reports[label], f"report of `{label}`", wait)
 

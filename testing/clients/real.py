@@ -147,7 +147,7 @@ async def with_tls_and_tokens(languages):
                     expect(report.get("code") == "unreachable", f"{language} trusts a stranger's certificate")
                 async with driver(language, {**options, **trust_in(keys), "tokens": [forged]}) as refused:
                     report = await refused.report("client", wait=60)
-                    expect(report.get("code") == "unreachable", f"{language} does not say that its token is refused")
+                    expect(report.get("code") == "unauthorized", f"{language} does not say that its token is refused")
         finally:
             node.kill()
             await node.wait()

@@ -83,6 +83,8 @@ class Stage:
         self.clock_shift = 0
         self.revoked = set()
         self.is_down = False
+        self.swallows_dials = False
+        self.lag = 0
         # The address of the node that refuses every token. It is `NEXT_DIALLED` until that is known.
         self.misconfigured = None
         self.variables = {}
@@ -102,6 +104,9 @@ class Stage:
         return token in self.revoked or (token and socket.local_address == self.misconfigured)
 
     async def check_request(self, socket, request):
+        await asyncio.sleep(self.lag)
+        if self.swallows_dials or request.path.startswith("/nowhere"):
+            await socket.wait_closed()
         if self.is_down:
             return socket.respond(503, "")
         if self.misconfigured is NEXT_DIALLED:
@@ -116,6 +121,7 @@ class Stage:
         address = "%s:%d" % socket.local_address
         hello = lambda: socket.send(json.dumps({"op": "hello", "node": address, "time": self.now_ms()}))
         presented = socket.request.headers.get("Authorization", "").removeprefix("Bearer ")
+        place = {"node": address, "path": socket.request.path}
         with contextlib.suppress(ConnectionClosed):
             await hello()
             async for frame in socket:
@@ -127,9 +133,10 @@ class Stage:
                         error = {"code": "unauthorized", "message": "the signature is wrong", "retry": False}
                         return await socket.send(json.dumps({"op": "error", "error": error}))
                     if message["op"] == "ping":
+                        await asyncio.sleep(self.lag)
                         await hello()
                     elif message["op"] != "auth" or presented:
-                        self.heard.append((socket, time.monotonic(), {"token": presented, "node": address, **message}))
+                        self.heard.append((socket, time.monotonic(), {"token": presented, **place, **message}))
                         self.news.set()
                     presented = message.get("token", presented)
 
@@ -169,6 +176,21 @@ class Stage:
                 self.revoked.remove(self.variables[variable])
             case ["outage"]:
                 self.is_down = True
+            case ["tunnel", state]:
+                self.swallows_dials = state == "begins"
+            case ["lag", ms]:
+                self.lag = int(ms) / 1000
+            case [name, "misleads", event, count]:
+                error = {"code": "unavailable", "message": "", "retry": True}
+                for number in range(int(count)):
+                    via = f"{self.variables['$spare']}/nowhere{number}"
+                    await self.step([name, "answers", event], {"error": error, "via": via})
+                    await self.step([name, "<"], {"event": event})
+            case ["within", ms]:
+                elapsed = (self.latest_arrival - self.marked_at) * 1000
+                expect(elapsed < int(ms), f"the message came only after {elapsed:.0f} ms")
+            case ["connections", count]:
+                expect(len(self.sockets) == int(count), f"the client has made {len(self.sockets)} connections")
             case ["misconfigure"]:
                 self.is_down, self.misconfigured = False, NEXT_DIALLED
             case ["outlive", variable]:
@@ -266,7 +288,10 @@ async def play(script, language):
         for _ in range(options["nodes"] + 1)
     ]
     spare, *options["addresses"] = ("%s:%d" % server.sockets[0].getsockname() for server in servers)
+    options["addresses"] = [options.get("form", "%s") % it for it in options["addresses"]]
+    stage.lag = options.get("lag_ms", 0) / 1000
     stage.variables = {"$spare": spare, "$huge": "x" * (1 << 20), "$large": "é" * 200_000, "$floats": FLOATS}
+    stage.variables |= {"$spare_url": f"ws://{spare}/n3", "$secure_spare": f"wss://{spare}"}
     if "tokens" in options:
         stage.wants_token = True
         options["tokens"] = [token(*claims) for claims in options["tokens"]]

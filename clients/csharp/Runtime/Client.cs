@@ -28,7 +28,10 @@ namespace Loom
             Connected = connecting.Task;
         }
 
-        /// <summary>Completes with the first connection, or fails with <c>unreachable</c> once every address has. The client keeps trying.</summary>
+        /// <summary>
+        /// Completes with the first connection, or fails once every address has: with <c>unauthorized</c> if a node has refused the
+        /// token, and else with <c>unreachable</c>. The client keeps trying.
+        /// </summary>
         public Task Connected { get; }
 
         /// <summary>Whether some connection works now.</summary>
@@ -160,7 +163,7 @@ namespace Loom
                 if (!watch.Value.Review()) finished.Add(watch.Key);
             RemoveFinished(watches);
             foreach (var feed in feeds.Live) feed.Review();
-            if (connecting != null && (pool.Primary != null || closed != null || pool.Faults() != null)) FinishConnecting();
+            if (connecting != null && (pool.Primary != null || closed != null || pool.Failure() != null)) FinishConnecting();
             if (pool.IsResponsive(pool.Primary) != IsConnected) AnnounceConnection(!IsConnected);
         }
 
@@ -187,7 +190,7 @@ namespace Loom
         {
             var outcome = connecting;
             connecting = null;
-            var error = pool.Primary != null ? null : closed ?? new LoomException("unreachable", $"no node answers: {pool.Faults()}");
+            var error = pool.Primary != null ? null : closed ?? pool.Failure();
             if (error == null) callbacks.Add(() => outcome.SetResult(true));
             else callbacks.Add(() => outcome.SetException(error));
         }

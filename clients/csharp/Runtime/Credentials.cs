@@ -5,19 +5,33 @@ using System.Threading.Tasks;
 
 namespace Loom
 {
-    /// <summary>The latest <c>hello</c>, carried forward. Every ping brings another, so a device's sleep is soon made good.</summary>
+    /// <summary>The latest <c>hello</c>, carried forward on the steady clock.</summary>
     sealed class Clock
     {
+        /// <summary>If this device's two clocks part by more than this, it has slept or its wall clock was set.</summary>
+        const double LargestDrift = 2;
+
         static readonly Stopwatch Running = Stopwatch.StartNew();
-        double offset = DateTimeOffset.UtcNow.ToUnixTimeMilliseconds() / 1000.0 - Now;
+        double offset = WallOffset;
+        double lastWallOffset = WallOffset;
 
         /// <summary>The time for waits and deadlines, in seconds. It ignores the wall clock, which may be set at any time.</summary>
         public static double Now => Running.Elapsed.TotalSeconds;
+
+        static double WallOffset => DateTimeOffset.UtcNow.ToUnixTimeMilliseconds() / 1000.0 - Now;
 
         public double ClusterSeconds => Now + offset;
         public long ClusterMs => (long)(ClusterSeconds * 1000);
 
         public void Correct(long clusterMs, double heardAt) => offset = clusterMs / 1000.0 - heardAt;
+
+        /// <summary>Whether the device has slept since this was last asked. The steady clock stands still then.</summary>
+        public bool HasSlept()
+        {
+            var earlier = lastWallOffset;
+            lastWallOffset = WallOffset;
+            return lastWallOffset - earlier > LargestDrift;
+        }
     }
 
     /// <summary>Keeps one fresh token for all of a client's connections.</summary>

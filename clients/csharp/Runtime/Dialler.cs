@@ -40,12 +40,14 @@ namespace Loom
 
         public Dialler(Options options)
         {
-            usesTls = options.Tls ?? (options.Token != null || options.TokenSource != null || options.NodeCertificates != null);
+            usesTls = Endpoint.UsesTls(options);
             if (options.NodeCertificates == null) return;
             foreach (Match pem in Regex.Matches(options.NodeCertificates, "-----BEGIN CERTIFICATE-----([^-]+)"))
                 pinned.Add(Convert.FromBase64String(pem.Groups[1].Value));
             if (pinned.Count == 0) throw new ArgumentException("NodeCertificates has no certificate in PEM");
         }
+
+        public bool CanOpen(string address) => Endpoint.UriOf(address, usesTls) != null;
 
         /// <summary>
         /// Races the host's addresses, much as RFC 8305 describes, and tells <paramref name="noteAttempt"/> of each that it dials.
@@ -54,7 +56,7 @@ namespace Loom
         public async Task<WebSocket> Open(string address, string token, Action noteAttempt, CancellationToken closing)
         {
             if (token != null && token.Any(char.IsControl)) throw new IOException("the token has a control character");
-            var uri = new Uri($"{(usesTls ? "https" : "http")}://{address}");
+            var uri = Endpoint.UriOf(address, usesTls);
             var resolver = resolvers.GetOrAdd(address, _ => new Resolver(uri.DnsSafeHost));
             var untried = new Queue<IPAddress>(await resolver.Resolve(closing));
             var attempts = new Dictionary<Task<WebSocket>, Attempt>();
@@ -117,14 +119,14 @@ namespace Loom
                 stream = secured;
             }
             var request = Encoding.UTF8.GetBytes(
-                $"GET /v1/ws HTTP/1.1\r\nHost: {uri.Authority}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
+                $"GET {uri.AbsolutePath} HTTP/1.1\r\nHost: {uri.Authority}\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
                 + $"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Protocol: {Subprotocol}\r\n"
                 + $"Sec-WebSocket-Key: {Convert.ToBase64String(Guid.NewGuid().ToByteArray())}\r\n"
                 + (token == null ? "\r\n" : $"Authorization: Bearer {token}\r\n\r\n"));
             await stream.WriteAsync(request, 0, request.Length);
             // The proof that this is a node is its `hello`, so only the status matters.
             var status = (await ReadResponse(stream)).Split('\r')[0];
-            if (status.StartsWith("HTTP/1.1 401", StringComparison.Ordinal)) throw new UnauthorizedAccessException($"the node answered {status}");
+            if (status.StartsWith("HTTP/1.1 401", StringComparison.Ordinal)) throw new UnauthorizedAccessException("the node has refused the token");
             if (!status.StartsWith("HTTP/1.1 101", StringComparison.Ordinal)) throw new IOException($"the node answered {status}");
             var buffer = WebSocket.CreateClientBuffer(BufferBytes, BufferBytes);
             return WebSocket.CreateClientWebSocket(stream, Subprotocol, BufferBytes, BufferBytes, Timeout.InfiniteTimeSpan, false, buffer);

@@ -87,7 +87,7 @@ namespace Loom
                 pool.Suspect(link);
                 Withdraw();
             }
-            var best = pool.IfSound(via?.Link) ?? pool.IfSound(link) ?? pool.Primary;
+            var best = pool.LinkTo(via) ?? pool.IfSound(link) ?? pool.Primary;
             if (best != link) Withdraw();
             if (link != null) link.KeepOpen();
             else if (best?.MayAsk == true && Clock.Now >= waitUntil) Ask(best);

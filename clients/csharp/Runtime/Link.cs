@@ -8,15 +8,10 @@ namespace Loom
     {
         /// <summary>From dialling an address to <c>hello</c>. The pool does not wait this long before it tries another node as well.</summary>
         const double OpeningTimeout = 5;
-        /// <summary>
-        /// Silence is counted in beats, of which the allowed silence has this many. A game that stalls misses its beats, and
-        /// so does not blame the node.
-        /// </summary>
-        const int BeatsPerSilence = 5;
         /// <summary>A node answers every call within 5 s, but may answer two copies with one reply. After this, nothing is owed.</summary>
         const double ForgetCallsAfter = 6;
         /// <summary>Even a busy connection is pinged at every so many beats, since the answer also corrects the clock.</summary>
-        const int BeatsPerClockCheck = 20;
+        const int BeatsPerClockCheck = 4 * Vigil.BeatsPerSilence;
 
         readonly Pool pool;
         /// <summary>The sessions that wait for room in the window, in the order of their turns.</summary>
@@ -31,9 +26,11 @@ namespace Loom
         double calledAt;
         double nextBeat;
         long beats;
-        int quietBeats;
-        /// <summary>Counted from the ping. One is enough, since TCP repeats it.</summary>
-        int unansweredBeats;
+        readonly Vigil vigil = new Vigil();
+        /// <summary>It has outlasted the allowed silence with every call answered.</summary>
+        bool hasCaughtUp;
+        /// <summary>It has been asked for outputs or a view.</summary>
+        bool hasFeeds;
 
         public Link(KnownNode node, Pool pool, bool isCandidate)
         {
@@ -55,7 +52,11 @@ namespace Loom
         /// <summary>The node would not open it with its token.</summary>
         public bool WasRefused { get; private set; }
         /// <summary>For how many times the allowed silence nothing has come.</summary>
-        public int Silences { get; private set; }
+        public int Silences => vigil.Silences;
+        /// <summary>Whether no large message can have been left over from an earlier connection.</summary>
+        public bool HasSettled => hasCaughtUp && !hasFeeds;
+        /// <summary>Until then it is avoided, since its node may be cut off from the others.</summary>
+        public double SuspectUntil { get; set; }
         /// <summary>The subject and role of the token that was presented last.</summary>
         public string Caller { get; private set; } = "";
 
@@ -65,6 +66,7 @@ namespace Loom
         public void Send(Json message)
         {
             KeepOpen();
+            hasFeeds = true;
             if (IsOpen) wire.Send(message.ToString());
         }
 
@@ -111,7 +113,7 @@ namespace Loom
             if (wire.TakeSignOfLife())
             {
                 if (Silences > 0) pool.HandleLateAnswer();
-                Silences = quietBeats = unansweredBeats = 0;
+                vigil.HandleFrame();
             }
             // Only what is there now, so that a flood can't hold up the game's frame.
             Arrival arrival;
@@ -163,6 +165,7 @@ namespace Loom
             if (arrival.Frame == null) Close(arrival.Fault);
             else if (arrival.Frame.Kind != JsonKind.Array) Handle(arrival.Frame, arrival.At);
             else foreach (var message in arrival.Frame.Items) Handle(message, arrival.At);
+            hasCaughtUp |= owedReplies == 0 && arrival.At - OpenedAt >= pool.Silence;
         }
 
         void Handle(Json message, double heardAt)
@@ -185,8 +188,13 @@ namespace Loom
 
         void HandleHello(long clusterMs, double heardAt)
         {
+            // The `hello` may have waited through the sleep.
+            pool.NoticeWaking();
+            if (IsClosed) return;
             pool.Clock.Correct(clusterMs, heardAt);
-            if (IsOpen || IsClosed) return;
+            if (IsOpen) return;
+            // A handshake takes three round trips with TLS.
+            vigil.NoteRoundTrip((heardAt - wire.AttemptedAt) / 3 * Vigil.BeatsPerSilence / pool.Silence);
             IsOpen = true;
             OpenedAt = heardAt;
             pool.HandleOpened(this);
@@ -195,22 +203,14 @@ namespace Loom
 
         void Beat()
         {
-            nextBeat = Clock.Now + pool.Silence / BeatsPerSilence;
+            // Frames must not stretch every beat, nor a stall be made up for.
+            var length = pool.Silence / Vigil.BeatsPerSilence;
+            nextBeat = Math.Max(nextBeat, Clock.Now - length / 2) + length;
             beats++;
-            quietBeats++;
             if (Clock.Now - calledAt > ForgetCallsAfter) owedReplies = 0;
-            // The first beat after a frame may come at once, so it is the second that ends a quiet beat.
-            var allowed = (owedReplies > 0 ? 2 : BeatsPerSilence) * pool.Patience;
-            if (unansweredBeats > 0 || quietBeats >= allowed) unansweredBeats++;
-            if (unansweredBeats == 1 || (unansweredBeats == 0 && beats % BeatsPerClockCheck == 0))
-            {
-                wire.Send("{\"op\":\"ping\"}");
-            }
-            else if (unansweredBeats > 0 && unansweredBeats % BeatsPerSilence == 0)
-            {
-                Silences++;
-                pool.HandleSilence(this);
-            }
+            var result = vigil.HandleBeat(owedReplies > 0, pool.Patience, pool.IsHasty);
+            if (result == BeatResult.Ping || (vigil.UnansweredBeats == 0 && beats % BeatsPerClockCheck == 0)) wire.Send("{\"op\":\"ping\"}");
+            if (result == BeatResult.Silent) pool.HandleSilence(this);
         }
     }
 }

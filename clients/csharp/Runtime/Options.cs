@@ -7,7 +7,7 @@ namespace Loom
     /// <summary>Where a cluster is, and how to talk to it. A client reads these when it is made.</summary>
     public sealed class Options
     {
-        /// <summary>Starts from some nodes' <c>host:port</c>.</summary>
+        /// <summary>Starts from some nodes, or a load balancer. Each is <c>host:port</c> or a URL, and may end in a path prefix.</summary>
         public Options(params string[] addresses)
         {
             Addresses = addresses;
@@ -28,19 +28,17 @@ namespace Loom
         /// </remarks>
         public string NodeCertificates { get; set; }
 
-        /// <summary>Whether to use TLS. By default, it is used if there is a token or a certificate.</summary>
+        /// <summary>Whether to use TLS. By default, it is used if there is a token, a certificate, or an <c>https</c> or <c>wss</c> URL.</summary>
         public bool? Tls { get; set; }
 
         /// <summary>
         /// Leave a node that has been silent for this long, pings notwithstanding, as soon as another answers. It counts
-        /// fourfold while the network itself seems starved.
+        /// fourfold while the network itself seems starved. With calls open on a quick network, another node is tried after
+        /// three tenths of it.
         /// </summary>
         public TimeSpan Silence { get; set; } = TimeSpan.FromSeconds(1);
 
-        /// <summary>
-        /// Open connections to follow <c>via</c> only while there are fewer than this. Use 1 where only the given addresses
-        /// can be reached, such as behind a load balancer.
-        /// </summary>
+        /// <summary>Open connections to follow <c>via</c> only while there are fewer than this.</summary>
         public int MaxConnections { get; set; } = 8;
     }
 }

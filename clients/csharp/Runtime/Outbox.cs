@@ -121,6 +121,7 @@ namespace Loom
 
         public void Send()
         {
+            pool.NoticeWaking();
             var now = Clock.Now;
             GiveUpLate(now);
             if (IsEmpty) return;

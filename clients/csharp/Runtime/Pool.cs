@@ -10,7 +10,11 @@ namespace Loom
     sealed class KnownNode
     {
         public string Address;
-        public Link Link;
+        public bool IsGiven;
+        /// <summary>Whether any link to it has opened.</summary>
+        public bool HasWorked;
+        /// <summary>Only a given address has more than one.</summary>
+        public readonly List<Link> Links = new List<Link>();
         public double SuspectUntil;
         public double RedialAt;
         /// <summary>Connections in a row that failed or soon ended.</summary>
@@ -19,7 +23,9 @@ namespace Loom
         /// <summary>How its latest dial ended, if no link has opened since.</summary>
         public DialResult LastDial;
 
-        public bool MayDial => Link == null && Clock.Now >= RedialAt;
+        public bool MayDial => Links.Count == 0 && Clock.Now >= RedialAt;
+        /// <summary>A hint that has never worked may be out of reach for good.</summary>
+        public bool IsTrusted => IsGiven || HasWorked;
     }
 
     /// <summary>The nodes that a client knows of: which to dial, and which to use.</summary>
@@ -28,6 +34,8 @@ namespace Loom
     /// Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets, that
     /// is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for one that
     /// works, and a client that has seen its network <i>strained</i> is slower to look for one.
+    /// A <i>given</i> address, one of the options, may be a load balancer, and the only one that can be reached. So it is dialled
+    /// again while its connection is in trouble, and no dial of a <i>hint</i> from <c>via</c> delays it.
     /// </remarks>
     sealed class Pool
     {
@@ -46,8 +54,10 @@ namespace Loom
         /// doubles with each further dial that is under way, since it is then more likely the network that is slow.
         /// </summary>
         const double FirstHedge = 0.2, LongestHedge = 2;
+        /// <summary>While a dial of a given address hangs, another begins after this long. The first may be of a network that is gone.</summary>
+        const double DialAgainAfter = 1.5;
         /// <summary>The wait before dialling a node again doubles from the first to the last of these.</summary>
-        const double FirstRedial = 0.1, LongestRedial = 2;
+        const double FirstRedial = 0.1, LongestRedial = 1.5;
         const double UnusedLifetime = 60;
         /// <summary>A network counts as strained for this long after the last sign.</summary>
         const double StrainLasts = 10;
@@ -56,13 +66,10 @@ namespace Loom
         /// keeps a failover within 10 s.
         /// </summary>
         const int PatienceUnderStrain = 4;
-        /// <summary>
-        /// After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same
-        /// node may work, as when this device's address has changed.
-        /// </summary>
+        /// <summary>After so many times the allowed silence, a connection is closed even if there is no other.</summary>
         const int LongestSilence = 7;
         /// <summary>
-        /// A connection has <i>stalled</i> if it falls silent before an answer would be overdue.
+        /// A connection has <i>stalled</i> if it falls silent before an answer would be overdue, unless it had settled.
         /// After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
         /// that has stalled and come back, and so is more likely slow to reach than failing.
         /// </summary>
@@ -74,7 +81,10 @@ namespace Loom
         /// <summary>A link that has closed stays here until the end of the poll.</summary>
         readonly List<Link> links = new List<Link>();
         readonly Random random = new Random(Guid.NewGuid().GetHashCode());
-        double nextHedge;
+        /// <summary>When the next given address may be dialled to be the primary, and when the next hint.</summary>
+        double nextHedge, nextHintHedge;
+        /// <summary>When the latest spell of haste began. There is one in every <see cref="StrainLasts"/> at most, for the allowed silence.</summary>
+        double hastyFrom = double.NegativeInfinity;
         double strainedUntil;
         /// <summary>Since when some node's latest dial has been a refusal of the token.</summary>
         double refusedSince;
@@ -100,7 +110,7 @@ namespace Loom
             else if (token != null) Tokens = new Tokens(() => Task.FromResult(token), true, Clock);
             // A random time in the past spreads clients over the nodes.
             foreach (var address in options.Addresses)
-                nodes[address] = new KnownNode { Address = address, RedialAt = -random.NextDouble() };
+                nodes[address.Trim()] = new KnownNode { Address = address.Trim(), IsGiven = true, RedialAt = -random.NextDouble() };
         }
 
         public Clock Clock { get; } = new Clock();
@@ -111,6 +121,8 @@ namespace Loom
         /// <summary>An open connection for whatever has no better place.</summary>
         public Link Primary { get; private set; }
         public int Patience => Clock.Now < strainedUntil ? PatienceUnderStrain : 1;
+        /// <summary>Whether a link that is owed a reply may call its node silent early.</summary>
+        public bool IsHasty => Patience == 1 && (Clock.Now - hastyFrom < Silence || Clock.Now - hastyFrom >= StrainLasts);
 
         /// <summary>The wait after a retryable error. It doubles from 10 to 200 ms, unless the node asks for longer.</summary>
         public static double Backoff(int setbacks, Json error) =>
@@ -120,11 +132,19 @@ namespace Loom
         public Link Route(string context)
         {
             KnownNode node;
-            return routes.TryGetValue(context, out node) ? IfSound(node.Link) : null;
+            return routes.TryGetValue(context, out node) ? LinkTo(node) : null;
+        }
+
+        /// <summary>A sound connection to the node, which may be null.</summary>
+        public Link LinkTo(KnownNode node)
+        {
+            for (var index = 0; index < node?.Links.Count; index++)
+                if (IfSound(node.Links[index]) != null) return node.Links[index];
+            return null;
         }
 
         /// <summary>The link, if it is open, not silent, and its node is not under suspicion.</summary>
-        public Link IfSound(Link link) => IsResponsive(link) && Clock.Now >= link.Node.SuspectUntil ? link : null;
+        public Link IfSound(Link link) => IsResponsive(link) && Clock.Now >= link.SuspectUntil ? link : null;
 
         public bool IsResponsive(Link link) => link != null && link.IsOpen && (link.Silences < Patience || Clock.Now < GraceUntil(link));
 
@@ -132,20 +152,39 @@ namespace Loom
         public double WaitedSince(double time) => Clock.Now - Math.Max(time, Primary == null ? 0 : GraceUntil(Primary));
 
         /// <summary>What went wrong with each node, once all have failed.</summary>
-        public string Faults() =>
-            nodes.Values.Any(node => node.LastFault == null)
-                ? null
-                : string.Join("; ", nodes.Values.Select(node => $"{node.Address}: {node.LastFault}"));
+        public LoomException Failure()
+        {
+            var trusted = nodes.Values.Where(node => node.IsTrusted).ToList();
+            if (trusted.Exists(node => node.LastFault == null)) return null;
+            var refuser = trusted.Find(node => node.LastDial == DialResult.Unauthorized);
+            if (refuser != null) return new RefusedException("unauthorized", $"{refuser.Address}: {refuser.LastFault}");
+            var faults = string.Join("; ", trusted.Select(node => $"{node.Address}: {node.LastFault}"));
+            return new LoomException("unreachable", $"no node answers: {faults}");
+        }
 
         /// <summary>Whether every node has been tried in vain, and one has refused a token that can't be replaced.</summary>
         public bool IsLockedOut =>
             Primary == null && Tokens?.IsFixed == true
             && nodes.Values.Any(node => node.LastDial == DialResult.Unauthorized)
-            && nodes.Values.All(node => node.LastDial != DialResult.None);
+            && nodes.Values.All(node => !node.IsTrusted || node.LastDial != DialResult.None);
+
+        /// <summary>After the device's sleep, its connections are probably dead, and its network is another.</summary>
+        /// <remarks>Its clock is wrong until a <c>hello</c> comes, and without a link no call is dated.</remarks>
+        public void NoticeWaking()
+        {
+            if (!Clock.HasSlept()) return;
+            nextHedge = strainedUntil = 0;
+            foreach (var node in nodes.Values)
+            {
+                node.Failures = 0;
+                node.RedialAt = -random.NextDouble();
+            }
+            foreach (var link in links) link.Close("this device has slept");
+        }
 
         public void Suspect(Link link)
         {
-            link.Node.SuspectUntil = Clock.Now + Suspicion;
+            link.SuspectUntil = link.Node.SuspectUntil = Clock.Now + Suspicion;
             ChoosePrimary();
         }
 
@@ -164,7 +203,7 @@ namespace Loom
             KnownNode node;
             if (!nodes.TryGetValue(address, out node))
             {
-                if (maxConnections <= 1 || nodes.Count >= MaxKnownNodes) return null;
+                if (maxConnections <= 1 || nodes.Count >= MaxKnownNodes || !Dialler.CanOpen(address)) return null;
                 node = nodes[address] = new KnownNode { Address = address };
             }
             if (node.MayDial && links.Count < maxConnections && !(isToSaveHop && Patience > 1)) Dial(node, false);
@@ -174,6 +213,7 @@ namespace Loom
         public void HandleOpened(Link link)
         {
             foreach (var node in nodes.Values) node.LastDial = DialResult.None;
+            link.Node.HasWorked = true;
             if (link.IsCandidate && IfSound(Primary) != null)
             {
                 link.Close("another node answered first");
@@ -187,9 +227,10 @@ namespace Loom
 
         public void HandleSilence(Link link)
         {
+            if (Clock.Now - hastyFrom >= StrainLasts) hastyFrom = Clock.Now;
             // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
-            var hasMoved = lastSilenceAt <= link.OpenedAt && (lastSilent != link.Node || nodes.Count == 1);
-            if (hasMoved && Clock.Now - lastSilenceAt < StrainLasts) NoteStrain();
+            var hasMoved = lastSilenceAt <= link.OpenedAt && (lastSilent != link.Node || nodes.Values.Count(node => node.IsTrusted) == 1);
+            if (hasMoved && !link.HasSettled && Clock.Now - lastSilenceAt < StrainLasts) NoteStrain();
             lastSilent = link.Node;
             lastSilenceAt = Clock.Now;
         }
@@ -205,20 +246,20 @@ namespace Loom
             // The jitter keeps a dead node's clients from all coming back at once.
             var wait = Math.Min(FirstRedial * (1 << Math.Min(node.Failures++, 8)), LongestRedial);
             node.RedialAt = now + wait * (1 - random.NextDouble() / 2);
-            node.Link = null;
+            node.Links.Remove(link);
             node.LastFault = why;
             if (double.IsInfinity(link.OpenedAt)) NoteFailedDial(node, link);
             // A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
-            if (link == Primary || (link.IsCandidate && now - link.DialledAt < LongestHedge)) nextHedge = now;
+            if (link == Primary || (link.IsCandidate && now - link.DialledAt < LongestHedge)) nextHedge = nextHintHedge = now;
             ChoosePrimary();
         }
 
         public void Poll()
         {
+            NoticeWaking();
             Tokens?.Poll();
             for (var index = 0; index < links.Count; index++) links[index].Poll();
-            // The only node that there is, such as a load balancer, can't be dialled again before it is left.
-            var hasChoice = nodes.Count == 1;
+            var hasChoice = false;
             foreach (var link in links) hasChoice |= IsResponsive(link);
             var allowed = hasChoice ? Patience : LongestSilence;
             foreach (var link in links)
@@ -228,7 +269,7 @@ namespace Loom
             }
             links.RemoveAll(link => link.IsClosed);
             ChoosePrimary();
-            if (IfSound(Primary) == null && Clock.Now >= nextHedge) DialCandidate();
+            if (IfSound(Primary) == null) DialCandidates();
         }
 
         public void Close()
@@ -244,7 +285,7 @@ namespace Loom
             if (!link.HasBeenPrimary || link.OpenedAt < fellSilentAt) return;
             fellSilentAt = Clock.Now - link.Silences * Silence;
             // The quiet before the ping was silence too.
-            if (fellSilentAt - link.OpenedAt >= Overdue + PatienceUnderStrain * Silence)
+            if (link.HasSettled || fellSilentAt - link.OpenedAt >= Overdue + PatienceUnderStrain * Silence)
             {
                 stalls = 0;
                 stalled.Clear();
@@ -269,26 +310,50 @@ namespace Loom
 
         /// <summary>Until then the link does not count as silent.</summary>
         double GraceUntil(Link link) =>
-            stalls < StallsBeforeGrace ? 0 : graceFrom + Silence * Math.Pow(2, stalled.Contains(link.Node) ? stalls : StallsBeforeGrace);
+            stalls < StallsBeforeGrace || link.HasSettled
+                ? 0
+                : graceFrom + Silence * Math.Pow(2, stalled.Contains(link.Node) ? stalls : StallsBeforeGrace);
 
-        void DialCandidate()
+        void DialCandidates()
         {
-            KnownNode best = null;
-            foreach (var node in nodes.Values)
-                if (node.MayDial && (best == null || node.RedialAt < best.RedialAt)) best = node;
-            if (best == null) return;
-            var underWay = links.Count(link => link.IsCandidate);
-            // After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
-            if (stalls >= StallsBeforeGrace && underWay == 0) best = stalled.LastOrDefault(node => node.MayDial) ?? best;
-            nextHedge = Clock.Now + Math.Min(FirstHedge * Patience * (1 << Math.Min(underWay, 8)), LongestHedge);
-            Dial(best, true);
-            best.Link.Poll();
+            var now = Clock.Now;
+            var wait = now >= nextHedge ? DialCandidate(true) : 0;
+            if (wait > 0)
+            {
+                nextHedge = now + wait;
+                nextHintHedge = Math.Max(nextHintHedge, now + FirstHedge * Patience);
+            }
+            if (now >= nextHintHedge) nextHintHedge = now + DialCandidate(false);
         }
 
-        void Dial(KnownNode node, bool isCandidate)
+        /// <summary>Dials a given address or a hint, if one is due. Returns the wait before the next of that kind, or else 0.</summary>
+        double DialCandidate(bool isGiven)
         {
-            node.Link = new Link(node, this, isCandidate);
-            links.Add(node.Link);
+            var due = nodes.Values.Where(node => node.IsGiven == isGiven && IsDue(node)).ToList();
+            if (due.Count == 0) return 0;
+            var best = due.OrderBy(node => node.Links.Count).ThenBy(node => node.RedialAt).First();
+            var underWay = links.Count(link => link.IsCandidate && link.Node.IsGiven == isGiven);
+            // After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
+            if (stalls >= StallsBeforeGrace && underWay == 0) best = stalled.FindLast(node => node.MayDial && due.Contains(node)) ?? best;
+            Dial(best, true).Poll();
+            return Math.Min(FirstHedge * Patience * (1 << Math.Min(underWay, 8)), LongestHedge);
+        }
+
+        /// <summary>Whether it may be dialled to be the primary. Two links that answer but can't serve point to the cluster.</summary>
+        bool IsDue(KnownNode node)
+        {
+            if (Clock.Now < node.RedialAt || (node.Links.Count > 0 && !node.IsGiven)) return false;
+            if (node.Links.Exists(link => link.IsCandidate && Clock.Now - link.DialledAt < DialAgainAfter)) return false;
+            return node.Links.Count(IsResponsive) < 2;
+        }
+
+        Link Dial(KnownNode node, bool isCandidate)
+        {
+            // A further link may lead to another node.
+            var link = new Link(node, this, isCandidate) { SuspectUntil = node.Links.Count == 0 ? node.SuspectUntil : 0 };
+            node.Links.Add(link);
+            links.Add(link);
+            return link;
         }
 
         /// <summary>Keeps a sound primary. Failing that, takes an open link: not a silent one, and the one suspected longest ago.</summary>
@@ -300,7 +365,7 @@ namespace Loom
             {
                 if (!link.IsOpen) continue;
                 var isAlike = Primary != null && IsResponsive(link) == IsResponsive(Primary);
-                var isBetter = isAlike ? link.Node.SuspectUntil < Primary.Node.SuspectUntil : IsResponsive(link);
+                var isBetter = isAlike ? link.SuspectUntil < Primary.SuspectUntil : IsResponsive(link);
                 if (Primary == null || isBetter) Primary = link;
             }
             if (Primary != null) Primary.HasBeenPrimary = true;

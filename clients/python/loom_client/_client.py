@@ -5,6 +5,7 @@ import ssl
 from collections.abc import Callable, Sequence
 from typing import Any, Self, TypedDict, Unpack
 
+from ._address import Address
 from ._credentials import TokenSource
 from ._errors import Ended, LoomError, Refused
 from ._link import Link, Message, log
@@ -22,11 +23,14 @@ class Options(TypedDict, total=False):
     ca: str
     """Trust only this authority: the contents of the cluster's `ca.pem`. Otherwise the system's are trusted."""
     tls: bool | ssl.SSLContext
-    """Whether to use TLS. By default, it is used if there is a `token` or a `ca`."""
+    """Whether to use TLS. By default, it is used if there is a `token`, a `ca`, or an `https` or `wss` URL."""
     silence: float
-    """Leave a node that has been silent for so many seconds, as soon as another answers. The default is 1."""
+    """Leave a node that has been silent for so many seconds, as soon as another answers. The default is 1.
+
+    With calls open on a quick network, another node is tried after three tenths of it.
+    """
     max_connections: int
-    """Follow `via` only while there are fewer connections. The default is 8. Use 1 behind a load balancer."""
+    """Follow `via` only while there are fewer connections. The default is 8."""
     on_connection_change: Callable[[bool], object]
     """Told when the client gains its first working connection, or loses its last."""
 
@@ -38,16 +42,20 @@ class Client:
     """
 
     def __init__(self, addresses: Sequence[str], **options: Unpack[Options]) -> None:
-        """Returns at once, and connects to some node's `host:port` whenever it can. Calls wait until then."""
+        """Returns at once, and connects whenever it can. Calls wait until then.
+
+        Each address, of a node or a load balancer, is `host:port` or a URL, and may end in a path prefix.
+        """
         if isinstance(addresses, str) or not addresses:
-            raise ValueError("`addresses` must be a list of at least one `host:port`")
+            raise ValueError("`addresses` must be a list of at least one `host:port` or URL")
         if unknown := options.keys() - Options.__annotations__.keys():
             raise TypeError(f"there is no option {min(unknown)!r}")
-        tls = options.get("tls", "token" in options or "ca" in options)
+        parsed = [Address.parse(address) for address in addresses]
+        tls = options.get("tls", "token" in options or "ca" in options or any(it.is_secure for it in parsed))
         if tls is True:
             tls = ssl.create_default_context(cadata=options.get("ca"))
         self._pool = Pool(
-            addresses,
+            parsed,
             token=options.get("token"),
             tls=tls or None,
             silence=options.get("silence", 1.0),
@@ -66,12 +74,15 @@ class Client:
 
     @classmethod
     async def connect(cls, addresses: Sequence[str], **options: Unpack[Options]) -> Self:
-        """Waits for the first connection. Fails if every address does; after that, the client keeps dialling."""
+        """Waits for the first connection. After that, the client keeps dialling.
+
+        Fails if every address does: with `unauthorized` if a node has refused the token, and else with `unreachable`.
+        """
         client = cls(addresses, **options)
         try:
             while not client._pool.primary:
-                if faults := client._pool.faults():
-                    raise LoomError("unreachable", f"no node answers: {faults}")
+                if failure := client._pool.failure():
+                    raise failure
                 client._reviewed.clear()
                 await client._reviewed.wait()
         except BaseException:

@@ -16,19 +16,26 @@ SHORTEST_USE = 0.5
 FETCH_TIMEOUT = 10.0
 # A token that can't be replaced is given up this long before it expires, so that no call arrives after that.
 LAST_USE = 1.0
+# If this machine's two clocks part by more than this, it has slept or its wall clock was set.
+LARGEST_DRIFT = 2.0
 
 
 class Clock:
-    """The latest `hello`, carried forward. Every ping brings another, so a machine's sleep is soon made good."""
+    """The latest `hello`, carried forward on the steady clock."""
 
     def __init__(self) -> None:
-        self._offset = time.time() - monotonic()
+        self._offset = self._wall_offset = time.time() - monotonic()
 
     def now(self) -> float:
         return monotonic() + self._offset
 
     def correct(self, cluster_ms: int) -> None:
         self._offset = cluster_ms / 1000 - monotonic()
+
+    def has_slept(self) -> bool:
+        """Whether the machine has slept since this was last asked. The steady clock stands still then."""
+        earlier, self._wall_offset = self._wall_offset, time.time() - monotonic()
+        return self._wall_offset - earlier > LARGEST_DRIFT
 
 
 class Tokens:

@@ -9,10 +9,11 @@ import threading
 from collections.abc import Awaitable, Callable
 from concurrent.futures import Future
 from time import monotonic
-from urllib.parse import urlsplit
 
 from websockets.asyncio.client import ClientConnection
 from websockets.exceptions import InvalidStatus
+
+from ._address import Address
 
 # Enough for a resolver that gives each of three name servers 5 s, twice.
 LOOK_UP_TIMEOUT = 30.0
@@ -28,7 +29,8 @@ Handshake = Callable[[socket.socket], Awaitable[ClientConnection]]
 class Dialler:
     """Dials one `host:port`, and keeps its last good addresses for when the name server is down."""
 
-    def __init__(self, address: str) -> None:
+    def __init__(self, address: Address, has_tls: bool) -> None:
+        self.url = address.url(has_tls)
         self._address = address
         self._found: list[str] = []
         self._worked: str | None = None
@@ -37,16 +39,12 @@ class Dialler:
 
     async def dial(self, shake_hands: Handshake, timeout: float) -> ClientConnection:
         """Returns the first connection whose handshake succeeds. Each address has `timeout` seconds."""
-        parts = urlsplit(f"//{self._address}")
-        if not parts.hostname or not parts.port:
-            raise ValueError(f"`{self._address}` is not `host:port`")
-        port = parts.port
 
         async def attempt(host: str) -> ClientConnection:
             async with asyncio.timeout(timeout):
-                return await shake_hands(await connect_to(host, port))
+                return await shake_hands(await connect_to(host, self._address.port))
 
-        untried = await self._resolve(parts.hostname)
+        untried = await self._resolve(self._address.host)
         attempts: dict[asyncio.Task[ClientConnection], str] = {}
         head_start = FIRST_HEAD_START
         try:

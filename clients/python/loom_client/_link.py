@@ -1,6 +1,7 @@
 """One WebSocket to one node. It moves frames, presents tokens and notices silence; others decide all else."""
 
 import asyncio
+import contextlib
 import json
 import logging
 import math
@@ -17,19 +18,17 @@ from websockets.typing import Subprotocol
 
 from ._credentials import Clock, Tokens, caller_of, expiry_of
 from ._dialling import Dialler, is_refusal
+from ._silence import BEATS_PER_SILENCE, Vigil
 
 Message = dict[str, Any]
 
 # From dialling an address to its answer, and from that to `hello`.
 # The pool does not wait this long before it tries another node as well.
 OPENING_TIMEOUT = 5.0
-# Silence is counted in beats, of which the allowed silence has this many. A program that blocks its event loop misses
-# its beats, and so does not blame the node.
-BEATS_PER_SILENCE = 5
 # A node answers every call within 5 s, but may answer two copies with one reply. After this long, nothing is owed.
 FORGET_CALLS_AFTER = 6.0
 # Even a busy connection is pinged at every so many beats, since the answer also corrects the clock.
-BEATS_PER_CLOCK_CHECK = 20
+BEATS_PER_CLOCK_CHECK = 4 * BEATS_PER_SILENCE
 TOKEN_CHECK_INTERVAL = 0.25
 # A frame takes no further message once it has this many characters.
 FULL_FRAME_LENGTH = 64 << 10
@@ -46,6 +45,8 @@ class Owner(Protocol):
     silence: float
 
     def patience(self) -> int: ...
+    def is_hasty(self) -> bool: ...
+    def notice_waking(self) -> None: ...
     def handle_opened(self, link: "Link") -> None: ...
     def handle_message(self, link: "Link", message: Message) -> None: ...
     def handle_silence(self, link: "Link") -> None: ...
@@ -63,8 +64,8 @@ class Link:
         self.has_been_primary = False
         # The node would not open it with its token.
         self.was_refused = False
-        # For how many times the allowed silence nothing has come.
-        self.silences = 0
+        # Until then it is avoided, since its node may be cut off from the others.
+        self.suspect_until = -math.inf
         # The subject and role of the token that was presented last.
         self.caller = ""
         self._dialler = dialler
@@ -79,14 +80,27 @@ class Link:
         # The one that may send a call ahead of those.
         self._resumed: Callable[[], None] | None = None
         self._called_at = 0.0
-        self._quiet_beats = 0
-        # Counted from the ping. One is enough, since TCP repeats it.
-        self._unanswered_beats = 0
+        self._vigil = Vigil()
+        # It has outlasted the allowed silence with every call answered.
+        self._has_caught_up = False
+        # It has been asked for outputs or a view.
+        self._has_feeds = False
         self.task = asyncio.create_task(self._run())
+
+    @property
+    def silences(self) -> int:
+        """For how many times the allowed silence nothing has come."""
+        return self._vigil.silences
+
+    @property
+    def has_settled(self) -> bool:
+        """Whether no large message can have been left over from an earlier connection."""
+        return self._has_caught_up and not self._has_feeds
 
     def send(self, message: Message) -> None:
         """Messages sent in one turn of the event loop share a frame. Fields that are `None` are left out."""
         self.used_at = monotonic()
+        self._has_feeds = True
         self._append(json.dumps({name: value for name, value in message.items() if value is not None}))
 
     def send_call(self, call: str) -> None:
@@ -125,8 +139,9 @@ class Link:
             self.caller = caller_of(token)
 
             async def shake_hands(opened: Socket) -> ClientConnection:
-                return await connect(
-                    f"{'wss' if owner.tls else 'ws'}://{self.address}/v1/ws",
+                began_at = monotonic()
+                connection = await connect(
+                    self._dialler.url,
                     subprotocols=[Subprotocol("loom.json")],
                     additional_headers={"Authorization": f"Bearer {token}"} if token else {},
                     sock=opened,
@@ -136,6 +151,9 @@ class Link:
                     ping_interval=None,
                     max_size=LARGEST_FRAME_BYTES,
                 )
+                round_trip = (monotonic() - began_at) / (2 if owner.tls else 1)
+                self._vigil.note_round_trip(round_trip * BEATS_PER_SILENCE / owner.silence)
+                return connection
 
             socket = await self._dialler.dial(shake_hands, OPENING_TIMEOUT)
             async with asyncio.timeout(OPENING_TIMEOUT):
@@ -154,10 +172,13 @@ class Link:
                     await asyncio.sleep(0)
         except* Exception as faults:
             fault = faults.exceptions[0]
+            why = str(fault) or repr(fault)
             if owner.tokens and isinstance(fault, InvalidStatus) and is_refusal(fault):
                 self.was_refused = True
                 owner.tokens.handle_refusal(self._presented)
-            self.close(str(fault) or repr(fault))
+                with contextlib.suppress(ValueError, LookupError, TypeError):
+                    why = json.loads(fault.response.body)["error"]["message"]
+            self.close(why)
         finally:
             # An orderly close would wait for a dead node's answer.
             if socket:
@@ -166,7 +187,7 @@ class Link:
     def _receive(self, frame: str | bytes) -> None:
         if self.silences > 0:
             self._owner.handle_late_answer()
-        self.silences = self._quiet_beats = self._unanswered_beats = 0
+        self._vigil.handle_frame()
         parsed = json.loads(frame)
         for message in parsed if isinstance(parsed, list) else [parsed]:
             op = message.get("op")
@@ -180,6 +201,7 @@ class Link:
                 self._handle_hello(message["time"])
             elif self.is_open:
                 self._owner.handle_message(self, message)
+        self._has_caught_up |= not self._owed_replies and monotonic() - self.opened_at >= self._owner.silence
         self._resume_waiting()
 
     def _handle_error(self, error: Message) -> None:
@@ -192,8 +214,12 @@ class Link:
             self.close(error["message"])
 
     def _handle_hello(self, cluster_ms: int) -> None:
+        # The `hello` may have waited through the sleep.
+        self._owner.notice_waking()
+        if self.is_closed:
+            return
         self._owner.clock.correct(cluster_ms)
-        if not self.is_open and not self.is_closed:
+        if not self.is_open:
             self.is_open = True
             self.opened_at = monotonic()
             self._owner.handle_opened(self)
@@ -226,18 +252,13 @@ class Link:
         while True:
             await asyncio.sleep(self._owner.silence / BEATS_PER_SILENCE)
             beats += 1
-            self._quiet_beats += 1
             if monotonic() - self._called_at > FORGET_CALLS_AFTER:
                 self._owed_replies = 0
                 self._resume_waiting()
-            # The first beat after a frame may come at once, so it is the second that ends a quiet beat.
-            allowed = (2 if self._owed_replies else BEATS_PER_SILENCE) * self._owner.patience()
-            if self._unanswered_beats or self._quiet_beats >= allowed:
-                self._unanswered_beats += 1
-            if self._unanswered_beats == 1 or (not self._unanswered_beats and beats % BEATS_PER_CLOCK_CHECK == 0):
+            result = self._vigil.handle_beat(self._owed_replies > 0, self._owner.patience(), self._owner.is_hasty())
+            if result == "ping" or (not self._vigil.unanswered_beats and beats % BEATS_PER_CLOCK_CHECK == 0):
                 self._append('{"op":"ping"}')
-            elif self._unanswered_beats and self._unanswered_beats % BEATS_PER_SILENCE == 0:
-                self.silences += 1
+            elif result == "silent":
                 self._owner.handle_silence(self)
 
     async def _renew(self, tokens: Tokens) -> None:

@@ -167,6 +167,7 @@ class Outbox:
             call.settle(LoomError("given_up", "the call could not be sent before its deadline"))
 
     def _send(self) -> None:
+        self._pool.notice_waking()
         now = monotonic()
         self._give_up_late(now)
         if len(self) == 0:

@@ -5,20 +5,25 @@ One connection, the *primary*, is always kept. Others are opened to follow `via`
 Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets, that
 is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for one that
 works, and a client that has seen its network *strained* is slower to look for one.
+
+A *given* address, one of the client's arguments, may be a load balancer, and the only one that can be reached. So it is
+dialled again while its connection is in trouble, and no dial of a *hint* from `via` delays it.
 """
 
 import asyncio
+import contextlib
 import math
 import random
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
-from functools import cached_property
 from ssl import SSLContext
 from time import monotonic
 from typing import Literal
 
+from ._address import Address
 from ._credentials import Clock, Tokens, TokenSource
 from ._dialling import Dialler
+from ._errors import LoomError, Refused
 from ._link import Link, Message
 
 # Further addresses in `via` are ignored.
@@ -30,9 +35,11 @@ TICK = 0.05
 # doubles with each further dial that is under way, since it is then more likely the network that is slow.
 FIRST_HEDGE = 0.2
 LONGEST_HEDGE = 2.0
+# While a dial of a given address hangs, another begins after this long. The first may be of a network that is gone.
+DIAL_AGAIN_AFTER = 1.5
 # The wait before dialling a node again doubles from the first to the last of these.
 FIRST_REDIAL = 0.1
-LONGEST_REDIAL = 2.0
+LONGEST_REDIAL = 1.5
 # After retryable errors and nothing else for this long, a node may be cut off from the others.
 PATIENCE = 2.0
 # Such a node is avoided for this long.
@@ -44,10 +51,9 @@ UNUSED_LIFETIME = 60.0
 # between dials, are then so many times as long. That still keeps a failover within 10 s.
 STRAIN_LASTS = 10.0
 PATIENCE_UNDER_STRAIN = 4
-# After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same node
-# may work, as when this machine's address has changed.
+# After so many times the allowed silence, a connection is closed even if there is no other.
 LONGEST_SILENCE = 7
-# A connection has *stalled* if it falls silent before an answer would be overdue.
+# A connection has *stalled* if it falls silent before an answer would be overdue, unless it had settled.
 # After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
 # that has stalled and come back, and so is more likely slow to reach than failing.
 STALLS_BEFORE_GRACE = 3
@@ -56,7 +62,12 @@ STALLS_BEFORE_GRACE = 3
 @dataclass
 class _Node:
     address: str
-    link: Link | None = None
+    dialler: Dialler
+    is_given: bool
+    # Only a given address has more than one.
+    links: list[Link] = field(default_factory=list)
+    # Whether any link to it has opened.
+    has_worked: bool = False
     suspect_until: float = -math.inf
     # At first a random time in the past, so that clients spread over the nodes.
     redial_at: float = field(default_factory=lambda: -random.random())
@@ -66,18 +77,11 @@ class _Node:
     # How its latest dial ended, if no link has opened since.
     last_dial: Literal["failed", "unauthorized"] | None = None
 
-    @cached_property
-    def dialler(self) -> Dialler:
-        return Dialler(self.address)
-
-    def may_dial(self) -> bool:
-        return not self.link and monotonic() >= self.redial_at
-
 
 class Pool:
     def __init__(
         self,
-        addresses: Iterable[str],
+        addresses: Iterable[Address],
         token: TokenSource | None,
         tls: SSLContext | None,
         silence: float,
@@ -95,11 +99,17 @@ class Pool:
         self._max_connections = max_connections
         self._on_message = on_message
         self._review = review
-        self._nodes = {address: _Node(address) for address in addresses}
+        self._nodes: dict[str, _Node] = {}
+        for address in addresses:
+            self._learn(address, is_given=True)
         self._routes: dict[str, str] = {}
         # The links that were dialled to be the primary, and are not open yet.
         self._candidates: set[Link] = set()
-        self._next_hedge = self._strained_until = -math.inf
+        # When the next given address may be dialled to be the primary, and when the next hint.
+        self._next_hedge = self._next_hint_hedge = -math.inf
+        self._strained_until = -math.inf
+        # When the latest spell of haste began. There is one in every `STRAIN_LASTS` at most, for the allowed silence.
+        self._hasty_from = -math.inf
         self._last_silence = ("", -math.inf)
         # Since when some node's latest dial has been a refusal of the token.
         self._refused_since = -math.inf
@@ -120,11 +130,11 @@ class Pool:
 
     def link_to(self, address: str | None) -> Link | None:
         node = self._nodes.get(address or "")
-        return self.if_sound(node.link) if node else None
+        return next(filter(self.if_sound, node.links), None) if node else None
 
     def if_sound(self, link: Link | None) -> Link | None:
         """The link, if it is open, not silent, and its node is not under suspicion."""
-        if link and self.is_responsive(link) and monotonic() >= self._nodes[link.address].suspect_until:
+        if link and self.is_responsive(link) and monotonic() >= link.suspect_until:
             return link
         return None
 
@@ -135,24 +145,45 @@ class Pool:
         """For how long an answer has been awaited, not counting what a large message may need to cross."""
         return monotonic() - max(time, self._grace_until(self.primary) if self.primary else time)
 
-    def faults(self) -> str | None:
+    def failure(self) -> LoomError | None:
         """What went wrong with each node, once all have failed."""
-        if any(node.last_fault is None for node in self._nodes.values()):
+        nodes = self._trusted()
+        if any(node.last_fault is None for node in nodes):
             return None
-        return "; ".join(f"{node.address}: {node.last_fault}" for node in self._nodes.values())
+        if refuser := next((node for node in nodes if node.last_dial == "unauthorized"), None):
+            return Refused("unauthorized", f"{refuser.address}: {refuser.last_fault}")
+        faults = "; ".join(f"{node.address}: {node.last_fault}" for node in nodes)
+        return LoomError("unreachable", f"no node answers: {faults}")
 
     def is_locked_out(self) -> bool:
         """Whether every node has been tried in vain, and one has refused a token that can't be replaced."""
         if self.primary or not self.tokens or not self.tokens.is_fixed:
             return False
-        dials = {node.last_dial for node in self._nodes.values()}
+        dials = {node.last_dial for node in self._trusted()}
         return "unauthorized" in dials and None not in dials
 
     def patience(self) -> int:
         return PATIENCE_UNDER_STRAIN if monotonic() < self._strained_until else 1
 
+    def is_hasty(self) -> bool:
+        """Whether a link that is owed a reply may call its node silent early."""
+        return self.patience() == 1 and not self.silence <= monotonic() - self._hasty_from < STRAIN_LASTS
+
+    def notice_waking(self) -> None:
+        """After the machine's sleep, its connections are probably dead, and its network is another.
+
+        Its clock is wrong until a `hello` comes, and without a link no call is dated.
+        """
+        if not self.clock.has_slept():
+            return
+        self._next_hedge = self._strained_until = -math.inf
+        for node in self._nodes.values():
+            node.failures, node.redial_at = 0, -random.random()
+        for link in self._links():
+            link.close("this machine has slept")
+
     def suspect(self, link: Link) -> None:
-        self._nodes[link.address].suspect_until = monotonic() + SUSPICION
+        link.suspect_until = self._nodes[link.address].suspect_until = monotonic() + SUSPICION
         self._choose_primary()
 
     def handle_via(self, address: str, context: str | None) -> None:
@@ -173,6 +204,7 @@ class Pool:
     def handle_opened(self, link: Link) -> None:
         for node in self._nodes.values():
             node.last_dial = None
+        self._nodes[link.address].has_worked = True
         if link in self._candidates:
             self._candidates.remove(link)
             if self.if_sound(self.primary):
@@ -189,11 +221,13 @@ class Pool:
         self._on_message(link, message)
 
     def handle_silence(self, link: Link) -> None:
+        if monotonic() - self._hasty_from >= STRAIN_LASTS:
+            self._hasty_from = monotonic()
         left, at = self._last_silence
         self._last_silence = (link.address, monotonic())
         # A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
-        has_moved = at <= link.opened_at and (left != link.address or len(self._nodes) == 1)
-        if has_moved and monotonic() - at < STRAIN_LASTS:
+        has_moved = at <= link.opened_at and (left != link.address or len(self._trusted()) == 1)
+        if has_moved and not link.has_settled and monotonic() - at < STRAIN_LASTS:
             self._note_strain()
         self._tick_soon()
 
@@ -210,13 +244,13 @@ class Pool:
         wait = min(FIRST_REDIAL * 2 ** min(node.failures, 8), LONGEST_REDIAL)
         node.redial_at = now + wait * random.uniform(0.5, 1)
         node.failures += 1
-        node.link = None
+        node.links.remove(link)
         node.last_fault = why
         if link.opened_at == math.inf:
             self._note_failed_dial(node, link)
         # A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
         if link is self.primary or (link in self._candidates and now - link.dialled_at < LONGEST_HEDGE):
-            self._next_hedge = now
+            self._next_hedge = self._next_hint_hedge = now
         self._candidates.discard(link)
         self._choose_primary()
         self._tick_soon()
@@ -236,9 +270,9 @@ class Pool:
 
     def _tick(self) -> None:
         self._next_tick = self._loop.call_later(TICK, self._tick)
+        self.notice_waking()
         links = self._links()
-        # The only node that there is, such as a load balancer, can't be dialled again before it is left.
-        has_choice = len(self._nodes) == 1 or any(self.is_responsive(link) for link in links)
+        has_choice = any(self.is_responsive(link) for link in links)
         allowed = self.patience() if has_choice else LONGEST_SILENCE
         for link in links:
             if link.silences >= allowed and monotonic() >= self._grace_until(link):
@@ -247,8 +281,8 @@ class Pool:
             elif link is not self.primary and monotonic() - link.used_at > UNUSED_LIFETIME:
                 link.close("no longer needed")
         self._choose_primary()
-        if not self.if_sound(self.primary) and monotonic() >= self._next_hedge:
-            self._dial_candidate()
+        if not self.if_sound(self.primary):
+            self._dial_candidates()
         self._review()
 
     def _count_stall(self, link: Link) -> None:
@@ -258,7 +292,7 @@ class Pool:
             return
         self._fell_silent_at = monotonic() - link.silences * self.silence
         # The quiet before the ping was silence too.
-        if self._fell_silent_at - link.opened_at >= OVERDUE + PATIENCE_UNDER_STRAIN * self.silence:
+        if link.has_settled or self._fell_silent_at - link.opened_at >= OVERDUE + PATIENCE_UNDER_STRAIN * self.silence:
             self._stalls, self._stalled = 0, []
             return
         if self._stalls <= STALLS_BEFORE_GRACE or link.address in self._stalled:
@@ -279,35 +313,70 @@ class Pool:
 
     def _grace_until(self, link: Link) -> float:
         """Until then the link does not count as silent."""
-        if self._stalls < STALLS_BEFORE_GRACE:
+        if self._stalls < STALLS_BEFORE_GRACE or link.has_settled:
             return -math.inf
         doublings = self._stalls if link.address in self._stalled else STALLS_BEFORE_GRACE
         return self._grace_from + self.silence * 2.0**doublings
 
-    def _dial_candidate(self) -> None:
-        node = min(filter(_Node.may_dial, self._nodes.values()), key=lambda node: node.redial_at, default=None)
+    def _dial_candidates(self) -> None:
+        now = monotonic()
+        if now >= self._next_hedge and (wait := self._dial_candidate(is_given=True)):
+            self._next_hedge = now + wait
+            self._next_hint_hedge = max(self._next_hint_hedge, now + FIRST_HEDGE * self.patience())
+        if now >= self._next_hint_hedge and (wait := self._dial_candidate(is_given=False)):
+            self._next_hint_hedge = now + wait
+
+    def _dial_candidate(self, is_given: bool) -> float | None:
+        """Dials a given address or a hint, if one is due. Returns the wait before the next of that kind."""
+        under_way = sum(self._nodes[link.address].is_given == is_given for link in self._candidates)
+        due = {it.address: it for it in self._nodes.values() if it.is_given == is_given and self._is_due(it)}
+        if not due:
+            return None
+        node = min(due.values(), key=lambda node: (len(node.links), node.redial_at))
         # After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
-        if self._stalls >= STALLS_BEFORE_GRACE and not self._candidates:
-            node = next(filter(_Node.may_dial, (self._nodes[address] for address in reversed(self._stalled))), node)
-        if node:
-            wait = FIRST_HEDGE * self.patience() * 2 ** min(len(self._candidates), 8)
-            self._next_hedge = monotonic() + min(wait, LONGEST_HEDGE)
-            node.link = Link(node.address, node.dialler, self)
-            self._candidates.add(node.link)
+        if self._stalls >= STALLS_BEFORE_GRACE and not under_way:
+            node = next((due[it] for it in reversed(self._stalled) if it in due and not due[it].links), node)
+        self._candidates.add(self._dial(node))
+        return min(FIRST_HEDGE * self.patience() * (1 << min(under_way, 8)), LONGEST_HEDGE)
+
+    def _is_due(self, node: _Node) -> bool:
+        """Whether it may be dialled to be the primary. Two links that answer but can't serve point to the cluster."""
+        now = monotonic()
+        if now < node.redial_at or (node.links and not node.is_given):
+            return False
+        if any(link in self._candidates and now - link.dialled_at < DIAL_AGAIN_AFTER for link in node.links):
+            return False
+        return sum(map(self.is_responsive, node.links)) <= 1
+
+    def _dial(self, node: _Node) -> Link:
+        link = Link(node.address, node.dialler, self)
+        # A further link may lead to another node.
+        if not node.links:
+            link.suspect_until = node.suspect_until
+        node.links.append(link)
+        return link
+
+    def _learn(self, address: Address, is_given: bool) -> None:
+        self._nodes[address.text] = _Node(address.text, Dialler(address, self.tls is not None), is_given)
+
+    def _trusted(self) -> list[_Node]:
+        """The nodes that were given or have worked. A hint may be out of reach for good."""
+        return [node for node in self._nodes.values() if node.is_given or node.has_worked]
 
     def _reach(self, address: str) -> None:
         if self._max_connections > 1 and address not in self._nodes and len(self._nodes) < MAX_KNOWN_NODES:
-            self._nodes[address] = _Node(address)
+            with contextlib.suppress(ValueError):
+                self._learn(Address.parse(address), is_given=False)
         node = self._nodes.get(address)
-        if node and node.may_dial() and len(self._links()) < self._max_connections:
-            node.link = Link(address, node.dialler, self)
+        if node and not node.links and monotonic() >= node.redial_at and len(self._links()) < self._max_connections:
+            self._dial(node)
 
     def _choose_primary(self) -> None:
         """Keeps a sound primary. Failing that, prefers a link that is not silent, and suspected longest ago."""
         if not self.if_sound(self.primary):
             self.primary = min(
                 (link for link in self._links() if link.is_open),
-                key=lambda link: (not self.is_responsive(link), self._nodes[link.address].suspect_until),
+                key=lambda link: (not self.is_responsive(link), link.suspect_until),
                 default=None,
             )
             if self.primary:
@@ -317,7 +386,7 @@ class Pool:
         self._strained_until = monotonic() + STRAIN_LASTS
 
     def _links(self) -> list[Link]:
-        return [node.link for node in self._nodes.values() if node.link]
+        return [link for node in self._nodes.values() for link in node.links]
 
 
 def backoff(setbacks: int, error: Message) -> float:

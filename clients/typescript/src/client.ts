@@ -24,18 +24,21 @@ export class Client<A extends Application<A> = AnyApplication> {
   private closed?: LoomError;
   private onReview?: () => void;
 
-  /** Waits for the first connection. Fails if every address does; after that, the client keeps dialling. */
+  /**
+   * Waits for the first connection. Fails if every address does: with `unauthorized` if a node has refused the token,
+   * and else with `unreachable`. After the first connection, the client keeps dialling.
+   */
   static connect<A extends Application<A> = AnyApplication>(options: Options): Promise<Client<A>> {
     return new Promise((resolve, reject) => {
       const client = new Client<A>(options);
       client.onReview = () => {
-        const faults = client.pool.faults();
+        const failure = client.pool.failure();
         if (client.pool.home) {
           client.onReview = undefined;
           resolve(client);
-        } else if (faults) {
+        } else if (failure) {
           client.close();
-          reject(new LoomError("unreachable", `no node answers: ${faults}`));
+          reject(failure);
         }
       };
     });

@@ -7,10 +7,13 @@ const SHORTEST_USE_MS = 500;
 const FETCH_TIMEOUT_MS = 10_000;
 /** A token that can't be replaced is given up this long before it expires, so that no call arrives after that. */
 const LAST_USE_MS = 1000;
+/** If this machine's two clocks part by more than this, it has slept or its wall clock was set. */
+const LARGEST_DRIFT_MS = 2000;
 
-/** The latest `hello`, carried forward. Every ping brings another, so a machine's sleep is soon made good. */
+/** The latest `hello`, carried forward on the steady clock. */
 export class Clock {
-  private offset = Date.now() - performance.now();
+  private wallOffset = Date.now() - performance.now();
+  private offset = this.wallOffset;
 
   now(): number {
     return Math.floor(performance.now() + this.offset);
@@ -18,6 +21,13 @@ export class Clock {
 
   correct(clusterMs: number): void {
     this.offset = clusterMs - performance.now();
+  }
+
+  /** Whether the machine has slept since this was last asked. The steady clock stands still then. */
+  hasSlept(): boolean {
+    const earlier = this.wallOffset;
+    this.wallOffset = Date.now() - performance.now();
+    return this.wallOffset - earlier > LARGEST_DRIFT_MS;
   }
 }
 

@@ -38,12 +38,11 @@ export class Dialler {
   private lookUpFault?: string;
   private hasDialled = false;
 
-  constructor(private readonly address: string) {}
+  constructor(private readonly url: string) {}
 
   /** Tells the listener of one outcome, unless the function that it returns is called first. */
-  dial(scheme: string, options: Options, listener: DialListener): () => void {
-    const url = `${scheme}://${this.address}/v1/ws`;
-    const host = new URL(url).hostname;
+  dial(options: Options, listener: DialListener): () => void {
+    const host = new URL(this.url).hostname;
     const isName = !/^(\[.*|[\d.]+)$/.test(host);
     const extraMs = isName && !platform.lookUp && !this.hasDialled ? BROWSER_LOOK_UP_MS : 0;
     this.hasDialled = true;
@@ -70,7 +69,7 @@ export class Dialler {
     const tryNext = () => {
       if (isOver) return;
       const ip = untried.shift();
-      const socket = platform.openSocket(url, "loom.json", options, ip);
+      const socket = platform.openSocket(this.url, "loom.json", options, ip);
       attempts.add(socket);
       const lose = (why: string) => {
         if (isOver || !attempts.delete(socket)) return;

@@ -5,16 +5,12 @@ import { type Dialler, OPENING_TIMEOUT_MS, type Socket, drop } from "./dialler.j
 import { parse } from "./json.js";
 import type { Options } from "./options.js";
 import type { CallError, NodeMessage } from "./protocol.js";
+import { BEATS_PER_SILENCE, Vigil } from "./silence.js";
 
-/**
- * Silence is counted in beats, of which the allowed silence has this many. A frozen tab misses its beats, and so does
- * not blame the node.
- */
-const BEATS_PER_SILENCE = 5;
 /** A node answers every call within 5 s, but may answer two copies with one reply. After this, nothing is owed. */
 const BEATS_TO_FORGET_CALLS = 6 * BEATS_PER_SILENCE;
 /** Even a busy connection is pinged at every so many beats, since the answer also corrects the clock. */
-const BEATS_PER_CLOCK_CHECK = 20;
+const BEATS_PER_CLOCK_CHECK = 4 * BEATS_PER_SILENCE;
 /** A frame takes no further message once it has this many characters. */
 const FULL_FRAME_LENGTH = 64 << 10;
 
@@ -24,6 +20,10 @@ export interface LinkOwner {
   readonly tokens?: Tokens;
   /** By how much to stretch the quiet before a ping. */
   patience(): number;
+  /** Whether a link that is owed a reply may call its node silent early. */
+  isHasty(): boolean;
+  /** Closes all links if the machine has slept. */
+  noticeWaking(): void;
   handleOpened(link: Link): void;
   handleMessage(link: Link, message: NodeMessage): void;
   /** The link's `silences` has grown. */
@@ -35,7 +35,7 @@ export interface LinkOwner {
 }
 
 export class Link {
-  state: "opening" | "open" | "closed" = "opening";
+  state: "opening" | "open" | "closing" | "closed" = "opening";
   readonly dialledAt = performance.now();
   openedAt = Infinity;
   usedAt = performance.now();
@@ -44,15 +44,15 @@ export class Link {
   wasRefused = false;
   /** The node can't judge its token yet, since it is fetching the issuer's keys. */
   wasPutOff = false;
-  /** For how many times the allowed silence nothing has come. */
-  silences = 0;
+  /** Until then it is avoided, since its node may be cut off from the others. */
+  suspectUntil = 0;
   /** The subject and role of the token that was presented last. */
   caller = "";
   private socket?: Socket;
   private stopDialling?: () => void;
   private frame = "";
   private presented?: string;
-  private isGreeted = false;
+  private greetedAt?: number;
   private owedReplies = 0;
   private window = Infinity;
   /** Whom to call, in this order, when the window has room. */
@@ -61,9 +61,11 @@ export class Link {
   /** The one that may send a call ahead of those. */
   private resumed?: () => void;
   private beatsSinceCall = 0;
-  private beatsSinceHeard = 0;
-  /** The beat at which the node was pinged, until it speaks. One ping is enough, since TCP repeats it. */
-  private pingedAt?: number;
+  private readonly vigil = new Vigil();
+  /** It has outlasted the allowed silence with every call answered. */
+  private hasCaughtUp = false;
+  /** It has been asked for outputs or a view. */
+  private hasFeeds = false;
   private beats = 0;
   private timer = setInterval(() => this.close("no `hello` came"), OPENING_TIMEOUT_MS);
 
@@ -75,16 +77,32 @@ export class Link {
     this.open().catch((fault) => this.close(String(fault)));
   }
 
+  /** For how many times the allowed silence nothing has come. */
+  get silences(): number {
+    return this.vigil.silences;
+  }
+
+  /** Whether no large message can have been left over from an earlier connection. */
+  get hasSettled(): boolean {
+    return this.hasCaughtUp && !this.hasFeeds;
+  }
+
+  private get silenceMs(): number {
+    return this.owner.options.silenceMs ?? 1000;
+  }
+
   /** Messages sent in one turn of the event loop share a frame. */
   send(message: string): void {
     this.usedAt = performance.now();
+    this.hasFeeds = true;
     this.append(message);
   }
 
   sendCall(call: string): void {
     this.owedReplies++;
     this.beatsSinceCall = 0;
-    this.send(call);
+    this.usedAt = performance.now();
+    this.append(call);
   }
 
   /**
@@ -126,10 +144,9 @@ export class Link {
     const { options, tokens } = this.owner;
     this.presented = await tokens?.get();
     if (this.state === "closed") return;
-    const scheme = (options.tls ?? (options.token ?? options.ca) !== undefined) ? "wss" : "ws";
     // The dialler has limits of its own.
     clearInterval(this.timer);
-    this.stopDialling = this.dialler.dial(scheme, options, {
+    this.stopDialling = this.dialler.dial(options, {
       handleWinner: (socket, frame) => this.adopt(socket, frame),
       handleFailure: (why) => this.close(why),
     });
@@ -146,7 +163,7 @@ export class Link {
 
   private receive(frame: string): void {
     if (this.silences > 0 && this.state === "open") this.owner.handleLateAnswer();
-    [this.silences, this.beatsSinceHeard, this.pingedAt] = [0, 0, undefined];
+    this.vigil.handleFrame();
     let messages: NodeMessage[];
     try {
       messages = [parse(frame)].flat() as NodeMessage[];
@@ -157,9 +174,10 @@ export class Link {
       if (message.op === "error" && this.state !== "closed") this.handleError(message.error);
       if (message.op === "reply" && this.owedReplies > 0) this.owedReplies--;
       if (message.op === "window") this.window = Math.max(message.calls, 1);
-      if (message.op === "hello" && this.state !== "closed") this.handleHello(message.time);
+      if (message.op === "hello") this.handleHello(message.time);
       else if (this.state === "open") this.owner.handleMessage(this, message);
     }
+    this.hasCaughtUp ||= this.owedReplies === 0 && performance.now() - this.openedAt >= this.silenceMs;
     this.resumeWaiting();
   }
 
@@ -184,35 +202,35 @@ export class Link {
   }
 
   private handleHello(time: number): void {
+    // The `hello` may have waited through the sleep.
+    this.owner.noticeWaking();
+    if (this.state === "closed") return;
     this.owner.clock.correct(time);
     if (this.state === "open") return;
-    if (this.presented !== undefined && !this.isGreeted) {
+    if (this.presented !== undefined && this.greetedAt === undefined) {
       // The link opens at the answer to this ping. The node has then accepted the token, and takes frames of over 64 KiB.
-      this.isGreeted = true;
+      this.greetedAt = performance.now();
       this.present(this.presented);
       return this.append('{"op":"ping"}');
     }
     this.state = "open";
     this.openedAt = performance.now();
+    const beatMs = this.silenceMs / BEATS_PER_SILENCE;
+    // A handshake takes two round trips at least.
+    this.vigil.noteRoundTrip((this.openedAt - (this.greetedAt ?? (this.dialledAt + this.openedAt) / 2)) / beatMs);
     clearInterval(this.timer);
-    this.timer = setInterval(() => this.beat(), (this.owner.options.silenceMs ?? 1000) / BEATS_PER_SILENCE);
+    this.timer = setInterval(() => this.beat(), beatMs);
     this.owner.handleOpened(this);
   }
 
   private beat(): void {
     this.beats++;
-    this.beatsSinceHeard++;
     if (++this.beatsSinceCall > BEATS_TO_FORGET_CALLS) this.owedReplies = 0;
     this.resumeWaiting();
-    if (this.pingedAt === undefined) {
-      // The first beat after a frame may come at once, so it is the second that ends a quiet beat.
-      const quietBeats = (this.owedReplies > 0 ? 2 : BEATS_PER_SILENCE) * this.owner.patience();
-      if (this.beatsSinceHeard >= quietBeats) this.pingedAt = this.beats;
-      if (this.pingedAt !== undefined || this.beats % BEATS_PER_CLOCK_CHECK === 0) this.append('{"op":"ping"}');
-    } else if ((this.beats - this.pingedAt + 2) % BEATS_PER_SILENCE === 0) {
-      this.silences++;
-      this.owner.handleSilence(this);
-    }
+    const result = this.vigil.handleBeat(this.owedReplies > 0, this.owner.patience(), this.owner.isHasty());
+    const isClockDue = this.vigil.unansweredBeats === 0 && this.beats % BEATS_PER_CLOCK_CHECK === 0;
+    if (result === "ping" || isClockDue) this.append('{"op":"ping"}');
+    if (result === "silent") this.owner.handleSilence(this);
   }
 
   private present(token: string): void {

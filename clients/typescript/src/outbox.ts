@@ -102,7 +102,7 @@ export class Outbox {
 
   /** Leaves a connection that has closed, or that gives no answer of any kind. */
   review(): void {
-    if (this.link?.state === "closed") {
+    if (this.link && this.link.state !== "open") {
       this.use(undefined);
     } else if (
       this.link &&
@@ -183,6 +183,7 @@ export class Outbox {
   }
 
   private send(): void {
+    this.pool.noticeWaking();
     const now = performance.now();
     // A declined call goes only once it is the oldest, so that the next `ack` covers it.
     const isLate = (call?: OpenCall) =>

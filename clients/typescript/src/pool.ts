@@ -4,9 +4,14 @@
 // Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets,
 // that is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for
 // one that works, and a client that has seen its network *strained* is slower to look for one.
+//
+// A *given* address, one of the options, may be a load balancer, and the only one that can be reached. So it is dialled
+// again while its connection is in trouble, and no dial of a *hint* from `via` delays it.
 
+import { urlOf, usesTls } from "./address.js";
 import { Clock, Tokens } from "./credentials.js";
 import { Dialler } from "./dialler.js";
+import { LoomError, Refused } from "./errors.js";
 import { Link, type LinkOwner } from "./link.js";
 import type { Options } from "./options.js";
 import type { NodeMessage } from "./protocol.js";
@@ -20,11 +25,13 @@ const TICK_MS = 200;
  * While there is no home, another node is dialled at the first tick after this long, without waiting for the earlier
  * ones. The wait doubles with each further dial that is under way, since it is then more likely the network that is slow.
  */
-const FIRST_HEDGE_MS = 150;
+const FIRST_HEDGE_MS = 190;
 const LONGEST_HEDGE_MS = 2000;
+/** While a dial of a given address hangs, another begins after this long. The first may be of a network that is gone. */
+const DIAL_AGAIN_AFTER_MS = 1400;
 /** The wait before dialling a node again doubles from the first to the last of these. */
 const FIRST_REDIAL_MS = 100;
-const LONGEST_REDIAL_MS = 2000;
+const LONGEST_REDIAL_MS = 1500;
 /** So many dials take some three seconds, in which a node can fetch an issuer's keys. */
 const DIALS_WHILE_PUT_OFF = 5;
 /** A node that only gives retryable errors may be cut off from the others. It is avoided for this long. */
@@ -36,12 +43,9 @@ const UNUSED_LIFETIME_MS = 60_000;
  */
 const STRAIN_LASTS_MS = 10_000;
 const PATIENCE_UNDER_STRAIN = 4;
-/**
- * After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same node
- * may work, as when this machine's address has changed.
- */
+/** After so many times the allowed silence, a connection is closed even if there is no other. */
 const LONGEST_SILENCE = 7;
-/** A node answers within 5 s. A connection that falls silent no later than this after it has opened has *stalled*. */
+/** A node answers within 5 s. A connection that falls silent this soon, and has not settled, has *stalled*. */
 const STALL_MS = 6000;
 /**
  * After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
@@ -50,7 +54,10 @@ const STALL_MS = 6000;
 const STALLS_BEFORE_GRACE = 3;
 
 class KnownNode {
-  link?: Link;
+  /** Only a given address has more than one. */
+  links: Link[] = [];
+  /** Whether any link to it has opened. */
+  hasWorked = false;
   suspectUntil = 0;
   /** At first a random time in the past, so that clients spread over the nodes. */
   redialAt = -Math.random();
@@ -62,8 +69,12 @@ class KnownNode {
 
   readonly dialler: Dialler;
 
-  constructor(readonly address: string) {
-    this.dialler = new Dialler(address);
+  constructor(
+    readonly address: string,
+    url: string,
+    readonly isGiven: boolean,
+  ) {
+    this.dialler = new Dialler(url);
   }
 }
 
@@ -80,10 +91,15 @@ export class Pool implements LinkOwner {
   home?: Link;
   private readonly nodes = new Map<string, KnownNode>();
   private readonly routes = new Map<string, KnownNode>();
-  private readonly timer = setInterval(() => this.tick(), TICK_MS);
+  private readonly timer: ReturnType<typeof setInterval>;
+  private readonly hasTls: boolean;
   /** The links that were dialled to be the home, and are not open yet. */
   private readonly candidates = new Set<Link>();
+  /** When the next given address may be dialled to be the home, and when the next hint. */
   private nextHedge = 0;
+  private nextHintHedge = 0;
+  /** When the latest spell of haste began. There is one in every `STRAIN_LASTS_MS` at most, for the allowed silence. */
+  private hastyFrom = -Infinity;
   private strainedUntil = 0;
   /** Since when some node's latest dial has been a refusal of the token. */
   private refusedSince = 0;
@@ -103,36 +119,59 @@ export class Pool implements LinkOwner {
     private readonly user: PoolUser,
   ) {
     if (options.token !== undefined) this.tokens = new Tokens(options.token, this.clock);
-    for (const address of options.addresses) this.nodes.set(address, new KnownNode(address));
+    this.hasTls = usesTls(options);
+    for (const address of options.addresses) this.learn(address.trim(), true);
+    this.timer = setInterval(() => this.tick(), TICK_MS);
     this.seekHome();
   }
 
   /** The open connection that serves `context` without a further hop, if that is known. */
   route(context: string): Link | undefined {
-    return this.ifSound(this.routes.get(context)?.link);
+    return this.routes.get(context)?.links.find((link) => this.ifSound(link));
   }
 
   /** The link, if it is open, not silent, and its node is not under suspicion. */
   ifSound(link?: Link): Link | undefined {
-    return link && this.isResponsive(link) && performance.now() >= this.nodeOf(link).suspectUntil ? link : undefined;
+    return link && this.isResponsive(link) && performance.now() >= link.suspectUntil ? link : undefined;
   }
 
   /** What went wrong with each node, once all have failed. */
-  faults(): string | undefined {
-    const nodes = [...this.nodes.values()];
+  failure(): LoomError | undefined {
+    const nodes = this.trusted();
     if (nodes.some((node) => node.lastFault === undefined)) return undefined;
-    return nodes.map((node) => `${node.address}: ${node.lastFault}`).join("; ");
+    const refuser = nodes.find((node) => node.lastDial === "unauthorized");
+    if (refuser) return new Refused("unauthorized", faultOf(refuser));
+    return new LoomError("unreachable", `no node answers: ${nodes.map(faultOf).join("; ")}`);
   }
 
   /** Whether every node has been tried in vain, and one has refused a token that can't be replaced. */
   isLockedOut(): boolean {
     if (this.home || typeof this.options.token !== "string") return false;
-    const dials = [...this.nodes.values()].map((node) => node.lastDial);
+    const dials = this.trusted().map((node) => node.lastDial);
     return dials.includes("unauthorized") && !dials.includes(undefined);
   }
 
   patience(): number {
     return performance.now() < this.strainedUntil ? PATIENCE_UNDER_STRAIN : 1;
+  }
+
+  isHasty(): boolean {
+    const since = performance.now() - this.hastyFrom;
+    return this.patience() === 1 && (since < (this.options.silenceMs ?? 1000) || since >= STRAIN_LASTS_MS);
+  }
+
+  /**
+   * After the machine's sleep, its connections are probably dead, and its network is another. Its clock is wrong until
+   * a `hello` comes, and without a link no call is dated.
+   */
+  noticeWaking(): void {
+    if (!this.clock.hasSlept()) return;
+    const links = this.links();
+    // Each closing has the sessions look for another link, and they must find none.
+    for (const link of links) link.state = "closing";
+    [this.home, this.nextHedge, this.strainedUntil] = [undefined, 0, 0];
+    for (const node of this.nodes.values()) [node.failures, node.redialAt] = [0, -Math.random()];
+    for (const link of links) link.close("this machine has slept");
   }
 
   /** For how long an answer has been awaited since `time`, not counting what a large message may need to cross. */
@@ -141,27 +180,26 @@ export class Pool implements LinkOwner {
   }
 
   suspect(link: Link): void {
-    this.nodeOf(link).suspectUntil = performance.now() + SUSPICION_MS;
+    link.suspectUntil = this.nodeOf(link).suspectUntil = performance.now() + SUSPICION_MS;
     this.chooseHome();
   }
 
   /** With a retryable error there is no `context`: the address is not its host, only another node to try. */
   handleVia(address: string, context?: string): void {
     const limit = this.options.maxConnections ?? 8;
-    if (limit > 1 && !this.nodes.has(address) && this.nodes.size < MAX_KNOWN_NODES) {
-      this.nodes.set(address, new KnownNode(address));
-    }
+    if (limit > 1 && !this.nodes.has(address) && this.nodes.size < MAX_KNOWN_NODES) this.learn(address, false);
     const node = this.nodes.get(address);
     if (!node) return;
     if (this.routes.size === MAX_ROUTES) this.routes.clear();
     if (context) this.routes.set(context, node);
     // Saving a hop is not worth a handshake over a starved network.
     if (context && this.patience() > 1) return;
-    if (mayDial(node) && this.links().length < limit) node.link = new Link(address, node.dialler, this);
+    if (node.links.length === 0 && performance.now() >= node.redialAt && this.links().length < limit) this.dial(node);
   }
 
   handleOpened(link: Link): void {
     for (const node of this.nodes.values()) node.lastDial = undefined;
+    this.nodeOf(link).hasWorked = true;
     if (this.candidates.delete(link)) {
       if (this.ifSound(this.home)) return link.close("another node answered first");
       // A slow handshake alone is no sign: a first connection often has one.
@@ -173,12 +211,13 @@ export class Pool implements LinkOwner {
     this.user.review();
   }
 
-  handleSilence({ address, openedAt }: Link): void {
+  handleSilence({ address, openedAt, hasSettled }: Link): void {
+    if (performance.now() - this.hastyFrom >= STRAIN_LASTS_MS) this.hastyFrom = performance.now();
     const last = this.lastSilence;
     this.lastSilence = { address, at: performance.now() };
     // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
-    const hasMoved = last && last.at <= openedAt && (last.address !== address || this.nodes.size === 1);
-    if (hasMoved && performance.now() - last.at < STRAIN_LASTS_MS) this.noteStrain();
+    const hasMoved = last && last.at <= openedAt && (last.address !== address || this.trusted().length === 1);
+    if (hasMoved && !hasSettled && performance.now() - last.at < STRAIN_LASTS_MS) this.noteStrain();
     this.leaveSilentNodes();
     this.seekHome();
   }
@@ -199,12 +238,12 @@ export class Pool implements LinkOwner {
     // The jitter keeps a dead node's clients from all coming back at once.
     const wait = Math.min(FIRST_REDIAL_MS * 2 ** node.failures++, LONGEST_REDIAL_MS) * (1 - Math.random() / 2);
     node.redialAt = performance.now() + wait;
-    node.link = undefined;
+    node.links = node.links.filter((other) => other !== link);
     if (!link.wasPutOff || node.failures > DIALS_WHILE_PUT_OFF) node.lastFault = why;
     if (link.openedAt === Infinity) this.noteFailedDial(node, link);
     // A lost home or a refused dial is followed by another dial at once. A dial that ran out of time is not.
     const wasRefused = this.candidates.delete(link) && performance.now() - link.dialledAt < LONGEST_HEDGE_MS;
-    if (wasRefused || link === this.home) this.nextHedge = 0;
+    if (wasRefused || link === this.home) this.nextHedge = this.nextHintHedge = 0;
     this.seekHome();
     this.user.review();
   }
@@ -217,6 +256,7 @@ export class Pool implements LinkOwner {
   }
 
   private tick(): void {
+    this.noticeWaking();
     this.leaveSilentNodes();
     this.seekHome();
     for (const link of this.links()) {
@@ -228,13 +268,54 @@ export class Pool implements LinkOwner {
 
   private seekHome(): void {
     this.chooseHome();
-    if (this.isClosed || this.ifSound(this.home) || performance.now() < this.nextHedge) return;
-    const node = this.nextCandidate();
-    if (!node) return;
-    const wait = FIRST_HEDGE_MS * this.patience() * 2 ** this.candidates.size;
-    this.nextHedge = performance.now() + Math.min(wait, LONGEST_HEDGE_MS);
-    node.link = new Link(node.address, node.dialler, this);
-    this.candidates.add(node.link);
+    if (this.isClosed || this.ifSound(this.home)) return;
+    const now = performance.now();
+    const wait = now >= this.nextHedge && this.dialCandidate(true);
+    if (wait) {
+      this.nextHedge = now + wait;
+      this.nextHintHedge = Math.max(this.nextHintHedge, now + FIRST_HEDGE_MS * this.patience());
+    }
+    if (now >= this.nextHintHedge) this.nextHintHedge = now + (this.dialCandidate(false) ?? 0);
+  }
+
+  /** Dials a given address or a hint, if one is due. Returns the wait before the next of that kind. */
+  private dialCandidate(isGiven: boolean): number | undefined {
+    const underWay = [...this.candidates].filter((link) => this.nodeOf(link).isGiven === isGiven).length;
+    const due = [...this.nodes.values()].filter((node) => node.isGiven === isGiven && this.isDue(node));
+    due.sort((a, b) => a.links.length - b.links.length || a.redialAt - b.redialAt);
+    // After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
+    const stalled = this.stalls >= STALLS_BEFORE_GRACE && underWay === 0 ? this.stalled : [];
+    const free = stalled.flatMap((address) => due.filter((it) => it.address === address && it.links.length === 0));
+    const node = free.pop() ?? due[0];
+    if (!node) return undefined;
+    this.candidates.add(this.dial(node));
+    return Math.min(FIRST_HEDGE_MS * this.patience() * 2 ** underWay, LONGEST_HEDGE_MS);
+  }
+
+  /** Whether it may be dialled to be the home. Two links that answer but can't serve point to the cluster. */
+  private isDue({ links, isGiven, redialAt }: KnownNode): boolean {
+    const now = performance.now();
+    if (now < redialAt || (links.length > 0 && !isGiven)) return false;
+    if (links.some((link) => this.candidates.has(link) && now - link.dialledAt < DIAL_AGAIN_AFTER_MS)) return false;
+    return links.filter((link) => this.isResponsive(link)).length < 2;
+  }
+
+  private dial(node: KnownNode): Link {
+    const link = new Link(node.address, node.dialler, this);
+    // A further link may lead to another node.
+    if (node.links.length === 0) link.suspectUntil = node.suspectUntil;
+    node.links.push(link);
+    return link;
+  }
+
+  private learn(address: string, isGiven: boolean): void {
+    const url = urlOf(address, this.hasTls);
+    if (url) this.nodes.set(address, new KnownNode(address, url, isGiven));
+  }
+
+  /** The nodes that were given or have worked. A hint may be out of reach for good. */
+  private trusted(): KnownNode[] {
+    return [...this.nodes.values()].filter((node) => node.isGiven || node.hasWorked);
   }
 
   /** A failure counts only if its dial began after the first refusal. The network may have been down before. */
@@ -248,16 +329,8 @@ export class Pool implements LinkOwner {
     else if (link.dialledAt >= this.refusedSince) node.lastDial = "failed";
   }
 
-  /** After several stalls, the first dial is to a node that has stalled, since only that can get a long grace. */
-  private nextCandidate(): KnownNode | undefined {
-    const prefersStalled = this.stalls >= STALLS_BEFORE_GRACE && this.candidates.size === 0;
-    const stalled = prefersStalled ? this.stalled.map((address) => this.nodes.get(address)!).reverse() : [];
-    return [...stalled, ...[...this.nodes.values()].sort((a, b) => a.redialAt - b.redialAt)].find(mayDial);
-  }
-
   private leaveSilentNodes(): void {
-    // The only node that there is, such as a load balancer, can't be dialled again before it is left.
-    const hasChoice = this.nodes.size === 1 || this.links().some((link) => this.isResponsive(link));
+    const hasChoice = this.links().some((link) => this.isResponsive(link));
     const allowed = hasChoice ? this.patience() : LONGEST_SILENCE;
     for (const link of this.links().filter((link) => link.silences >= allowed)) {
       if (performance.now() < this.graceUntil(link)) continue;
@@ -273,7 +346,7 @@ export class Pool implements LinkOwner {
     const silence = this.options.silenceMs ?? 1000;
     this.fellSilentAt = performance.now() - link.silences * silence;
     // The quiet before the ping was silence too.
-    if (this.fellSilentAt - link.openedAt >= STALL_MS + PATIENCE_UNDER_STRAIN * silence) {
+    if (link.hasSettled || this.fellSilentAt - link.openedAt >= STALL_MS + PATIENCE_UNDER_STRAIN * silence) {
       [this.stalls, this.stalled] = [0, []];
       return;
     }
@@ -284,7 +357,7 @@ export class Pool implements LinkOwner {
 
   /** Until then the link does not count as silent. */
   private graceUntil(link: Link): number {
-    if (this.stalls < STALLS_BEFORE_GRACE) return 0;
+    if (this.stalls < STALLS_BEFORE_GRACE || link.hasSettled) return 0;
     const doublings = this.stalled.includes(link.address) ? this.stalls : STALLS_BEFORE_GRACE;
     return this.graceFrom + (this.options.silenceMs ?? 1000) * 2 ** doublings;
   }
@@ -301,7 +374,7 @@ export class Pool implements LinkOwner {
   private chooseHome(): void {
     if (!this.ifSound(this.home)) {
       const open = this.links().filter((link) => link.state === "open");
-      open.sort((a, b) => this.nodeOf(a).suspectUntil - this.nodeOf(b).suspectUntil);
+      open.sort((a, b) => a.suspectUntil - b.suspectUntil);
       this.home = open.find((link) => this.isResponsive(link)) ?? open[0];
       if (this.home) this.home.hasBeenHome = true;
     }
@@ -312,7 +385,7 @@ export class Pool implements LinkOwner {
   }
 
   private links(): Link[] {
-    return [...this.nodes.values()].flatMap((node) => node.link ?? []);
+    return [...this.nodes.values()].flatMap((node) => node.links);
   }
 
   private nodeOf(link: Link): KnownNode {
@@ -320,6 +393,6 @@ export class Pool implements LinkOwner {
   }
 }
 
-function mayDial(node: KnownNode): boolean {
-  return !node.link && performance.now() >= node.redialAt;
+function faultOf(node: KnownNode): string {
+  return `${node.address}: ${node.lastFault}`;
 }

@@ -52,7 +52,6 @@ fn next_step(error: &Error) -> Option<String> {
         (Error::Unreachable(why), _) if why.contains("certificate") => {
             "Give the cluster's own ca.pem with --ca, and dial a host that its certificate names."
         }
-        (Error::Unreachable(why), _) if why.contains("401") => NEEDS_TOKEN,
         (Error::Unreachable(_), _) => {
             "Name a running node's --listen address with --address or LOOM_ADDRESS. A secure cluster also needs --ca \
              and --token; one started with --insecure takes neither."

@@ -8,7 +8,7 @@ use loom_client::{Client, Encoding, Operator, Settings};
 
 #[derive(Args)]
 pub(crate) struct Connection {
-    /// Some nodes' client ports; any one that answers will do
+    /// Some nodes' client ports, or a proxy's URL; any one that answers will do
     #[arg(short, long, global = true, env = "LOOM_ADDRESS", value_name = "HOST:PORT,…", value_delimiter = ',')]
     // All five nodes of `dev`, since the first thing that people try is to kill one.
     #[arg(default_value = "127.0.0.1:7700,127.0.0.1:7701,127.0.0.1:7702,127.0.0.1:7703,127.0.0.1:7704")]

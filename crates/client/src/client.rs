@@ -34,7 +34,8 @@ struct Shared {
 }
 
 impl Client {
-    /// Waits for the first connection. Fails if every address does; after that, the client keeps dialling.
+    /// Waits for the first connection. Fails if every address does, with [`Error::Refused`] if a node has refused the
+    /// token. After the first connection, the client keeps dialling.
     pub async fn connect(settings: Settings) -> Result<Self, Error> {
         let client = Self::start(settings)?;
         let (answer, answered) = oneshot::channel();

@@ -1,6 +1,6 @@
 //! The cluster's time as the client reckons it: the latest `hello`, carried forward.
 
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant, SystemTime};
 
 use loom_units::Moment;
@@ -14,23 +14,23 @@ pub(crate) struct Clock {
 }
 
 /// The cluster's time, and this machine's two clocks at that instant.
-#[derive(Clone, Copy)]
 struct Reading {
     cluster_ms: u64,
     steady: Instant,
     wall: SystemTime,
+    wakings: u32,
 }
 
 impl Reading {
-    fn now(cluster_ms: u64) -> Self {
-        Self { cluster_ms, steady: Instant::now(), wall: SystemTime::now() }
+    fn now(cluster_ms: u64, wakings: u32) -> Self {
+        Self { cluster_ms, steady: Instant::now(), wall: SystemTime::now(), wakings }
     }
 }
 
 impl Clock {
     pub(crate) fn new() -> Self {
         let local_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Self { start: Instant::now(), latest: Mutex::new(Reading::now(local_ms)) }
+        Self { start: Instant::now(), latest: Mutex::new(Reading::now(local_ms, 0)) }
     }
 
     /// The time for deadlines.
@@ -44,17 +44,29 @@ impl Clock {
         latest.cluster_ms.saturating_add(latest.steady.elapsed().as_millis() as u64)
     }
 
-    pub(crate) fn correct(&self, cluster_ms: u64) {
-        *self.latest.lock().expect("nothing panics with the lock") = Reading::now(cluster_ms);
+    /// Takes the time of a `hello` on a connection that was dialled after so many wakings. False if the machine has
+    /// slept since: the `hello` may then have waited through that.
+    #[must_use]
+    pub(crate) fn correct(&self, cluster_ms: u64, wakings: u32) -> bool {
+        let mut latest = self.latest();
+        if latest.wakings == wakings {
+            *latest = Reading::now(cluster_ms, wakings);
+        }
+        latest.wakings == wakings
     }
 
-    /// Whether a fresh `hello` is needed. The steady clock stands still while a machine sleeps.
-    pub(crate) fn is_in_doubt(&self) -> bool {
-        let latest = self.latest();
-        latest.wall.elapsed().unwrap_or_default() > latest.steady.elapsed() + LARGEST_DRIFT
+    /// How often the machine seems to have slept. The steady clock stands still then, so a fresh `hello` is needed.
+    pub(crate) fn wakings(&self) -> u32 {
+        self.latest().wakings
     }
 
-    fn latest(&self) -> Reading {
-        *self.latest.lock().expect("nothing panics with the lock")
+    fn latest(&self) -> MutexGuard<'_, Reading> {
+        let mut latest = self.latest.lock().expect("nothing panics with the lock");
+        let drift = latest.wall.elapsed().unwrap_or_default().saturating_sub(latest.steady.elapsed());
+        if drift > LARGEST_DRIFT {
+            latest.wall += drift;
+            latest.wakings += 1;
+        }
+        latest
     }
 }

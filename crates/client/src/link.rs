@@ -3,11 +3,13 @@
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
+use loom_net::Address;
 use loom_protocol::{ClientMessage, Encoding, ErrorCode, NodeMessage};
+use serde_json::Value;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
@@ -63,6 +65,8 @@ pub(crate) enum News {
     /// Nothing has come for so many times the allowed silence.
     Silent(u32),
     HeardAgain,
+    /// It has been open for the allowed silence, and has just heard from its node, which owes no reply.
+    Settled,
     /// The node would not open it with its token.
     Refused,
     Closed(String),
@@ -70,7 +74,9 @@ pub(crate) enum News {
 
 pub(crate) struct Link {
     node: NodeIndex,
-    address: String,
+    address: Address,
+    /// How often the machine had slept when it was dialled.
+    wakings: u32,
     /// The lane of the node to ask for.
     lane: Option<u8>,
     transport: Arc<Transport>,
@@ -83,12 +89,13 @@ pub(crate) struct Link {
 impl Link {
     pub(crate) fn new(
         node: NodeIndex,
-        address: String,
+        address: Address,
         lane: Option<u8>,
         transport: Arc<Transport>,
         hub: mpsc::Sender<(NodeIndex, News)>,
     ) -> Self {
-        Self { node, address, lane, transport, hub, vigil: Mutex::default(), presented: Mutex::default() }
+        let wakings = transport.clock.wakings();
+        Self { node, address, wakings, lane, transport, hub, vigil: Mutex::default(), presented: Mutex::default() }
     }
 
     pub(crate) async fn run(self) {
@@ -96,7 +103,7 @@ impl Link {
             ended = self.serve() => ended,
             () = self.hub.closed() => return,
         };
-        tracing::debug!(address = self.address, %fault, "a connection ended");
+        tracing::debug!(address = %self.address, %fault, "a connection ended");
         let _ = self.tell(News::Closed(fault.to_string())).await;
     }
 
@@ -124,7 +131,8 @@ impl Link {
 
     async fn open(&self, stream: Box<dyn ByteStream>, token: Option<&str>) -> Result<Socket, Fault> {
         let query = self.lane.map(|lane| format!("?lane={lane}")).unwrap_or_default();
-        let mut request = ClientRequestBuilder::new(format!("ws://{}/v1/ws{query}", self.address).parse()?)
+        let Address { authority, prefix, .. } = &self.address;
+        let mut request = ClientRequestBuilder::new(format!("ws://{authority}{prefix}/v1/ws{query}").parse()?)
             .with_sub_protocol(self.encoding().subprotocol());
         if let Some(token) = token {
             request = request.with_header("authorization", format!("Bearer {token}"));
@@ -133,26 +141,47 @@ impl Link {
             .read_buffer_size(16 << 10)
             .max_frame_size(Some(LARGEST_FRAME_BYTES))
             .max_message_size(Some(LARGEST_FRAME_BYTES));
+        let asked_at = Instant::now();
         let handshake = client_async_with_config(request, stream, Some(config)).await;
-        if matches!(&handshake, Err(tungstenite::Error::Http(response)) if response.status() == 401) {
+        if let Err(tungstenite::Error::Http(response)) = &handshake
+            && response.status() == 401
+        {
             self.note_refusal();
             self.tell(News::Refused).await?;
+            let body: Value =
+                serde_json::from_slice(response.body().as_deref().unwrap_or_default()).unwrap_or_default();
+            return Err(body["error"]["message"].as_str().unwrap_or("the node answered 401").into());
         }
         let (mut socket, _) = handshake?;
         let first = socket.next().await.ok_or("closed before `hello`")??;
         match self.decode(&first)?.first() {
-            Some(NodeMessage::Hello { time, .. }) => self.transport.clock.correct(*time),
+            Some(NodeMessage::Hello { time, .. }) => self.correct_clock(*time)?,
             Some(NodeMessage::Error { error, .. }) => return Err(error.clone().into()),
             _ => return Err("the first message is not `hello`".into()),
         }
+        self.vigil().note_round_trip(asked_at.elapsed().div_duration_f32(self.beat()) as u32);
         Ok(socket)
     }
 
+    fn beat(&self) -> Duration {
+        self.transport.settings.silence / BEATS_PER_SILENCE
+    }
+
+    fn correct_clock(&self, cluster_ms: u64) -> Result<(), Fault> {
+        if self.transport.clock.correct(cluster_ms, self.wakings) {
+            Ok(())
+        } else {
+            Err("this machine has slept".into())
+        }
+    }
+
     async fn read(&self, mut stream: SplitStream<Socket>, urgent: &mpsc::Sender<Message>) -> Result<Infallible, Fault> {
-        let beat = self.transport.settings.silence / BEATS_PER_SILENCE;
+        let (beat, mut unsettled_since) = (self.beat(), Some(Instant::now()));
         loop {
             let Ok(message) = timeout(beat, stream.next()).await else {
-                let action = self.vigil().handle_beat(self.transport.patience.load(Ordering::Relaxed));
+                let Transport { patience, is_hasty, .. } = &*self.transport;
+                let action =
+                    self.vigil().handle_beat(patience.load(Ordering::Relaxed), is_hasty.load(Ordering::Relaxed));
                 match action {
                     Action::Wait => {}
                     // If the queue is full the writer is stuck, and a ping would not get out either.
@@ -170,12 +199,17 @@ impl Link {
             }
             for message in &messages {
                 if let NodeMessage::Hello { time, .. } = message {
-                    self.transport.clock.correct(*time);
+                    self.correct_clock(*time)?;
                 }
             }
             let replies = messages.iter().filter(|message| matches!(message, NodeMessage::Reply(_))).count();
             if self.vigil().handle_frame(replies as u32) {
                 self.tell(News::HeardAgain).await?;
+            }
+            let is_settled =
+                |since: &mut Instant| since.elapsed() >= self.transport.settings.silence && !self.vigil().is_owed();
+            if unsettled_since.take_if(is_settled).is_some() {
+                self.tell(News::Settled).await?;
             }
             if !messages.is_empty() {
                 self.tell(News::Messages(messages)).await?;

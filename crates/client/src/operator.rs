@@ -10,6 +10,7 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Request, StatusCode};
 use hyper_util::rt::TokioIo;
+use loom_net::Address;
 use loom_protocol::Path;
 use loom_protocol::operator::{Placement, Status};
 use serde::Deserialize;
@@ -128,7 +129,7 @@ impl Operator {
     }
 
     async fn request<T: DeserializeOwned>(&self, target: &str, body: Option<&Value>) -> Result<T, Error> {
-        let addresses = &self.transport.settings.addresses;
+        let addresses = &self.transport.addresses;
         let first = self.preferred.load(Ordering::Relaxed);
         let mut faults = Vec::new();
         for index in (first..addresses.len()).chain(0..first) {
@@ -157,7 +158,7 @@ impl Operator {
     }
 
     /// A machine that loses power closes no connection, so its node is probed on others. Any answer is a sign of life.
-    async fn until_silent(&self, address: &str, at: SocketAddr) {
+    async fn until_silent(&self, address: &Address, at: SocketAddr) {
         let silence = self.transport.settings.silence;
         let probe = || async {
             // The name's other addresses may lead to other nodes.
@@ -176,10 +177,11 @@ impl Operator {
     async fn exchange(
         &self,
         stream: Box<dyn ByteStream>,
-        address: &str,
+        address: &Address,
         target: &str,
         body: Option<&Value>,
     ) -> Result<(StatusCode, Bytes), Fault> {
+        let target = format!("{}{target}", address.prefix);
         let mut request = match body {
             Some(_) => Request::post(target).header("content-type", "application/json"),
             None => Request::get(target),
@@ -192,7 +194,8 @@ impl Operator {
         let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
         // It ends by itself when the sender and the response are dropped.
         tokio::spawn(connection);
-        let (head, body) = sender.send_request(request.header("host", address).body(body)?).await?.into_parts();
+        let (head, body) =
+            sender.send_request(request.header("host", &address.authority).body(body)?).await?.into_parts();
         if let Some((tokens, token)) = self.transport.tokens.as_ref().zip(token).filter(|_| head.status == 401) {
             tokens.handle_refusal(&token);
         }

@@ -44,7 +44,8 @@ pub(crate) enum Trust {
 }
 
 impl Settings {
-    /// Starts from some nodes' `host:port`, with the binary encoding, no TLS and no token.
+    /// Starts from the addresses of some nodes or of a load balancer, with the binary encoding and no token. Each is
+    /// `host:port` or a URL, and may end in a path prefix. An `https` or `wss` URL turns TLS on.
     pub fn new(addresses: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self {
             addresses: addresses.into_iter().map(Into::into).collect(),
@@ -97,14 +98,16 @@ impl Settings {
     }
 
     /// Leaves a node that has been silent for this long, pings notwithstanding, as soon as another answers. It counts
-    /// fourfold while the network itself seems starved. The default is a second. A call or result that takes longer
+    /// fourfold while the network itself seems starved. The default is a second. With calls open on a
+    /// quick network, another node is tried after three tenths of it.
+    ///
+    /// A call or result that takes longer
     /// than that to cross the network gets through only after a few tries, so raise it where that is usual.
     pub fn silence(self, silence: Duration) -> Self {
         Self { silence, ..self }
     }
 
-    /// Opens connections to follow `via` only while there are fewer than this. The default is 64. Use 1 where only
-    /// the given addresses can be reached, such as behind a load balancer.
+    /// Opens connections to follow `via` only while there are fewer than this. The default is 64.
     pub fn max_connections(self, max_connections: usize) -> Self {
         Self { max_connections, ..self }
     }

@@ -4,7 +4,11 @@
 
 /// Silence is counted in beats, of which the allowed silence has this many. A process that is paused misses its beats,
 /// and so does not blame the node.
-pub(crate) const BEATS_PER_SILENCE: u32 = 5;
+pub(crate) const BEATS_PER_SILENCE: u32 = 10;
+/// A node that owes a reply is pinged after so many quiet beats, or after one by a hasty client on a quick link.
+const BEATS_BEFORE_PING: u32 = 2;
+/// A hasty client gives such a node so many beats to answer the ping, and the link's lag.
+const HASTY_BEATS: u32 = 2;
 /// A node answers every call within 5 s, but it may answer a call and its duplicate with one reply. So after this many quiet beats
 /// without a new call, nothing more is owed.
 const BEATS_TO_FORGET_CALLS: u32 = 6 * BEATS_PER_SILENCE;
@@ -17,6 +21,9 @@ pub(crate) struct Vigil {
     beats_since_heard: u32,
     /// Counted from the beat that ended with the ping. One is enough, since TCP repeats it.
     unanswered_beats: u32,
+    silences: u32,
+    /// Twice the beats of the slowest recent round trip. A slow link or a busy node is given that much longer.
+    lag: u32,
 }
 
 /// What a link is to do after a beat.
@@ -38,25 +45,43 @@ impl Vigil {
     /// Takes note of any frame. True if the node had been called silent.
     pub(crate) fn handle_frame(&mut self, replies: u32) -> bool {
         (self.owed_replies, self.beats_since_heard) = (self.owed_replies.saturating_sub(replies), 0);
-        std::mem::take(&mut self.unanswered_beats) >= BEATS_PER_SILENCE
+        if let Some(beats) = std::mem::take(&mut self.unanswered_beats).checked_sub(1) {
+            self.note_round_trip(beats);
+        }
+        std::mem::take(&mut self.silences) > 0
+    }
+
+    pub(crate) fn note_round_trip(&mut self, beats: u32) {
+        self.lag = self.lag.saturating_sub(1).max(2 * beats.min(BEATS_PER_SILENCE));
+    }
+
+    pub(crate) fn is_owed(&self) -> bool {
+        self.owed_replies > 0
     }
 
     /// A beat has passed without a frame. `patience` stretches the quiet before a ping.
-    pub(crate) fn handle_beat(&mut self, patience: u32) -> Action {
+    pub(crate) fn handle_beat(&mut self, patience: u32, is_hasty: bool) -> Action {
         self.beats_since_heard += 1;
         self.beats_since_call = self.beats_since_call.saturating_add(1);
         if self.beats_since_call > BEATS_TO_FORGET_CALLS {
             self.owed_replies = 0;
         }
-        let quiet_beats = if self.owed_replies > 0 { 1 } else { BEATS_PER_SILENCE };
+        let is_hasty = is_hasty && self.is_owed();
+        let quiet_beats = match self.is_owed() {
+            true if is_hasty && self.lag == 0 => 1,
+            true => BEATS_BEFORE_PING,
+            false => BEATS_PER_SILENCE,
+        };
         if self.unanswered_beats > 0 || self.beats_since_heard >= quiet_beats * patience {
             self.unanswered_beats += 1;
         }
-        match self.unanswered_beats {
-            1 => Action::Ping,
-            beats if beats > 0 && beats.is_multiple_of(BEATS_PER_SILENCE) => Action::Silent(beats / BEATS_PER_SILENCE),
-            _ => Action::Wait,
+        let is_late = is_hasty && self.unanswered_beats > HASTY_BEATS + self.lag;
+        let silences = ((self.unanswered_beats + BEATS_BEFORE_PING - 1) / BEATS_PER_SILENCE).max(is_late.into());
+        if silences > self.silences {
+            self.silences = silences;
+            return Action::Silent(silences);
         }
+        if self.unanswered_beats == 1 { Action::Ping } else { Action::Wait }
     }
 }
 
@@ -65,9 +90,9 @@ mod tests {
     use super::Action::{Ping, Silent, Wait};
     use super::*;
 
-    /// What the next ten quiet beats lead to, and which of them.
-    fn course(vigil: &mut Vigil) -> Vec<(u32, Action)> {
-        (1..=10).map(|beat| (beat, vigil.handle_beat(1))).filter(|(_, action)| *action != Wait).collect()
+    /// What the next twenty quiet beats lead to, and which of them.
+    fn course(vigil: &mut Vigil, is_hasty: bool) -> Vec<(u32, Action)> {
+        (1..=20).map(|beat| (beat, vigil.handle_beat(1, is_hasty))).filter(|(_, action)| *action != Wait).collect()
     }
 
     #[test]
@@ -75,16 +100,26 @@ mod tests {
         let mut vigil = Vigil::default();
         vigil.handle_calls(2);
         assert!(!vigil.handle_frame(1));
-        assert_eq!(course(&mut vigil), [(1, Ping), (5, Silent(1)), (10, Silent(2))]);
+        assert_eq!(course(&mut vigil, false), [(2, Ping), (10, Silent(1)), (20, Silent(2))]);
         assert!(vigil.handle_frame(1));
-        assert_eq!(course(&mut vigil), [(5, Ping), (9, Silent(1))]);
+        assert_eq!(course(&mut vigil, true), [(10, Ping), (18, Silent(1))]);
+    }
+
+    #[test]
+    fn haste_is_tempered_by_the_round_trips_that_the_link_has_seen() {
+        for (round_trip, ping, silent) in [(0, 1, 3), (1, 2, 6), (5, 2, 10)] {
+            let mut vigil = Vigil::default();
+            vigil.note_round_trip(round_trip);
+            vigil.handle_calls(1);
+            assert_eq!(course(&mut vigil, true), [(ping, Ping), (silent, Silent(1)), (20, Silent(2))]);
+        }
     }
 
     #[test]
     fn patience_puts_off_the_ping() {
         let mut vigil = Vigil::default();
         vigil.handle_calls(1);
-        assert_eq!([(); 4].map(|()| vigil.handle_beat(4)), [Wait, Wait, Wait, Ping]);
+        assert_eq!((1..).find(|_| vigil.handle_beat(4, false) != Wait), Some(8));
     }
 
     #[test]
@@ -92,9 +127,9 @@ mod tests {
         let mut vigil = Vigil::default();
         vigil.handle_calls(1);
         for _ in 0..BEATS_TO_FORGET_CALLS {
-            assert_eq!(vigil.handle_beat(1), Ping);
+            assert_eq!(vigil.handle_beat(1, true), Ping);
             vigil.handle_frame(0);
         }
-        assert_eq!(course(&mut vigil), [(5, Ping), (9, Silent(1))]);
+        assert_eq!(course(&mut vigil, true), [(10, Ping), (18, Silent(1))]);
     }
 }

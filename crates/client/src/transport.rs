@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
-use loom_net::Resolver;
+use loom_net::{Address, Resolver};
 use loom_protocol::NODE_NAME;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -34,9 +34,13 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
 pub(crate) struct Transport {
     pub(crate) settings: Settings,
+    /// Those of the settings.
+    pub(crate) addresses: Vec<Address>,
     pub(crate) clock: Clock,
     /// By how much links are to stretch the quiet before a ping. The hub sets it.
     pub(crate) patience: AtomicU32,
+    /// Whether a link that is owed a reply may call its node silent early. The hub sets it.
+    pub(crate) is_hasty: AtomicBool,
     pub(crate) tokens: Option<Tokens>,
     tls: Option<TlsConnector>,
     resolver: Resolver,
@@ -49,20 +53,30 @@ impl Transport {
         if settings.addresses.is_empty() {
             return Err(Error::BadSettings("there is no node's address".into()));
         }
-        if let Some(bad) = settings.addresses.iter().find(|address| host_of(address).is_none()) {
-            return Err(Error::BadSettings(format!("`{bad}` is not `host:port`")));
-        }
-        let default_trust = if settings.token_source.is_some() { Trust::System } else { Trust::Anybody };
+        let parse = |text: &String| {
+            Address::parse(text).ok_or_else(|| Error::BadSettings(format!("`{text}` is not `host:port` or a URL")))
+        };
+        let addresses = settings.addresses.iter().map(parse).collect::<Result<Vec<_>, _>>()?;
+        let wants_tls = settings.token_source.is_some() || addresses.iter().any(|it| it.is_secure == Some(true));
+        let default_trust = if wants_tls { Trust::System } else { Trust::Anybody };
         let tls = connector(settings.trust.as_ref().unwrap_or(&default_trust));
         let tls = tls.map_err(|fault| Error::BadSettings(format!("the certificate authority: {fault}")))?;
+        if let Some(odd) = addresses.iter().find(|address| !address.suits(tls.is_some())) {
+            return Err(Error::BadSettings(match tls {
+                Some(_) => format!("`{odd}` has no TLS, but a token, an authority or another address asks for it"),
+                None => format!("`{odd}` has TLS, but that is turned off"),
+            }));
+        }
         let tokens = settings.token_source.clone().map(Tokens::new);
         // All at once, so that a slow name server costs its delay once and not for each name.
         let resolver = Resolver::new(LOOK_UP_LIMIT);
-        settings.addresses.iter().take(EARLY_LOOK_UPS).for_each(|address| resolver.refresh(address));
+        addresses.iter().take(EARLY_LOOK_UPS).for_each(|address| resolver.refresh(&address.host_and_port));
         Ok(Arc::new(Self {
             settings,
+            addresses,
             clock: Clock::new(),
             patience: 1.into(),
+            is_hasty: true.into(),
             tokens,
             tls,
             resolver,
@@ -70,11 +84,16 @@ impl Transport {
         }))
     }
 
+    /// The address in a `via`, if this client can use it.
+    pub(crate) fn hinted(&self, via: &str) -> Option<Address> {
+        Address::parse(via).filter(|address| address.suits(self.tls.is_some()))
+    }
+
     /// Finds a node at one of the addresses of its name. Each has `limit` to take a connection, and as long again for
     /// TLS and `open`. The look-up of the name has its own time.
     pub(crate) async fn dial<T, Opening: Future<Output = Result<T, Fault>>>(
         &self,
-        address: &str,
+        address: &Address,
         limit: Duration,
         open: impl Fn(Box<dyn ByteStream>, SocketAddr) -> Opening,
     ) -> Result<T, Fault> {
@@ -85,9 +104,9 @@ impl Transport {
             timeout(limit, opening).await.map_err(|_| "it takes connections, but does not answer")?
         };
         let had_asked = self.asks_for_node_name.load(Relaxed);
-        match self.resolver.dial(address, limit, &shake_hands).await {
+        match self.resolver.dial(&address.host_and_port, limit, &shake_hands).await {
             Err(first) if !had_asked && self.asks_for_node_name.load(Relaxed) => {
-                let second = self.resolver.dial(address, limit, &shake_hands).await;
+                let second = self.resolver.dial(&address.host_and_port, limit, &shake_hands).await;
                 self.asks_for_node_name.store(second.is_ok(), Relaxed);
                 Ok(second.map_err(|_| first)?)
             }
@@ -95,9 +114,9 @@ impl Transport {
         }
     }
 
-    pub(crate) async fn secure(&self, stream: TcpStream, address: &str) -> Result<Box<dyn ByteStream>, Fault> {
+    pub(crate) async fn secure(&self, stream: TcpStream, address: &Address) -> Result<Box<dyn ByteStream>, Fault> {
         let Some(tls) = &self.tls else { return Ok(Box::new(stream)) };
-        let host = if self.asks_for_node_name.load(Relaxed) { NODE_NAME } else { host_of(address).unwrap_or(address) };
+        let host = if self.asks_for_node_name.load(Relaxed) { NODE_NAME } else { &address.host };
         let secured = tls.connect(ServerName::try_from(host.to_owned())?, stream).await;
         let refusal = secured.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         if matches!(refusal, Some(rustls::Error::InvalidCertificate(CertificateError::UnknownIssuer)))
@@ -113,11 +132,6 @@ impl Transport {
         let Some(tokens) = &self.tokens else { return Ok(None) };
         Ok(Some(tokens.get(&self.clock).await?))
     }
-}
-
-fn host_of(address: &str) -> Option<&str> {
-    let (host, port) = address.rsplit_once(':')?;
-    (port.parse::<u16>().is_ok() && !host.contains('/')).then(|| host.trim_matches(['[', ']']))
 }
 
 fn connector(trust: &Trust) -> Result<Option<TlsConnector>, Fault> {

@@ -4,8 +4,10 @@
 //! good addresses, so a name server that is slow or down delays only the first dial of a name. A dial races all the
 //! addresses, much as RFC 8305 describes, so a dead one costs a quarter of a second.
 
+mod address;
 mod race;
 mod resolver;
 
+pub use address::Address;
 pub use race::{Fault, Unreachable, connect};
 pub use resolver::{Resolver, Unresolved};

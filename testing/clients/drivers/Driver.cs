@@ -21,7 +21,15 @@ static class Driver
     {
         // A player's locale must not reach the wire. This one writes 1.5 with a comma.
         CultureInfo.DefaultThreadCurrentCulture = CultureInfo.CurrentCulture = new CultureInfo("tr-TR");
-        client = new Client(OptionsOf(Json.Parse(arguments[0])));
+        try
+        {
+            client = new Client(OptionsOf(Json.Parse(arguments[0])));
+        }
+        catch (ArgumentException error)
+        {
+            Console.WriteLine((Json)new JsonObject { { "of", "client" }, { "code", "bad_settings" }, { "message", error.Message } });
+            return;
+        }
         Watch("client", Connect());
         var lines = new BlockingCollection<string>();
         new Thread(() =>

@@ -16,7 +16,7 @@ const { addresses, silence_ms, max_connections, ca, tokens, only_token } = JSON.
 const token = only_token ?? (tokens && (() => tokens.shift() ?? Promise.reject("no more tokens")));
 const options = { addresses, silenceMs: silence_ms, maxConnections: max_connections, ca, token, tls: !!ca };
 const client = await Client.connect(options).catch((error) => {
-  report("client", failure(error));
+  report("client", error instanceof TypeError ? { code: "bad_settings", message: error.message } : failure(error));
   process.exit();
 });
 report("client", { connected: true });

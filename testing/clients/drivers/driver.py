@@ -104,6 +104,8 @@ async def main(given):
         client = await Client.connect(given["addresses"], **options)
     except LoomError as error:
         return report("client", failure(error))
+    except ValueError as error:
+        return report("client", {"code": "bad_settings", "message": str(error)})
     report("client", {"connected": True})
     lines = asyncio.StreamReader(limit=1 << 24)
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)

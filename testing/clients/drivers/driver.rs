@@ -190,6 +190,7 @@ fn report(label: &str, outcome: Result<Value, Error>) {
             Error::Backlog => ("client", Some("backlog")),
             Error::AlreadySubscribed(_) => ("client", Some("already_subscribed")),
             Error::Unreachable(_) => ("client", Some("unreachable")),
+            Error::BadSettings(_) => ("client", Some("bad_settings")),
             _ => ("client", None),
         };
         json!({"failed": failed, "code": code, "moved_to": error.moved_to(), "message": error.to_string()})

@@ -280,10 +280,10 @@ impl Calls {
                 session.make_ready(id, &mut self.ready);
             }
         }
-        if let Some(primary) = nodes.primary() {
-            self.line_up(now, primary);
-        }
         let mut next = self.resends.peek().map_or(Moment::NEVER, |Reverse((at, _))| *at);
+        // After the machine's sleep, the clock is wrong until there is a primary again.
+        let Some(primary) = nodes.primary() else { return next };
+        self.line_up(now, primary);
         let unix_ms = clock.unix_ms();
         for (&node, turns) in &mut self.turns {
             while !turns.is_empty() && !nodes.is_window_full(node) {

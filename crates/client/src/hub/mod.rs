@@ -127,6 +127,7 @@ impl Hub {
             News::Opened(link) => self.nodes.handle_opened(now, node, link),
             News::Silent(times) => self.nodes.handle_silence(now, node, times),
             News::HeardAgain => self.nodes.handle_late_answer(now, node),
+            News::Settled => self.nodes.handle_settled(node),
             News::Refused => self.nodes.handle_refused(node),
             News::Closed(why) => {
                 self.nodes.handle_closed(now, node, why);
@@ -166,7 +167,7 @@ impl Hub {
     /// Sends what can be sent, and returns how long to sleep at most.
     fn turn(&mut self) -> Duration {
         let now = self.transport.clock.moment();
-        if now >= self.next_tick {
+        if self.nodes.notice_waking() || now >= self.next_tick {
             self.next_tick = now + TICK;
             self.nodes.tick(now);
             if self.nodes.is_locked_out() {

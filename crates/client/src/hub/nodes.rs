@@ -6,6 +6,9 @@
 //! Leaving a node costs a handshake, and every unanswered call again. If it is the network that is short of packets,
 //! that is the worst thing to do, and thousands of clients do it at once. So a silent connection is given up only for
 //! one that works, and a client that has seen its network *strained* is slower to look for one.
+//!
+//! A *given* address, one of the settings, may be a load balancer, and the only one that can be reached. So it is dialled
+//! again while its connection is in trouble, and no dial of a *hint* from `via` delays it.
 
 use std::collections::HashMap;
 use std::num::NonZeroU32;
@@ -13,7 +16,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use loom_protocol::{Call, ClientMessage, FrameStart, Path};
+use loom_net::Address;
+use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, FrameStart, Path};
 use loom_units::Moment;
 use rand::seq::SliceRandom;
 use tokio::sync::mpsc;
@@ -32,9 +36,11 @@ const FULL_FRAME_BYTES: usize = 64 << 10;
 /// doubles with each further dial that is under way, since it is then more likely the network that is slow.
 const FIRST_HEDGE: Duration = Duration::from_millis(200);
 const LONGEST_HEDGE: Duration = Duration::from_secs(2);
+/// While a dial of a given address hangs, another begins after this long. The first may be of a network that is gone.
+const DIAL_AGAIN_AFTER: Duration = Duration::from_millis(1500);
 /// The wait before dialling a node again doubles from the first to the last of these.
 const FIRST_REDIAL: Duration = Duration::from_millis(100);
-const LONGEST_REDIAL: Duration = Duration::from_secs(2);
+const LONGEST_REDIAL: Duration = Duration::from_millis(1500);
 /// A node that only gives retryable errors may be cut off from the others. It is avoided for this long.
 const SUSPICION: Duration = Duration::from_secs(5);
 const UNUSED_LIFETIME: Duration = Duration::from_secs(60);
@@ -42,10 +48,9 @@ const UNUSED_LIFETIME: Duration = Duration::from_secs(60);
 /// and between dials, are then so many times as long. That still keeps a failover within 10 s.
 const STRAIN_LASTS: Duration = Duration::from_secs(10);
 const PATIENCE_UNDER_STRAIN: u32 = 4;
-/// After so many times the allowed silence, a connection is closed even if there is no other. A new one to the same
-/// node may work, as when this machine's address has changed.
+/// After so many times the allowed silence, a connection is closed even if there is no other.
 const LONGEST_SILENCE: u32 = 7;
-/// A connection that falls silent no later than this after it has opened has *stalled*.
+/// A connection that falls silent no later than this after it has opened has *stalled*, unless it had settled.
 const STALL: Duration = loom_protocol::Timeouts::STANDARD.overdue();
 /// After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
 /// that has stalled and come back, and so is more likely slow to reach than failing.
@@ -60,7 +65,13 @@ pub(super) struct Nodes {
     primary: Option<NodeIndex>,
     /// The nodes that have an open frame.
     unflushed: Vec<NodeIndex>,
+    /// When the next given address may be dialled to be the primary, and when the next hint.
     next_hedge: Moment,
+    next_hint_hedge: Moment,
+    /// How often the machine has been seen to sleep.
+    wakings: u32,
+    /// When the latest spell of haste began. There is one in every `STRAIN_LASTS` at most, and it lasts the allowed silence.
+    hasty_from: Option<Moment>,
     strained_until: Moment,
     /// Which node was last found silent, and when.
     last_silence: Option<(NodeIndex, Moment)>,
@@ -77,7 +88,18 @@ pub(super) struct Nodes {
 
 #[derive(Default)]
 struct Node {
-    address: String,
+    address: Address,
+    is_given: bool,
+    /// Present if this entry stands for a further connection to a given address. The first entry keeps the record of dials.
+    twin_of: Option<NodeIndex>,
+    /// Whether any connection to it has opened.
+    has_worked: bool,
+    /// How often the machine had slept when it was last dialled.
+    wakings: u32,
+    /// Whether its present connection has outlasted the allowed silence with every call answered.
+    has_caught_up: bool,
+    /// Whether its present connection has been asked for outputs or a view.
+    has_feeds: bool,
     /// Present if this entry stands for one lane of the node.
     lane: Option<Lane>,
     /// The entries for its lanes.
@@ -137,6 +159,11 @@ enum State {
 }
 
 impl Node {
+    /// Whether no large message can have been left over from an earlier connection.
+    fn has_settled(&self) -> bool {
+        self.has_caught_up && !self.has_feeds
+    }
+
     fn is_open(&self) -> bool {
         matches!(self.state, State::Open { .. })
     }
@@ -155,6 +182,9 @@ impl Nodes {
             primary: None,
             unflushed: Vec::new(),
             next_hedge: Moment(0),
+            next_hint_hedge: Moment(0),
+            wakings: 0,
+            hasty_from: None,
             strained_until: Moment(0),
             last_silence: None,
             refused_since: Moment(0),
@@ -164,8 +194,9 @@ impl Nodes {
             grace_from: Moment(0),
         };
         for address in &addresses {
-            nodes.learn(address);
+            nodes.learn(address.trim());
         }
+        nodes.nodes.iter_mut().for_each(|node| node.is_given = true);
         nodes
     }
 
@@ -206,17 +237,42 @@ impl Nodes {
             return Some(Ok(()));
         }
         let fault = |node: &Node| Some(format!("{}: {}", node.address, node.last_fault.as_ref()?));
-        let faults: Vec<_> = self.whole_nodes().map(|node| fault(&self.nodes[node])).collect::<Option<_>>()?;
+        let faults: Vec<_> = self.trusted().map(fault).collect::<Option<_>>()?;
+        if let Some(refuser) = self.trusted().find(|node| node.last_dial == Some(FailedDial::Unauthorized)) {
+            return Some(Err(Error::Refused(CallError::new(ErrorCode::Unauthorized, fault(refuser)?))));
+        }
         Some(Err(Error::Unreachable(faults.join("; "))))
     }
 
     /// Whether every node has been tried in vain, and one has refused a token that can't be replaced.
     pub(super) fn is_locked_out(&self) -> bool {
-        let dials = || self.whole_nodes().map(|node| self.nodes[node].last_dial);
+        let dials = || self.trusted().map(|node| node.last_dial);
         self.primary.is_none()
             && self.transport.settings.is_token_fixed
             && dials().any(|dial| dial == Some(FailedDial::Unauthorized))
             && dials().all(|dial| dial.is_some())
+    }
+
+    /// One entry for each address that was given or has worked. A hint may be out of reach for good.
+    fn trusted(&self) -> impl Iterator<Item = &Node> {
+        let firsts = self.nodes.iter().filter(|node| node.lane.is_none() && node.twin_of.is_none());
+        firsts.filter(|node| node.is_given || node.has_worked)
+    }
+
+    /// After the machine's sleep, its connections are probably dead, and its network is another. True if it has slept.
+    pub(super) fn notice_waking(&mut self) -> bool {
+        let wakings = self.transport.clock.wakings();
+        if std::mem::replace(&mut self.wakings, wakings) == wakings {
+            return false;
+        }
+        for node in &mut self.nodes {
+            (node.failures, node.redial_at) = (0, Moment(0));
+            if !matches!(node.state, State::Closed) {
+                node.state = State::Changing;
+            }
+        }
+        (self.primary, self.next_hedge, self.strained_until) = (None, Moment(0), Moment(0));
+        true
     }
 
     /// With a retryable error there is no `context`: the address is not its host, only another node to try.
@@ -265,6 +321,11 @@ impl Nodes {
         self.nodes[index].lane.as_ref().map_or(index, |lane| lane.node)
     }
 
+    /// The first entry for this one's address, which may be the given one.
+    fn first_of(&self, index: NodeIndex) -> NodeIndex {
+        self.nodes[index].twin_of.unwrap_or(index)
+    }
+
     /// Only these can be the primary.
     fn whole_nodes(&self) -> impl Iterator<Item = NodeIndex> {
         (0..self.nodes.len()).filter(|&node| self.nodes[node].lane.is_none())
@@ -292,6 +353,10 @@ impl Nodes {
         self.nodes[node].caller = Some(caller);
     }
 
+    pub(super) fn handle_settled(&mut self, node: NodeIndex) {
+        self.nodes[node].has_caught_up = true;
+    }
+
     pub(super) fn handle_refused(&mut self, node: NodeIndex) {
         self.nodes[node].is_refused = true;
     }
@@ -299,6 +364,11 @@ impl Nodes {
     pub(super) fn handle_opened(&mut self, now: Moment, node: NodeIndex, link: Handle) {
         self.nodes.iter_mut().for_each(|node| node.last_dial = None);
         self.nodes[node].has_opened = true;
+        let first = self.first_of(node);
+        self.nodes[first].has_worked = true;
+        if self.nodes[node].wakings != self.wakings {
+            return;
+        }
         if let State::Candidate { since } = self.nodes[node].state {
             if self.has_sound_primary(now) {
                 // It has lost the race, and would only be pinged for a minute.
@@ -317,13 +387,16 @@ impl Nodes {
     }
 
     pub(super) fn handle_silence(&mut self, now: Moment, node: NodeIndex, times: u32) {
-        let is_only_node = self.by_address.len() == 1;
+        let (first, has_settled) = (self.first_of(node), self.nodes[node].has_settled());
+        let is_only_node = self.trusted().count() == 1;
         let State::Open { silences, since, .. } = &mut self.nodes[node].state else { return };
         *silences = times;
+        self.hasty_from = self.hasty_from.filter(|&from| now - from < STRAIN_LASTS).or(Some(now));
         // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
-        if let Some((left, at)) = self.last_silence.replace((node, now))
+        if let Some((left, at)) = self.last_silence.replace((first, now))
             && (at < *since && now - at < STRAIN_LASTS)
-            && (left != node || is_only_node)
+            && (left != first || is_only_node)
+            && !has_settled
         {
             self.strained_until = now + STRAIN_LASTS;
         }
@@ -340,21 +413,23 @@ impl Nodes {
         if !std::mem::take(&mut self.nodes[index].has_opened) {
             self.note_failed_dial(now, index);
         }
-        let node = &mut self.nodes[index];
+        let state = std::mem::take(&mut self.nodes[index].state);
         // A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
-        if self.primary == Some(index)
-            || matches!(node.state, State::Candidate { since } if now - since < LONGEST_HEDGE)
-        {
-            self.next_hedge = now;
+        if self.primary == Some(index) || matches!(state, State::Candidate { since } if now - since < LONGEST_HEDGE) {
+            (self.next_hedge, self.next_hint_hedge) = (now, now);
         }
-        if matches!(node.state, State::Open { since, .. } if now - since > LONGEST_REDIAL) {
-            node.failures = 0;
+        let first = self.first_of(index);
+        let first = &mut self.nodes[first];
+        if matches!(state, State::Open { since, .. } if now - since > LONGEST_REDIAL) {
+            first.failures = 0;
         }
         // The jitter keeps a dead node's clients from all coming back at once.
-        let wait = (FIRST_REDIAL * (1 << node.failures.min(8))).min(LONGEST_REDIAL);
-        node.redial_at = now + wait.mul_f64(rand::random_range(0.5..1.0));
-        node.failures = node.failures.saturating_add(1);
-        (node.state, node.frame, node.last_fault) = (State::Closed, Vec::new(), Some(why));
+        let wait = (FIRST_REDIAL * (1 << first.failures.min(8))).min(LONGEST_REDIAL);
+        first.redial_at = now + wait.mul_f64(rand::random_range(0.5..1.0));
+        first.failures = first.failures.saturating_add(1);
+        first.last_fault = Some(why);
+        let node = &mut self.nodes[index];
+        (node.frame, node.has_caught_up, node.has_feeds) = (Vec::new(), false, false);
         node.calls_in_frame = 0;
         node.in_flight = 0;
         node.window = None;
@@ -365,29 +440,26 @@ impl Nodes {
 
     /// A failure counts only if its dial began after the first refusal. The network may have been down before.
     fn note_failed_dial(&mut self, now: Moment, index: NodeIndex) {
+        let first = self.first_of(index);
         if std::mem::take(&mut self.nodes[index].is_refused) {
             if self.whole_nodes().all(|node| self.nodes[node].last_dial != Some(FailedDial::Unauthorized)) {
                 self.refused_since = now;
                 self.nodes.iter_mut().for_each(|node| node.last_dial = None);
             }
-            self.nodes[index].last_dial = Some(FailedDial::Unauthorized);
+            self.nodes[first].last_dial = Some(FailedDial::Unauthorized);
         } else if matches!(self.nodes[index].state, State::Candidate { since } if since >= self.refused_since) {
-            self.nodes[index].last_dial = Some(FailedDial::Other);
+            self.nodes[first].last_dial = Some(FailedDial::Other);
         }
     }
 
     /// Keeps a sound primary, and closes connections that are silent or not needed.
     pub(super) fn tick(&mut self, now: Moment) {
         self.transport.patience.store(self.patience(now), Ordering::Relaxed);
+        self.transport.is_hasty.store(self.is_hasty(now), Ordering::Relaxed);
         self.leave_silent_nodes(now);
         self.choose_primary(now);
-        if (!self.has_sound_primary(now) || self.transport.clock.is_in_doubt()) && now >= self.next_hedge {
-            let under_way = self.nodes.iter().filter(|node| matches!(node.state, State::Candidate { .. })).count();
-            if let Some(node) = self.next_candidate(now, under_way) {
-                let wait = FIRST_HEDGE * self.patience(now) * (1 << under_way.min(8));
-                self.next_hedge = now + wait.min(LONGEST_HEDGE);
-                self.dial(node, State::Candidate { since: now });
-            }
+        if !self.has_sound_primary(now) {
+            self.dial_candidates(now);
         }
         for (index, node) in self.nodes.iter_mut().enumerate() {
             if node.is_open() && Some(index) != self.primary && now - node.used_at > UNUSED_LIFETIME {
@@ -396,13 +468,58 @@ impl Nodes {
         }
     }
 
-    /// After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
-    fn next_candidate(&self, now: Moment, under_way: usize) -> Option<NodeIndex> {
-        let may_dial = |node: &NodeIndex| self.may_dial(now, *node);
-        let stalled = self.stalled.iter().copied().rfind(may_dial);
-        stalled
-            .filter(|_| self.stalls >= STALLS_BEFORE_GRACE && under_way == 0)
-            .or_else(|| self.whole_nodes().filter(may_dial).min_by_key(|&node| self.nodes[node].redial_at))
+    fn dial_candidates(&mut self, now: Moment) {
+        if now >= self.next_hedge
+            && let Some(wait) = self.dial_candidate(now, true)
+        {
+            self.next_hedge = now + wait;
+            self.next_hint_hedge = self.next_hint_hedge.max(now + FIRST_HEDGE * self.patience(now));
+        }
+        if now >= self.next_hint_hedge
+            && let Some(wait) = self.dial_candidate(now, false)
+        {
+            self.next_hint_hedge = now + wait;
+        }
+    }
+
+    /// Dials a given address or a hint, if one is due. Returns the wait before the next of that kind.
+    fn dial_candidate(&mut self, now: Moment, is_given: bool) -> Option<Duration> {
+        let of_kind = || self.whole_nodes().filter(|&node| self.nodes[node].is_given == is_given);
+        let under_way = of_kind().filter(|&node| matches!(self.nodes[node].state, State::Candidate { .. })).count();
+        let in_use: Vec<_> = of_kind().filter(|&node| !matches!(self.nodes[node].state, State::Closed)).collect();
+        let connections =
+            |first| in_use.iter().copied().filter(|&node| self.first_of(node) == first).collect::<Vec<_>>();
+        let is_due = |&first: &NodeIndex| {
+            let node = &self.nodes[first];
+            (node.is_given == is_given && node.twin_of.is_none() && now >= node.redial_at)
+                && if is_given { self.are_in_trouble(now, &connections(first)) } else { self.may_dial(now, first) }
+        };
+        // After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
+        let stalled = self.stalled.iter().copied().filter(is_due).rfind(|&first| connections(first).is_empty());
+        let first = stalled.filter(|_| self.stalls >= STALLS_BEFORE_GRACE && under_way == 0).or_else(|| {
+            of_kind().filter(is_due).min_by_key(|&first| (connections(first).len(), self.nodes[first].redial_at))
+        })?;
+        let entry = self.closed_entry(first);
+        self.dial(entry, State::Candidate { since: now });
+        Some((FIRST_HEDGE * self.patience(now) * (1 << under_way.min(8))).min(LONGEST_HEDGE))
+    }
+
+    /// Whether one address's connections call for another. Two that answer but can't serve point to the cluster.
+    fn are_in_trouble(&self, now: Moment, connections: &[NodeIndex]) -> bool {
+        let is_young = |&node: &NodeIndex| matches!(self.nodes[node].state, State::Candidate { since } if now - since < DIAL_AGAIN_AFTER);
+        !connections.iter().any(is_young)
+            && connections.iter().filter(|&&node| self.is_responsive(now, node)).count() < 2
+    }
+
+    /// An entry for this one's address that has no connection.
+    fn closed_entry(&mut self, first: NodeIndex) -> NodeIndex {
+        let is_free =
+            |&node: &NodeIndex| self.first_of(node) == first && matches!(self.nodes[node].state, State::Closed);
+        (0..self.nodes.len()).find(is_free).unwrap_or_else(|| {
+            let address = self.nodes[first].address.clone();
+            self.nodes.push(Node { address, is_given: true, twin_of: Some(first), ..Node::default() });
+            self.nodes.len() - 1
+        })
     }
 
     pub(super) fn handle_window(&mut self, node: NodeIndex, calls: NonZeroU32) {
@@ -434,6 +551,7 @@ impl Nodes {
 
     pub(super) fn send(&mut self, node: NodeIndex, message: &ClientMessage) {
         self.transport.settings.encoding.append_client_message(message, self.open_frame(node));
+        self.nodes[node].has_feeds = true;
     }
 
     /// Hands the open frames to their links. Returns whether all had room.
@@ -478,8 +596,7 @@ impl Nodes {
     }
 
     fn leave_silent_nodes(&mut self, now: Moment) {
-        // The only node that there is, such as a load balancer, can't be dialled again before it is left.
-        let has_choice = self.by_address.len() == 1 || self.whole_nodes().any(|node| self.is_responsive(now, node));
+        let has_choice = self.whole_nodes().any(|node| self.is_responsive(now, node));
         let allowed = if has_choice { self.patience(now) } else { LONGEST_SILENCE };
         for node in 0..self.nodes.len() {
             if let State::Open { silences, since, .. } = self.nodes[node].state
@@ -488,6 +605,10 @@ impl Nodes {
             {
                 self.nodes[node].state = State::Changing;
                 self.count_stall(now, node, since, silences);
+                if now - since > LONGEST_REDIAL {
+                    let first = self.first_of(node);
+                    self.nodes[first].failures = 0;
+                }
             }
         }
     }
@@ -502,10 +623,11 @@ impl Nodes {
         let answered_for = (now - opened_at).saturating_sub(silence * silences);
         self.fell_silent_at = opened_at + answered_for;
         // The quiet before the ping was silence too.
-        if answered_for >= STALL + silence * PATIENCE_UNDER_STRAIN {
+        if self.nodes[node].has_settled() || answered_for >= STALL + silence * PATIENCE_UNDER_STRAIN {
             self.stalls = 0;
             return self.stalled.clear();
         }
+        let node = self.first_of(node);
         if self.stalls <= STALLS_BEFORE_GRACE || self.stalled.contains(&node) {
             self.stalls += 1;
         }
@@ -516,10 +638,14 @@ impl Nodes {
 
     /// Until then the node does not count as silent.
     fn grace_until(&self, node: NodeIndex) -> Moment {
-        if self.stalls < STALLS_BEFORE_GRACE {
+        if self.stalls < STALLS_BEFORE_GRACE || self.nodes[node].has_settled() {
             return Moment(0);
         }
-        let doublings = if self.stalled.contains(&self.whole_node(node)) { self.stalls } else { STALLS_BEFORE_GRACE };
+        let doublings = if self.stalled.contains(&self.first_of(self.whole_node(node))) {
+            self.stalls
+        } else {
+            STALLS_BEFORE_GRACE
+        };
         self.grace_from + self.transport.settings.silence * 2_u32.saturating_pow(doublings)
     }
 
@@ -531,14 +657,20 @@ impl Nodes {
         if now < self.strained_until { PATIENCE_UNDER_STRAIN } else { 1 }
     }
 
+    fn is_hasty(&self, now: Moment) -> bool {
+        let pause = self.transport.settings.silence..STRAIN_LASTS;
+        now >= self.strained_until && self.hasty_from.is_none_or(|from| !pause.contains(&(now - from)))
+    }
+
     fn has_sound_primary(&self, now: Moment) -> bool {
         self.primary.is_some_and(|primary| self.is_sound(now, primary))
     }
 
     fn learn(&mut self, address: &str) -> Option<NodeIndex> {
         if !self.by_address.contains_key(address) && self.nodes.len() < MAX_KNOWN_NODES {
+            let parsed = self.transport.hinted(address)?;
             self.by_address.insert(address.into(), self.nodes.len());
-            self.nodes.push(Node { address: address.into(), ..Node::default() });
+            self.nodes.push(Node { address: parsed, ..Node::default() });
         }
         self.by_address.get(address).copied()
     }
@@ -549,6 +681,7 @@ impl Nodes {
 
     fn dial(&mut self, node: NodeIndex, state: State) {
         self.nodes[node].state = state;
+        self.nodes[node].wakings = self.wakings;
         let address = self.nodes[node].address.clone();
         let lane = self.nodes[node].lane.as_ref().map(|lane| lane.number);
         tokio::spawn(Link::new(node, address, lane, self.transport.clone(), self.news.clone()).run());

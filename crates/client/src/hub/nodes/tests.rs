@@ -117,18 +117,13 @@ fn stall(nodes: &mut Nodes, mut at: u64) -> u64 {
         at += 1000;
         silent(nodes, at, primary, ((at - since) / 1000) as u32);
     }
-    if nodes.nodes.len() == 1 {
-        nodes.handle_closed(ms(at), primary, String::new());
-    }
     while dials(nodes) == 0 {
         at += 50;
         nodes.tick(ms(at));
     }
     let next = nodes.nodes.iter().position(|node| matches!(node.state, State::Candidate { .. })).unwrap();
     open(nodes, at + 10, next);
-    if next != primary {
-        nodes.handle_closed(ms(at + 10), primary, String::new());
-    }
+    nodes.handle_closed(ms(at + 10), primary, String::new());
     at + 10
 }
 
@@ -139,7 +134,27 @@ async fn a_large_message_soon_gets_a_long_grace_however_many_nodes_there_are() {
     assert!(stall(&mut nodes, at) - at > 30_000);
 }
 
-/// Behind one address, nodes that fail one after another still look like a large message on a slow link.
+#[tokio::test]
+async fn connections_that_settle_before_they_fall_silent_earn_no_grace() {
+    let (mut nodes, mut at) = (connected(1), 0);
+    for _ in 0..16 {
+        nodes.handle_settled(nodes.primary().unwrap());
+        let lost_at = at + 2000;
+        at = stall(&mut nodes, lost_at);
+        assert!(at - lost_at < 1200, "{at} after {lost_at}");
+    }
+}
+
+#[tokio::test]
+async fn the_only_address_is_dialled_again_beside_dials_that_hang_but_seldom() {
+    let mut nodes = starting(1);
+    for (at, expected) in [(1450, 1), (1500, 2), (2950, 2), (3000, 3)] {
+        nodes.tick(ms(at));
+        assert_eq!(dials(&nodes), expected);
+    }
+}
+
+/// Behind one address, nodes that fail one after another before they have answered still look like a large message on a slow link.
 #[tokio::test]
 #[should_panic(expected = "clients-9")]
 async fn a_fifth_connection_in_a_row_to_one_address_that_falls_silent_is_left_within_ten_seconds() {
