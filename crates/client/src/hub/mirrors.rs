@@ -114,8 +114,11 @@ impl Mirrors {
         let mirror = self.mirrors.get_mut(&name).expect("a request has its mirror");
         mirror.request = None;
         if error.code.is_retryable() {
+            // One error alone is not worth a handshake.
+            if mirror.not_before > Moment(0) && now - mirror.not_before < OVERDUE {
+                nodes.suspect(now, node);
+            }
             mirror.not_before = now + Duration::from_millis(error.after_ms.unwrap_or(0).into());
-            nodes.suspect(now, node);
         } else if let Some(moved_to) = error.moved_to.as_deref().filter(|_| mirror.has_begun && mirror.hops < MAX_HOPS)
         {
             mirror.hops += 1;

@@ -80,7 +80,7 @@ async fn a_slow_first_connection_does_not_slow_a_failover() {
 #[tokio::test]
 async fn two_nodes_that_fail_together_are_both_left_in_the_usual_time() {
     let mut nodes = connected(3);
-    nodes.handle_via(ms(0), Some(Path::root()), &nodes.nodes[1].address.clone(), None);
+    nodes.handle_via(ms(0), Some(Path::root()), &nodes.nodes[1].address.to_string(), None);
     open(&mut nodes, 10, 1);
     silent(&mut nodes, 1000, 0, 1);
     silent(&mut nodes, 1100, 1, 1);
