@@ -24,6 +24,7 @@ The least that a return can cost is one handshake, and the time to notice.
 - **Ranking by "has worked"** was the first idea, and was not built. Hints that worked in the office all fail on the train.
 - **A given address may have several connections.** The earlier clients closed a sole address's silent connection before they dialled, and lost that rule at the first hint.
   Now a given address is dialled again beside a connection that is silent or under suspicion, or a dial that has hung for 1.5 s. The special case is gone. Two connections that answer pings are the limit, so an outage of the cluster causes no stream of dials.
+- **A mirror's first retryable error** put its node under suspicion in two clients, and would now have cost a handshake even behind a balancer. There it takes a second error. A first mend asked for two errors everywhere, which an older script caught.
 - **Shortening the longest wait between dials** from 2 to 1.5 s was tried, and broke the TypeScript test that bounds a storm (7 connections for 6). It was taken back. The pause after refused dials did go from 2 to 1.5 s.
 
 ## Changes of network, and large messages

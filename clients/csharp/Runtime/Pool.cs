@@ -269,7 +269,9 @@ namespace Loom
             }
             links.RemoveAll(link => link.IsClosed);
             ChoosePrimary();
-            if (IfSound(Primary) == null) DialCandidates();
+            if (IfSound(Primary) != null) return;
+            DialCandidate(true);
+            DialCandidate(false);
         }
 
         public void Close()
@@ -314,29 +316,23 @@ namespace Loom
                 ? 0
                 : graceFrom + Silence * Math.Pow(2, stalled.Contains(link.Node) ? stalls : StallsBeforeGrace);
 
-        void DialCandidates()
+        /// <summary>Dials a given address or a hint, if one is due.</summary>
+        void DialCandidate(bool isGiven)
         {
             var now = Clock.Now;
-            var wait = now >= nextHedge ? DialCandidate(true) : 0;
-            if (wait > 0)
-            {
-                nextHedge = now + wait;
-                nextHintHedge = Math.Max(nextHintHedge, now + FirstHedge * Patience);
-            }
-            if (now >= nextHintHedge) nextHintHedge = now + DialCandidate(false);
-        }
-
-        /// <summary>Dials a given address or a hint, if one is due. Returns the wait before the next of that kind, or else 0.</summary>
-        double DialCandidate(bool isGiven)
-        {
+            if (now < (isGiven ? nextHedge : nextHintHedge)) return;
             var due = nodes.Values.Where(node => node.IsGiven == isGiven && IsDue(node)).ToList();
-            if (due.Count == 0) return 0;
+            if (due.Count == 0) return;
             var best = due.OrderBy(node => node.Links.Count).ThenBy(node => node.RedialAt).First();
             var underWay = links.Count(link => link.IsCandidate && link.Node.IsGiven == isGiven);
             // After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
             if (stalls >= StallsBeforeGrace && underWay == 0) best = stalled.FindLast(node => node.MayDial && due.Contains(node)) ?? best;
+            var next = now + Math.Min(FirstHedge * Patience * (1 << Math.Min(underWay, 8)), LongestHedge);
+            if (isGiven) nextHedge = next;
+            else nextHintHedge = next;
+            // A given address has a head start, unless it has just failed.
+            if (isGiven && best.LastDial == DialResult.None) nextHintHedge = Math.Max(nextHintHedge, now + FirstHedge * Patience);
             Dial(best, true).Poll();
-            return Math.Min(FirstHedge * Patience * (1 << Math.Min(underWay, 8)), LongestHedge);
         }
 
         /// <summary>Whether it may be dialled to be the primary. Two links that answer but can't serve point to the cluster.</summary>

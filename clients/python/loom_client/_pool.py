@@ -282,7 +282,8 @@ class Pool:
                 link.close("no longer needed")
         self._choose_primary()
         if not self.if_sound(self.primary):
-            self._dial_candidates()
+            self._dial_candidate(is_given=True)
+            self._dial_candidate(is_given=False)
         self._review()
 
     def _count_stall(self, link: Link) -> None:
@@ -318,26 +319,29 @@ class Pool:
         doublings = self._stalls if link.address in self._stalled else STALLS_BEFORE_GRACE
         return self._grace_from + self.silence * 2.0**doublings
 
-    def _dial_candidates(self) -> None:
+    def _dial_candidate(self, is_given: bool) -> None:
+        """Dials a given address or a hint, if one is due."""
         now = monotonic()
-        if now >= self._next_hedge and (wait := self._dial_candidate(is_given=True)):
-            self._next_hedge = now + wait
-            self._next_hint_hedge = max(self._next_hint_hedge, now + FIRST_HEDGE * self.patience())
-        if now >= self._next_hint_hedge and (wait := self._dial_candidate(is_given=False)):
-            self._next_hint_hedge = now + wait
-
-    def _dial_candidate(self, is_given: bool) -> float | None:
-        """Dials a given address or a hint, if one is due. Returns the wait before the next of that kind."""
+        if now < (self._next_hedge if is_given else self._next_hint_hedge):
+            return
         under_way = sum(self._nodes[link.address].is_given == is_given for link in self._candidates)
         due = {it.address: it for it in self._nodes.values() if it.is_given == is_given and self._is_due(it)}
         if not due:
-            return None
+            return
         node = min(due.values(), key=lambda node: (len(node.links), node.redial_at))
         # After several stalls, the first dial is to a node that has stalled, since only that can get a long grace.
         if self._stalls >= STALLS_BEFORE_GRACE and not under_way:
             node = next((due[it] for it in reversed(self._stalled) if it in due and not due[it].links), node)
         self._candidates.add(self._dial(node))
-        return min(FIRST_HEDGE * self.patience() * (1 << min(under_way, 8)), LONGEST_HEDGE)
+        first_wait = FIRST_HEDGE * self.patience()
+        wait = min(first_wait * (1 << min(under_way, 8)), LONGEST_HEDGE)
+        if not is_given:
+            self._next_hint_hedge = now + wait
+            return
+        self._next_hedge = now + wait
+        # A given address has a head start, unless it has just failed.
+        if not node.last_dial:
+            self._next_hint_hedge = max(self._next_hint_hedge, now + first_wait)
 
     def _is_due(self, node: _Node) -> bool:
         """Whether it may be dialled to be the primary. Two links that answer but can't serve point to the cluster."""

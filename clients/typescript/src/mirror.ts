@@ -202,8 +202,9 @@ class Copy<View> implements Mirror<View> {
     this.request = undefined;
     const { retry, after_ms, code, message: why, moved_to } = message.error;
     if (retry) {
-      // One error alone is not worth a handshake.
-      if (this.notBefore > 0 && performance.now() - this.notBefore < OVERDUE_MS) this.owner.pool.suspect(link);
+      // One error alone is not worth a second connection to the only address.
+      const isRepeated = this.notBefore > 0 && performance.now() - this.notBefore < OVERDUE_MS;
+      if (isRepeated || this.owner.pool.knowsSeveral()) this.owner.pool.suspect(link);
       this.notBefore = performance.now() + (after_ms ?? 0);
     } else if (moved_to && this.stamp && this.hops < MAX_HOPS) {
       this.hops++;

@@ -151,6 +151,10 @@ export class Pool implements LinkOwner {
     return dials.includes("unauthorized") && !dials.includes(undefined);
   }
 
+  knowsSeveral(): boolean {
+    return this.trusted().length > 1;
+  }
+
   patience(): number {
     return performance.now() < this.strainedUntil ? PATIENCE_UNDER_STRAIN : 1;
   }
@@ -216,7 +220,7 @@ export class Pool implements LinkOwner {
     const last = this.lastSilence;
     this.lastSilence = { address, at: performance.now() };
     // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
-    const hasMoved = last && last.at <= openedAt && (last.address !== address || this.trusted().length === 1);
+    const hasMoved = last && last.at <= openedAt && (last.address !== address || !this.knowsSeveral());
     if (hasMoved && !hasSettled && performance.now() - last.at < STRAIN_LASTS_MS) this.noteStrain();
     this.leaveSilentNodes();
     this.seekHome();
@@ -269,17 +273,14 @@ export class Pool implements LinkOwner {
   private seekHome(): void {
     this.chooseHome();
     if (this.isClosed || this.ifSound(this.home)) return;
-    const now = performance.now();
-    const wait = now >= this.nextHedge && this.dialCandidate(true);
-    if (wait) {
-      this.nextHedge = now + wait;
-      this.nextHintHedge = Math.max(this.nextHintHedge, now + FIRST_HEDGE_MS * this.patience());
-    }
-    if (now >= this.nextHintHedge) this.nextHintHedge = now + (this.dialCandidate(false) ?? 0);
+    this.dialCandidate(true);
+    this.dialCandidate(false);
   }
 
-  /** Dials a given address or a hint, if one is due. Returns the wait before the next of that kind. */
-  private dialCandidate(isGiven: boolean): number | undefined {
+  /** Dials a given address or a hint, if one is due. */
+  private dialCandidate(isGiven: boolean): void {
+    const [now, next] = [performance.now(), isGiven ? "nextHedge" : "nextHintHedge"] as const;
+    if (now < this[next]) return;
     const underWay = [...this.candidates].filter((link) => this.nodeOf(link).isGiven === isGiven).length;
     const due = [...this.nodes.values()].filter((node) => node.isGiven === isGiven && this.isDue(node));
     due.sort((a, b) => a.links.length - b.links.length || a.redialAt - b.redialAt);
@@ -287,9 +288,12 @@ export class Pool implements LinkOwner {
     const stalled = this.stalls >= STALLS_BEFORE_GRACE && underWay === 0 ? this.stalled : [];
     const free = stalled.flatMap((address) => due.filter((it) => it.address === address && it.links.length === 0));
     const node = free.pop() ?? due[0];
-    if (!node) return undefined;
+    if (!node) return;
     this.candidates.add(this.dial(node));
-    return Math.min(FIRST_HEDGE_MS * this.patience() * 2 ** underWay, LONGEST_HEDGE_MS);
+    const firstWait = FIRST_HEDGE_MS * this.patience();
+    this[next] = now + Math.min(firstWait * 2 ** underWay, LONGEST_HEDGE_MS);
+    // A given address has a head start, unless it has just failed.
+    if (isGiven && !node.lastDial) this.nextHintHedge = Math.max(this.nextHintHedge, now + firstWait);
   }
 
   /** Whether it may be dialled to be the home. Two links that answer but can't serve point to the cluster. */

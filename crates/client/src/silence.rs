@@ -111,7 +111,7 @@ mod tests {
             let mut vigil = Vigil::default();
             vigil.note_round_trip(round_trip);
             vigil.handle_calls(1);
-            assert_eq!(course(&mut vigil, true), [(ping, Ping), (silent, Silent(1)), (20, Silent(2))]);
+            assert_eq!(course(&mut vigil, true), [(ping, Ping), (silent, Silent(1)), (ping + 18, Silent(2))]);
         }
     }
 

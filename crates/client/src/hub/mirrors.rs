@@ -75,7 +75,7 @@ impl Mirrors {
             has_begun: false,
             sync: None,
             request: None,
-            not_before: now,
+            not_before: Moment(0),
         };
         self.mirrors.insert(name, mirror);
         self.ask_if_due(now, name, nodes);
@@ -114,8 +114,8 @@ impl Mirrors {
         let mirror = self.mirrors.get_mut(&name).expect("a request has its mirror");
         mirror.request = None;
         if error.code.is_retryable() {
-            // One error alone is not worth a handshake.
-            if mirror.not_before > Moment(0) && now - mirror.not_before < OVERDUE {
+            // One error alone is not worth a second connection to the only address.
+            if nodes.knows_several() || (mirror.not_before > Moment(0) && now - mirror.not_before < OVERDUE) {
                 nodes.suspect(now, node);
             }
             mirror.not_before = now + Duration::from_millis(error.after_ms.unwrap_or(0).into());

@@ -253,6 +253,10 @@ impl Nodes {
             && dials().all(|dial| dial.is_some())
     }
 
+    pub(super) fn knows_several(&self) -> bool {
+        self.trusted().nth(1).is_some()
+    }
+
     /// One entry for each address that was given or has worked. A hint may be out of reach for good.
     fn trusted(&self) -> impl Iterator<Item = &Node> {
         let firsts = self.nodes.iter().filter(|node| node.lane.is_none() && node.twin_of.is_none());
@@ -388,7 +392,7 @@ impl Nodes {
 
     pub(super) fn handle_silence(&mut self, now: Moment, node: NodeIndex, times: u32) {
         let (first, has_settled) = (self.first_of(node), self.nodes[node].has_settled());
-        let is_only_node = self.trusted().count() == 1;
+        let is_only_node = !self.knows_several();
         let State::Open { silences, since, .. } = &mut self.nodes[node].state else { return };
         *silences = times;
         self.hasty_from = self.hasty_from.filter(|&from| now - from < STRAIN_LASTS).or(Some(now));
@@ -459,7 +463,8 @@ impl Nodes {
         self.leave_silent_nodes(now);
         self.choose_primary(now);
         if !self.has_sound_primary(now) {
-            self.dial_candidates(now);
+            self.dial_candidate(now, true);
+            self.dial_candidate(now, false);
         }
         for (index, node) in self.nodes.iter_mut().enumerate() {
             if node.is_open() && Some(index) != self.primary && now - node.used_at > UNUSED_LIFETIME {
@@ -468,22 +473,11 @@ impl Nodes {
         }
     }
 
-    fn dial_candidates(&mut self, now: Moment) {
-        if now >= self.next_hedge
-            && let Some(wait) = self.dial_candidate(now, true)
-        {
-            self.next_hedge = now + wait;
-            self.next_hint_hedge = self.next_hint_hedge.max(now + FIRST_HEDGE * self.patience(now));
+    /// Dials a given address or a hint, if one is due.
+    fn dial_candidate(&mut self, now: Moment, is_given: bool) {
+        if now < if is_given { self.next_hedge } else { self.next_hint_hedge } {
+            return;
         }
-        if now >= self.next_hint_hedge
-            && let Some(wait) = self.dial_candidate(now, false)
-        {
-            self.next_hint_hedge = now + wait;
-        }
-    }
-
-    /// Dials a given address or a hint, if one is due. Returns the wait before the next of that kind.
-    fn dial_candidate(&mut self, now: Moment, is_given: bool) -> Option<Duration> {
         let of_kind = || self.whole_nodes().filter(|&node| self.nodes[node].is_given == is_given);
         let under_way = of_kind().filter(|&node| matches!(self.nodes[node].state, State::Candidate { .. })).count();
         let in_use: Vec<_> = of_kind().filter(|&node| !matches!(self.nodes[node].state, State::Closed)).collect();
@@ -498,10 +492,17 @@ impl Nodes {
         let stalled = self.stalled.iter().copied().filter(is_due).rfind(|&first| connections(first).is_empty());
         let first = stalled.filter(|_| self.stalls >= STALLS_BEFORE_GRACE && under_way == 0).or_else(|| {
             of_kind().filter(is_due).min_by_key(|&first| (connections(first).len(), self.nodes[first].redial_at))
-        })?;
+        });
+        let Some(first) = first else { return };
         let entry = self.closed_entry(first);
         self.dial(entry, State::Candidate { since: now });
-        Some((FIRST_HEDGE * self.patience(now) * (1 << under_way.min(8))).min(LONGEST_HEDGE))
+        let first_wait = FIRST_HEDGE * self.patience(now);
+        let next = if is_given { &mut self.next_hedge } else { &mut self.next_hint_hedge };
+        *next = now + (first_wait * (1 << under_way.min(8))).min(LONGEST_HEDGE);
+        // A given address has a head start, unless it has just failed.
+        if is_given && self.nodes[first].last_dial.is_none() {
+            self.next_hint_hedge = self.next_hint_hedge.max(now + first_wait);
+        }
     }
 
     /// Whether one address's connections call for another. Two that answer but can't serve point to the cluster.
