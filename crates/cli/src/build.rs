@@ -82,6 +82,8 @@ fn check_profile_matches(summary: &str, files: &[PathBuf]) -> Result<()> {
     let names = summary.lines().filter_map(|line| Some(line.split_once(", max count = ")?.0.trim()));
     // A private function's name follows that of its unit of code.
     let mut missing = Vec::from_iter(names.filter_map(|name| name.rsplit(';').next()));
+    // A plain name, such as `main`, is the same in every build.
+    missing.retain(|name| name.starts_with("_ZN") || name.starts_with("_R"));
     let busiest = missing.len();
     for file in files {
         let bytes = std::fs::read(file).with_context(|| format!("can't read {}", file.display()))?;
@@ -214,14 +216,15 @@ fn output_of(command: &mut Command) -> Result<String> {
 #[test]
 fn a_profile_of_other_names_is_refused() {
     let summary = "Top 2 functions with the largest internal block counts: \n  \
-                   game.1-cgu.0;_ZN4game5trade17h01E, max count = 90\n  _ZN4game4walk17h02E, max count = 7\n";
+                   game.1-cgu.0;_ZN4game5trade17h01E, max count = 90\n  _ZN4game4walk17h02E, max count = 7\n  \
+                   main, max count = 1\n";
     let library = tempfile::NamedTempFile::new().unwrap();
     let check = |names: &str| {
         std::fs::write(&library, names).unwrap();
         check_profile_matches(summary, &[library.path().into()])
     };
     assert!(check("\0_ZN4game5trade17h01E\0").is_ok());
-    assert!(check("\0_ZN4game5trade17h03E\0").unwrap_err().to_string().contains("none of its 2 busiest"));
+    assert!(check("\0_ZN4game5trade17h03E\0main\0").unwrap_err().to_string().contains("none of its 2 busiest"));
 }
 
 #[test]
