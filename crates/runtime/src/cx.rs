@@ -92,6 +92,15 @@ impl<C> Cx<C> {
         ((u128::from(self.random()) * u128::from(bound)) >> 64) as u64
     }
 
+    /// An id for an item, an order or a new context. Unlike a number from a counter, it makes no events wait for each other.
+    ///
+    /// It is the event's time and 80 [random](Self::random) bits, as 32 hexadecimal digits, so ids sort by their times. Two of the
+    /// same millisecond are equal with a chance of about one in 2⁶⁴ at most.
+    pub fn unique_id(&self) -> Name {
+        let id = format!("{:012x}{:016x}{:04x}", self.now_ms(), self.random(), self.random() as u16);
+        id.parse().expect("digits make a name")
+    }
+
     /// Like mapping `body` over `items` in order, except that their calls to other machines all travel together.
     pub fn at_once<I, R>(&self, items: impl IntoIterator<Item = I>, body: impl FnMut(I) -> R) -> Vec<R> {
         self.scope.at_once(items, body)

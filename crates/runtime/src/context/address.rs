@@ -83,6 +83,15 @@ impl<C> Address<C> {
         self.0.last().map_or("", |(_, name)| name)
     }
 
+    /// The same as a [`Name`]. This does not compile for the root, which has none.
+    pub fn to_name(&self) -> Name
+    where
+        C: Context,
+    {
+        const { assert!(!C::OWNERS.is_empty(), "the root has no name") };
+        self.name().parse().expect("a path ends with a name")
+    }
+
     /// The untyped path.
     pub fn path(&self) -> &Path {
         &self.0
