@@ -3,6 +3,7 @@
 //! They only write what follows from an author's types: tables of methods, structs of arguments and typed references.
 //! All behaviour lives in the library.
 
+mod blocks;
 mod context;
 mod data;
 mod events;
@@ -47,8 +48,10 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
     expand(item, |item| context::expand(options.into(), item))
 }
 
-/// Declares a context's methods. Each context type has one such `impl` block, in the module of its struct.
-/// Its handlers may call methods of plain `impl` blocks, which can be anywhere.
+/// Declares a context's methods. Each context type has one main `impl` block, in the module of its struct.
+///
+/// `#[loom::events(with = [trade, crate::guilds])]` on that block adds a block from each of those modules. Such a block names
+/// its context by a path: `#[loom::events] impl super::World`.
 ///
 /// | on a method | meaning |
 /// | --- | --- |
@@ -68,8 +71,7 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 /// `#[default]`, or of an `Option` type, may be left out. One marked `#[args]` is a struct of all the arguments.
 #[proc_macro_attribute]
 pub fn events(options: TokenStream, item: TokenStream) -> TokenStream {
-    syn::parse_macro_input!(options as syn::parse::Nothing);
-    expand(item, events::expand)
+    expand(item, |block| events::expand(options.into(), block))
 }
 
 /// Declares a task: `async fn charge(task: &Task, order: Order) -> Result<Receipt, Retry>`.

@@ -25,6 +25,16 @@ pub fn checked<const PASSED: bool, T: Checked<PASSED, Type = T>>(value: &T) -> &
     value
 }
 
-/// Each `#[loom::events]` block implements this. The compiler's error for a second one can't be reworded, but it does
+/// A main `#[loom::events]` block implements this. The compiler's error for a second one can't be reworded, but it does
 /// quote the trait's name.
-pub trait OnlyOneEventsBlockForEachContext {}
+pub trait OnlyOneMainEventsBlockForEachContext {}
+
+/// The context's main block names the further block whose marker is `B`. Otherwise nobody could call that block's methods.
+#[diagnostic::on_unimplemented(
+    message = "the main block of `{Self}` does not name this module",
+    note = "write `#[loom::events(with = [MODULE])]` on the block beside the struct"
+)]
+pub trait HasBlock<B> {}
+
+/// Compiles only for [`HasBlock`].
+pub const fn check_block<C: HasBlock<B>, B>() {}

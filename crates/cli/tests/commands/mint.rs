@@ -15,7 +15,6 @@ pub(crate) struct Mint {
 }
 
 #[loom::context(owner = Mint)]
-#[expect(dead_code, reason = "only `create_unique` makes accounts")]
 pub(crate) struct Region {
     accounts: Children<Account>,
 }

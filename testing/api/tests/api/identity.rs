@@ -214,13 +214,11 @@ fn no_client_reaches_the_methods_of_the_directory() {
 }
 
 #[loom::context]
-#[expect(dead_code, reason = "only `create_unique` makes members")]
 struct Family {
     members: Children<Member>,
 }
 
 #[loom::context(owner = [Family, Self], unique)]
-#[expect(dead_code, reason = "only `create_unique` makes members")]
 struct Member {
     members: Children<Self>,
 }

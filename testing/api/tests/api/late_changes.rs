@@ -20,7 +20,6 @@ struct Drive {
 #[loom::context(owner = [Drive, Self])]
 struct Folder {
     folders: Children<Self>,
-    #[expect(dead_code, reason = "only `create_unique` makes files")]
     files: Children<File>,
 }
 

@@ -17,6 +17,7 @@ mod large_intents;
 mod late_changes;
 mod later;
 mod limits;
+mod modules;
 mod nesting;
 mod old_gateways;
 mod placement;

@@ -184,7 +184,6 @@ pub(crate) mod new {
 }
 
 /// It has no vanes, chimes or letters, its notes are numbers, and its bells are of version 1.
-#[expect(dead_code, reason = "its events make no children")]
 pub(crate) mod old {
     use loom::prelude::*;
 
@@ -225,7 +224,6 @@ pub(crate) mod old {
 }
 
 /// Its towers take letters, and have no method for those that come back.
-#[expect(dead_code, reason = "its events make no children")]
 pub(crate) mod heedless {
     use loom::prelude::*;
 

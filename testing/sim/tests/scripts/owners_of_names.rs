@@ -25,7 +25,6 @@ mod nesting {
 
     #[loom::context(owner = Tower)]
     struct Floor {
-        #[expect(dead_code, reason = "only `create_unique` makes tenants")]
         tenants: Children<Tenant>,
     }
 
