@@ -254,7 +254,7 @@ impl<'a> Writer<'a> {
                 _ => Codec::basic("long", "Int64"),
             },
             Type::Float => Codec::basic("double", "Double"),
-            Type::String | Type::Constant(Value::String(_)) => Codec::basic("string", "String"),
+            Type::String | Type::Address(_) | Type::Constant(Value::String(_)) => Codec::basic("string", "String"),
             Type::List(item) => self.collection(item, &format!("{hint}Item"), ["List<", "AsList", "Array"]),
             Type::Map(value) => {
                 self.collection(value, &format!("{hint}Value"), ["Dictionary<string, ", "AsDictionary", "Object"])

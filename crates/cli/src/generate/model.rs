@@ -48,6 +48,8 @@ pub(super) enum Type {
     Integer(String),
     Float,
     String,
+    /// The path of a context of this kind.
+    Address(String),
     Constant(Value),
     List(Box<Type>),
     Tuple(Vec<Type>),
@@ -264,7 +266,9 @@ impl Type {
             "integer" if matches!(schema["format"].as_str(), Some("int128" | "uint128")) => Self::Any,
             "integer" => Self::Integer(text(&schema["format"])),
             "number" => Self::Float,
-            "string" => Self::String,
+            "string" => {
+                text(&schema["format"]).strip_suffix("-address").map_or(Self::String, |kind| Self::Address(kind.into()))
+            }
             "array" => match schema["prefixItems"].as_array() {
                 Some(items) => Self::Tuple(items.iter().map(Self::read).collect()),
                 None => Self::List(Box::new(Self::read(&schema["items"]))),

@@ -169,7 +169,7 @@ impl<'a> Writer<'a> {
             Type::Boolean => "bool".into(),
             Type::Integer(_) => "int".into(),
             Type::Float => "float".into(),
-            Type::String => "str".into(),
+            Type::String | Type::Address(_) => "str".into(),
             Type::Constant(Value::String(text)) => format!("Literal[{}]", quoted(text)),
             Type::Constant(constant) if constant.is_i64() => format!("Literal[{constant}]"),
             Type::Constant(_) => "Any".into(),

@@ -9,7 +9,8 @@ use super::names::{identifier, indented, is_identifier, quoted};
 pub(super) fn write(application: &Application, name: &str) -> Result<String> {
     let is_free = application.definitions.keys().all(|defined| identifier(defined) != name);
     ensure!(is_free, "the application has a type called {name}; choose another name for the interface");
-    let writer = Writer { name };
+    let root = application.contexts.iter().find(|context| context.is_root).map(|root| root.kind.as_str());
+    let writer = Writer { name, root };
     let contexts = application.contexts.iter().map(|context| writer.context(context));
     let mut parts = vec![format!("export interface {name} {}", block(contexts.collect()))];
     for (name, definition) in &application.definitions {
@@ -21,6 +22,8 @@ pub(super) fn write(application: &Application, name: &str) -> Result<String> {
 
 struct Writer<'a> {
     name: &'a str,
+    /// The root's kind.
+    root: Option<&'a str>,
 }
 
 impl Writer<'_> {
@@ -50,7 +53,9 @@ impl Writer<'_> {
             Type::Null => "null".into(),
             Type::Boolean => "boolean".into(),
             Type::Integer(_) | Type::Float => "number".into(),
-            Type::String => "string".into(),
+            Type::Address(kind) if Some(kind.as_str()) == self.root => quoted("/"),
+            Type::Address(kind) if loom_protocol::is_name(kind) => format!("`${{string}}/{kind}:${{string}}`"),
+            Type::String | Type::Address(_) => "string".into(),
             Type::Constant(constant) => constant.to_string(),
             Type::List(item) => format!("{}[]", self.operand(item)),
             Type::Tuple(items) => format!("[{}]", self.joined(items, ", ", Self::type_of)),
@@ -109,6 +114,8 @@ fn json_schema_becomes_typescript() {
         (json!(true), "unknown"),
         (json!({"type": ["integer", "null"]}), "number | null"),
         (json!({"type": "integer", "format": "uint128"}), "unknown"),
+        (json!({"type": "string", "format": "room-address"}), "`${string}/room:${string}`"),
+        (json!({"type": "string", "format": "`-address"}), "string"),
         (json!({"type": "string", "enum": ["a", "b"]}), r#""a" | "b""#),
         (json!({"type": "array", "items": {"anyOf": [{"$ref": "#/$defs/A-B"}, {"type": "null"}]}}), "(A_B | null)[]"),
         (json!({"type": "array", "prefixItems": [{"type": "string"}, {"type": "boolean"}]}), "[string, boolean]"),

@@ -50,6 +50,7 @@ pub struct Ranked<K, S> {
 /// let winner = loom::Standing { rank: 1, key: loom::name!("ada"), score: 70_u64 };
 /// ```
 #[loom::data]
+#[schemars(description = "One line of a leaderboard.")]
 pub struct Standing<K, S> {
     /// The best is 1.
     pub rank: u64,
