@@ -58,6 +58,6 @@ fn the_timers_that_an_open_intent_sets_or_cancels_count() {
 fn the_bytes_that_an_open_intent_stores_or_removes_count() {
     let mut world = world_of(handler);
     (0..3).for_each(|key| commit(&mut world, "store", key));
-    assert!(has_passed(&race(&mut world, ("store", 3), ("store", 4)), "STATE_BYTES"));
+    assert!(has_passed(&race(&mut world, ("store", 3), ("store", 4)), "STATE_BYTES, which is 128 MiB: / would have 1"));
     assert!(matches!(race(&mut world, ("remove", 0), ("store", 5)), Outcome::Ok(..)));
 }
