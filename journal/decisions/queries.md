@@ -20,3 +20,8 @@ A call starts when its client's previous call has a record. Behind a query it wo
 The leader therefore remembers each client's latest query, in memory. That is safe because the query itself started only after its own predecessor was in this leader's log.
 
 The engine learns that a method is a query when its run begins. It does not ask the application beforehand, which would cost every event a look-up. So a subject that is at its bound on records is refused queries too, until it acknowledges.
+
+## Figures
+
+A page of 500 lines, about 14 KB, was asked for by 32 sessions, with five nodes and the client on four cores and the disks in memory. Three runs gave 2,700, 2,350 and 2,040 queries a second, and 2,400, 1,900 and 1,800 read-only events.
+One alone took 1.5 to 3.4 ms either way. Building and decoding the page is most of the work there. Real disks were not tried.

@@ -44,6 +44,27 @@ To undo a clearing, the write set copied every cell. From a large page it now cu
 A key of one part is stored as before. A part of a tuple is that same form with its runs of zeros shortened and its end marked. A tag for the length of an integer would be two bytes shorter,
 but would treat an application's own `Key` differently from the integer that it wraps, and the deploy check can't tell those apart.
 
+## Figures
+
+`testing/system/benches/ranks.rs` ran five nodes and the Rust client on four cores, with the disks in memory and without LTO. The machine was busy otherwise. Each figure is one run, and two are given for a million.
+
+| entries | 1,000 | 1,000,000 | 10,000,000 |
+| --- | --- | --- | --- |
+| a rank, on the lane | 0.8 µs | 5.3, 5.8 µs | 12 µs |
+| a rank, through the client | 1.8 ms | 1.8, 1.4 ms | 5.8 ms |
+| a range of 20, through the client | 1.8 ms | 1.4, 1.6 ms | 2.0 ms |
+| clearing, through the client | 1.6 ms | 2.9, 2.8 ms | 11 ms |
+| the slowest call in the next second | 8 ms | 4, 12 ms | 11 ms |
+| scores a second, `Map` | 90,000 | 90,000, 80,000 | 53,000 |
+| scores a second, `Ranked` | 72,000 | 26,000, 38,000 | 8,400 |
+| the first answer after the board's node is killed | 8 ms | 0.64, 0.70 s | 12.6 s |
+
+**Two aims were missed.** Writes were to keep half of a map's rate, and at a million they keep 29 to 47%. The rate is taken just after the board is filled, while checkpoints still fold its whole page: each delta with a removal made
+the page store read the page, and every change of a score has one.
+
+A board was also to hold ten million entries. The last column needed `STATE_BYTES` at 1 GiB. A new leader loads a context whole, which then took longer than the 10 s within which every wait must end. So the limit stays,
+and a context holds about 2.5 million scores with integer keys. It can rise once a large page is loaded row by row. Nothing here reads a row that it does not need, but for its sum.
+
 ## Checks
 
 The simulator's *ladders* play ranges, ranks and pages of children across shards, against a model that ranks by sorting. Scripts hold an intent open, and demand that just the right reads and writes wait for it.
