@@ -1,0 +1,30 @@
+//! The events that need a hero and the market at once. They belong to the root, which owns both, and run at the market.
+
+use loom::prelude::*;
+
+use crate::Refusal;
+use crate::hero::Hero;
+use crate::market::{Market, OfferKey};
+use crate::world::World;
+
+#[loom::events]
+impl crate::world::World {
+    /// Takes an item out of the caller's bag, and offers it.
+    #[event(home = market, allow = true)]
+    fn sell(cx: &Cx<Self>, market: Address<Market>, item: Name, price: u32) -> Result<OfferKey, Refusal> {
+        callers_hero(cx)?.give_up(&item)?;
+        Ok(cx.owned(&market).ok_or(Refusal::NoMarket)?.list(cx.caller_name(), item, price))
+    }
+
+    /// Buys an offer. Its seller is paid a moment later.
+    #[event(home = market, allow = true)]
+    fn buy(cx: &Cx<Self>, market: Address<Market>, offer: OfferKey) -> Result<(), Refusal> {
+        cx.owned(&market).ok_or(Refusal::NoMarket)?.settle(&offer)?;
+        let (item, price, _) = offer;
+        callers_hero(cx)?.pay_for(&item, price.into())
+    }
+}
+
+fn callers_hero(cx: &Cx<World>) -> Result<Ref<Hero>, Refusal> {
+    cx.owned(&cx.address().child::<Hero>(&cx.caller_name())).ok_or(Refusal::NoHero)
+}
