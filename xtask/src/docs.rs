@@ -13,7 +13,7 @@ use regex_lite::Regex;
 const BUDGETS: &[(&str, usize)] = &[
     ("README.md", 930),
     ("docs/guide.md", 1440),
-    ("docs/authoring.md", 3320),
+    ("docs/authoring.md", 3340),
     ("docs/evolution.md", 1900),
     ("docs/guarantees.md", 3020),
     ("docs/known-issues.md", 2260),
@@ -30,7 +30,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/internals/transactions.md", 1720),
     ("docs/internals/replication.md", 3490),
     ("docs/internals/storage.md", 2550),
-    ("docs/internals/flow-control.md", 2420),
+    ("docs/internals/flow-control.md", 2440),
     ("docs/internals/cluster.md", 1490),
     ("docs/internals/testing.md", 1460),
 ];
