@@ -63,16 +63,16 @@ impl Renewal {
         self.stale
     }
 
-    /// The checkpoint has writes, or has copied a tombstone or a delta.
+    /// The checkpoint has writes, or has copied a tombstone.
     pub(crate) fn note_change(&mut self, now_ms: u64) {
         if std::mem::take(&mut self.is_unchanged) {
             self.changed_ms = now_ms;
         }
     }
 
-    /// The checkpoint has cleaned away those of the segments before it for which this is true.
-    pub(crate) fn note_cleaned(&mut self, is_victim: &[bool]) {
-        self.stale = is_victim.iter().take(self.stale).filter(|&&is_victim| !is_victim).count();
+    /// The checkpoint has left so many segments in the place of each one before it. Those of a stale one are stale.
+    pub(crate) fn note_cleaned(&mut self, successors: &[usize]) {
+        self.stale = successors.iter().take(self.stale).sum();
     }
 }
 
@@ -84,7 +84,7 @@ fn the_steps_of_a_renewal_are_spread_over_half_a_period_and_then_it_rests() {
     while let Some(wait) = renewal.wait(now_ms, period) {
         now_ms += wait.as_millis() as u64;
         assert_eq!(renewal.begin_step(now_ms, period, 5), 5 - steps.len());
-        renewal.note_cleaned(&[true, false, false, false, false]);
+        renewal.note_cleaned(&[0, 1, 1, 1, 1]);
         steps.push(now_ms / 1000);
     }
     assert_eq!(steps, [6000, 6100, 6200, 6300, 6400]);

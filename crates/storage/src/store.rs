@@ -6,7 +6,7 @@
 //! pages/SHARD.damaged           empty; the store stays in place until it is cleared, and is then set aside
 //! ```
 //!
-//! A shard may have thousands of segments, so a file is kept open only from a write until its flush.
+//! A shard may have thousands of segments, so a file is kept open only from a write until its flush, and while it is often read.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -14,6 +14,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use loom_replica::{DiskError, Place, SegmentId, SegmentPart};
@@ -22,6 +23,7 @@ use loom_units::{ShardId, Term};
 use crate::damage::{classify, classify_read, seal, unseal};
 use crate::data_directory::{flush_listing, shard_of, unless_missing};
 use crate::landmarks::Landmarks;
+use crate::open_segments::OpenSegments;
 use crate::set_aside::SetAsideDirectory;
 
 const RECORD: &str = "manifest";
@@ -33,6 +35,7 @@ const OPEN_SEGMENTS: usize = 4;
 pub(crate) struct Stores {
     directory: PathBuf,
     landmarks: Landmarks,
+    open: OpenSegments,
 }
 
 /// What has been written to one store since its segments were last flushed.
@@ -52,7 +55,7 @@ impl Stores {
     /// Sets aside the stores of all but these shards. A replica clears its store before it leaves the log, so they belong
     /// to a log that was lost.
     pub(crate) fn open(directory: PathBuf, shards: &[ShardId], set_aside: &SetAsideDirectory) -> io::Result<Self> {
-        let stores = Self { directory, landmarks: Landmarks::default() };
+        let stores = Self { directory, landmarks: Landmarks::default(), open: OpenSegments::new() };
         fs::create_dir_all(&stores.directory)?;
         for entry in fs::read_dir(&stores.directory)? {
             let path = entry?.path();
@@ -132,8 +135,9 @@ impl Stores {
         }
     }
 
-    fn open_segment(&self, shard: ShardId, segment: SegmentId) -> Result<File, DiskError> {
-        let file = unless_missing(File::open(self.segment_path(shard, segment))).map_err(|error| classify(&error))?;
+    fn open_segment(&self, shard: ShardId, segment: SegmentId) -> Result<Arc<File>, DiskError> {
+        let file = self.open.get((shard, segment), || File::open(self.segment_path(shard, segment)));
+        let file = unless_missing(file).map_err(|error| classify(&error))?;
         file.ok_or_else(|| DiskError::Damaged(format!("segment {segment} of {shard:?} is missing")))
     }
 
@@ -212,6 +216,7 @@ impl Stores {
             unflushed.files.remove(&segment);
             self.landmarks.forget(&self.segment_path(shard, segment));
             unless_missing(fs::remove_file(self.segment_path(shard, segment)))?;
+            self.open.close(|open| open == (shard, segment));
         }
         Ok(())
     }
@@ -224,7 +229,9 @@ impl Stores {
         if is_first && marker.try_exists()? && path.try_exists()? {
             set_aside.add(&path, Some(shard), "this page store is damaged")?;
         }
-        unless_missing(fs::remove_dir_all(path))?;
+        let removed = unless_missing(fs::remove_dir_all(path));
+        self.open.close(|(its_shard, _)| its_shard == shard);
+        removed?;
         unless_missing(fs::remove_file(marker))?;
         flush_listing(&self.directory)
     }

@@ -81,6 +81,8 @@ impl Shape {
         // Half the runs explain every call. The others leave most calls on the direct path, which explains none. The choice
         // takes no draw of its own, so that the seeds which once found faults keep their plans.
         tuning.slow_call = if latency.as_micros().is_multiple_of(2) { Duration::ZERO } else { ms(50) };
+        // Nor does this one. The pages here are small, and get deltas only if those are cheap.
+        tuning.replicas.delta_charge_bytes = [0, 0, 16, 64, 256, 2048][latency.as_micros() as usize / 2 % 6];
         Self { lanes, latency, tolerate: 2, tuning, other_tunings: Vec::new(), disk_bytes: None }
     }
 }

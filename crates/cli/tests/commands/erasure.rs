@@ -15,12 +15,21 @@ const OF_DELETED: &str = "QZJXKWVQHZPMXJRTBWKQ";
 const OF_INSPECTED: &str = "VKQJWZHXMQTPZKRJXBNW";
 const OF_LIVING: &str = "HXWQKZJVRMXTQBZPWJKG";
 
+/// Whether the marker is in these bytes, or in a Zstandard frame among them.
+fn has_marker(bytes: &[u8], marker: &[u8]) -> bool {
+    let unpack = |rest: &[u8]| zstd::decode_all(&rest[..zstd::zstd_safe::find_frame_compressed_size(rest).ok()?]).ok();
+    (0..bytes.len()).map(|at| &bytes[at..]).any(|rest| {
+        let is_frame = rest.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
+        rest.starts_with(marker) || is_frame && unpack(rest).is_some_and(|content| has_marker(&content, marker))
+    })
+}
+
 fn files_with(marker: &str, path: &Path) -> Vec<PathBuf> {
     if let Ok(entries) = std::fs::read_dir(path) {
         return entries.flatten().flat_map(|entry| files_with(marker, &entry.path())).collect();
     }
     let (bytes, middle) = (std::fs::read(path).unwrap_or_default(), &marker.as_bytes()[4..16]);
-    bytes.windows(middle.len()).any(|window| window == middle).then(|| path.to_owned()).into_iter().collect()
+    has_marker(&bytes, middle).then(|| path.to_owned()).into_iter().collect()
 }
 
 fn eventually<T: std::fmt::Debug>(what: &str, mut failure: impl FnMut() -> Option<T>) {

@@ -1,5 +1,7 @@
 //! Walks slowly over all pages and forgets what is old: retry records, forwarding addresses, outputs of contexts that
 //! fell silent, and pages that a move left behind. This is what bounds the disk under endless load.
+//!
+//! A context that leaves memory with nothing left to forget is [settled](Write::SETTLE), and is not read again until it changes.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,11 +14,14 @@ use serde::{Deserialize, Serialize};
 use super::ageing::life_of_outputs;
 use super::forwarding::{Forwarding, forget_earlier};
 use super::incarnations::Incarnations;
-use super::outputs::Outputs;
-use crate::core::Core;
+use super::outputs::{Outputs, has_full_chunks};
+use crate::core::{Core, Growth};
 use crate::records::{Effort, Reclaimer};
-use crate::state::layout::{DORMANT, FORWARDING, SWEEP_PAGE, decode, encode, is_record_page, page_key, parse_page_key};
-use crate::state::{Damaged, Scan, State, read_table};
+use crate::state::layout::{
+    CLIENT, DORMANT, EARLIER_FORWARDINGS, END, FORWARDING, RECORD_POINTER, SENDER, SWEEP_PAGE, decode, encode,
+    is_record_page, page_key, parse_page_key,
+};
+use crate::state::{Damaged, Scan, Slot, State, read_table};
 
 /// At least this many pages fall due in one tick.
 const MIN_PAGES: u64 = 32;
@@ -168,6 +173,11 @@ fn sweep_page(
     effort: &mut Effort,
 ) {
     let Some((path, chunk)) = parse_page_key(key) else { return };
+    let was_in_memory = core.state.is_in_memory(&path);
+    if chunk.is_none() && !was_in_memory && core.state.map.owns(&path) && is_settled(&mut core.state, key) == Some(true)
+    {
+        return;
+    }
     let was_used = core.state.was_used(&path);
     let Some(slot) = core.state.open_unless_frozen(&path) else { return core.state.erase_if_stray(&path, key) };
     if let Some(number) = chunk.filter(|&number| is_record_page(number)) {
@@ -189,10 +199,26 @@ fn sweep_page(
         }
         forget_earlier(&mut core.state, slot, cutoff);
     }
-    if core.state.pages[slot].cells.is_empty() {
+    let is_empty = core.state.pages[slot].cells.is_empty();
+    if is_empty {
         // The store will not list this page again, so no later pass would let it go.
         core.state.note_vacated(slot);
     }
+    let may_settle = chunk.is_none() && core.log_limits.growth >= Growth::Events && !has_what_expires(core, slot);
     // A context that nobody has used since the last pass leaves memory, even if there is room.
     core.state.end_look(slot, was_used, chunk.is_none());
+    if may_settle && !is_empty && !core.state.is_in_memory(&path) && is_settled(&mut core.state, key) == Some(false) {
+        core.state.log.write_table(key, Write::SETTLE);
+    }
+}
+
+fn is_settled(state: &mut State, key: &[u8]) -> Option<bool> {
+    let is_settled = state.committed.is_settled(key);
+    state.checked(is_settled)
+}
+
+/// Whether a later pass may find something to do in a context's own page, though nothing is written to it.
+fn has_what_expires(core: &mut Core, slot: Slot) -> bool {
+    let kinds = [RECORD_POINTER, CLIENT, SENDER, END, FORWARDING, EARLIER_FORWARDINGS];
+    kinds.iter().any(|kind| core.state.pages[slot].cells.scan(kind).next().is_some()) || has_full_chunks(core, slot)
 }

@@ -32,6 +32,7 @@ impl Lane {
         }
         slow.next = now + INTERVAL;
         gauges.serving = true;
+        gauges.checkpoints = self.host.budget.checkpoints();
         let counted = std::mem::take(&mut slow.repaired);
         for (&shard, hosted) in &self.hosted {
             let view = hosted.replica.view(now);

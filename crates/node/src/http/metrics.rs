@@ -93,6 +93,7 @@ struct Snapshot {
     gauges: Vec<Figure<u64>>,
     counters: Vec<Figure<f64>>,
     replies: Vec<(&'static str, u64)>,
+    checkpoints: BTreeMap<&'static str, u64>,
     latency: Latencies,
     /// For each lane.
     usage: Vec<Usage>,
@@ -179,8 +180,12 @@ impl Snapshot {
         for (cause, name, seconds) in lanes.iter().flat_map(|lane| &lane.slowest_seconds) {
             *slowest_seconds.entry((*cause, name.clone())).or_default() += seconds;
         }
+        let mut checkpoints = BTreeMap::new();
+        for &(reason, count) in lanes.iter().flat_map(|lane| &lane.gauges.checkpoints) {
+            *checkpoints.entry(reason).or_default() += count;
+        }
         let usage = lanes.iter().map(|lane| lane.usage).collect();
-        Self { gauges, counters, replies, latency, usage, slowest_seconds }
+        Self { gauges, counters, replies, checkpoints, latency, usage, slowest_seconds }
     }
 }
 
@@ -217,6 +222,11 @@ impl Collector for Snapshot {
         let mut replies = out.encode_descriptor("loom_replies", "Replies to clients.", None, MetricType::Counter)?;
         for (outcome, count) in &self.replies {
             replies.encode_family(&[("outcome", *outcome)])?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+        }
+        let help = "Checkpoints that the node's leaders have begun.";
+        let mut checkpoints = out.encode_descriptor("loom_checkpoints", help, None, MetricType::Counter)?;
+        for (reason, count) in &self.checkpoints {
+            checkpoints.encode_family(&[("reason", *reason)])?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
         }
         let help = "All of each lane's time, by what it went to.";
         let mut lanes = out.encode_descriptor("loom_lane_seconds", help, None, MetricType::Counter)?;

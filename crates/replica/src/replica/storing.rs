@@ -13,13 +13,15 @@ use super::writer::OpenPageJob;
 use crate::log::{ENTRY_OVERHEAD_BYTES, Position};
 use crate::payload::{self, Payload};
 use crate::saved::{self, Contents, Manifest};
-use crate::{DiskError, LogEntry, LogJob, Members, PageJob, SegmentId, SegmentPart};
+use crate::{DiskError, Host, LogEntry, LogJob, Members, PageJob, SegmentId, SegmentPart};
 
 /// One poll applies about this much, so that a long replay does not starve the lane's other shards.
 const APPLY_BYTES_PER_POLL: usize = 512 << 10;
 /// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
 /// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
 const SNAPSHOT_RETENTION: u64 = 4;
+/// Images that are not written at once take at most this share of the credit.
+const GATHERED_CREDIT_SHARE: usize = 32;
 
 /// A replica's page store, as it will be once the disk has done all that it was given.
 pub(super) struct Store {
@@ -38,6 +40,8 @@ pub(super) struct Store {
     /// They have not been submitted. The bytes also count those of the open job.
     parts: Vec<SegmentPart>,
     unwritten_bytes: usize,
+    /// Until then, a few of them are not worth a job.
+    gathers_until: Moment,
     /// The applied entries that hold images, as far as the log has them. Nobody needs to read those again.
     image_entries: VecDeque<LogIndex>,
     public_page: Cells,
@@ -68,6 +72,7 @@ impl Store {
             dead: Vec::new(),
             parts: Vec::new(),
             unwritten_bytes: 0,
+            gathers_until: Moment(0),
             image_entries: VecDeque::new(),
             bytes_through: [0].into(),
             untrimmed: VecDeque::new(),
@@ -235,7 +240,7 @@ impl Replica {
     }
 
     pub(super) fn poll_store(&mut self, now: Moment) {
-        self.write_segments();
+        self.write_segments(now);
         self.abandon_stalled_snapshots(now);
         self.remove_dead_segments();
         self.trim(now);
@@ -246,14 +251,18 @@ impl Replica {
     }
 
     /// Submits, as one job, whatever has gathered while the last was open.
-    fn write_segments(&mut self) {
-        if self.writer.is_writing_segments() {
+    fn write_segments(&mut self, now: Moment) {
+        if self.writer.is_writing_segments() || self.store.parts.is_empty() && self.store.unsaved.is_empty() {
             return;
         }
-        let store = &mut self.store;
+        // A job wakes the disk's thread and then the lane, so images gather for up to a heartbeat, while that takes little credit.
+        let Host { budget, settings, .. } = &self.host;
+        let (enough, store) =
+            (settings.message_bytes.min(budget.most_credit(settings) / GATHERED_CREDIT_SHARE), &mut self.store);
         // The page store must never be ahead of the flushed log: at a restart that would look like a rewound log.
         store.saving = store.unsaved.partition_point(|manifest| manifest.entry.index <= self.writer.flushed);
-        if store.saving > 0 || !store.parts.is_empty() {
+        if store.saving > 0 || store.unwritten_bytes > if now < store.gathers_until { enough } else { 0 } {
+            store.gathers_until = now + settings.heartbeat;
             let record = store.saving.checked_sub(1).map(|last| saved::encode(&store.unsaved[last]));
             let job = PageJob::Write { parts: std::mem::take(&mut store.parts), record };
             self.submit_pages(job, OpenPageJob::Images);

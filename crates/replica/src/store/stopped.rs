@@ -31,7 +31,7 @@ impl StoppedPages {
             return Ok(run);
         }
         if !self.tail.supersedes(key) {
-            run = self.segments.borrow_mut().read_page(&*self.disk, key)?;
+            (run, _) = self.segments.borrow_mut().read_page(&*self.disk, key)?;
         }
         if let Some(place) = self.tail.find(key) {
             self.tail.append_runs(place, &mut run);
@@ -49,7 +49,7 @@ impl StoppedPages {
                 break;
             }
         }
-        self.segments.borrow_mut().list(&*self.disk, &mut listing, |_| true)?;
+        self.segments.borrow_mut().list(&*self.disk, &mut listing)?;
         Ok(listing.into_keys().into_keys().collect())
     }
 }

@@ -283,6 +283,14 @@ fn a_disk_from_before_a_salvage_is_rebuilt_and_undoes_nothing() {
 fn all_the_disks_from_before_a_salvage_together_undo_nothing() {
     for (has_rebooted, news) in [(false, "heartbeat"), (false, "pre-vote"), (true, "heartbeat"), (true, "pre-vote")] {
         let (mut world, machines) = salvaged(5);
+        // The leader must be one of the two that stay.
+        if let Some(leader @ ..=2) = world.leader() {
+            world.run(300);
+            let now = world.now;
+            world.replica(leader).transfer_leadership(now, Some(id(3))).unwrap();
+            world.run_until("it leads", |world| world.leader() == Some(3));
+            world.settle();
+        }
         let leader = world.leader().unwrap();
         assert!(leader > 2);
         // Each hears of the new terms by one kind of message. Only then do they meet.

@@ -82,6 +82,15 @@ pub struct ReadFailures {
     pub is_device: bool,
 }
 
+/// What has been written to a disk's segments, and read of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SegmentTraffic {
+    /// By checkpoints and snapshots.
+    pub written_bytes: u64,
+    /// By the node, for any purpose.
+    pub read_bytes: u64,
+}
+
 enum Job {
     Shard(ShardId, LogJob),
     Metadata(usize, String, Vec<u8>),
@@ -113,8 +122,18 @@ pub(crate) struct Platter {
     pub(crate) reads_hang_until: Moment,
     /// Counts the reads that could fail, which decides which of them do.
     reads: Cell<u64>,
+    pub(crate) traffic: RefCell<SegmentTraffic>,
     /// What the node is told that it may use. Nothing stops it from using more.
     pub(crate) budget_bytes: Option<u64>,
+}
+
+/// Whether the marker is in these bytes, or in a Zstandard frame among them.
+fn has_marker(bytes: &[u8], marker: &[u8]) -> bool {
+    let unpack = |rest: &[u8]| zstd::decode_all(&rest[..zstd::zstd_safe::find_frame_compressed_size(rest).ok()?]).ok();
+    (0..bytes.len()).map(|at| &bytes[at..]).any(|rest| {
+        let is_frame = rest.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes());
+        rest.starts_with(marker) || is_frame && unpack(rest).is_some_and(|content| has_marker(&content, marker))
+    })
 }
 
 /// A completion, and the lane that asked for it if it is for node metadata.
@@ -133,7 +152,7 @@ impl Platter {
     pub(crate) fn holds(&self, marker: &[u8]) -> bool {
         let entries = self.image.logs.values().flat_map(|log| &log.entries).map(|entry| &entry.data[..]);
         let files = self.image.stores.values().flat_map(|store| store.segments.values()).map(|file| &file.bytes[..]);
-        entries.chain(files).any(|bytes| bytes.windows(marker.len()).any(|window| window == marker))
+        entries.chain(files).any(|bytes| has_marker(bytes, marker))
     }
 
     /// Takes all waiting jobs into one flush, unless one is under way or there are none.
@@ -174,6 +193,7 @@ impl Platter {
                 let end = if is_interrupted { *done + random.index(parts.len() - *done + 1) } else { parts.len() };
                 for part in &parts[std::mem::replace(done, end)..end] {
                     store.write(part);
+                    self.traffic.get_mut().written_bytes += part.data.len() as u64;
                 }
                 if is_interrupted {
                     return Vec::new();
@@ -425,6 +445,7 @@ impl Reader for Platter {
             return Err(DiskError::Unavailable("the disk does not answer".to_owned()));
         }
         self.try_read(Place::Segment(segment, range.clone()))?;
+        self.traffic.borrow_mut().read_bytes += range.end - range.start;
         let cached = &mut *self.cached.borrow_mut();
         cached.truncate(CACHED_READS - 1);
         cached.push_front((shard, segment, range.start));

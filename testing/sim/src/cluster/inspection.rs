@@ -6,6 +6,7 @@ use loom_engine::{Committed, Damaged, Route};
 use loom_replica::{DiskError, PUBLIC_PAGE, Pages, RecoveryStatus, Replica, View};
 use loom_units::{LogIndex, ShardId, Term};
 
+use super::disk::SegmentTraffic;
 use super::machine::Machine;
 use super::{Cluster, Notice};
 
@@ -46,7 +47,19 @@ impl Cluster {
         self.machines[node].disk.borrow().used_bytes()
     }
 
-    /// Whether one of the node's entries or segments has these bytes, as it is stored.
+    /// What the node has written to its segments, and read of them.
+    pub fn segment_traffic(&self, node: usize) -> SegmentTraffic {
+        *self.machines[node].disk.borrow().traffic.borrow()
+    }
+
+    /// Whether a shard that the node serves has this page, with nothing left in it to expire.
+    pub fn is_settled(&self, node: usize, page: &[u8]) -> bool {
+        let lanes = self.machines[node].process.iter().flat_map(|process| &process.lanes);
+        let mut served = lanes.flat_map(|core| core.lane.replicas()).filter_map(Replica::served_pages);
+        served.any(|pages| pages.is_settled(page).unwrap_or(false))
+    }
+
+    /// Whether one of the node's entries or segments has these bytes, plain or packed.
     pub fn disk_holds(&self, node: usize, marker: &[u8]) -> bool {
         self.machines[node].disk.borrow().holds(marker)
     }

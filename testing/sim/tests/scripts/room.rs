@@ -20,7 +20,15 @@ struct Orchard {
 
 impl Orchard {
     fn plant(resident_bytes: usize, disk_bytes: Option<u64>, leaves: usize) -> Result<Self, Violation> {
-        let mut shape = Shape::of(NODES);
+        Self::plant_in(Shape::of(NODES), resident_bytes, disk_bytes, leaves)
+    }
+
+    fn plant_in(
+        mut shape: Shape,
+        resident_bytes: usize,
+        disk_bytes: Option<u64>,
+        leaves: usize,
+    ) -> Result<Self, Violation> {
         shape.tuning.resident_bytes = resident_bytes;
         shape.tuning.replicas.checkpoint_log_bytes = 256 << 10;
         shape.tuning.replicas.message_bytes = 4 << 10;
@@ -96,6 +104,11 @@ fn grow_to(leaf: usize, bytes: usize) -> Vec<Step> {
 
 fn touch(leaves: impl Iterator<Item = usize>) -> Vec<Step> {
     leaves.map(|leaf| Step::Call(leaf.to_string(), vec![Step::Add(1)])).collect()
+}
+
+/// Each delta counts for so much that the engine keeps a leaf's page from its first write, as it does a busy page.
+fn keep_every_page(shape: &mut Shape) {
+    shape.tuning.replicas.delta_charge_bytes = 2 << 10;
 }
 
 #[test]
@@ -454,7 +467,9 @@ const SETTLED_LEAVES: usize = 160;
 
 /// An orchard that has been checkpointed, and then had so many of its pages changed by one small event.
 fn orchard_that_owes(pages: usize, leaf_bytes: usize, resident_bytes: usize) -> Result<Orchard, Violation> {
-    let mut orchard = Orchard::plant(resident_bytes, None, 0)?;
+    let mut shape = Shape::of(NODES);
+    keep_every_page(&mut shape);
+    let mut orchard = Orchard::plant_in(shape, resident_bytes, None, 0)?;
     for leaf in 0..SETTLED_LEAVES {
         orchard.run(grow_to(leaf, leaf_bytes))?;
     }
@@ -481,15 +496,15 @@ fn disks_that_shrink_below_what_a_checkpoint_owes_serve_reads_and_deletions() ->
     Ok(())
 }
 
-/// With little memory, the store keeps the writes, and has planned to write the pages whole because they are small.
+/// With little memory the store keeps the writes, and its checkpoint of deltas is only about a hundredth of the pages.
 #[test]
 fn disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions() -> Verdict {
-    for resident_bytes in [1 << 30, 16 << 10] {
+    for (resident_bytes, begun_share) in [(1 << 30, 20), (16 << 10, 400)] {
         let mut orchard = orchard_that_owes(SETTLED_LEAVES, LEAF_BYTES / 2, resident_bytes)?;
         let held = orchard.most_held();
         (0..NODES).for_each(|node| orchard.grove.cluster.slow_disk(node, Some(ms(20))));
         let has_begun = (0..10_000).find_map(|_| match orchard.grove.run_for(ms(10)) {
-            Ok(()) if orchard.most_held() < held + held / 20 => None,
+            Ok(()) if orchard.most_held() < held + held / begun_share => None,
             verdict => Some(verdict),
         });
         has_begun.expect("a checkpoint begins")?;
@@ -516,6 +531,7 @@ fn disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions() {
 #[test]
 fn the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks() -> Verdict {
     let mut shape = Shape { tolerate: 0, ..Shape::of(1) };
+    keep_every_page(&mut shape);
     shape.tuning.resident_bytes = 1 << 30;
     shape.tuning.replicas.checkpoint_log_bytes = 256 << 10;
     shape.tuning.replicas.message_bytes = 4 << 10;

@@ -1,0 +1,131 @@
+//! When a leader begins its next checkpoint, and why.
+
+use loom_units::{LogIndex, Moment, Now};
+
+use super::Replica;
+use super::checkpoint::Checkpoints;
+use crate::Fullness;
+
+/// A checkpoint waits for so many bytes of writes for each that the last one took for contexts' pages.
+const WRITES_PER_CONTEXT_BYTE: usize = 8;
+/// That period goes down to this share of the longest. A shard whose engine is short
+/// of memory, or whose disks are full, waits for that share of the shortest.
+const SHORTEST_PERIOD_SHARE: usize = 4;
+/// Such a shard also waits only for this share of the usual age.
+const SHORT_OF_MEMORY_AGE_SHARE: u32 = 60;
+/// After so many passes of the survey, neither a chain nor a tombstone is left that would free anything.
+const FRUITLESS_PASSES: usize = 3;
+
+/// Why a checkpoint was begun.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CheckpointReason {
+    /// A period's worth has been written.
+    Writes,
+    /// The oldest of those writes has waited long enough.
+    Age,
+    /// The disks have no room for a longer period, or are full.
+    Disk,
+    /// The engine's pages or the log's tail need the memory.
+    Memory,
+    /// A step of a renewal is due.
+    Renewal,
+    /// The leader is about to hand over.
+    Handover,
+}
+
+impl CheckpointReason {
+    /// Their names in metrics, in order.
+    pub const NAMES: [&str; 6] = ["writes", "age", "disk", "memory", "renewal", "handover"];
+}
+
+impl Replica {
+    /// When to call [`Self::begin_checkpoint`], as things stand.
+    pub fn checkpoint_due(&self, now: Moment, is_short_of_memory: bool) -> Moment {
+        self.next_checkpoint(now, is_short_of_memory).map_or(Moment::NEVER, |(due, _)| due)
+    }
+
+    /// Why the checkpoint is due that is about to begin.
+    pub(super) fn checkpoint_reason(&self, now: Moment) -> CheckpointReason {
+        let due = self.next_checkpoint(now, false).filter(|&(due, _)| due <= now);
+        due.map_or(CheckpointReason::Memory, |(_, reason)| reason)
+    }
+
+    fn next_checkpoint(&self, now: Moment, is_short_of_memory: bool) -> Option<(Moment, CheckpointReason)> {
+        let (checkpoints, latest, settings) = (self.checkpoints()?, self.store.latest(), &self.host.settings);
+        // A checkpoint builds on the last manifest, which may be an earlier leader's.
+        if self.is_checkpointing() || self.promotion.as_ref()?.manifest() != latest.entry || self.is_transferring() {
+            return None;
+        }
+        if self.lead.as_ref()?.planned_transfer.is_some_and(|planned| planned.covers > latest.covers.index) {
+            return Some((now, CheckpointReason::Handover));
+        }
+        let (period, reason) = self.present_period(checkpoints, is_short_of_memory);
+        if checkpoints.logged_bytes > period.saturating_mul(checkpoints.percent as usize) / 100 {
+            return Some((now, reason));
+        }
+        // Kept pages have their own bound, and count only if the room has shrunk beneath them. A checkpoint that they began
+        // would image them again the sooner.
+        if checkpoints.owed_bytes() > self.room().most_owed() / 8 * 7 {
+            return Some((now, CheckpointReason::Disk));
+        }
+        let is_disk_full = self.fullness() >= Fullness::Full;
+        let mut age = settings.checkpoint_age.min(settings.longest_holdover());
+        if is_short_of_memory || is_disk_full {
+            age /= SHORT_OF_MEMORY_AGE_SHARE;
+        }
+        let step_at = |date: Now| Some(date.moment + self.renewal().wait(date.unix_ms, settings.renewal_period())?);
+        let step = (checkpoints.date.and_then(step_at).unwrap_or(Moment::NEVER), CheckpointReason::Renewal);
+        match self.store.first_change() {
+            Some(first) => {
+                let reason = if is_disk_full { CheckpointReason::Disk } else { CheckpointReason::Age };
+                Some(step.min((first + age * checkpoints.percent / 100, reason)))
+            }
+            // On a full disk a checkpoint trims the log that a snapshot needs, and the follower would have to start over.
+            None if self.is_snapshot_advancing(now) => None,
+            // Only checkpoints clean, so on a full disk even an idle shard makes them for as long as they free something.
+            None if is_disk_full && checkpoints.fruitless < FRUITLESS_PASSES => {
+                Some((checkpoints.last_begun + settings.heartbeat, CheckpointReason::Disk))
+            }
+            None => Some(step),
+        }
+    }
+
+    /// The period as things stand, and what sets it.
+    fn present_period(&self, checkpoints: &Checkpoints, is_short_of_memory: bool) -> (usize, CheckpointReason) {
+        let (settings, period) = (&self.host.settings, self.checkpoint_period(checkpoints));
+        let wanted = (WRITES_PER_CONTEXT_BYTE * checkpoints.context_bytes).min(settings.checkpoint_log_bytes);
+        let usual = if self.lacks_disk() {
+            (self.hurried_period(), CheckpointReason::Disk)
+        } else if is_short_of_memory {
+            (self.hurried_period(), CheckpointReason::Memory)
+        } else if period >= wanted {
+            (period, CheckpointReason::Writes)
+        } else if period == self.host.budget.longest_period_in_memory(settings) {
+            (period, CheckpointReason::Memory)
+        } else {
+            (period, CheckpointReason::Disk)
+        };
+        usual.min((self.room().most_owed() / 2, CheckpointReason::Disk))
+    }
+
+    /// How many bytes of writes there are to each checkpoint. A longer period saves only the images of contexts' pages,
+    /// since the others grow with it. So it follows those, and a small shard has a short tail.
+    pub(super) fn checkpoint_period(&self, checkpoints: &Checkpoints) -> usize {
+        let longest = self.host.budget.longest_period(&self.host.settings);
+        (WRITES_PER_CONTEXT_BYTE * checkpoints.context_bytes).clamp(longest.div_ceil(SHORTEST_PERIOD_SHARE), longest)
+    }
+
+    fn hurried_period(&self) -> usize {
+        self.host.budget.longest_period(&self.host.settings) / SHORTEST_PERIOD_SHARE / SHORTEST_PERIOD_SHARE
+    }
+
+    /// The entry that a checkpoint must cover for a serving leader's tail to be short, unless it is short already.
+    pub(super) fn end_of_long_tail(&self) -> Option<LogIndex> {
+        let checkpoints = self.checkpoints()?;
+        if checkpoints.logged_bytes > self.hurried_period() {
+            Some(self.log().last().index)
+        } else {
+            checkpoints.running_cover()
+        }
+    }
+}
