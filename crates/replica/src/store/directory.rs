@@ -84,6 +84,10 @@ impl Directory {
         &self.keys[item.key_start as usize..][..item.key_bytes as usize]
     }
 
+    pub(super) fn find(&self, key: &[u8]) -> Option<Item> {
+        self.items.binary_search_by(|item| self.key(item).cmp(key)).ok().map(|nth| self.items[nth])
+    }
+
     /// Where an item's block lies in the segment.
     #[inline]
     pub(super) fn block(&self, item: &Item) -> Range<u64> {
