@@ -158,6 +158,7 @@ impl Snapshot {
                 ("loom_log_flushes", "Flushes of the log.", read(&disk.log_flushes)),
                 ("loom_log_flush_seconds", "The time that they took.", read(&disk.log_flush_micros) / 1e6),
                 ("loom_log_bytes", "Bytes written to the log.", read(&disk.log_bytes)),
+                ("loom_log_copied_bytes", "Bytes copied within the log.", read(&loom_storage::LOG_COPIED_BYTES)),
                 ("loom_pages_written", "Pages written by checkpoints.", read(&disk.pages_written)),
                 ("loom_segment_bytes", "Bytes written to the page stores.", read(&disk.segment_bytes)),
                 ("loom_disk_failures", "Writes that failed and were tried again.", read(&disk.failed_writes)),

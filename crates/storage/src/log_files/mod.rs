@@ -19,7 +19,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 #[cfg(test)]
@@ -36,6 +36,9 @@ const VERSION_OFFSET: u64 = 60;
 const SIGNED_VERSION: u8 = 2;
 /// The length of the header in that version.
 const HEADER_BYTES: usize = 69;
+
+/// What this process has written again of its log's live entries, to free the files that they were in.
+pub static LOG_COPIED_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// The file system of one engine, from its recovery until it is closed.
 #[derive(Clone)]
@@ -377,6 +380,9 @@ impl Write for Cursor {
                 files.fail(&reason);
             }
             return Err(io::Error::other(reason));
+        }
+        if *queue != APPEND {
+            LOG_COPIED_BYTES.fetch_add(bytes.len() as u64, SeqCst);
         }
         if is_batch {
             self.file.flush()?;
