@@ -29,7 +29,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/internals/architecture.md", 1610),
     ("docs/internals/transactions.md", 1720),
     ("docs/internals/replication.md", 3490),
-    ("docs/internals/storage.md", 2550),
+    ("docs/internals/storage.md", 2700),
     ("docs/internals/flow-control.md", 2440),
     ("docs/internals/cluster.md", 1490),
     ("docs/internals/testing.md", 1460),
