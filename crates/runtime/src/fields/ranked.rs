@@ -14,6 +14,7 @@ use super::{Field, FieldVisitor, MAX_INSPECTED, Map};
 use crate::Data;
 use crate::cell::unreadable;
 use crate::context::conversion::is_whole;
+use crate::members::Used;
 
 /// A leaderboard: a score for each key, with the highest score first. Of equal scores, the lesser key comes first.
 ///
@@ -92,6 +93,15 @@ impl<K: MapKey, S: MapKey + Data> Ranked<K, S> {
         let result = change(&mut score);
         self.insert(key, score);
         result
+    }
+
+    /// What `#[loom::events]` makes of an `update` that uses only some members. A score is always written whole.
+    #[doc(hidden)]
+    pub fn update_members<R>(&self, _: Used, key: &K, change: impl FnOnce(&mut S) -> R) -> R
+    where
+        S: Default,
+    {
+        self.update(key, change)
     }
 
     /// Removes and returns the score of `key`.

@@ -174,6 +174,44 @@ fn a_large_board_is_whole_after_a_clearing_that_is_undone_and_empty_after_one_th
 }
 
 #[test]
+fn an_applications_own_key_may_be_a_score() {
+    #[loom::data]
+    #[derive(Default)]
+    struct Lap {
+        ms: u32,
+    }
+
+    impl std::fmt::Display for Lap {
+        fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            self.ms.fmt(f)
+        }
+    }
+
+    /// A faster lap is the higher score.
+    impl loom::Key for Lap {
+        fn to_bytes(&self) -> impl AsRef<[u8]> {
+            (!self.ms).to_be_bytes()
+        }
+
+        fn from_bytes(bytes: &[u8]) -> Option<Self> {
+            Some(Self { ms: !u32::from_be_bytes(bytes.try_into().ok()?) })
+        }
+    }
+
+    root!(Track() { laps: Ranked<u32, Lap> }
+        #[event]
+        fn drive(&self, driver: u32, ms: u32) {
+            self.laps.update(&driver, |lap| lap.ms = ms);
+        }
+    );
+    let track = Sandbox::<Track>::new();
+    for (driver, ms) in [(1, 100), (2, 255), (1, 300)] {
+        track.root().drive(driver, ms);
+    }
+    assert_eq!(track.inspect("/")["laps"], json!([[2, {"ms": 255}], [1, {"ms": 300}]]));
+}
+
+#[test]
 fn children_are_paged_by_name() {
     root!(Town() { houses: Children<House>, housemaids: Children<Housemaid> }
         #[event]
