@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use loom_units::ShardId;
 
 use crate::message::{Address, BetweenShards, GatewayId, Outgoing, ReplyTo, Response, ToGateway};
+use crate::multicast::Multicast;
 use crate::task::TaskTry;
 use crate::wait_log::{WaitLog, WaitReport};
 
@@ -41,6 +42,10 @@ impl Outbox {
 
     pub(crate) fn to_gateway_after_commit(&mut self, gateway: GatewayId, message: ToGateway) {
         self.for_open_batch.push(Outgoing::Gateway(gateway, message));
+    }
+
+    pub(crate) fn to_gateways_after_commit(&mut self, multicast: Multicast) {
+        self.for_open_batch.push(Outgoing::Gateways(Box::new(multicast)));
     }
 
     pub(crate) fn try_task_after_commit(&mut self, task: TaskTry) {

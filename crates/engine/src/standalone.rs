@@ -366,6 +366,7 @@ impl Standalone {
         for message in std::mem::take(engine.outbox()) {
             match message {
                 Outgoing::Gateway(_, message) => self.to_gateway.push(message),
+                Outgoing::Gateways(multicast) => self.to_gateway.extend(multicast.into_messages()),
                 Outgoing::Task(task) => self.tries.push(*task),
                 // A redirect would change a follow-up's place in the order, so each goes straight to its receiver.
                 Outgoing::Shard(_, BetweenShards::FollowUp(request)) => {

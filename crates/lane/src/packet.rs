@@ -56,6 +56,8 @@ pub(crate) enum Envelope {
     Relayed(Relay),
     /// Between the two ends of a [detour](crate::detours).
     Detour(Signal),
+    /// From a shard's engine at `leader`, for several gateways. The receiving lane [passes it on](crate::relays).
+    Multicast { shard: ShardId, leader: NodeId, multicast: Box<loom_engine::Multicast> },
 }
 
 /// A whole packet on a detour.
@@ -84,7 +86,7 @@ impl Envelope {
     pub(crate) fn takes_detours(&self) -> bool {
         match self {
             Self::FromGateway(..) | Self::ToGateway(..) | Self::Served(_) | Self::Between { .. } => true,
-            Self::Lookup { .. } | Self::LeaderInfo(_) => true,
+            Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Multicast { .. } => true,
             Self::Raft(..) | Self::Flushed { .. } | Self::Control(_) | Self::Clocks(_) => false,
             Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => false,
         }
@@ -96,6 +98,7 @@ impl Envelope {
         match self {
             Self::FromGateway(..) | Self::Between { .. } => Activity::Events,
             Self::ToGateway(..) | Self::Served(_) => Activity::Clients,
+            Self::Multicast { .. } => Activity::Clients,
             Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => Activity::Peers,
             Self::Raft(..) | Self::Flushed { .. } => Activity::Replication,
             Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Control(_) | Self::Clocks(_) => Activity::Control,
@@ -157,6 +160,11 @@ impl PeerMessage {
     /// The message, if an engine sends it to a gateway.
     pub fn sent_to_gateway(&self) -> Option<&ToGateway> {
         if let Envelope::ToGateway(_, message) = &self.0 { Some(message) } else { None }
+    }
+
+    /// The feed, if it is for several gateways.
+    pub fn multicast(&self) -> Option<&loom_engine::Multicast> {
+        if let Envelope::Multicast { multicast, .. } = &self.0 { Some(multicast) } else { None }
     }
 
     /// The message, if one engine sends it to another.

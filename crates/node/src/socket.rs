@@ -1,7 +1,9 @@
 //! A socket on a lane's thread, with or without TLS, that costs one system call to read and one to write.
 //!
-//! Reads go to a buffer that the lane's sockets share, so an idle socket holds no buffer at all.
+//! Reads go to a buffer that the lane's sockets share, and a send buffer is borrowed until it has been written. So an idle
+//! socket holds no buffer at all, and the few that are in use stay in the processor's cache.
 
+use std::cell::RefCell;
 use std::io::{self, BufRead, ErrorKind, Read, Write};
 
 use mio::event::Event;
@@ -14,6 +16,35 @@ pub(crate) const READ_BYTES: usize = 256 << 10;
 const SEAL_BYTES: usize = 256 << 10;
 /// The most that one write without TLS takes.
 const WRITE_BYTES: usize = 1 << 20;
+/// How much room a thread keeps in spare send buffers, and the most in one. A larger one stays with its socket.
+const SPARE_BYTES: usize = 16 << 20;
+const LARGEST_SPARE_BYTES: usize = 512 << 10;
+
+thread_local! {
+    static SPARES: RefCell<Spares> = RefCell::default();
+}
+
+/// Empty send buffers.
+#[derive(Default)]
+struct Spares {
+    buffers: Vec<Vec<u8>>,
+    bytes: usize,
+}
+
+impl Spares {
+    fn take(&mut self) -> Vec<u8> {
+        let buffer = self.buffers.pop().unwrap_or_default();
+        self.bytes -= buffer.capacity();
+        buffer
+    }
+
+    fn put(&mut self, buffer: Vec<u8>) {
+        if self.bytes + buffer.capacity() <= SPARE_BYTES {
+            self.bytes += buffer.capacity();
+            self.buffers.push(buffer);
+        }
+    }
+}
 
 /// What woke a lane's thread.
 pub(crate) enum Source {
@@ -155,6 +186,9 @@ impl Socket {
 
     /// Where to append bytes for the next [`Self::flush`].
     pub(crate) fn buffer(&mut self) -> &mut Vec<u8> {
+        if self.unsent.capacity() == 0 {
+            self.unsent = SPARES.with_borrow_mut(Spares::take);
+        }
         &mut self.unsent
     }
 
@@ -186,6 +220,9 @@ impl Socket {
         if self.sent >= self.backlog() {
             self.unsent.drain(..self.sent);
             self.sent = 0;
+        }
+        if self.unsent.is_empty() && (1..=LARGEST_SPARE_BYTES).contains(&self.unsent.capacity()) {
+            SPARES.with_borrow_mut(|spares| spares.put(std::mem::take(&mut self.unsent)));
         }
         Ok(total)
     }

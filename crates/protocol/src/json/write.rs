@@ -1,5 +1,7 @@
 //! Writes messages as JSON text, straight into the caller's buffer.
 
+use std::sync::Arc;
+
 use crate::timing::Stages;
 use crate::{
     Call, CallError, Change, ClientMessage, Encoding, MirrorUpdate, NodeMessage, Outcome, Path, Payload, Reply, Stamp,
@@ -86,7 +88,7 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             text.path(r#"{"op":"gap","context":"#, context);
             text.number(r#","next":"#, *next);
         }
-        NodeMessage::Update(update) => text.update(update),
+        NodeMessage::Update(update) => text.update(&[], update),
         NodeMessage::MirrorError { id, error } => {
             text.number(r#"{"op":"error","id":"#, (*id).into());
             text.error(error);
@@ -140,6 +142,21 @@ pub(crate) fn write_reply(reply: &Reply, out: &mut Vec<u8>) {
         text.stages(stages);
     }
     text.literal("}");
+}
+
+/// Writes an update whose first changes are `encoded` already.
+pub(crate) fn write_update(encoded: &[u8], update: &MirrorUpdate, out: &mut Vec<u8>) {
+    let mut text = Text(out);
+    text.update(encoded, update);
+    text.literal("}");
+}
+
+/// Each change is followed by a comma.
+pub(crate) fn write_changes(changes: &[Arc<Change>], out: &mut Vec<u8>) {
+    for change in changes {
+        out.extend_from_slice(change.json());
+        out.push(b',');
+    }
 }
 
 impl Change {
@@ -228,13 +245,12 @@ impl Text<'_> {
         }
     }
 
-    fn update(&mut self, update: &MirrorUpdate) {
+    fn update(&mut self, encoded: &[u8], update: &MirrorUpdate) {
         self.number(r#"{"op":"update","id":"#, update.id.into());
         self.literal(r#","changes":["#);
-        for (place, change) in update.changes.iter().enumerate() {
-            self.literal(if place == 0 { "" } else { "," });
-            self.0.extend_from_slice(change.json());
-        }
+        self.0.extend_from_slice(encoded);
+        write_changes(&update.changes, self.0);
+        self.0.pop_if(|last| *last == b',');
         self.literal("]");
         if let Some(stamp) = update.stamp {
             self.stamp(stamp);

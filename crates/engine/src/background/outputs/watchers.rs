@@ -10,6 +10,7 @@ use super::{Outputs, output_counter, read_outputs};
 use crate::background::incarnations::Incarnations;
 use crate::core::Core;
 use crate::message::{Existence, Feed, GatewayId, Incarnation, ToGateway, Watch};
+use crate::multicast::Multicast;
 use crate::outbox::Outbox;
 use crate::state::layout::EXISTS;
 use crate::state::{Holder, Slot, Usage};
@@ -32,7 +33,7 @@ pub(super) struct Watched {
 }
 
 impl Watched {
-    /// Queues the fresh outputs, once for each gateway. If `current` is a later incarnation, the gateways ask about it.
+    /// Queues the fresh outputs for the gateways. If `current` is a later incarnation, the gateways ask about it.
     pub(super) fn feed(&mut self, context: Path, current: u64, outbox: &mut Outbox) {
         let (first, outputs) = (self.first_fresh, std::mem::take(&mut self.fresh));
         let feed = Feed {
@@ -46,14 +47,18 @@ impl Watched {
             first,
             outputs,
         };
-        for &(gateway, _) in &self.gateways {
-            outbox.to_gateway_after_commit(gateway, ToGateway::Feed(Box::new(feed.clone())));
+        match self.gateways[..] {
+            [] => {}
+            [(gateway, _)] => outbox.to_gateway_after_commit(gateway, ToGateway::Feed(Box::new(feed))),
+            _ => {
+                outbox.to_gateways_after_commit(Multicast::Outputs(feed, self.gateways.iter().map(|it| it.0).collect()))
+            }
         }
     }
 }
 
 impl Outputs {
-    /// Queues the open batch's outputs, once for each gateway that watches.
+    /// Queues the open batch's outputs for the gateways that watch.
     pub(crate) fn feed_watchers(&mut self, core: &mut Core) {
         for context in self.fresh.drain(..) {
             if let Some(watched) = self.watched.get_mut(&context).filter(|watched| !watched.fresh.is_empty()) {

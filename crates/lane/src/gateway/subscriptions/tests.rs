@@ -23,7 +23,12 @@ impl Bench {
     fn new() -> Self {
         let mut lane = FakeLane::new();
         lane.router.hear(Moment(0), SHARD, NODE);
-        Self { subscriptions: Subscriptions::new(0), lane, existence: Existence::Exists, awaited: HashMap::default() }
+        Self {
+            subscriptions: Subscriptions::new(0, 512 << 20),
+            lane,
+            existence: Existence::Exists,
+            awaited: HashMap::default(),
+        }
     }
 
     fn resume(&mut self, from: u64) -> ConnectionId {
@@ -54,6 +59,7 @@ impl Bench {
                 Feed { context, token, current: 0, existence, incarnation, oldest: 1, next: NEXT, first, outputs };
             self.subscriptions.handle_feed(&self.lane.uplink(Moment(0)), clients, feed);
         }
+        clients.spell_out_deliveries();
         for (connection, message) in clients.messages() {
             if let NodeMessage::Output(output) = message {
                 assert_eq!(self.awaited.insert(*connection, output.n + 1), Some(output.n));
@@ -170,6 +176,7 @@ fn one_far_behind_on_many_contexts_gets_all_outputs_and_few_in_any_turn() {
             let feed = Feed { context, token, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
             subscriptions.handle_feed(&lane.uplink(Moment(0)), clients, feed);
         }
+        clients.spell_out_deliveries();
         assert!(clients.len() * OUTPUT_BYTES < 4 << 20, "one turn has {} messages", clients.len());
         for (_, message) in clients.messages() {
             if let NodeMessage::Output(output) = message {
@@ -205,6 +212,7 @@ fn large_outputs_of_many_contexts_are_not_read_again_and_again() {
             let feed = Feed { context, token, current: 0, existence, incarnation, oldest: 1, next, first, outputs };
             subscriptions.handle_feed(&lane.uplink(now), clients, feed);
         }
+        clients.spell_out_deliveries();
         delivered += clients.messages().iter().filter(|(_, message)| matches!(message, NodeMessage::Output(_))).count();
     }
     assert_eq!(delivered, CONTEXTS);
