@@ -8,6 +8,7 @@ use crate::view_stream::{News, ViewFeed};
 
 /// A feed, with the gateways that are still to get it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a multicast is boxed as a whole")]
 pub enum Multicast {
     /// A context's new outputs.
     Outputs(Feed, Vec<GatewayId>),
