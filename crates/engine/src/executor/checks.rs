@@ -146,18 +146,18 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         }
         // A backup can bring expired dates that are the present here. They are of the old cluster's calls, and a
         // restore's own expire only by their age.
-        Known::Nothing if core.state.expiry.covers(call.at) && !is_restore_event(&job.facts.caller, &job.method) => {
+        Known::Nothing(_) if core.state.expiry.covers(call.at) && !is_restore_event(&job.facts.caller, &job.method) => {
             expired(TOO_OLD)
         }
-        Known::Nothing if background.sweep.is_past_window(core, call.at) => {
+        Known::Nothing(_) if background.sweep.is_past_window(core, call.at) => {
             // Logged, so that no leader with a slower clock applies a late duplicate after the client has moved on.
             core.state.expiry.expire_up_to(call.at);
             expired(TOO_OLD)
         }
         // A follow-up keeps the date that it got while the cluster's clocks were ahead.
-        Known::Nothing if call.at > core.latest_at() && !records::is_follow_up(&call.client) => too_early(),
-        Known::Nothing if let Some(refusal) = &call_of(job).refusal => CallError::clone(refusal).into(),
-        Known::Nothing
+        Known::Nothing(_) if call.at > core.latest_at() && !records::is_follow_up(&call.client) => too_early(),
+        Known::Nothing(_) if let Some(refusal) = &call_of(job).refusal => CallError::clone(refusal).into(),
+        Known::Nothing(_)
             if is_closed(&core.state.pages[slot].cells) && !is_restore_event(&job.facts.caller, &job.method) =>
         {
             if records::is_follow_up(&call.client) {
@@ -166,17 +166,24 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             }
             CallError::new(ErrorCode::Unavailable, "the context is being restored").into()
         }
-        Known::Nothing if !background.reclaimer.make_room_for_record(core, slot, call) => {
+        Known::Nothing(_) if !background.reclaimer.make_room_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()
         }
-        Known::Nothing => return check_predecessor(core, jobs, job, slot),
+        Known::Nothing(vacancy) => {
+            let Origin::Call(call) = &mut job.origin else { unreachable!("only a call has a retry record") };
+            call.id.vacancy = Some(vacancy);
+            call.after.take_if(|after| {
+                after.home.is_none() && !records::is_follow_up(&call.id.client) && vacancy.follows(after.seq)
+            });
+            return if call.after.is_none() { Ok(()) } else { check_predecessor(core, jobs, job, slot) };
+        }
     };
     job.respond_after_commit(core, outcome);
     Err(Stop::Over)
 }
 
 /// Stops a call whose client's previous call has not taken effect.
-#[inline]
+#[inline(never)]
 fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) -> Result<(), Stop> {
     let call = call_of(job);
     let Some(after) = &call.after else { return Ok(()) };
