@@ -7,7 +7,8 @@
 use std::cell::Cell;
 use std::fmt;
 
-use loom_protocol::{Call, CallError, Encoding, ErrorCode, Payload};
+use loom_protocol::message_pack::{Token, Tokens, as_text};
+use loom_protocol::{Call, CallError, Encoding, ErrorCode, Payload, VALUE_DEPTH};
 use loom_units::{Random, stable_hash};
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 
@@ -46,19 +47,23 @@ pub fn refuse_reused_id() -> CallError {
 /// The hash of all but the members that are `null`, and that of those.
 fn hash_arguments(args: &Payload) -> (u64, u64) {
     let notes = Notes::default();
-    let hash = match (args.to_value_with(Value(&notes)), args.encoding) {
-        (Ok(hash), Encoding::Json) if notes.may_be_rounded.get() => {
+    let hash = match args.encoding {
+        Encoding::Binary => Value(&notes).hash_next(&mut Tokens::new(&args.bytes), VALUE_DEPTH),
+        Encoding::Json => args.to_value_with(Value(&notes)).ok(),
+    };
+    let hash = match (hash, args.encoding) {
+        (Some(hash), Encoding::Json) if notes.may_be_rounded.get() => {
             let words = args.bytes.split(|&byte| !byte.is_ascii_digit() && byte != b'-');
             words.filter(|word| is_long_integer(word)).map(stable_hash).fold(hash, u64::wrapping_add)
         }
-        (Ok(hash), _) => hash,
+        (Some(hash), _) => hash,
         // JSON has a form for keys that are neither strings nor integers.
-        (Err(_), Encoding::Binary) => {
+        (None, Encoding::Binary) => {
             let mut json = Payload { encoding: Encoding::Json, bytes: Vec::new() };
             let written = args.write_as(Encoding::Json, &mut json.bytes);
             return written.map_or_else(|_| (stable_hash(&args.bytes), 0), |()| hash_arguments(&json));
         }
-        (Err(_), Encoding::Json) => stable_hash(&args.bytes),
+        (None, Encoding::Json) => stable_hash(&args.bytes),
     };
     (hash, notes.nulls.get())
 }
@@ -105,6 +110,86 @@ struct Notes {
     may_be_rounded: Cell<bool>,
     /// The hash of the members that are `null`.
     nulls: Cell<u64>,
+}
+
+/// The sums of the hashes of a map's entries.
+#[derive(Default)]
+struct Entries {
+    sum: u64,
+    nulls: u64,
+}
+
+impl Entries {
+    #[inline(always)]
+    fn add(&mut self, key: u64, value: u64) {
+        if value == Kind::Null.with(0) {
+            self.nulls = self.nulls.wrapping_add(mix(key, value));
+        } else {
+            self.sum = self.sum.wrapping_add(mix(key, value));
+        }
+    }
+
+    #[inline(always)]
+    fn finish(self, notes: &Notes) -> u64 {
+        if self.nulls != 0 {
+            notes.nulls.update(|earlier| earlier.wrapping_add(mix(self.sum, self.nulls)));
+        }
+        Kind::Map.with(self.sum)
+    }
+}
+
+/// Why a visitor failed makes no difference here.
+type Unread = serde::de::value::Error;
+
+impl Value<'_> {
+    /// Hashes one value of MessagePack, which may have so many `levels`.
+    #[inline(always)]
+    fn hash_next(self, tokens: &mut Tokens<'_>, levels: u16) -> Option<u64> {
+        if let Some(number) = tokens.small_unsigned() {
+            Some(Kind::Natural.with(number.into()))
+        } else if let Some(text) = tokens.short_text() {
+            self.hash_text(text)
+        } else {
+            self.hash_any(tokens, levels)
+        }
+    }
+
+    #[inline(always)]
+    fn hash_text(self, text: &[u8]) -> Option<u64> {
+        hash_utf8(text).or_else(|| self.visit_bytes::<Unread>(text).ok())
+    }
+
+    fn hash_any(self, tokens: &mut Tokens<'_>, levels: u16) -> Option<u64> {
+        match tokens.read()? {
+            Token::Map(length) => {
+                let (mut entries, levels) = (Entries::default(), levels.checked_sub(1)?);
+                for _ in 0..length {
+                    entries.add(Key::hash_next(tokens)?, self.hash_next(tokens, levels)?);
+                }
+                Some(entries.finish(self.0))
+            }
+            Token::Array(length) => {
+                let levels = levels.checked_sub(1)?;
+                let hash = (0..length).try_fold(0, |hash, _| Some(mix(hash, self.hash_next(tokens, levels)?)))?;
+                Some(Kind::List.with(hash))
+            }
+            Token::Text(text) => self.hash_text(text),
+            Token::Nil => self.visit_unit::<Unread>().ok(),
+            Token::Bool(truth) => self.visit_bool::<Unread>(truth).ok(),
+            Token::Unsigned(number) => self.visit_u64::<Unread>(number).ok(),
+            Token::Signed(number) => self.visit_i64::<Unread>(number).ok(),
+            Token::F32(number) => self.visit_f32::<Unread>(number).ok(),
+            Token::F64(number) => self.visit_f64::<Unread>(number).ok(),
+            Token::Bytes(bytes) => self.visit_bytes::<Unread>(bytes).ok(),
+            Token::Some | Token::Extension => None,
+        }
+    }
+}
+
+/// None if it is not UTF-8.
+#[inline(always)]
+fn hash_utf8(text: &[u8]) -> Option<u64> {
+    as_text(text).map(|_| stable_hash(text))
 }
 
 impl<'de> DeserializeSeed<'de> for Value<'_> {
@@ -181,20 +266,36 @@ impl<'de> Visitor<'de> for Value<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<u64, A::Error> {
-        let (mut sum, mut nulls) = (0u64, 0u64);
+        let mut sums = Entries::default();
         while let Some((key, value)) = entries.next_entry_seed(Key, self)? {
-            let total = if value == Kind::Null.with(0) { &mut nulls } else { &mut sum };
-            *total = total.wrapping_add(mix(key, value));
+            sums.add(key, value);
         }
-        if nulls != 0 {
-            self.0.nulls.update(|earlier| earlier.wrapping_add(mix(sum, nulls)));
-        }
-        Ok(Kind::Map.with(sum))
+        Ok(sums.finish(self.0))
     }
 }
 
 /// Hashes a key as the string that JSON has for it.
 struct Key;
+
+impl Key {
+    #[inline(always)]
+    fn hash_next(tokens: &mut Tokens<'_>) -> Option<u64> {
+        match tokens.short_text() {
+            Some(text) => hash_utf8(text),
+            None => Self::hash_any(tokens),
+        }
+    }
+
+    #[inline(never)]
+    fn hash_any(tokens: &mut Tokens<'_>) -> Option<u64> {
+        match tokens.read()? {
+            Token::Text(text) => hash_utf8(text),
+            Token::Unsigned(number) => Self.visit_u64::<Unread>(number).ok(),
+            Token::Signed(number) => Self.visit_i64::<Unread>(number).ok(),
+            _ => None,
+        }
+    }
+}
 
 impl<'de> DeserializeSeed<'de> for Key {
     type Value = u64;
@@ -288,6 +389,30 @@ mod tests {
             assert!(!of_json(text).matches(without, true), "{text}");
         }
         assert_eq!(of_binary(&BTreeMap::from([("a", None), ("b", Some(1))])), of_json(r#"{"b":1,"a":null}"#));
+    }
+
+    /// Stored digests were made by way of Serde's reader.
+    #[test]
+    fn any_bytes_get_the_hash_that_serdes_reader_gives_them() {
+        let (mut random, mut well_formed) = (Random(1), 0);
+        let mut inputs = Vec::from_iter([600, 601].map(|levels| [vec![0x91; levels], vec![0]].concat()));
+        for _ in 0..200_000 {
+            let bytes = (0..random.below(24)).map(|_| {
+                let (first, count) =
+                    [(0, 4), (0x80, 4), (0x90, 4), (0xa0, 4), (0xc0, 32), (0, 256)][random.below(6) as usize];
+                (first + random.below(count)) as u8
+            });
+            inputs.push(bytes.collect());
+        }
+        for bytes in inputs {
+            let (args, ours, serdes) =
+                (Payload { encoding: Encoding::Binary, bytes }, Notes::default(), Notes::default());
+            let hash = Value(&ours).hash_next(&mut Tokens::new(&args.bytes), VALUE_DEPTH);
+            let expected = args.to_value_with(Value(&serdes)).ok();
+            assert_eq!(hash.map(|it| (it, ours.nulls)), expected.map(|it| (it, serdes.nulls)), "{:x?}", args.bytes);
+            well_formed += u32::from(hash.is_some());
+        }
+        assert!(well_formed > 50_000, "{well_formed}");
     }
 
     /// With another digest, every retry across an upgrade or a restore would be refused.
