@@ -76,6 +76,7 @@ pub enum OutOfRange {
 impl TryFrom<CompactString> for Name {
     type Error = OutOfRange;
 
+    #[inline]
     fn try_from(text: CompactString) -> Result<Self, OutOfRange> {
         if loom_protocol::is_name(&text) { Ok(Self(text)) } else { Err(OutOfRange::Name) }
     }
@@ -84,6 +85,7 @@ impl TryFrom<CompactString> for Name {
 impl<const MAX: usize> TryFrom<CompactString> for Text<MAX> {
     type Error = OutOfRange;
 
+    #[inline]
     fn try_from(text: CompactString) -> Result<Self, OutOfRange> {
         if text.len() <= MAX { Ok(Self(text)) } else { Err(OutOfRange::Text(MAX)) }
     }
@@ -122,6 +124,7 @@ macro_rules! behaves_like_str {
         impl<$($generics)*> FromStr for $ty {
             type Err = OutOfRange;
 
+            #[inline]
             fn from_str(text: &str) -> Result<Self, OutOfRange> {
                 CompactString::new(text).try_into()
             }
