@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_pages::{Batch, Cells, Index, KeyHash, Series, SeriesItem, Write, fold, runs, squash, writes};
+use loom_pages::{Batch, Cells, Index, KeyHash, Position, Series, SeriesItem, Write, fold, runs, squash, writes};
 use loom_units::Random;
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -53,6 +53,29 @@ fn every_way_of_applying_writes_gives_the_same_page() {
             assert_eq!(cells.bytes_before(&[3]), below);
             assert_eq!(cells.scan(&[2]).count(), model.keys().filter(|key| key[0] == 2).count());
             assert_eq!(cells.bytes(), model.iter().map(|(key, value)| key.len() + value.len() + 4).sum::<usize>());
+        }
+    }
+}
+
+#[test]
+fn a_guess_from_any_page_never_changes_what_is_found() {
+    let mut guesses = vec![Position::default()];
+    for seed in 0..100 {
+        let (mut random, mut model) = (Random(seed), Model::new());
+        let run = random_run(&mut random, &mut model);
+        let cells = Cells::from_run(&run).unwrap();
+        // Some of these have been removed since.
+        for key in writes(&run).flatten().map(Write::key) {
+            let next = model.iter().find(|(other, _)| other[..] > *key);
+            assert_eq!(cells.first_after(key), next.map(|(key, value)| (&key[..], &value[..])));
+            let Some((&first, rest @ [_, ..])) = key.split_first_chunk() else { continue };
+            guesses.extend(cells.find(key));
+            for guess in [guesses[guesses.len() - 1], guesses[random.below(guesses.len() as u64) as usize]] {
+                let value = model.get(key).map(Vec::as_slice);
+                assert_eq!(cells.find_near(guess, key).map(|found| cells.value_at(found)), value);
+                assert!(!cells.is_joined_at(guess, first, rest) || Some(cells.value_at(guess)) == value);
+                cells.prefetch_cell(guess, first, rest);
+            }
         }
     }
 }
