@@ -61,6 +61,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [`lost` is held by each voter](decisions/lost-is-held-by-each-voter.md)
 
 - [A longer period for a busy lane](decisions/a-longer-period-for-a-busy-lane.md)
+- [One search for each of a call's needs](decisions/one-search-for-each-call.md): five trims of the engine, and why they gain only 15%.
 ### Nodes and the cluster
 - [Membership without a registry](decisions/no-registry.md): gossip along fixed rings, placing copies, and founding.
 - [Malformed gossip](decisions/malformed-gossip.md): checking a record once, where it enters the directory.
