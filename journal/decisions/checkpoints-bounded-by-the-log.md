@@ -36,6 +36,8 @@ Unless it says otherwise, a figure is for one lane of 83,000 players at 25,000 e
 - **The survey's pace.** At 2.75 images for each that was written it took 2.0 µs an event, and at 1.5 it takes 0.6. Below 1 it would never catch up.
 - **Cleaning as before, from each page's chain,** failed `a_large_shard_is_repaired_while_it_is_busy`. A copied delta comes after all newer ones, so it had to include them: to free 1 KB, a checkpoint copied up to 27 KB, again and again.
   Merging in place can't write more than was live.
+- **Calling a segment small by what is live in it** was a mistake. A busy shard merged its old segments just before they would have died: 3 to 5 MB in many checkpoints, against under 0.1 MB once garbage counts too.
+  Side jobs went from 5.1 to 4.2 µs, and segments from 127 to 107 bytes, while their number rose from 49 to 129. With the mistake, two million players took 10.3 µs in side jobs and 2.0 in the page writer, in their third minute.
 - **Zstandard against LZ4 for images,** side by side: 127 bytes a replica against 184, and 1,856 disk bytes against 2,424. Side jobs took 5.1 µs against 4.2, but the page writer 1.1 against 1.6, and the log 6.6 against 7.5. It stays.
 - **Gathering images for the page writer** took it from 2.2 to 1.1 µs. It now gathers for a heartbeat at most, which was not measured apart.
 - **No filters for a short delta** saved 0.7 µs.
