@@ -1,5 +1,6 @@
 //! What the kernel knows of where a thread's and a machine's time went. Only Linux tells; elsewhere it is all zero.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -45,9 +46,20 @@ impl ThreadProbe {
     }
 }
 
-/// The calling thread's times. This costs two system calls.
+/// The calling thread's times. This costs one cheap system call, and a dear one if the thread has been off its core since.
 pub(crate) fn thread_times() -> ThreadTimes {
-    ThreadTimes { running: clock::thread_cpu(), waiting_for_core: waiting_for_core() }
+    /// Interrupts and the reading itself take about this long.
+    const NO_WAIT: Duration = Duration::from_micros(50);
+    thread_local! {
+        /// When the run queue was last asked: the time for which the thread had not run, and the answer.
+        static LAST: Cell<Option<(Duration, Duration)>> = const { Cell::new(None) };
+    }
+    let running = clock::thread_cpu();
+    let off_core = (clock::moment() - Moment(0)).saturating_sub(running);
+    let last = LAST.get().filter(|&(then, _)| off_core.abs_diff(then) < NO_WAIT);
+    let last = last.unwrap_or_else(|| (off_core, waiting_for_core()));
+    LAST.set(Some(last));
+    ThreadTimes { running, waiting_for_core: last.1 }
 }
 
 /// How long the calling thread has stood in a core's run queue.
