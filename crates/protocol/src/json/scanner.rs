@@ -38,10 +38,12 @@ impl<'a> Scanner<'a> {
     pub(crate) fn value(&mut self) -> Result<&'a str, BadFrame> {
         self.peek();
         let rest = &self.text[self.at..];
-        let mut values = serde_json::Deserializer::from_slice(rest).into_iter::<IgnoredAny>();
-        values.next().ok_or_else(|| not_json("a value is missing"))?.map_err(not_json)?;
-        self.at += values.byte_offset();
-        str::from_utf8(&rest[..values.byte_offset()]).map_err(|_| not_json("the text is not UTF-8"))
+        let length = match plain_length(rest) {
+            Some(length) => length,
+            None => checked_length(rest)?,
+        };
+        self.at += length;
+        str::from_utf8(&rest[..length]).map_err(|_| not_json("the text is not UTF-8"))
     }
 
     /// Goes over an array. `each` must take one item.
@@ -96,6 +98,30 @@ impl<'a> Scanner<'a> {
     }
 }
 
+/// The length of the string without escapes or the whole number that `text` begins with, if it does. Nearly all keys and
+/// values of a call are such, and a parser costs more to set up than they do to read.
+#[inline]
+fn plain_length(text: &[u8]) -> Option<usize> {
+    match text.split_first()? {
+        (b'"', rest) => {
+            let end = rest.iter().position(|&byte| byte == b'"' || byte == b'\\' || byte < b' ')?;
+            (rest[end] == b'"').then_some(end + 2)
+        }
+        (b'1'..=b'9', rest) => {
+            let end = rest.iter().position(|byte| !byte.is_ascii_digit())?;
+            matches!(rest[end], b',' | b'}').then_some(end + 1)
+        }
+        _ => None,
+    }
+}
+
+/// The length of any value that `text` begins with.
+fn checked_length(text: &[u8]) -> Result<usize, BadFrame> {
+    let mut values = serde_json::Deserializer::from_slice(text).into_iter::<IgnoredAny>();
+    values.next().ok_or_else(|| not_json("a value is missing"))?.map_err(not_json)?;
+    Ok(values.byte_offset())
+}
+
 /// The string that a value's text stands for, if it is one. It is borrowed unless it has escapes.
 #[inline]
 pub(super) fn unquote(raw: &str) -> Option<Cow<'_, str>> {
@@ -108,4 +134,14 @@ pub(super) fn unquote(raw: &str) -> Option<Cow<'_, str>> {
 #[cold]
 pub(super) fn not_json(why: impl std::fmt::Display) -> BadFrame {
     BadFrame(format!("not JSON: {why}"))
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn a_plain_value_is_as_long_as_the_parser_finds_it(text in r#"["0-9]["0-9a\\,}.e\n é]{0,8}"#) {
+        if let Some(length) = plain_length(text.as_bytes()) {
+            proptest::prop_assert_eq!(checked_length(text.as_bytes()), Ok(length));
+        }
+    }
 }
