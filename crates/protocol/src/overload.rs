@@ -83,6 +83,7 @@ impl Overload {
             Self::NodeCalls(random) => (long * (1000 + (random % 2000) as u32) / 1000, true),
             Self::Pausing(pause) | Self::EarlierCall(pause) => (pause, true),
             Self::Queue { pause, is_untaken } => (pause, is_untaken),
+            // An `ack` that has not freed the subject at once will usually have by then.
             Self::RetryRecords => (4 * short, false),
             Self::Tasks => (long, false),
             Self::Views => (2 * long, false),

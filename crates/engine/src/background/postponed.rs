@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use loom_protocol::Path;
+use loom_protocol::{Overload, Path};
 use loom_units::Moment;
 
 use crate::core::Core;
@@ -26,7 +26,7 @@ const RESUMED_PER_TURN: usize = 512;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The one reason that is not the build's.
-pub(crate) const NO_ROOM_FOR_TASKS: &str = "a shard has too many tasks for this call to start another";
+const NO_ROOM_FOR_TASKS: &str = Overload::TASKS;
 
 fn awaited(reason: &str) -> &'static str {
     // A follow-up's reason begins with its sender.

@@ -1,18 +1,15 @@
 //! What runs do to the cells of tasks. The [part that schedules them](crate::background::Tasks) only reads those.
 
-use loom_protocol::{CallError, Caller, ErrorCode, Role};
+use loom_protocol::{Caller, Overload, Role, Timeouts};
 
 use super::{Interrupt, Run, Scope};
-use crate::background::{NO_ROOM_FOR_TASKS, StoredTask, TaskStep, caller_digest};
+use crate::background::{StoredTask, TaskStep, caller_digest};
 use crate::fair_share::fair_share;
 use crate::limits;
 use crate::message::Failure;
 use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, TASK_SHARE, read_counter};
 use crate::state::{Kind, Slot, Usage};
 use crate::task::{TaskKey, TaskRemedy};
-
-/// A call that finds no room for its task is asked to wait this long.
-const COME_BACK_AFTER_MS: u32 = 1000;
 
 impl Scope {
     /// Starts a task of this kind, if the event commits. `input` is MessagePack.
@@ -94,11 +91,8 @@ impl Run {
     /// it is what makes room.
     fn check_share_of_shard(&mut self, of_caller: i128) {
         if of_caller > i128::from(self.conditions.task_share) && !self.job.facts.ends_task {
-            let error = CallError::new(ErrorCode::Overloaded, NO_ROOM_FOR_TASKS);
-            self.interrupt_unless_unwinding(Interrupt::Failed(Failure::Refused(CallError {
-                after_ms: Some(COME_BACK_AFTER_MS),
-                ..error
-            })));
+            let error = Overload::Tasks.error(Timeouts::STANDARD);
+            self.interrupt_unless_unwinding(Interrupt::Failed(Failure::Refused(error)));
         }
     }
 

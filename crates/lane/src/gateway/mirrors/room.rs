@@ -8,12 +8,10 @@
 
 use std::collections::BTreeMap;
 
-use loom_protocol::{CallError, ErrorCode};
+use loom_protocol::{Overload, Timeouts};
 
 use super::Mirrors;
 use crate::gateway::client_outbox::ClientOutbox;
-
-const COME_BACK_AFTER_MS: u32 = 2000;
 
 pub(super) struct Room {
     bound: usize,
@@ -71,8 +69,7 @@ impl Mirrors {
         let largest = (0..ranked.len()).max_by_key(|&at| ranked[at].1).expect("only a view takes room");
         ranked.remove(largest);
 
-        let error = CallError::new(ErrorCode::Overloaded, "this node has no memory for so many views: mirror fewer");
-        let error = CallError { after_ms: Some(COME_BACK_AFTER_MS), ..error };
+        let error = Overload::Views.error(Timeouts::STANDARD);
         for (_, _, context) in ranked {
             if !self.room.is_over(target) {
                 break;
