@@ -25,6 +25,34 @@ each table's line for it has left the cache. A miss takes 130 ns alone, and 10 n
 - A shard gives its own lane's gateway only the moments of a batch. Stages are worked out when a call turns out to have been slow, and a batch's when its first call does. Between two reviews they are worked out for a bounded number of groups.
 - `Overload` lists every reason for which a node answers `overloaded`, with its pause.
 
+**The shard's queue** then cost as much as all the rest. It keeps its rules. Its two maps became indexes whose lines can be fetched ahead, its slabs keep their vacant slots in a list of their own, and calls enter and leave it in groups.
+The gateway's table uses the same two parts. One function now starts every group.
+
+Calls still wait in their order of arrival until they would wait for 12 ms, and are only then sorted into the queue. Sorting them all would add that cost to every lane that keeps up, and change no order that anybody could see.
+
+## Numbers
+These are µs an event on one node's lanes, from profiles of two builds that ran at the same moment on neighbouring cores, without link-time optimization. Each is one run, on a machine so busy that all costs were about twice
+the usual. *The way* is reading, decoding, the gateway, the intake, timing and encoding. The engine's time in the same run is the yardstick, since neighbouring cores differed by up to 40%.
+
+| load | the way, before | after | as a part of the engine's time, before | after |
+| --- | --- | --- | --- | --- |
+| trades, far too many: one table and batches alone | 6.7 | 5.7 | 0.59 | 0.46 |
+| the same, with the new indexes and queue too | 6.6 | 3.4 | 0.66 | 0.32 |
+| the same in JSON | 7.4 | 5.2 | 0.76 | 0.51 |
+| one room, far too many | 4.4 | 2.9 | 0.43 | 0.28 |
+| the game with 83,000 players, far too many | 5.6 | 4.2 | 0.43 | 0.23 to 0.27, in three runs |
+| the same, paced at 12,000/s, with stalls | 8.8 | 6.0 | 0.46 | 0.34 |
+| two such lanes, offered 24,000/s, with stalls | 13.8 | 7.6 | 0.64 | 0.34 |
+
+In the second row the gateway went from 1.9 to 1.2, the intake from 2.1 to 1.1, timing from 1.1 to 0.5, and reading and decoding from 1.3 to 0.5. The whole node carried 17% more trades, 11% more in JSON, 6% more over TLS where the runner was the limit, and 7% more in one room.
+For the game, the difference between cores hid the gain. JSON's decoding went from 2.2 to 1.6, mostly because no parser is set up for a plain key or number.
+
+After those runs the share of calls that a lane means to explain was halved, and the run queue's file is now read only when the thread has been off its core. Neither was measured.
+
+## What was guessed wrong
+- **Batches alone left the gateway's own time as it was,** at 2.1 µs. The misses had moved into what could not be fetched ahead: a slab's next vacant slot, and a general hash table's two lines.
+- The way is still far above its roofline. A request has about 400 bytes, and is fetched when it is read, when it runs and when it is answered. Numbered names on a connection would shrink it.
+
 ## What the change showed
 It shifted the simulator's chances, and two scripts then met old bugs. Both were seen to fail before their fixes.
 

@@ -25,6 +25,12 @@ impl KeyHash {
         Self((table_hash(key) >> 32) as u32)
     }
 
+    /// Takes a keyed hash that its caller has already.
+    #[inline]
+    pub fn from_hash(hash: u64) -> Self {
+        Self((hash >> 32) as u32)
+    }
+
     /// Hashes a key that has two parts, the first of which has been hashed already.
     #[inline(always)]
     pub fn then(self, part: &[u8]) -> Self {
@@ -49,6 +55,11 @@ impl Index {
     pub fn places(&self, hash: KeyHash) -> impl Iterator<Item = usize> {
         let entries = self.probe(hash.0).map_while(|at| self.entries.get(at).filter(|&&entry| entry != 0));
         entries.filter(move |&&entry| (entry >> 32) as u32 == hash.0).map(|&entry| entry as u32 as usize - 1)
+    }
+
+    /// All its places, in no order.
+    pub fn all_places(&self) -> impl Iterator<Item = usize> {
+        self.entries.iter().filter(|&&entry| entry != 0).map(|&entry| entry as u32 as usize - 1)
     }
 
     /// Adds a page that is not there.

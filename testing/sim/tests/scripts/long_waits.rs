@@ -236,7 +236,6 @@ fn no_wait_passes_10_s_when_hasty_clients_keep_a_second_of_work_open() {
 }
 
 #[test]
-#[should_panic(expected = "flood-1")]
 fn no_wait_passes_10_s_when_hasty_clients_keep_five_seconds_of_work_open() {
     assert!(longest_wait_of_hasty_clients(250).unwrap() <= 10_000, "flood-1: a call has waited for over 10 s");
 }

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use loom_engine::{CallDigest, Request, limits, refuse_reused_id};
+use loom_pages::KeyHash;
 use loom_protocol::{CallError, ErrorCode, Overload};
 use loom_units::{Random, table_hash};
 
@@ -23,6 +24,7 @@ const LARGE_CALL_BYTES: usize = 1024;
 /// A call that has been read.
 pub(super) struct Arrival {
     pub(super) connection: ConnectionId,
+    connection_slot: usize,
     /// The keyed hash of its client's name.
     hash: u64,
     /// Nothing else refers to it yet.
@@ -53,7 +55,9 @@ impl Calls {
     ) -> bool {
         let (hash, clock) = (table_hash(request.call.client.as_bytes()), self.times.start(uplink.timing(), &request));
         let is_large = request.call.args.bytes.len() > LARGE_CALL_BYTES;
-        self.arrivals.push(Arrival { connection, hash, request, clock, limit, objection });
+        let connection_slot = self.table.open_connection(connection);
+        self.table.prefetch_index(connection_slot, KeyHash::from_hash(hash));
+        self.arrivals.push(Arrival { connection, connection_slot, hash, request, clock, limit, objection });
         self.arrivals.len() >= BATCH || is_large
     }
 
@@ -67,8 +71,11 @@ impl Calls {
         let mut arrivals = std::mem::take(&mut self.arrivals);
         self.prefetch_pipelines(&arrivals);
         for arrival in arrivals.drain(..) {
-            let connection = self.table.open_connection(arrival.connection);
-            let client = self.table.open_client(connection, &arrival.request.call.client, arrival.hash as u32);
+            let client = self.table.open_client(
+                arrival.connection_slot,
+                &arrival.request.call.client,
+                KeyHash::from_hash(arrival.hash),
+            );
             self.admit(uplink, clients, client, arrival);
             self.table.settle(client);
         }
@@ -76,14 +83,16 @@ impl Calls {
     }
 
     /// Fetches the calls' clients into the cache, and the open calls that they will follow.
-    fn prefetch_pipelines(&mut self, arrivals: &[Arrival]) {
+    fn prefetch_pipelines(&self, arrivals: &[Arrival]) {
         let mut slots = [None; BATCH];
         for (slot, arrival) in slots.iter_mut().zip(arrivals) {
-            let connection = self.table.open_connection(arrival.connection);
-            *slot = self.table.prefetch_by_hash(connection, arrival.hash as u32);
+            let client = self.table.likely_client(arrival.connection_slot, KeyHash::from_hash(arrival.hash));
+            *slot = client.inspect(|&client| self.table.prefetch(client));
         }
         for slot in &mut slots {
-            *slot = slot.and_then(|client| self.table[client].pipeline.last_slot());
+            *slot = slot
+                .and_then(|client| self.table[client].pipeline.last_slot())
+                .inspect(|&call| self.open.prefetch(call));
         }
         for slot in slots.into_iter().flatten() {
             self.open[slot].prefetch_home();
@@ -179,7 +188,6 @@ impl Calls {
         // Else a call that can't be given up might be declined again and again, while new ones get in.
         // And a client that must repeat several calls would wait the whole queue out for each.
         let least = if has_paused { timeouts.queue_limit() } else { Duration::ZERO };
-        let most = timeouts.longest_queued() - timeouts.queue_limit();
-        Ok(Verdict::Open(pipeline.waited(now, call.seq).clamp(least, most)))
+        Ok(Verdict::Open(pipeline.waited(now, call.seq).max(least)))
     }
 }

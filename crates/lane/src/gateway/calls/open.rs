@@ -6,11 +6,10 @@ use std::rc::Rc;
 
 use compact_str::CompactString;
 use loom_engine::{Predecessor, Purpose, Request, RequestId};
-use loom_pages::prefetch;
+use loom_pages::{Slots, prefetch};
 use loom_protocol::timing::Cause;
 use loom_protocol::{CallError, Outcome, Reply};
 use loom_units::{Moment, ShardId};
-use slab::Slab;
 
 use super::request_id;
 use crate::ConnectionId;
@@ -23,7 +22,7 @@ pub(super) const MAX_OPEN: usize = request_id::SLOTS;
 const MAX_HOPS: u8 = 12;
 
 pub(super) struct OpenCalls {
-    slots: Slab<OpenCall>,
+    slots: Slots<OpenCall>,
     /// The size of their arguments.
     bytes: usize,
     max_bytes: usize,
@@ -57,7 +56,7 @@ pub(super) struct OpenCall {
 
 impl OpenCalls {
     pub(super) fn new(seed: u64, max_bytes: usize) -> Self {
-        Self { slots: Slab::new(), bytes: 0, max_bytes, serial: seed, last_sending: 0 }
+        Self { slots: Slots::default(), bytes: 0, max_bytes, serial: seed, last_sending: 0 }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -88,7 +87,7 @@ impl OpenCalls {
         clock: CallClock,
     ) -> usize {
         self.bytes += request.call.args.bytes.len();
-        let id = self.next_id(self.slots.vacant_key());
+        let id = self.next_id(self.slots.next_slot());
         self.slots.insert(OpenCall {
             connection,
             client: client as u32,
@@ -130,6 +129,11 @@ impl OpenCalls {
     #[inline]
     pub(super) fn get(&self, slot: usize) -> Option<&OpenCall> {
         self.slots.get(slot)
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self, slot: usize) {
+        self.slots.prefetch(slot);
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (usize, &OpenCall)> {
@@ -188,7 +192,6 @@ impl OpenCall {
     /// Fetches what a call that follows this one needs of it into the cache.
     #[inline]
     pub(super) fn prefetch_home(&self) {
-        prefetch(self);
         prefetch(&self.request.home);
         prefetch(&self.request.call.to);
     }

@@ -7,7 +7,7 @@ use loom_pages::prefetch;
 use loom_protocol::Outcome;
 use loom_units::ShardId;
 
-use super::{Calls, Source};
+use super::{Calls, Source, request_id};
 use crate::gateway::client_outbox::ClientOutbox;
 use crate::gateway::uplink::Uplink;
 use crate::timing::Explanation;
@@ -40,6 +40,7 @@ impl Calls {
             self.handle_responses(uplink, clients);
             self.responses.from = Some(from);
         }
+        self.open.prefetch(request_id::slot(id));
         self.responses.batch.push((id, response, self.times.explanation()));
     }
 
@@ -66,7 +67,7 @@ impl Calls {
     fn prefetch_calls(&self, batch: &[Received]) {
         let mut calls = [None; BATCH];
         for (call, (id, response, _)) in calls.iter_mut().zip(batch) {
-            *call = self.open.slot_of(*id).map(|slot| &self.open[slot]).inspect(|&call| prefetch(call));
+            *call = self.open.slot_of(*id).map(|slot| &self.open[slot]);
             if let Response::Done(Outcome::Ok(_, result)) = response {
                 prefetch(&result.bytes[..result.bytes.len().min(PREFETCHED_RESULT_BYTES)]);
             }
@@ -77,8 +78,12 @@ impl Calls {
             self.table.prefetch(call.client());
         }
         for call in calls() {
-            let (second, held) = self.table[call.client()].pipeline.next_slots();
-            second.into_iter().for_each(|slot| prefetch(&self.open[slot]));
+            let client = &self.table[call.client()];
+            let (second, held) = client.pipeline.next_slots();
+            match second {
+                Some(slot) => self.open.prefetch(slot),
+                None => self.table.prefetch_index_of(client),
+            }
             held.into_iter().for_each(|slot| prefetch(self.open[slot].request()));
         }
     }

@@ -6,10 +6,8 @@
 use std::ops::{Index, IndexMut};
 
 use compact_str::CompactString;
-use hashbrown::HashTable;
-use loom_pages::prefetch;
+use loom_pages::{KeyHash, Slots};
 use loom_units::HashMap;
-use slab::Slab;
 
 use super::pipeline::ClientPipeline;
 use super::request_id;
@@ -28,15 +26,14 @@ const GAP_BYTES: usize = 24;
 pub(super) struct Table {
     /// The slots of the connections that have not closed.
     by_id: HashMap<ConnectionId, usize>,
-    connections: Slab<Connection>,
-    clients: Slab<Client>,
+    connections: Slots<Connection>,
+    clients: Slots<Client>,
 }
 
 /// A closed connection stays until its open calls have ended.
 pub(super) struct Connection {
     pub(super) id: ConnectionId,
-    /// Each one's hash and slot.
-    clients: HashTable<(u32, u32)>,
+    clients: loom_pages::Index,
     pub(super) load: Load,
     /// How many of its clients have gaps, and how many gaps those are.
     blocked: usize,
@@ -59,7 +56,7 @@ pub(super) struct Load {
 /// One client on one connection, whose subject and role never change. It has an open call, a gap, or something `answered`.
 pub(super) struct Client {
     pub(super) name: CompactString,
-    hash: u32,
+    hash: KeyHash,
     connection: u32,
     pub(super) pipeline: ClientPipeline,
     /// Its part of [`Connection::gaps`].
@@ -110,7 +107,7 @@ impl Table {
     #[inline]
     pub(super) fn open_connection(&mut self, id: ConnectionId) -> usize {
         *self.by_id.entry(id).or_insert_with(|| {
-            let (clients, load) = (HashTable::new(), Load::default());
+            let (clients, load) = (loom_pages::Index::default(), Load::default());
             self.connections.insert(Connection {
                 id,
                 clients,
@@ -123,26 +120,36 @@ impl Table {
         })
     }
 
-    /// Fetches the client that very probably has this hash into the cache, and returns its slot.
+    /// Starts to fetch what is needed to find a client by its hash, or to add one.
     #[inline]
-    pub(super) fn prefetch_by_hash(&self, connection: usize, hash: u32) -> Option<usize> {
-        let &(_, slot) = self.connections[connection].clients.find(spread(hash), |&(other, _)| other == hash)?;
-        self.prefetch(slot as usize);
-        Some(slot as usize)
+    pub(super) fn prefetch_index(&self, connection: usize, hash: KeyHash) {
+        self.connections[connection].clients.prefetch(hash);
+    }
+
+    /// The same for removing this client.
+    #[inline]
+    pub(super) fn prefetch_index_of(&self, client: &Client) {
+        self.prefetch_index(client.connection as usize, client.hash);
+    }
+
+    /// The slot of a client that has this hash, and so very probably is the one sought.
+    #[inline]
+    pub(super) fn likely_client(&self, connection: usize, hash: KeyHash) -> Option<usize> {
+        self.connections[connection].clients.places(hash).next()
     }
 
     #[inline]
     pub(super) fn prefetch(&self, client: usize) {
-        prefetch(&self.clients[client]);
+        self.clients.prefetch(client);
     }
 
     /// The slot of the client whose name has this keyed hash. It is added if it is new.
     #[inline]
-    pub(super) fn open_client(&mut self, connection: usize, name: &CompactString, hash: u32) -> usize {
-        let known = &mut self.connections[connection].clients;
-        let is_same = |&(other, slot): &(u32, u32)| other == hash && self.clients[slot as usize].name == *name;
-        if let Some(&(_, slot)) = known.find(spread(hash), is_same) {
-            return slot as usize;
+    pub(super) fn open_client(&mut self, connection: usize, name: &CompactString, hash: KeyHash) -> usize {
+        if let Some(slot) =
+            self.connections[connection].clients.places(hash).find(|&slot| self.clients[slot].name == *name)
+        {
+            return slot;
         }
         let (name, connection, pipeline) = (name.clone(), connection as u32, ClientPipeline::default());
         self.insert(Client { name, hash, connection, pipeline, counted_gaps: 0, answered: 0 })
@@ -150,9 +157,9 @@ impl Table {
 
     #[inline]
     fn insert(&mut self, client: Client) -> usize {
-        let (known, hash) = (&mut self.connections[client.connection as usize].clients, client.hash);
+        let (connection, hash) = (&mut self.connections[client.connection as usize], client.hash);
         let slot = self.clients.insert(client);
-        known.insert_unique(spread(hash), (hash, slot as u32), |&(hash, _)| spread(hash));
+        connection.clients.insert(hash, slot);
         slot
     }
 
@@ -206,22 +213,21 @@ impl Table {
         }
         let (hash, its_connection) = (client.hash, client.connection as usize);
         self.clients.remove(slot);
-        let known = &mut self.connections[its_connection].clients;
-        let entry = known.find_entry(spread(hash), |&(_, other)| other as usize == slot);
-        entry.expect("a client is in its connection's table").remove();
+        self.connections[its_connection].clients.remove(hash, slot);
         self.remove_if_ended(its_connection);
     }
 
     #[inline]
     fn remove_if_ended(&mut self, slot: usize) {
-        if self.connections[slot].is_closed && self.connections[slot].clients.is_empty() {
-            let Connection { load, gaps, remembered, .. } = self.connections.remove(slot);
+        if self.connections[slot].is_closed && self.connections[slot].load.calls == 0 {
+            let Connection { clients, load, gaps, remembered, .. } = self.connections.remove(slot);
+            assert!(clients.all_places().next().is_none(), "a closed connection's clients end with their calls");
             assert!(load == Load::default() && gaps + remembered == 0, "a connection without clients counts nothing");
         }
     }
 
     fn clients_of(&self, connection: usize) -> impl Iterator<Item = usize> + use<> {
-        Vec::from_iter(self.connections[connection].clients.iter().map(|&(_, slot)| slot as usize)).into_iter()
+        Vec::from_iter(self.connections[connection].clients.all_places()).into_iter()
     }
 
     /// The connection's open calls run their course, unheard.
@@ -241,7 +247,7 @@ impl Table {
         let Some(slot) = self.by_id.remove(&id) else { return Vec::new() };
         let connection = self.connections.remove(slot);
         assert_eq!(connection.load, Load::default(), "a connection leaves with open calls");
-        connection.clients.into_iter().map(|(_, slot)| self.clients.remove(slot as usize)).collect()
+        connection.clients.all_places().map(|slot| self.clients.remove(slot)).collect()
     }
 
     pub(super) fn adopt(&mut self, id: ConnectionId, clients: Vec<Client>) {
@@ -286,10 +292,4 @@ impl IndexMut<usize> for Table {
     fn index_mut(&mut self, slot: usize) -> &mut Client {
         &mut self.clients[slot]
     }
-}
-
-/// A [`HashTable`] uses both the lowest and the highest bits of a hash.
-#[inline]
-fn spread(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
 }
