@@ -25,3 +25,7 @@ The engine learns that a method is a query when its run begins. It does not ask 
 
 A page of 500 lines, about 14 KB, was asked for by 32 sessions, with five nodes and the client on four cores and the disks in memory. Three runs gave 2,700, 2,350 and 2,040 queries a second, and 2,400, 1,900 and 1,800 read-only events.
 One alone took 1.5 to 3.4 ms either way. Building and decoding the page is most of the work there. Real disks were not tried.
+
+## Checks
+
+A planted bug answers queries without a commit. Only one of 320 seeds caught it, since a leader must lose a write that a query has just read. A script stages exactly that instead.

@@ -26,7 +26,7 @@ enum Site {
 }
 
 /// All of them.
-pub const BUGS: [Bug; 22] = [
+pub const BUGS: [Bug; 21] = [
     Bug { name: "a reply before commit", site: Site::Engine(engine::Bug::EarlyReply) },
     Bug { name: "commit on two replicas", site: Site::Replica(replica::Bug::CommitOnTwo) },
     Bug { name: "a skipped flush", site: Site::Replica(replica::Bug::SkippedFlush) },
@@ -45,7 +45,6 @@ pub const BUGS: [Bug; 22] = [
     Bug { name: "a hidden entry's change sent to all", site: Site::Mirrors(engine::Bug::UnguardedUpdate) },
     Bug { name: "a range that locks only what it finds", site: Site::Ranges(engine::Bug::UnlockedGap) },
     Bug { name: "a rank that locks nothing", site: Site::Ranges(engine::Bug::UnlockedCount) },
-    Bug { name: "a query answered without a commit", site: Site::Ranges(engine::Bug::HastyQuery) },
     Bug { name: "an image with writes that are not in the log yet", site: Site::Replica(replica::Bug::EarlyImage) },
     Bug { name: "a manifest that drops a live segment", site: Site::Replica(replica::Bug::DroppedSegment) },
     Bug { name: "trimming before the manifest is saved", site: Site::Replica(replica::Bug::EarlyTrim) },

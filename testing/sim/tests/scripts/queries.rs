@@ -19,12 +19,16 @@ fn league() -> Result<Simulation<Ladders>, Violation> {
     Ok(league)
 }
 
-/// Sends an event as the first of a client with this name, and returns its result.
-fn send_as(league: &mut Simulation<Ladders>, client: &str, event: &LadderEvent) -> Result<Vec<i64>, Violation> {
+/// An event as the first call of a client with this name.
+fn first_call(client: &str, event: &LadderEvent) -> ClientMessage {
     let request = Ladders::request(event);
     let (to, event, args) = (request.to, request.event.into(), request.args);
-    let call = Call { client: client.into(), seq: 1, at: START_MS, ack: 0, to, event, args };
-    let connection = league.send_once(GATEWAY, ClientMessage::Call(call));
+    ClientMessage::Call(Call { client: client.into(), seq: 1, at: START_MS, ack: 0, to, event, args })
+}
+
+/// Sends such a call, and returns its result.
+fn send_as(league: &mut Simulation<Ladders>, client: &str, event: &LadderEvent) -> Result<Vec<i64>, Violation> {
+    let connection = league.send_once(GATEWAY, first_call(client, event));
     let result = |league: &Simulation<Ladders>| {
         league.received(connection).iter().find_map(|message| match message {
             NodeMessage::Reply(reply) if let Outcome::Ok(_, result) = &reply.outcome => result.to_value().ok(),
@@ -58,4 +62,30 @@ fn a_clients_queries_and_events_keep_their_order_without_waiting_for_each_others
         assert_eq!(result.to_value(), Ok([rank]));
     }
     league.finish()
+}
+
+/// The query reads a score that is lost with its leader and its gateway, and that nobody sends again.
+fn ask_behind_a_write_that_is_lost() -> Verdict {
+    let mut league = league()?;
+    league.cluster.hold(|packet| packet.from == 1 && is_append(packet));
+    league.send_once(1, first_call("writer", &LadderEvent::Play(1, vec![Score(2, 20)])));
+    league.run_for(ms(10))?;
+    league.send(LadderEvent::Look(1, vec![Rank(1)]));
+    league.run_for(ms(10))?;
+    league.destroy(1);
+    league.cluster.stop_holding();
+    league.run_for(ms(3000))?;
+    league.finish()
+}
+
+#[test]
+fn a_query_shows_nothing_that_has_not_committed() -> Verdict {
+    ask_behind_a_write_that_is_lost()
+}
+
+#[cfg(feature = "planted")]
+#[test]
+fn a_planted_query_that_waits_for_no_commit_is_caught() {
+    loom_engine::planted::plant(Some(loom_engine::planted::Bug::HastyQuery));
+    assert_eq!(ask_behind_a_write_that_is_lost().unwrap_err().check, "replay");
 }
