@@ -17,6 +17,7 @@ const NODE_COLUMNS: &[Column] = &[
     Column("MACHINE", "machine", Form::Text),
     Column("CONTEXTS", "contexts", Form::Count),
     Column("EVENTS/S", "events_per_s", Form::Count),
+    Column("LOAD", "load", Form::Percent),
     Column("CPU", "cpu", Form::Percent),
     Column("RESIDENT", "resident_bytes", Form::Bytes),
 ];
@@ -51,7 +52,10 @@ pub(crate) async fn status(args: StatusArgs, cluster: &Connection, screen: Scree
 fn render_status(status: &Value, all_shards: bool) -> String {
     let is_shown = |shard: &&Value| all_shards || shard["state"] != "serving";
     let shards: Vec<_> = rows(&status["shards"]).iter().filter(is_shown).cloned().collect();
-    let mut parts = vec![headline(status), table(rows(&status["nodes"]), NODE_COLUMNS, "")];
+    let mut parts = vec![
+        format!("{}\n{}", headline(status), reserves(status)).trim_end().into(),
+        table(rows(&status["nodes"]), NODE_COLUMNS, ""),
+    ];
     parts.push(table(&shards, SHARD_COLUMNS, ""));
     let unreachable = rows(&status["unreachable"]).iter().map(|entry| {
         format!("{} can't reach {}: {}.", text(&status["node"]), text(&entry["address"]), text(&entry["why"]))
@@ -60,6 +64,19 @@ fn render_status(status: &Value, all_shards: bool) -> String {
     parts.extend(rows(&status["advice"]).iter().map(text));
     parts.retain(|part| !part.is_empty());
     parts.join("\n\n")
+}
+
+/// What the cluster could lose, beyond what its replicas allow for.
+fn reserves(status: &Value) -> String {
+    let room = status["capacity"]["spare_machines"].as_u64().map(|spare| match spare {
+        0 => "If a machine fails, the others have no room for its load.".into(),
+        1 => "The others have room for the load of 1 machine.".into(),
+        more => format!("The others have room for the load of {more} machines."),
+    });
+    let zone =
+        status["tolerates_zone"].as_bool().map(|may| if may { "A zone may be lost." } else { "No zone may be lost." });
+    let sentences = room.into_iter().chain(zone.map(String::from));
+    sentences.filter(|_| status["ready"] == true && rows(&status["nodes"]).len() > 1).collect::<Vec<_>>().join(" ")
 }
 
 fn headline(status: &Value) -> String {
@@ -135,16 +152,18 @@ fn render_top(view: &Value) -> String {
 #[test]
 fn status_shows_only_the_shards_in_trouble() {
     console::set_colors_enabled(false);
-    let node = |name: &str, state: &str| json!({"name": name, "address": "h:1", "state": state, "contexts": 2500, "events_per_s": 1875.4, "cpu": 0.31});
+    let node = |name: &str, state: &str| json!({"name": name, "address": "h:1", "state": state, "contexts": 2500, "events_per_s": 1875.4, "load": 0.2, "cpu": 0.31});
     let shard = |id: &str, state: &str| json!({"id": id, "state": state, "leader": "n1", "copies": ["n1", "n2"]});
-    let status = json!({"ready": true, "tolerates": 1, "nodes": [node("n1", "up"), node("n2", "down")],
+    let status = json!({"ready": true, "tolerates": 1, "tolerates_zone": false, "capacity": {"spare_machines": 1},
+        "nodes": [node("n1", "up"), node("n2", "down")],
         "shards": [shard("a", "serving"), shard("b", "degraded")], "advice": ["Restart n2."]});
     let expected = "\
 Ready, and 1 machine may be lost. 1 of 2 nodes up, 5,000 contexts, 3,751 events/s.
+The others have room for the load of 1 machine. No zone may be lost.
 
-NODE  STATE  ADDRESS  MACHINE  CONTEXTS  EVENTS/S  CPU  RESIDENT
-n1    up     h:1      -           2,500     1,875  31%         -
-n2    down   h:1      -           2,500     1,875  31%         -
+NODE  STATE  ADDRESS  MACHINE  CONTEXTS  EVENTS/S  LOAD  CPU  RESIDENT
+n1    up     h:1      -           2,500     1,875   20%  31%         -
+n2    down   h:1      -           2,500     1,875   20%  31%         -
 
 SHARD  STATE     LEADER  REPLICAS  HEALTHY  CONTEXTS  EVENTS/S
 b      degraded  n1      n1, n2    -               -         -

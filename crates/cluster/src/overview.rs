@@ -4,13 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use loom_units::{Moment, NodeId};
 
-use crate::ring::Spread;
+use crate::balancer::SETTINGS;
+use crate::spread::Spread;
 use crate::{Directory, Health, ShardRecord};
-
-/// The share of its cores that a cluster should use, so that a failure or a festival finds room.
-const COMFORTABLE_CPU: f32 = 0.5;
-/// The same for the memory allowed to resident contexts.
-const COMFORTABLE_MEMORY: f32 = 0.7;
 
 /// The state of the cluster, as one node sees it.
 #[derive(Debug)]
@@ -19,6 +15,8 @@ pub struct Overview<'a> {
     pub ready: bool,
     /// How many more machines may be lost with every context still served.
     pub tolerates: usize,
+    /// Whether any one zone may be lost with every context still served. `None` if no node has a zone.
+    pub tolerates_zone: Option<bool>,
     /// Whether every context is served, and would be with any one node stopped. A cluster that was founded to tolerate
     /// no loss need only be ready.
     pub may_restart_a_node: bool,
@@ -69,6 +67,12 @@ pub struct NodeSummary {
     pub contexts: u64,
     /// Events that it runs each second.
     pub events_per_s: f32,
+    /// The cores that their calls need.
+    pub work: f32,
+    /// The cores that it has for calls.
+    pub capacity: f32,
+    /// The mean load of its lanes.
+    pub load: f32,
     /// The mean share of its cores that is in use.
     pub cpu: f32,
     /// Memory taken by resident contexts.
@@ -86,6 +90,8 @@ pub struct Capacity {
     pub cores_used: f32,
     /// How many would carry the load with room to spare.
     pub cores_wanted: usize,
+    /// How many machines could fail, the largest first, before the others had no room for their work.
+    pub spare_machines: usize,
     /// What follows from that.
     pub advice: Advice,
 }
@@ -93,7 +99,7 @@ pub struct Capacity {
 /// Whether to add machines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Advice {
-    /// Cores or memory are short, or there are too few machines for every replica.
+    /// Cores are short, or there are too few machines for every replica.
     NeedsMore,
     /// Neither.
     Enough,
@@ -117,6 +123,8 @@ impl<'a> Overview<'a> {
         let has_root = directory.root_shard().is_some_and(|root| directory.shard(root).is_some());
         let ready = has_root && owners.clone().all(ShardSummary::is_served);
         let spare = owners.clone().map(|shard| shard.spare_machines(directory)).min();
+        let has_zones = directory.nodes().any(|(_, node)| node.is_up() && node.zone.is_some());
+        let tolerates_zone = has_zones.then(|| ready && owners.clone().all(|shard| shard.tolerates_zone(directory)));
         let awaited = owners.filter(|shard| !shard.is_served()).flat_map(|shard| shard.awaited(directory)).collect();
         let nodes = summarize_nodes(directory, &shards);
         let capacity = Capacity::of(directory, &nodes, wanted);
@@ -126,7 +134,7 @@ impl<'a> Overview<'a> {
             .iter()
             .map(|shard| &shard.record.members)
             .any(|members| members.iter().filter(|&&id| directory.is_up(id)).count() * 2 > members.len());
-        Self { ready, tolerates, may_restart_a_node, has_any_quorum, shards, nodes, awaited, capacity }
+        Self { ready, tolerates, tolerates_zone, may_restart_a_node, has_any_quorum, shards, nodes, awaited, capacity }
     }
 
     /// Whether every context is served, and all the replicas that a node has are healthy.
@@ -173,6 +181,13 @@ impl<'a> ShardSummary<'a> {
         others.clone().count() >= wanted || outsiders.any(|(_, other)| spread.admits(others.clone(), other))
     }
 
+    /// Whether it keeps a quorum without any one zone. A node that has no label may be in that zone too.
+    fn tolerates_zone(&self, directory: &Directory) -> bool {
+        let zones = || self.healthy.iter().filter_map(|&id| directory.node(id)?.zone.as_ref());
+        let left = zones().map(|lost| zones().filter(|&zone| zone != lost).count()).min();
+        left.is_some_and(|left| left * 2 > self.record.members.len())
+    }
+
     /// How many machines may be lost, those with most replicas first, before it has no quorum. With fewer members than
     /// the cluster config asks for, that is less than it promised.
     fn spare_machines(&self, directory: &Directory) -> usize {
@@ -196,8 +211,11 @@ fn summarize_nodes(directory: &Directory, shards: &[ShardSummary]) -> BTreeMap<N
         if healthy.contains(&record.leader) {
             node.events_per_s += record.load.events_per_s;
             node.resident_bytes = node.resident_bytes.saturating_add(record.load.resident_bytes);
+            node.work += record.load.work;
             // Shards that share a lane each report the whole lane.
             if lanes_counted.insert((record.leader, record.id.lane().index(leader.lanes))) {
+                node.capacity += record.load.capacity;
+                node.load += record.load.lane / leader.lanes as f32;
                 node.cpu += record.load.cpu / leader.lanes as f32;
                 node.memory += record.load.memory / leader.lanes as f32;
             }
@@ -208,18 +226,18 @@ fn summarize_nodes(directory: &Directory, shards: &[ShardSummary]) -> BTreeMap<N
 
 impl Capacity {
     fn of(directory: &Directory, nodes: &BTreeMap<NodeId, NodeSummary>, replicas: usize) -> Self {
-        let (mut cores, mut cores_used, mut memory_used, mut smallest) = (0, 0.0, 0.0, usize::MAX);
-        let mut machines = BTreeSet::new();
+        let (mut cores, mut cores_used, mut full_lanes, mut smallest) = (0, 0.0, 0.0, usize::MAX);
+        let mut machines = BTreeMap::new();
         for (id, node) in directory.nodes() {
             cores_used += nodes[&id].cpu * node.lanes as f32;
-            memory_used += nodes[&id].memory * node.lanes as f32;
+            full_lanes += nodes[&id].load * node.lanes as f32;
             if node.takes_work() {
                 cores += node.lanes;
                 smallest = smallest.min(node.lanes);
-                machines.insert(node.failure_unit());
+                *machines.entry(node.failure_unit()).or_default() += nodes[&id].capacity;
             }
         }
-        let for_load = f32::max(cores_used / COMFORTABLE_CPU, memory_used / COMFORTABLE_MEMORY).ceil() as usize;
+        let for_load = (full_lanes / SETTINGS.level).ceil() as usize;
         let cores_wanted = for_load.max(replicas * if cores == 0 { 1 } else { smallest });
         let advice = if cores_wanted > cores || machines.len() < replicas {
             Advice::NeedsMore
@@ -228,6 +246,25 @@ impl Capacity {
         } else {
             Advice::Enough
         };
-        Self { cores, cores_used, cores_wanted, advice }
+        let spare_machines =
+            spare_machines(machines.into_values().collect(), nodes.values().map(|node| node.work).sum());
+        Self { cores, cores_used, cores_wanted, spare_machines, advice }
     }
+}
+
+/// How many of the machines with these `capacities` could fail before `work` took the others past the balancer's edge.
+fn spare_machines(mut capacities: Vec<f32>, work: f32) -> usize {
+    capacities.sort_by(f32::total_cmp);
+    let mut room = 0.0;
+    let last_needed = capacities.iter().position(|capacity| {
+        room += capacity * SETTINGS.edge;
+        room >= work
+    });
+    last_needed.map_or(0, |at| capacities.len() - 1 - at)
+}
+
+#[test]
+fn the_largest_machines_are_taken_to_fail_first() {
+    let spare = |work| spare_machines(vec![1.0, 4.0, 1.0, 1.0, 1.0], work);
+    assert_eq!([0.0, 1.0, 2.0, 3.0, 3.2, 9.0].map(spare), [4, 3, 2, 1, 0, 0]);
 }

@@ -1,9 +1,11 @@
 //! Measures where the shard's load is, for the balancer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use compact_str::CompactString;
 use loom_protocol::Path;
-use loom_units::{HashMap, Moment};
+use loom_units::HashMap;
 
 use crate::run::{Application, Placement};
 use crate::state::Map;
@@ -21,37 +23,67 @@ pub fn unit_of(home: &str, placement: impl Fn(&str) -> Placement) -> &str {
     unit
 }
 
-/// One call in so many is counted, at random.
-const SAMPLING: u64 = 8;
-/// Bounds what is kept between two samples.
+/// About so many calls are timed between two samples, whatever the load. They are drawn at random.
+const TIMED_CALLS: usize = 768;
+/// Bounds the new contexts, and the names of events, that are remembered.
 const MAX_NOTED: usize = 65_536;
+const MAX_EVENTS: usize = 1024;
+/// A call counts as at most so many times the usual cost of its event. A longer one has most likely lost the core, and it
+/// stands for many that have not.
+const OUTLIER: f32 = 16.0;
+/// Each timed call takes that usual cost a step of this factor towards its own, so that it settles at the median.
+const MEDIAN_STEP: f32 = 1.1;
 
 pub(crate) struct Heat {
     application: Arc<dyn Application>,
-    since: Moment,
-    calls: HashMap<Path, u32>,
+    /// One call in so many is timed. It is a power of two.
+    sampling: u64,
+    timed: Vec<Calls>,
+    /// In seconds, by the event's name.
+    usual_costs: HashMap<CompactString, f32>,
     created: Vec<Path>,
 }
 
-/// The shard's load since the last sample.
+/// The calls at one home since the last sample. A context that stays with its owner is counted with that owner.
 #[derive(Clone, Debug)]
-pub struct Sample {
-    /// Calls a second, by home. A context that stays with its owner is counted with that owner.
-    pub busiest: Vec<(Path, f32)>,
+pub struct Calls {
+    /// Where they ran.
+    pub home: Path,
+    /// About how many there were.
+    pub count: f32,
+    /// About how long their first runs took.
+    pub seconds: f32,
 }
 
 impl Heat {
-    pub(crate) fn new(now: Moment, application: Arc<dyn Application>) -> Self {
-        Self { application, since: now, calls: HashMap::default(), created: Vec::new() }
+    pub(crate) fn new(application: Arc<dyn Application>) -> Self {
+        Self { application, sampling: 1, timed: Vec::new(), usual_costs: HashMap::default(), created: Vec::new() }
     }
 
+    /// Whether to time the call that has drawn this number.
     #[inline]
-    pub(crate) fn note_call(&mut self, home: &Path, random: u64) {
-        if random.is_multiple_of(SAMPLING) && self.calls.len() < MAX_NOTED {
-            match self.calls.get_mut(home) {
-                Some(calls) => *calls += 1,
-                None => drop(self.calls.insert(home.clone(), 1)),
-            }
+    pub(crate) fn picks(&self, random: u64) -> bool {
+        random & (self.sampling - 1) == 0
+    }
+
+    /// A call that was picked has taken so long.
+    pub(crate) fn note_call(&mut self, home: Path, event: CompactString, took: Duration) {
+        if self.usual_costs.len() == MAX_EVENTS {
+            self.usual_costs.clear();
+        }
+        let (count, took) = (self.sampling as f32, took.max(Duration::from_nanos(1)).as_secs_f32());
+        let usual = self.usual_costs.entry(event).or_insert(took);
+        *usual = took.clamp(*usual / MEDIAN_STEP, *usual * MEDIAN_STEP);
+        self.timed.push(Calls { home, count, seconds: count * took.min(*usual * OUTLIER) });
+        if self.timed.len().is_multiple_of(TIMED_CALLS) {
+            self.sampling *= 2;
+        }
+    }
+
+    /// A call that was picked will run later, and counts as a usual one.
+    pub(crate) fn note_untimed_call(&mut self, home: Path, event: CompactString) {
+        if let Some(&usual) = self.usual_costs.get(&event) {
+            self.note_call(home, event, Duration::from_secs_f32(usual));
         }
     }
 
@@ -69,19 +101,23 @@ impl Heat {
         std::mem::take(&mut self.created)
     }
 
-    /// The shard's load since the last call.
-    pub(crate) fn sample(&mut self, now: Moment, map: &Map) -> Sample {
-        let seconds = (now - std::mem::replace(&mut self.since, now)).as_secs_f32().max(0.001);
-        let application = &self.application;
-        let mut rates: HashMap<Path, f32> = HashMap::default();
-        for (path, calls) in self.calls.drain() {
-            let unit = unit_of(path.as_str(), |kind| application.placement(kind));
-            let rate = calls as f32 * SAMPLING as f32 / seconds;
-            match rates.get_mut(unit) {
-                Some(sum) => *sum += rate,
-                None => drop(rates.insert(unit.parse().expect("the owner of a path is a path"), rate)),
-            }
+    /// The shard's calls since the last sample.
+    pub(crate) fn sample(&mut self, map: &Map) -> Vec<Calls> {
+        let count: f32 = self.timed.iter().map(|calls| calls.count).sum();
+        self.sampling = (count as u64).div_ceil(TIMED_CALLS as u64).next_power_of_two();
+        let mut by_unit: HashMap<&str, (f32, f32)> = HashMap::default();
+        for calls in &self.timed {
+            let sums =
+                by_unit.entry(unit_of(calls.home.as_str(), |kind| self.application.placement(kind))).or_default();
+            *sums = (sums.0 + calls.count, sums.1 + calls.seconds);
         }
-        Sample { busiest: rates.into_iter().filter(|(path, _)| map.owns(path)).collect() }
+        let sample = by_unit.into_iter().map(|(unit, (count, seconds))| Calls {
+            home: unit.parse().expect("the owner of a path is a path"),
+            count,
+            seconds,
+        });
+        let sample = sample.filter(|calls| map.owns(&calls.home)).collect();
+        self.timed.clear();
+        sample
     }
 }

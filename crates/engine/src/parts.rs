@@ -33,7 +33,7 @@ impl Parts {
             background: Background::load(&core)?,
             snapshot_reads: SnapshotReads::default(),
             outgoing_moves: OutgoingMoves::default(),
-            heat: Heat::new(core.now.moment, application),
+            heat: Heat::new(application),
             core,
         })
     }

@@ -56,6 +56,9 @@ pub struct NodeStatus {
     /// The share of them that it uses, 0 to 1.
     #[serde(default)]
     pub cpu: f64,
+    /// The work that its calls need, as a share of what it can do. Above 1, calls queue up.
+    #[serde(default)]
+    pub load: f64,
     /// How much state the shards that it leads hold in memory.
     #[serde(default)]
     pub resident_bytes: u64,

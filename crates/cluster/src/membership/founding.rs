@@ -14,7 +14,7 @@ use super::Action;
 use super::message::{Body, FoundingVote};
 use super::seeds::Seeds;
 use super::state::State;
-use crate::ring::Spread;
+use crate::spread::Spread;
 use crate::{ClusterConfig, ClusterId, GateRecord, Record, ShardRecord};
 
 const RETRY: Duration = Duration::from_millis(50);

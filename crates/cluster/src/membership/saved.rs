@@ -4,31 +4,112 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_protocol::schema::SchemaId;
-use loom_units::{Moment, NodeId};
+use loom_units::{GenerationId, Moment, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
 use super::Action;
 use super::state::State;
-use crate::{ClusterConfig, Cursor, Health, Load, NodeRecord, Record, ShardRecord};
+use crate::{ClusterConfig, Cursor, Health, Load, NodeRecord, Record, ShardFlags, ShardRecord};
 
 const FORMAT: u8 = 2;
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 /// The directory grows with the cluster, so it is saved less often in a large one.
 const SAVE_INTERVAL_PER_NODE: Duration = Duration::from_millis(20);
 
-#[derive(Serialize, Deserialize)]
+/// The byte that `postcard` begins a [`Record::Shard`] with.
+const SHARD_TAG: u8 = 2;
+
+/// On disk: the format, the name, the number of records, and each record as it is gossiped, but a shard's as a [`SavedShard`].
 struct SavedDirectory {
     name: String,
     records: Vec<Record>,
 }
 
+/// A shard's record on disk. It stays the same when the figures of load that are gossiped change.
+#[derive(Serialize, Deserialize)]
+struct SavedShard {
+    id: ShardId,
+    term: Term,
+    counter: u64,
+    members: Vec<NodeId>,
+    learner: Option<NodeId>,
+    leader: NodeId,
+    preferred_leader: NodeId,
+    flags: ShardFlags,
+    strikes: u8,
+    healthy: Vec<(NodeId, GenerationId)>,
+    load: SavedLoad,
+}
+
+/// Only the number of contexts is worth remembering. The format has room for figures before and after that.
+#[derive(Default, Serialize, Deserialize)]
+struct SavedLoad {
+    unused_before: (f32, f32),
+    contexts: u64,
+    unused_after: (u32, u64, f32, u64, u64),
+}
+
+impl From<ShardRecord> for SavedShard {
+    fn from(shard: ShardRecord) -> Self {
+        let ShardRecord {
+            id,
+            term,
+            counter,
+            members,
+            learner,
+            leader,
+            preferred_leader,
+            flags,
+            strikes,
+            healthy,
+            load,
+        } = shard;
+        let load = SavedLoad { contexts: load.contexts, ..SavedLoad::default() };
+        Self { id, term, counter, members, learner, leader, preferred_leader, flags, strikes, healthy, load }
+    }
+}
+
+impl From<SavedShard> for ShardRecord {
+    fn from(shard: SavedShard) -> Self {
+        let SavedShard { id, term, counter, members, learner, leader, preferred_leader, flags, strikes, healthy, load } =
+            shard;
+        let load = Load { contexts: load.contexts, ..Load::default() };
+        Self { id, term, counter, members, learner, leader, preferred_leader, flags, strikes, healthy, load }
+    }
+}
+
+impl SavedDirectory {
+    fn encode(self) -> postcard::Result<Vec<u8>> {
+        let head = postcard::to_stdvec(&(FORMAT, &self.name, self.records.len()))?;
+        self.records.into_iter().try_fold(head, |bytes, record| match record {
+            Record::Shard(shard) => postcard::to_extend(&(SHARD_TAG, SavedShard::from(shard)), bytes),
+            other => postcard::to_extend(&other, bytes),
+        })
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let ((name, count), mut rest) =
+            postcard::take_from_bytes::<(String, usize)>(bytes.strip_prefix(&[FORMAT])?).ok()?;
+        let mut records = Vec::new();
+        for _ in 0..count {
+            let taken = match rest.strip_prefix(&[SHARD_TAG]) {
+                Some(rest) => {
+                    postcard::take_from_bytes::<SavedShard>(rest).map(|(it, rest)| (Record::Shard(it.into()), rest))
+                }
+                None => postcard::take_from_bytes(rest),
+            };
+            let (record, after) = taken.ok()?;
+            records.push(record);
+            rest = after;
+        }
+        Some(Self { name, records })
+    }
+}
+
 /// Reads what was saved into the directory. An error is advice for the operator.
 pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<(), String> {
-    let saved = match bytes.split_first() {
-        Some((&FORMAT, rest)) => postcard::from_bytes::<SavedDirectory>(rest).ok(),
-        _ => None,
-    };
-    let saved = saved.ok_or("this data directory was written by another version of Loom. Run that one, or empty it")?;
+    let saved = SavedDirectory::decode(bytes)
+        .ok_or("this data directory was written by another version of Loom. Run that one, or empty it")?;
     if saved.name != state.own.name {
         return Err(format!(
             "this data directory belongs to the node `{}`. Start it with that --name, or give `{}` another --data",
@@ -52,10 +133,7 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
             Record::Node(node) if node.name != saved.name => {
                 Record::Node(NodeRecord { version: 0, health: Health::Down, ..node })
             }
-            Record::Shard(shard) => {
-                let load = Load { contexts: shard.load.contexts, ..Load::default() };
-                Record::Shard(ShardRecord { counter: 0, healthy: Vec::new(), load, ..shard })
-            }
+            Record::Shard(shard) => Record::Shard(ShardRecord { counter: 0, healthy: Vec::new(), ..shard }),
             other => other,
         };
         state.learn(now, record);
@@ -98,8 +176,7 @@ impl Saver {
         self.next_save = now + SAVE_INTERVAL.max(SAVE_INTERVAL_PER_NODE * directory.nodes().len() as u32);
         let records = directory.changes_since(Cursor::default()).map(|(_, record)| record).collect();
         let saved = SavedDirectory { name: state.own.name.clone(), records };
-        let bytes =
-            postcard::to_extend(&saved, vec![FORMAT]).expect("a directory has nothing that postcard can't write");
+        let bytes = saved.encode().expect("a directory has nothing that postcard can't write");
         state.actions.push_back(Action::Save(bytes));
         Moment::NEVER
     }
@@ -120,4 +197,16 @@ impl Saver {
         };
         directory.nodes().any(|(node, _)| is_unsaved(node)) && directory.shards().any(is_shared)
     }
+}
+
+#[test]
+fn a_directory_that_was_saved_with_the_loads_of_its_shards_is_read() {
+    let head = [FORMAT, 1, b'n', 2];
+    let shard = [2, 2, 0, 1, 1, 4, 0, 5, 3, 0, 6, 1, 7, 8, 0, 0, 0, 63, 0, 0, 0, 64, 9, 10, 11, 0, 0, 0, 0, 12, 13];
+    let saved = SavedDirectory::decode(&[&head[..], &shard, &[0, 4, 3, 2]].concat()).unwrap();
+    let records = saved.records.clone();
+    let [Record::Shard(shard), Record::Config(config)] = &records[..] else { panic!("{records:?}") };
+    assert_eq!((shard.id, shard.leader, shard.strikes, shard.load.contexts), (ShardId(2), NodeId(5), 6, 9));
+    assert_eq!(config.root_shard, ShardId(3));
+    assert_eq!(SavedDirectory::decode(&saved.encode().unwrap()).unwrap().records, records);
 }

@@ -2,6 +2,8 @@
 
 mod balancer;
 mod disorder;
+mod loads;
 mod membership;
+mod model;
 mod network;
 mod placer;

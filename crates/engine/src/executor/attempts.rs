@@ -133,7 +133,7 @@ impl Executor {
             return;
         }
         let Prepare { read_only, earlier, draws, wants_provisional, event, to, method, args, .. } = prepare;
-        parts.heat.note_call(&to, core.random.next_u64());
+        let is_picked = parts.heat.picks(core.random.next_u64());
         let origin = Origin::Branch(BranchOrigin { from, call, read_only, earlier, draws, wants_provisional });
         let mut job = self.jobs.create(core, origin, event, to, method, args);
         job.mode = prepare.mode;
@@ -144,10 +144,15 @@ impl Executor {
         job.renew_branch(core);
         let deadline = if job.mode == Mode::DryRun { core.now.moment + DRY_RUN_PERIOD } else { Moment::NEVER };
         self.jobs.join_attempt(core.now.moment, &mut job, call.attempt, deadline);
-        if self.spent_on_branches < BRANCH_TIME_PER_TURN {
-            self.advance(parts, job);
-        } else {
+        if self.spent_on_branches >= BRANCH_TIME_PER_TURN {
+            if is_picked {
+                parts.heat.note_untimed_call(job.home().clone(), job.method.clone());
+            }
             self.queue(parts, job);
+        } else if is_picked {
+            self.begin_timed(parts, job);
+        } else {
+            self.advance(parts, job);
         }
     }
 

@@ -243,7 +243,7 @@ mod tests {
 
     #[test]
     fn a_tree_counts_load_wherever_it_lives() {
-        let heat = |own, subtree| Heat { own, subtree };
+        let heat = |own, subtree| Heat { own, subtree, ..Heat::default() };
         let region = [("/region:0", heat(1.0, 31.0)), ("/region:0/room:0", heat(30.0, 30.0))].into();
         let lent = [("/region:0/room:1", heat(100.0, 100.0))].into();
         let rows = [(1, "/", &BTreeMap::new()), (2, "/region:0", &region), (3, "/region:0/room:1", &lent)].map(

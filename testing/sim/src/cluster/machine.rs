@@ -209,6 +209,7 @@ impl Core {
             }
         }
         self.spins = if was_idle && !has_calls && sleep.is_zero() { self.spins + 1 } else { 0 };
+        self.lane.ledger().sleep(deadline);
         sleep
     }
 

@@ -14,14 +14,14 @@ use crate::belfry::Belfry;
 use crate::stage::*;
 
 /// The longest time in ms without a reply from a room that is called every 10 ms, while every flush takes 80 ms.
-fn longest_pause_on_slow_disks(is_moved: bool) -> Result<u128, Violation> {
+fn longest_pause_on_slow_disks(moved_at: Option<u32>) -> Result<u128, Violation> {
     let mut stage = stage()?;
     (0..7).for_each(|node| stage.cluster.slow_disk(node, Some(ms(80))));
     let client = stage.add_client(Some(GATEWAY));
     let (mut open, mut request) = (Vec::new(), None);
     let (mut answered, mut longest) = (stage.cluster.time(), 0);
     for step in 0..600 {
-        if is_moved && step == 100 {
+        if moved_at == Some(step) {
             request = Some(stage.ask(GATEWAY, "move", json!({"context": room_path(0), "node": node_name(SPARE)})));
         }
         open.push(stage.submit(client, walk(0, 0)));
@@ -39,15 +39,17 @@ fn longest_pause_on_slow_disks(is_moved: bool) -> Result<u128, Violation> {
 
 #[test]
 fn slow_disks_pause_no_room_for_300_ms() {
-    let pause = longest_pause_on_slow_disks(false).unwrap();
+    let pause = longest_pause_on_slow_disks(None).unwrap();
     assert!(pause < 300, "{pause} ms");
 }
 
 #[test]
 #[should_panic(expected = "promises-6")]
 fn a_move_on_slow_disks_pauses_its_room_for_under_300_ms() {
-    let pause = longest_pause_on_slow_disks(true).unwrap();
-    assert!(pause < 300, "promises-6: the room answered nothing for {pause} ms");
+    for step in [100, 70, 80, 90, 110] {
+        let pause = longest_pause_on_slow_disks(Some(step)).unwrap();
+        assert!(pause < 300, "promises-6: the room answered nothing for {pause} ms");
+    }
 }
 
 /// The longest wait in ms of one audit after another, if 15% of the packets to and from the world's node are lost.

@@ -22,8 +22,8 @@ fn the_events_of_timers_count_as_load() {
         }
     });
     commit(&mut world, "start", 1);
-    world.shards[0].engine.sample(world.now.moment);
+    world.shards[0].engine.sample();
     world.advance(Duration::from_secs(1));
-    let busiest = world.shards[0].engine.sample(world.now.moment).busiest;
-    assert!(matches!(&busiest[..], [(path, 500.0..2000.0)] if path.is_root()), "{busiest:?}");
+    let busiest = world.shards[0].engine.sample();
+    assert!(matches!(&busiest[..], [crate::Calls { home, count: 500.0..2000.0, .. }] if home.is_root()), "{busiest:?}");
 }

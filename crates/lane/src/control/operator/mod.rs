@@ -364,7 +364,6 @@ impl OpState {
             Self::Done(Outcome::Rejected(_, rejection)) => Err(match rejection.code.as_str() {
                 "no_such_context" => ApiError::new(404, "no_such_context", format!("there is no context {context}")),
                 "bad_request" => ApiError::bad_request(&rejection.message),
-                "refused" => ApiError::new(409, "node_full", &rejection.message),
                 _ => ApiError::unavailable(&rejection.message),
             }),
             Self::Done(Outcome::Error(error)) => Err(ApiError::unavailable(&error.message)),
@@ -395,7 +394,7 @@ fn destination(directory: &Directory, name: &str) -> Result<Option<ShardId>, Api
     let id = node.id();
     let there =
         directory.shards().filter(|shard| shard.preferred_leader == id && shard.leader == id && shard.is_founded());
-    Ok(there.min_by(|a, b| a.load.cpu.total_cmp(&b.load.cpu)).map(|shard| shard.id))
+    Ok(there.min_by(|a, b| a.load.lane.total_cmp(&b.load.lane)).map(|shard| shard.id))
 }
 
 fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> Result<DirectiveChange, ApiError> {

@@ -1,5 +1,7 @@
 //! The answers that come from the directory alone.
 
+use std::collections::BTreeMap;
+
 use loom_cluster::{Advice, Directory, Health, InitError, NodeRecord, Overview, Place, ShardState, ShardSummary};
 use loom_protocol::operator::{NodeStatus, Placement};
 use loom_protocol::schema::{Build, Remembered};
@@ -40,6 +42,7 @@ pub(super) fn status(
             zone: node.zone.clone(),
             cores: node.lanes as u64,
             cpu: rounded(work.cpu, 3),
+            load: rounded(work.load, 3),
             resident_bytes: work.resident_bytes,
             memory: rounded(work.memory, 3),
             leads: work.leads as u64,
@@ -57,6 +60,7 @@ pub(super) fn status(
     json!({
         "ready": overview.ready && !isolated,
         "tolerates": if isolated { 0 } else { overview.tolerates },
+        "tolerates_zone": overview.tolerates_zone.map(|may| may && !isolated),
         "founded": config.is_some() || awaited_cluster.is_some(),
         "restoring": directory.gate().is_restoring,
         "tolerate": config.map(|config| config.tolerate),
@@ -70,6 +74,7 @@ pub(super) fn status(
             "cores": capacity.cores,
             "cores_used": rounded(capacity.cores_used, 2),
             "cores_wanted": capacity.cores_wanted,
+            "spare_machines": capacity.spare_machines,
             "advice": match capacity.advice {
                 Advice::NeedsMore => "needs_more",
                 Advice::Enough => "enough",
@@ -185,6 +190,7 @@ fn advice(
     if overview.capacity.advice == Advice::NeedsMore && overview.ready {
         advice.push("The cluster is short of machines. Start more nodes; they join by themselves.".into());
     }
+    advice.extend(zone_advice(directory, overview));
     if let count @ 1.. = overview.shards.iter().filter(|shard| is_full(shard)).count() {
         advice.push(format!(
             "Shards that refuse events which add data, because their disks are full: {count}. Delete contexts, or give the \
@@ -200,6 +206,36 @@ fn advice(
         advice.push(format!("Tasks that are parked: {count}. To see them, run: loom tasks"));
     }
     advice
+}
+
+/// What to do about labels that keep a zone from being lost, or that make replicas uneven.
+fn zone_advice(directory: &Directory, overview: &Overview) -> Option<String> {
+    let mut zones: BTreeMap<Option<&str>, Vec<&str>> = BTreeMap::new();
+    for (_, node) in directory.nodes().filter(|(_, node)| node.takes_work()) {
+        zones.entry(node.zone.as_deref()).or_default().push(&node.name);
+    }
+    let unlabelled = zones.remove(&None);
+    let (config, nodes) = (directory.config()?, zones.values().map(Vec::len).sum::<usize>());
+    let (largest, in_largest) =
+        zones.iter().map(|(zone, names)| (zone.unwrap_or_default(), names.len())).max_by_key(|it| it.1)?;
+    let is_lopsided = zones.values().any(|names| names.len() + 1 < in_largest);
+    let most = overview.nodes.values().map(|node| node.replicas).max()? * nodes;
+    let is_uneven = is_lopsided && most * 2 > 3 * config.replicas() * overview.shards.len();
+    if zones.len() < 2 || config.tolerate == 0 || overview.shards.iter().any(|it| it.state != ShardState::Serving) {
+        None
+    } else if let Some(names) = unlabelled {
+        Some(format!(
+            "Nodes that have no --zone: {}, such as {}. Give each its zone, so that a zone may be lost.",
+            names.len(),
+            names[0]
+        ))
+    } else if overview.tolerates_zone == Some(false) {
+        Some("No zone may be lost. That takes three zones or more of about the same size, and time for the replicas to move.".into())
+    } else {
+        is_uneven.then(|| {
+            format!("The nodes of small zones have far more replicas than those of {largest}, so that a zone may be lost. Make the zones equal in size.")
+        })
+    }
 }
 
 /// The answer to `where`, if the directory knows who leads the shard.
@@ -244,8 +280,12 @@ mod tests {
 
     use super::*;
 
-    /// The advice for five nodes and a root shard, whose latest leader was n0 in that term.
     fn advice_for(term: Term, healths: [Health; 5]) -> String {
+        status_of(term, healths, "     ")["advice"].to_string()
+    }
+
+    /// Of five nodes, each with a letter for its zone, and a root shard whose latest leader was n0 in that term.
+    fn status_of(term: Term, healths: [Health; 5], zones: &str) -> Value {
         let (mut directory, id) = (Directory::default(), ShardId(0x100));
         let members: Vec<_> = (0..5).map(|node| NodeId::of(&format!("n{node}"))).collect();
         let (leader, healthy) = (members[0], members.iter().map(|&node| (node, GenerationId(0))).collect());
@@ -268,10 +308,29 @@ mod tests {
             .merge(Moment(0), Record::Config(ClusterConfig { cluster: ClusterId(1), root_shard: id, tolerate: 2 }));
         for (node, health) in healths.into_iter().enumerate() {
             let name = format!("n{node}");
-            let record = NodeRecord { machine: name.clone(), name, health, lanes: 1, ..NodeRecord::default() };
+            let zone = zones.chars().nth(node).filter(|&zone| zone != ' ').map(String::from);
+            let record = NodeRecord { machine: name.clone(), name, zone, health, lanes: 1, ..NodeRecord::default() };
             directory.merge(Moment(0), Record::Node(record));
         }
-        status(&directory, leader, false, None, &[])["advice"].to_string()
+        status(&directory, leader, false, None, &[])
+    }
+
+    #[test]
+    fn status_says_whether_a_zone_may_be_lost_and_why_not() {
+        use Health::{Down, Up};
+        for (zones, last, tolerates_zone, advice) in [
+            ("     ", Up, Value::Null, ""),
+            ("aabbc", Up, json!(true), ""),
+            ("aabbc", Down, json!(false), "short of machines"),
+            ("aaaaa", Up, json!(false), ""),
+            ("aabbb", Up, json!(false), "three zones"),
+            ("aabb ", Up, json!(false), "no --zone: 1, such as n4"),
+        ] {
+            let status = status_of(Term(1), [Up, Up, Up, Up, last], zones);
+            let given = status["advice"][0].as_str().unwrap_or_default();
+            assert_eq!(status["tolerates_zone"], tolerates_zone, "{zones}");
+            assert!(given.contains(advice) && given.is_empty() == advice.is_empty(), "{zones}: {given}");
+        }
     }
 
     #[test]

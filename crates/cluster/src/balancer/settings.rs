@@ -1,0 +1,150 @@
+//! Every number that the balancer decides by.
+
+use std::time::Duration;
+
+/// A *load* is the work that a lane's calls need, as a share of what the lane can do. No setting is in events or bytes,
+/// so none depends on the machine or on the application.
+#[derive(Debug)]
+pub(crate) struct Settings {
+    /// The share of a lane's idle time that more calls would get. The rest would go to replicating them.
+    pub(super) usable_idle: f32,
+    /// A lane's capacity is the median of so many samples, which a checkpoint or a pause does not shift.
+    pub(super) capacity_samples: usize,
+    /// A lane that is idle for less than this share of its time is full.
+    pub(super) least_idle: f32,
+    /// A full lane's clients are taken to want so many times what they get.
+    pub(super) hidden_demand: f32,
+    /// A shard that has been short of time for this long is overloaded, and not just catching up.
+    pub(super) longest_catching_up: Duration,
+    /// The time constant of a shard's present work.
+    pub(super) present_over: Duration,
+    /// That of its usual work, against which a stall and the catching up after it are measured.
+    pub(super) usual_over: Duration,
+    /// That of the load which a lane has shown that it can bear.
+    pub(super) borne_over: Duration,
+    /// For so long, work that was inherited or admitted is believed over lower measurements.
+    pub(super) settling: Duration,
+    /// How many samples tell where in a shard its work is.
+    pub(super) heat_samples: usize,
+
+    /// A lane sheds down to this load, or to the mean of the lanes if that is higher.
+    pub(crate) level: f32,
+    /// It begins at this much above that level.
+    pub(super) headroom: f32,
+    /// It begins at this load whatever the mean. So does a lane with a guest, since most failed nodes are soon back.
+    pub(super) highest_limit: f32,
+    /// No lane is filled beyond this load.
+    pub(super) ceiling: f32,
+    /// The same for what a failure displaces. A lane with more work of its own can't shield that work from a guest.
+    pub(crate) edge: f32,
+    /// Loads that differ by less than this count as alike.
+    pub(crate) margin: f32,
+    /// A lane sheds once its excess over the limit, times the seconds that the excess has lasted, comes to this.
+    pub(super) patience: f32,
+    /// It sheds at once if its load keeps rising at a pace that fills it within this time.
+    pub(super) foresight: Duration,
+    /// Work that grows by fewer cores than this from sample to sample is not rising.
+    pub(super) least_rise: f32,
+    /// A lane that is full, or soon will be, seeks so many times the room that it seems to need.
+    pub(super) room_for_growth: f32,
+    /// How many other lanes it looks at.
+    pub(super) lanes_considered: usize,
+    /// A subtree with less than this share of its shard's work is not worth a move.
+    pub(super) smallest_share: f32,
+    /// Where this share of a subtree's calls run at its top, they most likely use what it owns, so it is not split.
+    pub(super) bound_to_owner: f32,
+    /// A shard is taken to be loading data while it gains a context with this share of its events.
+    pub(super) filling_share: f32,
+    /// That work moves on by itself, so the shard does not shed unless the filling lasts longer than this.
+    pub(super) longest_fill: Duration,
+
+    /// A new leader offers nothing back for this long. Its lane may have restarted, and not know yet where the owners are.
+    pub(super) first_fold_after: Duration,
+    /// An owner takes contexts back once they would have fitted for this long.
+    pub(super) calm: Duration,
+    /// An owner that sheds again this soon after that has had a relapse.
+    pub(super) relapse_within: Duration,
+    /// Each relapse makes its wait so many times as long.
+    pub(super) relapse_factor: u32,
+    /// Relapses are overlooked once all its contexts would take less than this share of what it can bear.
+    pub(super) all_clear: f32,
+    /// The most relapses that count.
+    pub(super) max_relapses: u32,
+
+    /// A shard is a newcomer if it appeared this long after the one that looks at it.
+    pub(super) newcomer_after: Duration,
+    /// It stays one for this long.
+    pub(super) newcomer_for: Duration,
+    /// The share of its work that the busiest shard gives to a newcomer.
+    pub(super) newcomers_share: f32,
+    /// Less load than this is not worth sharing.
+    pub(super) worth_sharing: f32,
+
+    /// The most moves for load that a shard plans at once.
+    pub(super) moves_per_round: usize,
+    /// The most moves that a shard runs at once. A move is mostly waiting, for seven messages in a row.
+    pub(super) max_running: usize,
+    /// The same when there is no hurry. Copying takes time too, and would fill a lane that is merely busy.
+    pub(super) max_running_at_leisure: usize,
+    /// How long a context stays where an operator, or the call to use a new node, put it.
+    pub(super) deliberate_hold: Duration,
+    /// How long it stays after any other move.
+    pub(super) arrival_hold: Duration,
+    /// How often rules and folding are looked into, and how long a shard that declined a move is left alone.
+    pub(super) review_interval: Duration,
+}
+
+pub(crate) const SETTINGS: Settings = Settings {
+    usable_idle: 0.8,
+    capacity_samples: 25,
+    least_idle: 0.02,
+    hidden_demand: 1.25,
+    longest_catching_up: Duration::from_secs(10),
+    present_over: Duration::from_millis(200),
+    usual_over: Duration::from_secs(3),
+    borne_over: Duration::from_secs(15),
+    settling: Duration::from_millis(1500),
+    heat_samples: 12,
+
+    level: 0.55,
+    headroom: 0.17,
+    highest_limit: 0.85,
+    ceiling: 0.8,
+    edge: 0.78,
+    margin: 0.08,
+    patience: 0.08,
+    foresight: Duration::from_millis(750),
+    least_rise: 0.04,
+    room_for_growth: 3.0,
+    lanes_considered: 64,
+    smallest_share: 0.001,
+    bound_to_owner: 0.2,
+    filling_share: 0.25,
+    longest_fill: Duration::from_secs(60),
+
+    first_fold_after: Duration::from_secs(10),
+    calm: Duration::from_secs(4),
+    relapse_within: Duration::from_secs(120),
+    relapse_factor: 6,
+    all_clear: 0.3,
+    max_relapses: 3,
+
+    newcomer_after: Duration::from_secs(5),
+    newcomer_for: Duration::from_secs(120),
+    newcomers_share: 1.0 / 3.0,
+    worth_sharing: 0.005,
+
+    moves_per_round: 128,
+    max_running: 32,
+    max_running_at_leisure: 4,
+    deliberate_hold: Duration::from_secs(600),
+    arrival_hold: Duration::from_secs(1),
+    review_interval: Duration::from_secs(1),
+};
+
+impl Settings {
+    /// The load above which a lane sheds, among lanes whose mean load is `mean`.
+    pub(super) fn limit(&self, mean: f32) -> f32 {
+        (mean.max(self.level) + self.headroom).min(self.highest_limit)
+    }
+}
