@@ -65,8 +65,10 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 ### Nodes and the cluster
 - [Membership without a registry](decisions/no-registry.md): gossip along fixed rings, placing copies, and founding.
 - [Malformed gossip](decisions/malformed-gossip.md): checking a record once, where it enters the directory.
-- [Balancing without a planner](decisions/balancing.md): what counts as hot, and why moves come to an end.
-- [Shedding in time, and staying still](decisions/shedding-in-time.md): surges, strain, and what made moves slow when they were needed most.
+- [Balancing without a planner](decisions/balancing.md): what counts as hot, and why moves come to an end. *Replaced.*
+- [Shedding in time, and staying still](decisions/shedding-in-time.md): surges, strain, and what made moves slow when they were needed most. *Replaced.*
+- [Balancing by the work that calls need](decisions/balancing-by-work.md): one measure, a capacity that is learnt, and folds that are all or nothing.
+- [Even replicas in zones](decisions/even-zones.md): bounded loads on the ring, and zones that are too small to count.
 - [A node that is cut off](decisions/cut-off-nodes.md): how it knows to send its clients away.
 - [The node's threads and sockets](decisions/node-threads-and-sockets.md): one loop for each lane, and a front for everything slow. *Replaced in part.*
 - [Security](decisions/security.md): one certificate for all nodes, tokens, and what TLS costs. *Replaced in part.*
@@ -154,7 +156,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [After a restart with new addresses, two groups of nodes never found each other](bugs/cluster-8-new-addresses.md) (cluster-8)
 - [While the link between two nodes was down, events that needed both never ended](bugs/cluster-9-one-dead-link.md) (cluster-9)
 - [Every deleted `Apart` context stayed in two shards' maps for good](bugs/cluster-10-deleted-contexts-in-the-maps.md) (cluster-10) *Replaced in part.*
-- [A surge did not fold back after a failover, or in a busy cluster](bugs/cluster-12-promises-3-folding-back.md) (cluster-12, promises-3)
+- [A surge did not fold back after a failover, or in a busy cluster](bugs/cluster-12-promises-3-folding-back.md) (cluster-12, promises-3) *Replaced.*
 - [A room that is too hot to split stays on a slow machine](bugs/slow-1-a-hot-room-on-a-slow-machine.md) (slow-1)
 - [Load from timers was never spread](bugs/cluster-13-load-from-timers.md) (cluster-13)
 - [A zone that was gone for good left shards a replica short](bugs/cluster-15-a-zone-that-is-gone.md) (cluster-15)

@@ -1,6 +1,6 @@
 # cluster-12, promises-3: a surge did not fold back after a failover, or in a busy cluster
 
-2027-01-02 · nodes, moves and balancing · current
+2027-01-02 · nodes, moves and balancing · replaced by [Balancing by the work that calls need](../decisions/balancing-by-work.md)
 
 **How it showed.** Three minutes after a festival, its region was still on 3 to 5 shards of the balancer's model, and on real nodes the rooms stayed wherever a node had restarted (P57).
 

@@ -1,6 +1,6 @@
 # Balancing without a planner
 
-2027-01-01 · nodes and the cluster · current
+2027-01-01 · nodes and the cluster · replaced by [Balancing by the work that calls need](balancing-by-work.md)
 
 **Problem.** A festival must spread within seconds and fold back within a minute, and under steady load moves must stop.
 Each shard decides alone, from gossip that may be seconds old. `docs/cluster.md` has the rules; this is how they came about.

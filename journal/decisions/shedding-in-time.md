@@ -1,6 +1,6 @@
 # Shedding in time, and staying still
 
-2027-01-01 · nodes and the cluster · current
+2027-01-01 · nodes and the cluster · replaced by [Balancing by the work that calls need](balancing-by-work.md)
 
 **Problem.** A sudden festival saturated its lane for seconds, moves paused for 350 to 700 ms on separate machines, and a
 cluster that was warm everywhere made thousands of moves. [`docs/cluster.md`](../../docs/internals/cluster.md) has the rules that came of this.
