@@ -45,6 +45,7 @@ The figures are from the model in `crates/cluster/tests/cluster/model.rs`, whose
 
 - Setting a world up looked like a festival, and cost 79 moves and as many back. That counted as a relapse, so the real festival's fold waited 24 s. A shard that is being filled no longer sheds in its first minute, and a nearly idle owner overlooks relapses.
 - An owner took the cost of copying for load, and began its wait again after every few rooms: about six rooms a second came back.
+- Rooms that came back quickly looked like a surge. The owner shed them again, noted 42 µs an event in place of 17, and never took them back. A fold now brings arrears.
 - Forecasting from rises of 0.012 cores a sample, in place of 0.04, took noise for surges at a steady 70%.
 - A restarted borrower folded to the root shard, its only guess at the owner. It now waits 10 s for its lane to learn routes. If the lane learns none, the context still returns in two moves.
 

@@ -27,6 +27,8 @@ pub(super) struct Loans {
 /// An owner's figures, in cores.
 pub(super) struct Owner {
     pub(super) own: Weight,
+    /// Whether its lane is over any limit as it is.
+    pub(super) is_hot: bool,
     /// The most work that leaves its lane clear of shedding.
     pub(super) bearable: f32,
     /// The most that leaves its lane clearly cooler than shedding would. Up to that it takes back even a part.
@@ -44,7 +46,8 @@ impl Loans {
 
     /// The shard lends contexts out, at a time when each of its events costs so many seconds.
     pub(super) fn handle_shedding(&mut self, now: Moment, event_cost: f32) {
-        if self.took_back.is_some() || self.event_cost == 0.0 {
+        // While contexts return, the copying seems to be a cost of events.
+        if (self.took_back.is_some() && now >= self.recalled_until) || self.event_cost == 0.0 {
             self.event_cost = event_cost;
         }
         if let Some(then) = self.took_back.take() {
@@ -67,9 +70,9 @@ impl Loans {
         self.fits_since.take_if(|_| self.by_borrower.is_empty());
         self.by_borrower.insert(borrower, (loan, now));
         let whole = self.by_borrower.values().map(|&(loan, _)| loan).chain([owner.own]).sum();
-        let all_fits = self.work_at_home(whole).max(owner.own.work) <= owner.bearable;
+        let all_fits = !owner.is_hot && self.work_at_home(whole) <= owner.bearable;
         let is_recalled = now < self.recalled_until;
-        if is_recalled && owner.own.work > owner.bearable {
+        if is_recalled && owner.is_hot {
             // It is busy with what it has just taken, which is no reason to begin the wait again.
             return None;
         }
