@@ -1,6 +1,8 @@
+mod leftovers;
 mod source;
 mod target;
 
+pub(crate) use self::leftovers::Leftovers;
 pub use self::source::Moved;
 pub(crate) use self::source::OutgoingMoves;
 pub(crate) use self::target::IncomingMoves;

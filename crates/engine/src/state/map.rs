@@ -26,10 +26,8 @@ pub(crate) struct Map {
     pub(crate) version: u32,
     /// How often an entry has been set or removed.
     changes: u64,
-    /// No entry up to this epoch is [absorbed](Self::absorb).
-    kept_up_to: u64,
     /// For some entries, the shards from which the subtree has come here, each with the epoch of its last such move.
-    /// It is not stored, since no entry of an earlier term is absorbed.
+    /// It is not stored, since those shards also ask.
     sources: BTreeMap<Path, BTreeMap<ShardId, u64>>,
 }
 
@@ -53,7 +51,7 @@ impl Map {
     /// The map of the shard `me` that has these entries.
     pub(crate) fn of(me: ShardId, routes: &[Route]) -> Self {
         let routes = routes.iter().map(|route| (route.prefix.clone(), route.clone())).collect();
-        Self { me, routes, version: 0, changes: 0, kept_up_to: 0, sources: BTreeMap::new() }
+        Self { me, routes, version: 0, changes: 0, sources: BTreeMap::new() }
     }
 
     pub(crate) fn routes(&self) -> impl Iterator<Item = &Route> {
@@ -181,7 +179,7 @@ impl Map {
         let has_changed = self.routes.get(&route.prefix) != Some(route)
             || known.as_ref().is_some_and(|known| *known != into && known.epoch > route.epoch)
             || self.owns(&into.prefix);
-        if has_others || has_changed || route.epoch <= self.kept_up_to {
+        if has_others || has_changed {
             return Vec::new();
         }
         let sources = self.sources.remove(&route.prefix).unwrap_or_default();
@@ -192,9 +190,16 @@ impl Map {
         self.givers(&route.prefix, sources)
     }
 
-    /// Keeps the entries that were made up to `clock`, whose sources are not known.
-    pub(crate) fn keep_entries_up_to(&mut self, clock: u64) {
-        self.kept_up_to = clock;
+    /// The entries beyond `last` that only pass calls on, and that could be [absorbed](Self::absorb).
+    pub(crate) fn leftovers_after(&self, last: Option<&Path>) -> impl Iterator<Item = &Route> {
+        let later = self.routes.range::<Path, _>((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded));
+        let is_leftover = |route: &&Route| {
+            route.shard != self.me
+                && !route.prefix.is_root()
+                && !self.is_boundary(route)
+                && self.beneath(&route.prefix).next().is_none()
+        };
+        later.map(|(_, route)| route).filter(is_leftover)
     }
 
     fn owns_parent(&self, path: &Path) -> bool {
@@ -342,6 +347,28 @@ mod tests {
             let (mut random, mut maps, mut under_way) = (Random(seed), founded(), Vec::new());
             for epoch in 1..60 {
                 move_and_tell(&mut maps, &paths, epoch, &mut random, &mut under_way);
+                for word in Vec::from_iter(under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0)) {
+                    dropped += u32::from(deliver(&mut maps, word, &mut under_way));
+                }
+                paths.iter().for_each(|path| _ = owner(&maps, path));
+                assert_all_in_reach(&maps, &paths, seed, &mut random);
+            }
+        }
+        assert!(dropped > 1000, "{dropped}");
+    }
+
+    #[test]
+    fn and_when_owners_answer_for_any_leftover_however_late() {
+        let (paths, mut dropped) = (PATHS.map(|path| path.parse::<Path>().unwrap()), 0);
+        for seed in 0..3000 {
+            let (mut random, mut maps, mut under_way) = (Random(seed), founded(), Vec::new());
+            for epoch in 1..60 {
+                move_any(&mut maps, &paths, epoch, &mut random);
+                let asker = &maps[random.below(SHARDS) as usize];
+                for entry in asker.leftovers_after(None) {
+                    let into = maps[owner(&maps, &entry.prefix)].route(&entry.prefix).unwrap();
+                    under_way.extend((into.prefix != entry.prefix).then(|| (asker.me, entry.clone(), into.clone())));
+                }
                 for word in Vec::from_iter(under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0)) {
                     dropped += u32::from(deliver(&mut maps, word, &mut under_way));
                 }

@@ -17,24 +17,12 @@ impl State {
     /// it takes several calls to find all.
     pub(crate) fn find_vacant<'a>(&mut self, addresses: impl Iterator<Item = &'a Path>) -> Vec<Path> {
         let (mut vacant, mut occupied, mut reads) = (Vec::new(), HashSet::default(), 0);
-        let is_vacant = |cells: &Cells| cells.get(EXISTS).is_none() && cells.get(DORMANT).is_none();
         for path in addresses {
             if let Some(known) = self.occupied.take(path) {
                 occupied.insert(known);
                 continue;
             }
-            let found_vacant = if !self.map.owns(path) {
-                continue;
-            } else if let Some(slot) = self.find(path.as_str()) {
-                is_vacant(&self.pages[slot].cells)
-            } else {
-                reads += 1;
-                if reads > READS_AT_ONCE || self.committed.load(&page_key(path)).is_some() {
-                    continue;
-                }
-                let Ok(run) = self.committed.read(&page_key(path)) else { continue };
-                run.len() <= LONGEST_READ && Cells::from_run(&run).is_ok_and(|cells| is_vacant(&cells))
-            };
+            let Some(found_vacant) = self.is_vacant(path, &mut reads) else { continue };
             if !found_vacant {
                 occupied.insert(path.clone());
             } else if !self.map.beneath(path).any(|route| self.map.is_boundary(route)) {
@@ -43,5 +31,21 @@ impl State {
         }
         self.occupied = occupied;
         vacant
+    }
+
+    /// Whether an address of this shard's has no context, if that can be told now. `reads` counts the looks into the store.
+    pub(crate) fn is_vacant(&mut self, path: &Path, reads: &mut usize) -> Option<bool> {
+        let is_vacant = |cells: &Cells| cells.get(EXISTS).is_none() && cells.get(DORMANT).is_none();
+        if !self.map.owns(path) {
+            return None;
+        } else if let Some(slot) = self.find(path.as_str()) {
+            return Some(is_vacant(&self.pages[slot].cells));
+        }
+        *reads += 1;
+        if *reads > READS_AT_ONCE || self.committed.load(&page_key(path)).is_some() {
+            return None;
+        }
+        let run = self.committed.read(&page_key(path)).ok()?;
+        Some(run.len() <= LONGEST_READ && Cells::from_run(&run).is_ok_and(|cells| is_vacant(&cells)))
     }
 }

@@ -144,7 +144,6 @@ fn nor_is_one_whose_owner_had_moved() {
 }
 
 #[test]
-#[should_panic(expected = "cluster-10")]
 fn nor_is_one_whose_earlier_holder_has_restarted() {
     let restart = |town: &mut Town| {
         (0..7).for_each(|node| town.cluster.kill(node));
