@@ -12,6 +12,7 @@ use loom_replica::Space;
 use loom_units::ShardId;
 
 use crate::data_directory::shard_of;
+use crate::reserve::Reserve;
 
 pub(crate) struct Usage {
     directory: PathBuf,
@@ -22,6 +23,8 @@ pub(crate) struct Usage {
     /// It is taken from the budget, like another program's files from the file system.
     set_aside_bytes: AtomicU64,
     store_bytes: Mutex<HashMap<ShardId, u64>>,
+    /// It counts as free, since it is given back before it is needed.
+    reserve: Reserve,
 }
 
 impl Usage {
@@ -40,6 +43,7 @@ impl Usage {
             kept_log_bytes,
             set_aside_bytes: AtomicU64::new(0),
             store_bytes: Mutex::new(store_bytes),
+            reserve: Reserve::open(directory),
         };
         usage.measure_log();
         usage.measure_set_aside();
@@ -48,14 +52,29 @@ impl Usage {
 
     /// The whole node's, unless the file system can't tell what it has free.
     pub(crate) fn space(&self) -> Option<Space> {
-        let disk = rustix::fs::statvfs(&self.directory).ok().filter(|disk| disk.f_blocks > 0)?;
+        let free_bytes = self.free_in_file_system()?.saturating_add(self.reserve.bytes());
         let log_bytes = self.log_bytes.load(Relaxed);
         let used = log_bytes + self.store_bytes.lock().unwrap_or_else(PoisonError::into_inner).values().sum::<u64>();
         let most_bytes = self.most_bytes.saturating_sub(self.set_aside_bytes.load(Relaxed));
-        let bytes = used.saturating_add(disk.f_bavail.saturating_mul(disk.f_frsize)).min(most_bytes);
+        let bytes = used.saturating_add(free_bytes).min(most_bytes);
         // Files that were sized for a larger budget can't be given back, and must not pass for a log that has outrun this one.
         let oversize = self.kept_log_bytes.min(log_bytes).saturating_sub(bytes / 16 * 3);
         Some(Space { bytes, free_bytes: bytes.saturating_sub(used), log_bytes: log_bytes.saturating_sub(oversize) })
+    }
+
+    pub(crate) fn adjust_reserve(&self, lanes: usize) {
+        if let Some(space) = self.space() {
+            self.reserve.adjust(
+                space.free_bytes.saturating_sub(self.reserve.bytes()),
+                self.log_bytes.load(Relaxed),
+                lanes,
+            );
+        }
+    }
+
+    fn free_in_file_system(&self) -> Option<u64> {
+        let disk = rustix::fs::statvfs(&self.directory).ok().filter(|disk| disk.f_blocks > 0)?;
+        Some(disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
     pub(crate) fn add_to_log(&self, bytes: u64) {

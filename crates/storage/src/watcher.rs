@@ -18,6 +18,7 @@ pub(crate) fn run(shared: &Shared, interval: Duration, stop: &Receiver<()>) {
     let mut rest = Duration::ZERO;
     while stop.recv_timeout(rest) == Err(RecvTimeoutError::Timeout) {
         look(shared);
+        shared.usage.adjust_reserve(shared.lanes);
         let files = u32::try_from(shared.stores.watched_files()).unwrap_or(u32::MAX);
         rest = (REST_PER_FILE * files).min(LONGEST_REST).max(interval);
     }

@@ -1,0 +1,75 @@
+//! Room that no other program can take, and that is given back when the file system runs short.
+//!
+//! What is in the log must be written again before the log can be trimmed. A disk that fills suddenly would leave no room for
+//! that checkpoint, and its shards could then not even delete.
+
+use std::fs::File;
+use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// New data is written twice more, as images and to segments, and the log may have to copy those images.
+const TIMES_THE_LOG: u64 = 4;
+/// A larger log consists mostly of trimmed entries.
+const MOST_FOR_A_LANE: u64 = 1 << 30;
+/// A file system in memory takes its room from the node itself.
+const MOST_IN_MEMORY: u64 = 32 << 20;
+const STEP: u64 = 1 << 20;
+
+/// The room lies beyond the end of an empty file, so a copy of the data directory does not take it along.
+pub(crate) struct Reserve {
+    /// Absent if the disk was too full for it at the start.
+    file: Option<File>,
+    bytes: AtomicU64,
+}
+
+impl Reserve {
+    pub(crate) fn open(directory: &Path) -> Self {
+        Self { file: File::create(directory.join("reserve")).ok(), bytes: AtomicU64::new(0) }
+    }
+
+    pub(crate) fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    /// Grows with the log while the file system has ample room free, and lets go of everything once it has little.
+    pub(crate) fn adjust(&self, free_bytes: u64, log_bytes: u64, lanes: usize) {
+        let (Some(file), held) = (&self.file, self.bytes()) else { return };
+        let most = if is_in_memory(file) { MOST_IN_MEMORY } else { MOST_FOR_A_LANE * lanes as u64 };
+        let wanted = log_bytes.saturating_mul(TIMES_THE_LOG).min(most).next_multiple_of(STEP);
+        let may_grow = wanted > held && free_bytes / 4 >= wanted;
+        if may_grow && allocate(file, wanted).is_ok() {
+            self.bytes.store(wanted, Relaxed);
+        } else if (may_grow || free_bytes / 2 < held) && file.set_len(0).is_ok() {
+            self.bytes.store(0, Relaxed);
+        }
+    }
+}
+
+#[cfg(target_os = "linux")]
+fn allocate(file: &File, bytes: u64) -> std::io::Result<()> {
+    Ok(rustix::fs::fallocate(file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes)?)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allocate(_: &File, _: u64) -> std::io::Result<()> {
+    Err(std::io::ErrorKind::Unsupported.into())
+}
+
+fn is_in_memory(file: &File) -> bool {
+    const TMPFS_MAGIC: i128 = 0x0102_1994;
+    rustix::fs::fstatfs(file).is_ok_and(|system| i128::from(system.f_type) == TMPFS_MAGIC)
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn room_is_held_while_there_is_plenty_and_not_taken_again_until_there_is() {
+    use std::os::unix::fs::MetadataExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let reserve = Reserve::open(directory.path());
+    for (free, log, held) in [(100, 1, 4), (100, 2, 8), (20, 3, 8), (15, 3, 0), (23, 3, 0), (100, 3, 12)] {
+        reserve.adjust(free * STEP, log * STEP, 1);
+        let file = directory.path().join("reserve").metadata().unwrap();
+        assert_eq!((reserve.bytes(), file.blocks() * 512 / STEP, file.len()), (held * STEP, held, 0));
+    }
+}
