@@ -94,6 +94,11 @@ pub(crate) async fn drain(node: &str, cluster: &Connection, screen: Screen) -> R
     })
 }
 
+pub(crate) async fn forget(node: &str, cluster: &Connection, screen: Screen) -> Result<()> {
+    let answer = cluster.operator()?.post("forget", &json!({"node": node})).await?;
+    screen.show(&answer, |_| format!("{node} is forgotten. If it starts again, it joins like a new node."))
+}
+
 #[derive(Args)]
 pub(crate) struct LostArgs {
     /// Their names. Name all that are lost at once

@@ -127,6 +127,11 @@ enum Command {
     },
     /// Declare that a node which is down will not come back with its disk
     Lost(change::LostArgs),
+    /// Drop a node that is gone from `status`, without waiting an hour
+    Forget {
+        /// Its name
+        node: String,
+    },
     /// Show or change the rules of placement
     Rules(change::RulesArgs),
     /// End a subject's connections at every node, and let it in no more
@@ -192,6 +197,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Init(args) => change::init(args, cluster, screen).await,
         Command::Move { context, node } => change::move_context(&context, &node, cluster, screen).await,
         Command::Drain { node } => change::drain(&node, cluster, screen).await,
+        Command::Forget { node } => change::forget(&node, cluster, screen).await,
         Command::Lost(args) => change::lost(args, cluster, screen).await,
         Command::Rules(args) => change::rules(args, cluster, screen).await,
         Command::Ban(args) => bans::ban(args, cluster, screen).await,

@@ -38,6 +38,7 @@ use state::State;
 
 /// Between the lanes of a node, heartbeats only mend a lost packet.
 const LANE_HEARTBEAT: Duration = Duration::from_secs(1);
+const FORGETTING_INTERVAL: Duration = Duration::from_secs(60);
 /// A node that has heard nothing newer for this long after its start goes by the directory that it saved.
 const SAVED_SUFFICES_AFTER: Duration = Duration::from_millis(300);
 
@@ -115,6 +116,7 @@ pub struct Membership {
     /// The first lane has a link to each other lane, and those have one to the first.
     lanes: BTreeMap<LaneKey, Link>,
     speaker: Option<Speaker>,
+    next_forgetting: Moment,
 }
 
 /// The parts that only the first lane runs.
@@ -155,7 +157,7 @@ impl Membership {
                 was_restored: saved.is_some(),
             })
         });
-        Self { state, lanes, speaker: speaker.flatten() }
+        Self { state, lanes, speaker: speaker.flatten(), next_forgetting: now }
     }
 
     /// Call this before the first turn. The node will never help to found a cluster, nor join another.
@@ -253,6 +255,21 @@ impl Membership {
     pub fn declare_lost(&mut self, now: Moment, node: NodeId) {
         if self.speaker.is_some() {
             self.state.accuse(now, node, Health::Lost);
+        }
+    }
+
+    /// Tells the cluster to drop a node that is down and in no shard.
+    pub fn forget(&mut self, now: Moment, node: NodeId) {
+        if self.speaker.is_some() {
+            self.state.accuse(now, node, Health::Forgotten);
+        }
+    }
+
+    fn forget_the_long_gone(&mut self, now: Moment) {
+        self.next_forgetting = now + FORGETTING_INTERVAL;
+        self.state.directory.drop_long_forgotten(now);
+        if self.speaker.is_some() {
+            self.directory().long_gone(now).into_iter().for_each(|node| self.forget(now, node));
         }
     }
 
@@ -361,6 +378,9 @@ impl Membership {
 
     /// Does what is due, and returns when to call again at the latest.
     pub fn turn(&mut self, now: Moment) -> Moment {
+        if now >= self.next_forgetting && self.is_settled() && !self.is_isolated(now) {
+            self.forget_the_long_gone(now);
+        }
         let state = &mut self.state;
         let mut deadline = Moment::NEVER;
         if let Some(speaker) = &mut self.speaker {

@@ -130,6 +130,7 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
         };
         // Addresses and members are worth remembering. Who was well is not, so all of it ranks below any live record.
         let record = match record {
+            Record::Node(node) if node.health == Health::Forgotten => continue,
             Record::Node(node) if node.name != saved.name => {
                 Record::Node(NodeRecord { version: 0, health: Health::Down, ..node })
             }

@@ -121,10 +121,10 @@ impl State {
             if id == self.id {
                 return self.refute(now, node);
             }
-            let known = self.directory.node(id);
+            let known = self.directory.node_or_forgotten(id);
             let is_new =
                 known.is_none_or(|known| known.rank() < node.rank() && known.peer_address != node.peer_address);
-            if is_new && !node.peer_address.is_empty() {
+            if is_new && node.health != Health::Forgotten && !node.peer_address.is_empty() {
                 self.actions.push_back(Action::LearnAddress(id, node.peer_address.clone()));
             }
         }

@@ -372,20 +372,32 @@ fn a_burst_of_news_is_told_in_few_messages() {
 }
 
 #[test]
-#[should_panic(expected = "nodes-1")]
-fn a_node_that_was_lost_a_year_ago_is_forgotten() {
+fn a_node_that_was_lost_a_year_ago_is_forgotten_unless_a_shard_still_names_it() {
     let mut network = Network::founded(5, 1);
-    network.nodes[4].lanes.clear();
+    [3, 4].into_iter().for_each(|node| network.nodes[node].lanes.clear());
     network.run(5.0);
     network.nodes[0].lanes[0].declare_lost(network.now, id(4));
-    network.run(5.0);
+    // No Raft runs here, so the test speaks for the leaders that have replaced it.
+    for shard in Vec::from_iter(network.directory(0).shards().cloned()) {
+        let (members, term) = ((0..4).map(id).collect(), loom_units::Term(99));
+        let record =
+            loom_cluster::ShardRecord { term, counter: 1, members, leader: id(0), preferred_leader: id(0), ..shard };
+        network.nodes[0].lanes[0].publish_shard(network.now, record);
+    }
+    network.run(100.0);
     assert_eq!(network.directory(1).node(id(4)).unwrap().health, Health::Lost);
     for _ in 0..12 {
         network.now = network.now + std::time::Duration::from_secs(31 * 24 * 3600);
         network.run(5.0);
     }
-    assert!((0..4).all(|node| network.directory(1).is_up(id(node))));
-    assert!(network.directory(1).node(id(4)).is_none(), "nodes-1: its record is still kept");
+    assert!((0..3).all(|node| network.directory(1).is_up(id(node))));
+    let records = network.directory(1).changes_since(loom_cluster::Cursor::default());
+    assert_eq!(records.filter(|(_, record)| matches!(record, loom_cluster::Record::Node(_))).count(), 4);
+    assert!(network.directory(1).node(id(4)).is_none());
+
+    network.wipe(4);
+    network.run(5.0);
+    assert!(network.directory(1).is_up(id(4)));
 }
 
 /// It starts from version 1 again, which is below what all the disks have.

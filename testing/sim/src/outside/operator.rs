@@ -26,12 +26,13 @@ impl Operator {
         endpoint: &'static str,
         arguments: Value,
     ) -> OperatorRequestId {
-        let changes =
-            matches!(endpoint, "init" | "move" | "drain" | "lost" | "dead-letters/retry" | "dead-letters/discard")
-                || matches!(endpoint, "tasks/retry" | "tasks/discard")
-                || !arguments["place"].is_null()
-                || !arguments["subject"].is_null()
-                || !arguments["kinds"].is_null();
+        let changes = matches!(
+            endpoint,
+            "init" | "move" | "drain" | "lost" | "forget" | "dead-letters/retry" | "dead-letters/discard"
+        ) || matches!(endpoint, "tasks/retry" | "tasks/discard")
+            || !arguments["place"].is_null()
+            || !arguments["subject"].is_null()
+            || !arguments["kinds"].is_null();
         let id = cluster.request(node, changes, endpoint, arguments.clone());
         trace!("the operator asks n{node} for {endpoint} {arguments} as {id:?}");
         self.requests.insert(id, (endpoint, None));

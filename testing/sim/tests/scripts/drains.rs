@@ -103,3 +103,32 @@ fn machines_that_are_drained_while_others_join_may_be_destroyed_as_soon_as_each_
     }
     Ok(())
 }
+
+#[test]
+fn a_node_is_forgotten_only_when_it_is_down_and_in_no_shard_and_may_still_return() -> Verdict {
+    let mut stage = stage_in(&Shape::of(7))?;
+    let forget = |stage: &mut Stage, at: usize, node: usize| {
+        let request = stage.ask(at, "forget", json!({"node": node_name(node)}));
+        stage.run_until("the answer", |stage| stage.answer(request).is_some())?;
+        Ok::<_, Violation>(stage.answer(request).unwrap().body["error"]["code"].clone())
+    };
+    assert_eq!(drain(&mut stage, 6)?.0, 200);
+    assert_eq!(forget(&mut stage, 0, 6)?, "node_up");
+    [5, 6].into_iter().for_each(|node| stage.cluster.kill(node));
+    stage.run_for(ms(5000))?;
+    assert_eq!(forget(&mut stage, 0, 5)?, "node_needed");
+    assert_eq!(forget(&mut stage, 0, 6)?, Value::Null);
+    // Its saved directory still has the forgotten node.
+    stage.cluster.start(5);
+    stage.run_for(ms(10_000))?;
+    for at in 0..6 {
+        assert_eq!(forget(&mut stage, at, 6)?, "no_such_node", "at n{at}");
+    }
+    stage.cluster.start(6);
+    stage.run_for(ms(10_000))?;
+    for at in 0..7 {
+        assert_eq!(forget(&mut stage, at, 6)?, "node_up", "at n{at}");
+    }
+    stage.place(&crate::stage::room_path(0), 6)?;
+    assert_is_served(&mut stage)
+}

@@ -5,6 +5,7 @@ mod bans;
 mod directive;
 mod drain;
 mod error;
+mod forget;
 mod lost;
 mod request;
 mod status;
@@ -212,7 +213,9 @@ impl OperatorApi {
             _ if directory.config().is_none() => {
                 return Err(ApiError::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
             }
-            Request::Restoring(_) | Request::StoredSchema | Request::RememberKinds(_) if !membership.is_settled() => {
+            Request::Restoring(_) | Request::Forget(_) | Request::StoredSchema | Request::RememberKinds(_)
+                if !membership.is_settled() =>
+            {
                 return Err(ApiError::unavailable("this node has only just started. Try again"));
             }
             Request::Restoring(is_restoring) => {
@@ -245,6 +248,7 @@ impl OperatorApi {
                 (Work::Directive(DirectiveChange::new(directive)), LOOKUP_LIMIT)
             }
             Request::Lost(names) => (Work::Lost(Declaration::new(now, &names, membership)?), LOOKUP_LIMIT),
+            Request::Forget(name) => return forget::forget(now, &name, membership).map(Some),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
             Request::Inspect { context, as_stored } => {
                 let op = if as_stored { AdminOp::InspectStored } else { AdminOp::Inspect };

@@ -35,6 +35,7 @@ pub(super) enum Request {
     Move { context: Path, node: String },
     Drain(String),
     Lost(Vec<String>),
+    Forget(String),
     Rules,
     Bans,
     Ban { subject: String, seconds: u64 },
@@ -65,6 +66,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "move") => Self::Move { context: arguments.path("context")?, node: arguments.text("node")?.into() },
             (true, "drain") => Self::Drain(arguments.text("node")?.into()),
             (true, "lost") => Self::Lost(arguments.node_names()?),
+            (true, "forget") => Self::Forget(arguments.text("node")?.into()),
             (true, "rules") => Self::SetRule { target: arguments.target()?, place: arguments.place()? },
             (true, "dead-letters/retry") => {
                 arguments.dead_letters(Remedy::Retry { to: arguments.optional_path("to")? })?
