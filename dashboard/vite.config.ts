@@ -1,6 +1,8 @@
 import { defineConfig } from "vitest/config";
 
 export default defineConfig({
+  // A proxy may serve the page under a path prefix.
+  base: "./",
   build: {
     // The build is part of the node's package.
     outDir: "../crates/node/dashboard",

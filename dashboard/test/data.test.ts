@@ -5,7 +5,7 @@ import { labelsAmong } from "../src/data/names";
 import { combine } from "../src/data/series";
 import { absorb, Grid } from "../src/data/tree";
 
-vi.hoisted(() => vi.stubGlobal("location", { host: "127.0.0.1:7700" }));
+vi.hoisted(() => vi.stubGlobal("location", { host: "127.0.0.1:7700", pathname: "/" }));
 
 const tree = (...entries: [string, string, number][]) => ({
   entries: entries.map(([context, node, events_per_s]) => ({ context, node, events_per_s })),

@@ -103,9 +103,17 @@ export async function readAnswer<T>(response: Response, parse: (text: string) =>
   throw new Refusal(response.status, body?.error?.message ?? `The answer was HTTP ${response.status}.`);
 }
 
+/** Whoever served the page, with any path prefix. */
+const HOME = location.host + location.pathname.replace(/\/[^/]*$/, "");
+
+/** A node's address is `host:port` or a URL. The page's own scheme holds, so a token never leaves TLS. */
+function urlOf(address: string, path: string) {
+  return `${location.protocol}//${address.replace(/^\w+:\/\//, "").replace(/(\/v1\/ws)?\/*$/, "")}${path}`;
+}
+
 export class Api {
   /** The first is the one in use. It begins as the node that served the page. */
-  private addresses = [location.host];
+  private addresses = [HOME];
   /** How far the cluster's clock is ahead of this device's, to within a second. */
   private aheadMs = 0;
 
@@ -135,11 +143,11 @@ export class Api {
       others.sort((a, b) => Number(b.state === "up") - Number(a.state === "up"));
       // A node that is cut off still answers, but with a view that nobody shares.
       const alone = status.founded && !status.ready && !others.some((node) => node.state === "up");
-      const spare = [...others.map((node) => node.address), location.host];
+      const spare = [...others.map((node) => node.address).filter(Boolean), HOME];
       this.addresses = [...new Set(alone ? [...spare, address] : [address, ...spare])];
       return status;
     } catch (error) {
-      if (!(error instanceof Refusal && error.needsToken)) this.addresses.push(this.addresses.shift()!);
+      if (!(error instanceof Refusal && error.needsToken)) this.turnFrom(address);
       throw error;
     }
   }
@@ -156,11 +164,17 @@ export class Api {
     return parseExactly(await response.text()) as Record<string, unknown>;
   }
 
+  /** A proxy may be all that can be reached, so every other try goes to whoever served the page. */
+  private turnFrom(failed: string) {
+    const others = this.addresses.filter((address) => address !== failed && address !== HOME);
+    this.addresses = failed === HOME ? [...others, HOME] : [HOME, ...others, failed];
+  }
+
   private send(address: string, path: string, patience: number, body?: string) {
     const headers = new Headers(body ? { "content-type": "application/json" } : {});
     if (this.hasToken) headers.set("authorization", `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`);
     const request = { method: body ? "POST" : "GET", headers, body, signal: AbortSignal.timeout(patience) };
-    return fetch(`${location.protocol}//${address}${path}`, request);
+    return fetch(urlOf(address, path), request);
   }
 }
 

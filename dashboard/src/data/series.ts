@@ -23,6 +23,8 @@ export interface Curves {
 export class Series {
   private nodes = new Map<string, Second[]>();
   private asking = new Set<string>();
+  /** The nodes that the page can't ask, as behind a proxy. */
+  private unreachable = new Set<string>();
   private totals = new Map<number, number>();
 
   async refresh(status: Status): Promise<Curves> {
@@ -32,7 +34,7 @@ export class Series {
     // The cluster's clock, not the browser's.
     const newest = Math.max(0, ...[...this.nodes.values()].map((history) => history.at(-1)?.at ?? 0));
     const now = Math.floor((newest || Date.now()) / 1000) - SETTLING_S;
-    const sampled = status.nodes.length > SAMPLED_NODES;
+    const sampled = status.nodes.length > SAMPLED_NODES || up.some((node) => this.unreachable.has(node.name));
     if (sampled) this.totals.set(now, sum(up.map((node) => node.events_per_s)));
     for (const second of this.totals.keys()) if (second < now - WINDOW_S) this.totals.delete(second);
     for (const [name, history] of this.nodes) {
@@ -44,10 +46,13 @@ export class Series {
   }
 
   private async ask({ name, address }: NodeStatus) {
-    if (this.asking.has(name)) return;
+    if (!address) this.unreachable.add(name);
+    if (!address || this.asking.has(name)) return;
     this.asking.add(name);
     const since = this.nodes.get(name)?.at(-1)?.at ?? 0;
     const answer = await api.get<{ history: Second[] }>(`/v1/history?since=${since}`, { at: address }).catch(() => {});
+    if (answer) this.unreachable.delete(name);
+    else if (since === 0) this.unreachable.add(name);
     const news = answer?.history.filter((second) => second.at > since) ?? [];
     this.nodes.set(name, [...(this.nodes.get(name) ?? []), ...news]);
     this.asking.delete(name);
