@@ -15,11 +15,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} runs but does not serve."
       - alert: LoomRedundancyLow
-        expr: min(loom_cluster_tolerates and loom_serving == 1) < 2
+        expr: min(loom_cluster_tolerates and loom_serving == 1) < max(loom_cluster_should_tolerate)
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "The cluster can no longer lose two machines."
+          summary: "The cluster can lose fewer machines than it was founded for."
       - alert: LoomCallsRefused
         expr: sum(rate(loom_replies_total{outcome="retryable"}[1m])) / sum(rate(loom_replies_total[1m])) > 0.01
         for: 2m

@@ -9,6 +9,8 @@ x-settings: &settings
   LOOM_KEYS: /etc/loom/keys
   LOOM_SEEDS: n0:7800,n1:7800,n2:7800,n3:7800,n4:7800
   LOOM_CORES: "1"
+  # Each of the five would otherwise budget for three quarters of the machine.
+  LOOM_MEMORY_MIB: "1024"
   LOOM_DRAIN_ON_STOP: "30"
 
 x-node: &node

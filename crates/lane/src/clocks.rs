@@ -57,6 +57,10 @@ pub(crate) struct Clocks {
     outvoted: Option<(Moment, Offset)>,
     /// Since when this node's clock, as the only one, has differed from `agreed`.
     stepped_at: Option<Moment>,
+    /// The highest count of the machine's sleep, during which the monotonic clock stands still.
+    sleep_count: Option<Duration>,
+    /// By how much sleep explains that this node's clock is ahead of `agreed`.
+    slept: Offset,
     is_own_clock_off: bool,
     started: Moment,
     revise_at: Moment,
@@ -75,6 +79,8 @@ impl Clocks {
             ceiling: own,
             outvoted: None,
             stepped_at: None,
+            sleep_count: None,
+            slept: 0,
             is_own_clock_off: false,
             started: now.moment,
             revise_at: now.moment,
@@ -103,6 +109,15 @@ impl Clocks {
         Some(recent.map(|(&node, &(offset, _))| (node, unix_ms(offset, now))).collect())
     }
 
+    pub(crate) fn handle_sleep_count(&mut self, count: Duration) {
+        let earlier = self.sleep_count.unwrap_or(count);
+        self.sleep_count = Some(earlier.max(count));
+        // Less may come from reading two clocks one after the other.
+        if count > earlier + REVISE_EVERY {
+            self.slept += (count - earlier).as_micros() as Offset;
+        }
+    }
+
     /// Whether the node has only just started, and has yet to hear the clock of any other.
     pub(crate) fn awaits_first_reading(&self, now: Moment) -> bool {
         self.readings.is_empty() && now - self.started < FIRST_READING_WITHIN
@@ -121,6 +136,7 @@ impl Clocks {
         } else {
             self.revise_by_majority(now.moment, own);
         }
+        self.slept = self.slept.min(own - self.agreed - JITTER).max(0);
         let is_off = (own - self.agreed).abs() >= TOLERANCE;
         if is_off && !self.is_own_clock_off {
             let ahead_ms = (own - self.agreed) / 1000;
@@ -132,7 +148,8 @@ impl Clocks {
 
     fn revise_alone(&mut self, now: Moment, own: Offset) {
         self.outvoted = None;
-        if (own - self.agreed).abs() <= JITTER {
+        let is_after_sleep = self.slept > 0 && (0..self.slept + TOLERANCE).contains(&(own - self.agreed));
+        if is_after_sleep || (own - self.agreed).abs() <= JITTER {
             self.agreed = self.agreed.max(own);
             self.stepped_at = None;
         } else if now - *self.stepped_at.get_or_insert(now) >= STEP_BELIEVED_AFTER {
@@ -288,6 +305,17 @@ mod tests {
     fn a_majority_sets_the_time_either_way() {
         assert_eq!(after(&[(1, &[0, 0, 0]), (0, &[0, DAY, DAY])]), [DAY; 3]);
         assert_eq!(after(&[(1, &[0, 0, 0]), (6, &[0, -DAY, -DAY])]), [-DAY; 3]);
+    }
+
+    #[test]
+    fn a_lone_clock_is_believed_at_once_if_sleep_explains_its_step() {
+        for (slept_ms, step, expected) in [(DAY, DAY, DAY), (DAY / 2, DAY, 0), (DAY, 0, 0)] {
+            let (mut clocks, mut ms) = (Clocks::new(Now { moment: Moment(0), unix_ms: START_MS as u64 }), 0);
+            clocks.handle_sleep_count(Duration::from_secs(7));
+            clocks.handle_sleep_count(Duration::from_secs(7) + Duration::from_millis(slept_ms as u64));
+            assert_eq!(pass(&mut clocks, &mut ms, 0, &[step])[1], expected);
+            assert_eq!(pass(&mut clocks, &mut ms, 5, &[step + DAY])[1], expected, "one sleep explains one step");
+        }
     }
 
     #[test]

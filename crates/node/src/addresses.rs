@@ -33,6 +33,22 @@ pub(crate) fn advertised_host(given: &str) -> anyhow::Result<Option<String>> {
     }
 }
 
+/// The address that clients are given in `via`, which is empty for `none`. A blank one counts as not set.
+pub(crate) fn public(given: &str) -> anyhow::Result<Option<String>> {
+    let given = given.trim();
+    if given.is_empty() || given.eq_ignore_ascii_case("none") {
+        return Ok((!given.is_empty()).then(String::new));
+    }
+    let Some(address) = loom_net::Address::parse(given) else {
+        bail!("--public-address is `{given}`, but takes HOST:PORT, a URL such as https://n1.game.example, or `none`")
+    };
+    ensure!(
+        !address.host.parse::<IpAddr>().is_ok_and(|host| host.is_unspecified()),
+        "--public-address is `{given}`, which clients can't dial"
+    );
+    Ok(Some(given.into()))
+}
+
 /// An IPv4 address counts too.
 fn is_host_name(host: &str) -> bool {
     !host.is_empty() && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-._".contains(&byte))
@@ -48,6 +64,21 @@ mod tests {
         assert_eq!(seeds(&typed).unwrap(), ["a.test:1", "10.0.0.1:2", "[::1]:3"]);
         for bad in ["a.test", ":1", "a:1 b:1", "a:1;b:1", "https://a:1", "\"a:1\"", "::1:3", "a:70000"] {
             assert!(seeds(&[bad.into()]).unwrap_err().to_string().contains(bad));
+        }
+    }
+
+    #[test]
+    fn a_public_address_is_one_that_clients_take_or_none() {
+        for (given, taken) in [
+            (" a.test:1", Some("a.test:1")),
+            ("wss://a.test/n1", Some("wss://a.test/n1")),
+            ("None", Some("")),
+            ("", None),
+        ] {
+            assert_eq!(public(given).unwrap().as_deref(), taken);
+        }
+        for bad in ["a.test", "0.0.0.0:1", "ftp://a.test", "a.test:1, b.test:1"] {
+            assert!(public(bad).unwrap_err().to_string().contains("--public-address"));
         }
     }
 

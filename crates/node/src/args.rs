@@ -40,6 +40,10 @@ pub struct NodeArgs {
     /// The host that others dial [default: the one listened on, or the host name if that is a wildcard]
     #[arg(long, env = "LOOM_ADVERTISE", value_name = "HOST")]
     pub advertise: Option<String>,
+    /// Where clients are told to reach this node: HOST:PORT or a URL, or `none` if they reach only a load balancer
+    /// [default: the advertised host, and the port of --listen]
+    #[arg(long, env = "LOOM_PUBLIC_ADDRESS", value_name = "ADDRESS")]
+    pub public_address: Option<String>,
     /// The unit of failure: no two replicas of anything share one [default: the running kernel, which all containers on a host
     /// share]
     #[arg(long, env = "LOOM_MACHINE", value_name = "LABEL")]
@@ -169,6 +173,7 @@ impl NodeArgs {
             seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
             cluster: self.cluster.or(file.cluster),
             advertise: self.advertise.or(file.advertise),
+            public_address: self.public_address.or(file.public_address),
             machine: self.machine.or(file.machine),
             zone: self.zone.or(file.zone),
             cores: self.cores.or(file.cores),

@@ -56,4 +56,4 @@ pub use args::NodeArgs;
 pub use container::{InitArgs, ProbeArgs};
 pub use copies::ForkArgs;
 pub use loom_keys::{KeysArgs, TokenArgs};
-pub use process::run;
+pub use process::{Unfit, run};

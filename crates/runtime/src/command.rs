@@ -64,7 +64,7 @@ impl Command {
         result.map_or_else(
             |error| {
                 eprintln!("error: {error:#}");
-                ExitCode::FAILURE
+                if error.is::<loom_node::Unfit>() { loom_node::Unfit::EXIT_STATUS.into() } else { ExitCode::FAILURE }
             },
             |()| ExitCode::SUCCESS,
         )

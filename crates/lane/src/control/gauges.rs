@@ -57,6 +57,8 @@ impl Lane {
             gauges.draining = directory.node(me).is_some_and(|node| node.draining);
             slow.next_overview = now + OVERVIEW_INTERVAL_PER_SHARD * overview.shards.len() as u32;
             gauges.cluster_tolerates = overview.tolerates as u64;
+            gauges.cluster_should_tolerate =
+                self.control.directory().config().map_or(0, |config| config.tolerate.into());
             gauges.cluster_cores = overview.capacity.cores as u64;
             gauges.cluster_cores_wanted = overview.capacity.cores_wanted as u64;
         }

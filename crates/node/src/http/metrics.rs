@@ -38,6 +38,7 @@ const GAUGES: &[(&str, &str, Part)] = &[
         |lane| lane.gauges.postponed,
     ),
     ("loom_cluster_tolerates", "How many more machines may be lost.", |lane| lane.gauges.cluster_tolerates),
+    ("loom_cluster_should_tolerate", "The `tolerate` of `init`.", |lane| lane.gauges.cluster_should_tolerate),
     ("loom_cluster_cores", "The cores of all the nodes that take work.", |lane| lane.gauges.cluster_cores),
     ("loom_cluster_cores_wanted", "The cores that the load calls for.", |lane| lane.gauges.cluster_cores_wanted),
     ("loom_websockets", "Open WebSockets.", |lane| lane.clients.websockets),

@@ -65,6 +65,8 @@ struct Visit {
     has_had_request: AtomicBool,
     /// Set once a request was granted an upgrade.
     upgrade: Mutex<Option<Upgrade>>,
+    /// What its buffers keep between requests, which counts against the latest sender.
+    idle_memory: Mutex<Option<BodyMemory>>,
 }
 
 /// The sender of a request that has a valid token, and is within its subject's limits.
@@ -95,10 +97,18 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         if let Some((permit, by_address)) = permits(&node, from) {
-            let (has_had_request, upgrade) = Default::default();
+            let (has_had_request, upgrade, idle_memory) = Default::default();
             let meter = by_address.as_ref().map(|by_address| Arc::new(node.connection_limits.meter(by_address)));
-            let visit =
-                Visit { node: node.clone(), names: names.clone(), from, by_address, meter, has_had_request, upgrade };
+            let visit = Visit {
+                node: node.clone(),
+                names: names.clone(),
+                from,
+                by_address,
+                meter,
+                has_had_request,
+                upgrade,
+                idle_memory,
+            };
             tokio::spawn(visit.serve_until_evicted(socket, permit));
         } else if let Some(skipped) = REFUSALS.pass() {
             tracing::warn!(%from, skipped, "refused a client: over the open-file limit, or --address-connections");
@@ -174,8 +184,11 @@ impl Visit {
             }
             request.extensions_mut().insert(meter.clone());
         }
-        let (head, body) = self.respond(request, sender.as_ref().map_err(Clone::clone)).await.into_parts();
+        let (mut head, body) = self.respond(request, sender.as_ref().map_err(Clone::clone)).await.into_parts();
         drop(serving);
+        if sender.as_ref().is_ok_and(|sender| !self.may_stay_idle(sender)) {
+            head.headers.entry(header::CONNECTION).or_insert(HeaderValue::from_static("close"));
+        }
         let Ok(mut body) = body.collect().await.map(|whole| whole.to_bytes());
         let bytes = (head_bytes + body.len()) as u64;
         match (sender, &self.by_address) {
@@ -192,6 +205,14 @@ impl Visit {
             (Err(_), None) => {}
         }
         Response::from_parts(head, Full::new(body))
+    }
+
+    fn may_stay_idle(&self, sender: &Sender) -> bool {
+        let bytes = self.meter.as_ref().map_or(0, |meter| meter.idle_bytes(MAX_HEAD_BYTES));
+        let mut idle_memory = self.idle_memory.lock();
+        *idle_memory = None;
+        *idle_memory = sender.permit.reserve_idle(bytes);
+        idle_memory.is_some()
     }
 
     async fn respond(&self, request: Request, sender: Result<&Sender, CallError>) -> Response {

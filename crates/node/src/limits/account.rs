@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use loom_units::Moment;
 
+use super::seats::Seats;
+
 /// How many seconds of its rate an account may use at once.
 pub(super) const BURST: Duration = Duration::from_secs(10);
 /// One large result must not shut its caller out for long.
@@ -54,11 +56,12 @@ pub(crate) struct Account {
     paid_at: AtomicU64,
     memory_bytes: AtomicUsize,
     connections: AtomicUsize,
+    pub(super) seats: Seats,
 }
 
 impl Account {
     pub(super) fn new(quota: Quota) -> Self {
-        Self { quota, paid_at: 0.into(), memory_bytes: 0.into(), connections: 0.into() }
+        Self { quota, paid_at: 0.into(), memory_bytes: 0.into(), connections: 0.into(), seats: Seats::default() }
     }
 
     pub(crate) fn quota(&self) -> Quota {
@@ -130,6 +133,10 @@ impl Account {
     /// Notes that one connection's memory has changed.
     pub(super) fn change_memory(&self, from: usize, to: usize) {
         self.memory_bytes.fetch_add(to.wrapping_sub(from), Relaxed);
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.memory_bytes.load(Relaxed)
     }
 
     pub(super) fn is_memory_used_up(&self) -> bool {

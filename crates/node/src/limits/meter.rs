@@ -55,6 +55,8 @@ struct Reading {
     memory_bytes: usize,
     /// The part of that which earlier requests without a token have left in its buffers.
     kept_bytes: usize,
+    /// The most that was read for one request with a token.
+    largest_bytes: usize,
 }
 
 /// A request with a token is being served. Dropping this charges its sender, who so gains nothing by hanging up.
@@ -131,6 +133,11 @@ impl Meter {
         Serving { meter: self, sender: &sender.account }
     }
 
+    /// About how far requests with a token have grown buffers whose limit is `most`. Those stay so while it is idle.
+    pub(crate) fn idle_bytes(&self, most: usize) -> usize {
+        (self.reading.lock().largest_bytes.saturating_sub(FREE_BYTES) * MEMORY_PER_BYTE).min(2 * most)
+    }
+
     /// Another chunk of the body has come.
     pub(crate) fn note_body(&self, bytes: usize) {
         let mut reading = self.reading.lock();
@@ -146,6 +153,7 @@ impl Drop for Serving<'_> {
         let mut reading = self.meter.reading.lock();
         let data_bytes = reading.data_bytes.take().unwrap_or(0);
         let raw_bytes = std::mem::take(&mut reading.raw_bytes);
+        reading.largest_bytes = reading.largest_bytes.max(raw_bytes);
         let spare_bytes = raw_bytes.saturating_sub(data_bytes + FREE_BYTES);
         let read_ahead = data_bytes.saturating_sub(raw_bytes).min(reading.spare_bytes);
         reading.spare_bytes = reading.spare_bytes + spare_bytes - read_ahead;

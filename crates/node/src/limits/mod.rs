@@ -2,6 +2,7 @@
 
 mod account;
 mod meter;
+mod seats;
 mod strangers;
 
 use std::collections::{HashMap, VecDeque};
@@ -16,6 +17,7 @@ use parking_lot::Mutex;
 use self::account::{Account, BURST};
 pub(crate) use self::account::{Quota, cost};
 pub(crate) use self::meter::Meter;
+use self::seats::Seat;
 use self::strangers::Strangers;
 pub(crate) use self::strangers::{STRANGER_BYTES, Stranger};
 use crate::clock;
@@ -71,6 +73,8 @@ enum Holder {
 pub(crate) struct Permit {
     account: Arc<Account>,
     memory_bytes: usize,
+    /// Only a player's WebSocket has one.
+    seat: Option<Arc<Seat>>,
 }
 
 impl ConnectionLimits {
@@ -118,7 +122,7 @@ impl ConnectionLimits {
     pub(crate) fn permit_for_caller(&self, caller: &Caller) -> Result<Permit, CallError> {
         let quota = if caller.role == Role::Player { self.limits.player } else { self.limits.server };
         let Some(permit) = self.permit(Holder::Subject(caller.subject.clone(), caller.role), quota) else {
-            return Err(Overload::CallerConnections(quota.connections).error(Timeouts::STANDARD));
+            return Err(too_many_connections(quota));
         };
         if permit.account.debt(clock::moment()).is_zero() { Ok(permit) } else { Err(permit.over_rate_error()) }
     }
@@ -132,12 +136,18 @@ impl ConnectionLimits {
             to_review.push_back((now + BURST, holder.clone()));
             Arc::new(Account::new(quota))
         });
-        if account.connections() >= quota.connections {
+        // Those that have made way still count until they have ended.
+        let may_displace = account.connections() < quota.connections.saturating_mul(2) && account.debt(now).is_zero();
+        if account.connections() >= quota.connections && !(may_displace && account.seats.make_way(now)) {
             return None;
         }
         account.add_connection();
-        Some(Permit { account: account.clone(), memory_bytes: 0 })
+        Some(Permit { account: account.clone(), memory_bytes: 0, seat: None })
     }
+}
+
+fn too_many_connections(quota: Quota) -> CallError {
+    Overload::CallerConnections(quota.connections).error(Timeouts::STANDARD)
 }
 
 /// One IPv6 host commonly has a whole /64.
@@ -166,6 +176,27 @@ impl Permit {
     #[inline]
     pub(crate) fn account(&self) -> &Account {
         &self.account
+    }
+
+    /// Its connection is a player's WebSocket, and has just spoken.
+    #[inline]
+    pub(crate) fn note_heard(&mut self, now: Moment) {
+        self.seat.get_or_insert_with(|| self.account.seats.add(now)).note_heard(now);
+    }
+
+    /// An error says that its connection must make way for a newer one of the same player.
+    pub(crate) fn check_seat(&self) -> Result<(), CallError> {
+        if self.seat.as_ref().is_some_and(|seat| seat.is_lost()) {
+            Err(too_many_connections(self.account.quota()))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Counts what an HTTP connection keeps between requests. Those may take half of their caller's memory together.
+    pub(crate) fn reserve_idle(&self, bytes: usize) -> Option<BodyMemory> {
+        let fits = self.account.memory_bytes().saturating_add(bytes) <= self.account.quota().memory_bytes / 2;
+        if bytes == 0 || fits { self.reserve_response(bytes) } else { None }
     }
 
     /// Notes how much memory its connection takes. An error says that the connection must be closed for it.

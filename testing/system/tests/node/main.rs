@@ -20,6 +20,7 @@ mod mishaps;
 mod monitoring;
 mod names;
 mod overload;
+mod proxies;
 mod records;
 mod security;
 mod stalled_log;

@@ -28,7 +28,10 @@ const RISING_FAST: &str = "0+3000x40";
 const CAUSES: &[(&str, &[Course])] = &[
     ("LoomNodeDown", &[("up", "1x40", "0x40")]),
     ("LoomNodeNotServing", &[("loom_serving", "1x40", "0x40")]),
-    ("LoomRedundancyLow", &[("loom_cluster_tolerates", "2x40", "1x40")]),
+    (
+        "LoomRedundancyLow",
+        &[("loom_cluster_tolerates", "1x40", "1x40"), ("loom_cluster_should_tolerate", "1x40", "2x40")],
+    ),
     (
         "LoomCallsRefused",
         &[
