@@ -6,7 +6,7 @@ import os
 import sys
 import tomllib
 
-from . import addresses, bindings, names, real, scripted, sleep
+from . import addresses, bindings, names, proxy, real, scripted, sleep
 from .driving import DRIVERS, HERE, ROOT, Failure, compile_csharp, expect
 
 
@@ -52,6 +52,7 @@ async def main(languages, pattern):
         "addresses: all clients refuse the same ones, and name them": addresses.are_refused_alike,
         "real nodes: the first call after a long sleep is applied": sleep.past_the_retry_window,
         "bindings: awkward types compile, and fit what serde writes": bindings.for_awkward_types,
+        "real nodes: play goes on behind HAProxy through a new key and a killed node": proxy.through_haproxy,
         "packages: all have one version, and Unity's has a `.meta` for each file": check_packages,
         "real nodes: nothing is lost or doubled when one is killed, and another paused": real.through_faults,
         "real nodes: certificates are checked, and tokens presented": real.with_tls_and_tokens,
