@@ -97,6 +97,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The codecs](decisions/codecs.md): JSON and binary, and the parser that was not worth keeping.
 - [Values that come back as they were](decisions/values-and-nesting.md): `Some(())`, limits on nesting, and recursion that takes no input.
 - [Order and failover in the clients](decisions/client-order-and-failover.md): sending again without reordering.
+- [More accidents of production](decisions/more-accidents.md): dead connections, public addresses, forgotten nodes, leftovers in the maps, and a reserve of disk.
 - [Getting back in](decisions/getting-back-in.md): load balancers, changes of network, sleep, and when to try a second node.
 - [Watched hot rooms](decisions/watched-hot-rooms.md): deliveries that are encoded once, paced rounds, and relays.
 - [Four clients, one suite](decisions/four-clients.md): C# on a game's thread, Python, generated bindings, and the scripts that keep them alike.

@@ -1,6 +1,6 @@
 # cluster-10: every deleted `Apart` context stayed in two shards' maps for good
 
-2027-01-02 · nodes, moves and balancing · replaced in part by [A rescue in place of a salvage](../decisions/rescue.md)
+2027-01-02 · nodes, moves and balancing · replaced in part by [A rescue in place of a salvage](../decisions/rescue.md) and [More accidents of production](../decisions/more-accidents.md)
 
 **How it showed.** After 8,000 contexts of an `Apart` kind had been created and deleted, the maps still held 6,371 of them (`cluster_memory_dead_contexts`). Memory and idle CPU rose in a straight line.
 
