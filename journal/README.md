@@ -357,4 +357,5 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Checks from outside](runs/2027-01-02-verification.md): the first runs of the black-box checker, earlier failures, and changes to checks. *Replaced.*
 - [The promises, checked at eight commits](runs/2027-01-02-promises.md): verdicts, upgrades of real directories, and where the documents had narrowed a promise.
 - [Performance](runs/2027-01-02-performance.md): figures from one machine and from many, most of them from before the data path and the storage were replaced.
+- [Play behind HAProxy](runs/2027-01-08-behind-haproxy.md): TLS, a key that rotates, and a killed node.
 - [Checks after the wrong answers were removed](runs/2027-01-08-after-the-wrong-answers.md): CI's time, accidents on real nodes, and the promises.

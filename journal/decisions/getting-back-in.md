@@ -38,6 +38,8 @@ A beat is now a tenth of the allowed silence. With a reply owed, the client ping
 - A client is hasty once in 10 s, and not while its network seems strained. A node that stalls again and again so costs each client one more handshake in 10 s.
 - A busy node answers pings.
 
+Behind one address on loopback, the repeated call came 0.22 to 0.41 s after the silence began, in five runs of each client.
+
 Sending on both connections at once was not built: a client sends new events on one connection at a time. A message that takes 0.3 to 1 s to cross a link with a short round trip is now sent twice.
 
 ## Sleep

@@ -29,6 +29,7 @@ The rule that kept entries of earlier terms served salvages, and is gone. The ra
 
 ## A reserve of disk (shrink-1)
 A node allocates four times its log, up to 1 GiB a core, beyond the end of an empty file. It grows that only while four times as much is free, and releases all of it when less than twice as much is. The budget counts it as free, so a node that fills its own disk sees no change.
+One node with 3 MB in its log had its 400 MB tmpfs filled to the last byte. It answered 0 of 10 reads and shrinking writes before, and 10 of 10 now, in one run each.
 The simulator's disks have no other program, and their budgets shrink instead, so that script is still expected to fail.
 
 ## Smaller ones

@@ -7,12 +7,14 @@ import asyncio
 import base64
 import contextlib
 import json
+import re
 import secrets
 import ssl
 import subprocess
 import tempfile
 import time
 import urllib.error
+import urllib.parse
 import urllib.request
 from http import HTTPStatus
 from pathlib import Path
@@ -117,6 +119,13 @@ class Site:
         except urllib.error.HTTPError as refusal:
             return refusal.code
 
+    def check_dashboard(self) -> None:
+        trust = ssl.create_default_context(cafile=self.keys / "ca.pem")
+        with urllib.request.urlopen(f"{self.url}/", context=trust) as page:
+            names = re.findall(r'(?:src|href)="([^"]+)"', page.read().decode())
+        files = [urllib.parse.urljoin(f"{self.url}/", name) for name in names]
+        expect(files and all(it.startswith(self.url) for it in files), f"the dashboard leaves its prefix: {files}")
+
     def _start(self, name: str, *command: str | Path) -> None:
         self.processes[name] = self._stack.enter_context(subprocess.Popen(command, stderr=subprocess.DEVNULL))
         self._stack.callback(self.processes[name].kill)
@@ -127,6 +136,7 @@ async def through_haproxy(languages: list[str]) -> None:
         site = Site(stack)
         old_key, new_key = LoginKey(site.folder), LoginKey(site.folder)
         await site.found(old_key)
+        site.check_dashboard()
         await run(*site.loom, "call", "/", "open_region", '{"region": "0", "treasury": 0}')
         await run(*site.loom, "call", "/region:0", "open_room", '{"room": "0"}')
         for name in languages:
