@@ -19,6 +19,7 @@ Adding the sleep to the cluster's time would count it twice where peers have alr
 ## Forgetting nodes (nodes-1)
 `Forgotten` is a fourth opinion of a node's health, so it spreads and is refuted like `Down`. Directories hide such a record, and drop it after a day. One that never knew the node ignores it, or else young nodes would hand it on for ever.
 Dropping records locally, without gossip, has that same fault. The old expected failure asked to forget a member of five shards, which would take its name out of the advice of `status`. The test now replaces those replicas first.
+A first version left a forgotten node's shard unadoptable, since the placer waited for an unknown preferred leader for ever.
 
 ## Leftovers in the maps (cluster-10)
 A leader asks about 64 of its pass-through entries a minute. The address's present owner answers with the old `Absorbed`, if the address has no context and no entry there. It answers after a commit, since a deposed leader could name itself for a time before the move.

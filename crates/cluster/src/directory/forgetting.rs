@@ -15,13 +15,9 @@ const FORGET_AFTER: Duration = Duration::from_secs(3600);
 const WORD_KEPT: Duration = Duration::from_secs(24 * 3600);
 
 impl Directory {
-    /// Whether any shard has a replica at the node, or wants to be led by it.
+    /// Whether any shard has a replica at the node.
     pub fn is_in_a_shard(&self, id: NodeId) -> bool {
-        let names_it = |shard: &ShardRecord| {
-            shard.members.contains(&id)
-                || shard.learner == Some(id)
-                || shard.preferred_leader == id && !shard.flags.orphaned
-        };
+        let names_it = |shard: &ShardRecord| shard.members.contains(&id) || shard.learner == Some(id);
         self.shards().filter(|shard| !shard.is_abandoned()).any(names_it)
     }
 

@@ -70,7 +70,7 @@ impl ConductLog {
         self.replicas.get(&node).filter(|conduct| conduct.healthy).map(|conduct| now - conduct.since)
     }
 
-    /// Whether to stop waiting for this node. Of one that has no replica, only gossip can tell.
+    /// Whether to stop waiting for this node. Of one that has no replica, only gossip can tell, which may have forgotten it.
     pub(super) fn is_gone(&self, now: Moment, node: NodeId, grace: Duration, directory: &Directory) -> bool {
         let health = directory.node(node).map_or(Health::Down, |node| node.health);
         match self.replicas.get(&node) {
@@ -79,7 +79,7 @@ impl ConductLog {
             Some(conduct) => {
                 now - conduct.last_reachable > grace || now - conduct.since > grace * GRACES_WHILE_REACHABLE
             }
-            None => health == Health::Down && directory.steady_since(node).is_some_and(|since| now - since > grace),
+            None => health == Health::Down && directory.steady_since(node).is_none_or(|since| now - since > grace),
         }
     }
 

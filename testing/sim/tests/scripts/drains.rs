@@ -124,6 +124,14 @@ fn a_node_is_forgotten_only_when_it_is_down_and_in_no_shard_and_may_still_return
     for at in 0..6 {
         assert_eq!(forget(&mut stage, at, 6)?, "no_such_node", "at n{at}");
     }
+    let newcomer = stage.cluster.add_node(1);
+    stage.cluster.start(newcomer);
+    stage.run_for(ms(20_000))?;
+    let request = stage.ask(0, "status", json!({}));
+    stage.run_until("the status", |stage| stage.answer(request).is_some())?;
+    let nodes = stage.answer(request).unwrap().body["nodes"].as_array().unwrap();
+    let shards: u64 = nodes.iter().map(|node| node["leads"].as_u64().unwrap()).sum();
+    assert_eq!(shards, 7, "a newcomer adopts the shard that was left, and founds no other");
     stage.cluster.start(6);
     stage.run_for(ms(10_000))?;
     for at in 0..7 {
