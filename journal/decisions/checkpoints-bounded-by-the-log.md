@@ -51,7 +51,7 @@ A page has several images, so a new leader loads pages more slowly, and its tail
 - Two in `room.rs` need small writes to owe whole images. They now make deltas dear, so that the engine keeps every page.
 - `the_only_replica_of_a_shard_serves_again_after_a_failed_read` needs a page that is not in memory. A subscription's renewal loads it each second, and the reads began to fail within 5 ms of one. It now waits for the eviction.
 - In `no_wait_passes_10_s_when_a_busy_node_is_killed`, a reply's stages were longer than its call by exactly one handler's 70 ms. The check dated the reply by the start of its turn, and has been mended.
-- `a_move_on_slow_disks_pauses_its_room_for_under_300_ms` did not end its move in 5 s. The first guess was that a move's patience with slow round trips grows too slowly. But it passes without that change, since a move's copy is paced by bytes alone.
+- `a_move_on_slow_disks_pauses_its_room_for_under_300_ms` did not end its move in 5 s. The first guess was that a move's patience with slow round trips grows too slowly. That was wrong. A later trace showed freezes of about 255 ms that are called off at 250, so the move succeeds only by luck.
 
 ## Tests
 The scripts under `bytes` count what segments write and read. A change to a page of 2 KB writes about 33 bytes. A control with whole images must cost over 200.

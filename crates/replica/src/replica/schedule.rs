@@ -4,7 +4,7 @@ use loom_units::{LogIndex, Moment, Now};
 
 use super::Replica;
 use super::checkpoint::Checkpoints;
-use crate::Fullness;
+use crate::{CheckpointReason, Fullness};
 
 /// A checkpoint waits for so many bytes of writes for each that the last one took for contexts' pages.
 const WRITES_PER_CONTEXT_BYTE: usize = 8;
@@ -15,28 +15,6 @@ const SHORTEST_PERIOD_SHARE: usize = 4;
 const SHORT_OF_MEMORY_AGE_SHARE: u32 = 60;
 /// After so many passes of the survey, neither a chain nor a tombstone is left that would free anything.
 const FRUITLESS_PASSES: usize = 3;
-
-/// Why a checkpoint was begun.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum CheckpointReason {
-    /// A period's worth has been written.
-    Writes,
-    /// The oldest of those writes has waited long enough.
-    Age,
-    /// The disks have no room for a longer period, or are full.
-    Disk,
-    /// The engine's pages or the log's tail need the memory.
-    Memory,
-    /// A step of a renewal is due.
-    Renewal,
-    /// The leader is about to hand over.
-    Handover,
-}
-
-impl CheckpointReason {
-    /// Their names in metrics, in order.
-    pub const NAMES: [&str; 6] = ["writes", "age", "disk", "memory", "renewal", "handover"];
-}
 
 impl Replica {
     /// When to call [`Self::begin_checkpoint`], as things stand.
