@@ -42,7 +42,7 @@ pub(crate) fn a_caller_can_be_any_player() {
 
     loom.says("ban 99 --for 7d", "99 is banned until 20");
     loom.says("bans", "99 ");
-    loom.ends_with(1, &format!("{walk} --as 99"), "401");
+    loom.ends_with(1, &format!("{walk} --as 99"), "unauthorized");
     loom.says("unban 99", "99 is not banned");
     loom.says("bans", "Nobody is banned.");
     loom.says(&format!("{walk} --as 99"), "steps");
