@@ -66,6 +66,8 @@ Three runs each, with three scenarios side by side on 32 slow cores, which the f
 
 The last row is why the patience was halved. The runs after also have the change for guests.
 
+With every cache full at 24 MiB, a festival of 70,000 events/s now spread to six nodes in 125 moves, and then kept still. Its worst p99 was 287 ms, where an earlier run had no move and 16 s. That was one run of a test build on a busy machine, and it failed `moves`.
+
 ## Why the runner's `moves` check fails
 
 It blames a move for any event elsewhere that is 200 ms late during it. In the run that was read, those events waited for a full lane, in the second in which that lane began to shed. So any move that meets an overload fails the check, and a balancer that always has a move running meets every spike. The check is unchanged.
