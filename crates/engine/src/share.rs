@@ -26,6 +26,6 @@ pub struct Demand {
     pub spent: Duration,
     /// Whether it left calls, timers or follow-ups for lack of time.
     pub is_behind: bool,
-    /// Whether it has narrowed the windows of all its clients, who may therefore want more than they send.
+    /// Whether it has narrowed the windows of some clients, who may therefore want more than they send.
     pub holds_clients_back: bool,
 }

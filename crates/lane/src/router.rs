@@ -19,7 +19,7 @@ use crate::outbox::Outbox;
 use crate::packet::{Envelope, LeaderInfo, Peer, Signal};
 
 /// A shard that owes an answer may be silent this long before its replicas are asked, and they are asked this often.
-const SILENCE: Duration = Duration::from_millis(100);
+const SILENCE: Duration = loom_units::HEARTBEAT;
 /// Replicas that have not answered by the time that they are asked this often are out of reach. Rounds are counted, and
 /// not time, so that a pause of this process is not held against them.
 const ROUNDS_TO_ANSWER: u32 = 4;

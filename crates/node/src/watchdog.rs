@@ -2,8 +2,8 @@
 //!
 //! A lane sends no heartbeat within a turn. If a long turn cost it its shard, the next leader would repeat that turn,
 //! and so on without end. So while the lane's thread is seen to work, the watchdog *vouches* for it to the other
-//! replicas, which put their elections off. A lane that waits for its disk or gets no core is not vouched for, and a
-//! process that is dead or paused has no watchdog. So those are replaced after the usual timeout.
+//! replicas, which put their elections off. A lane that waits for its disk or gets no core is vouched for only once, since
+//! most such stalls are short. A process that is dead or paused has no watchdog, and so is replaced soonest.
 //!
 //! A handler that never returns stops its lane, so another replica takes over the shard, the client retries there, and without help
 //! one node after another would stop. So the watchdog names the call to the other nodes before they can elect a
@@ -73,10 +73,11 @@ impl WatchedTurn {
             _ => run.is_none_or(|run| !run.is_loading),
         };
         let is_due = now - self.vouched >= VOUCH_INTERVAL && now - self.began < limit.saturating_add(LONGEST_OWN_WORK);
-        if is_working && is_due {
+        let vouches = is_due && (is_working || self.vouched == self.began);
+        if vouches {
             (self.vouched, self.thread) = (now, thread);
         }
-        is_working && is_due
+        vouches
     }
 }
 
@@ -429,9 +430,9 @@ mod tests {
     }
 
     #[test]
-    fn a_lane_that_waits_for_its_disk_or_gets_no_core_is_not_vouched_for() {
+    fn a_lane_that_waits_for_its_disk_or_gets_no_core_is_vouched_for_only_once() {
         for (run, is_asleep) in [(None, true), (None, false), (IN_LOAD, true), (IN_LOAD, false), (IN_HANDLER, false)] {
-            assert!(vouchings(run, is_asleep, 0).is_empty());
+            assert_eq!(vouchings(run, is_asleep, 0), [VOUCH_INTERVAL]);
         }
     }
 

@@ -164,6 +164,8 @@ pub struct Append {
     pub(crate) succession: Succession,
     /// Whether the shard can spare the receiver, should it still have a bad sector.
     pub(crate) may_give_up: bool,
+    /// Whether the leader will write again within [`loom_units::Liveness::PROMISED_GAP`].
+    pub(crate) promises_more: bool,
 }
 
 /// How likely a leader thinks it that a follower will lead next. No promise rests on it.

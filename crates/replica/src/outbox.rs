@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use loom_units::{GenerationId, Moment, NodeId, Term};
+use loom_units::{GenerationId, Liveness, Moment, NodeId, Silence, Term};
 
 use crate::history::Tip;
 use crate::log::Position;
@@ -32,7 +32,7 @@ pub(crate) struct Contact {
     pub(crate) recovery_status: Option<RecoveryStatus>,
     /// Known together with its recovery status.
     pub(crate) lineage: u64,
-    pub(crate) heard: Option<Moment>,
+    pub(crate) liveness: Liveness,
     pub(crate) last_status: Option<LastStatus>,
     /// Its messages are dropped until then. That is not for ever, since the news of its end may be about an earlier one.
     pub(crate) dead_until: Moment,
@@ -72,6 +72,10 @@ impl Outbox {
         self.contacts.iter_mut().find(|contact| contact.node == node)
     }
 
+    pub(crate) fn has_heard_within(&self, now: Moment, node: NodeId, degree: Silence) -> bool {
+        self.contact(node).is_some_and(|contact| contact.liveness.was_heard_within(now, degree))
+    }
+
     pub(crate) fn generation_of(&self, node: NodeId) -> GenerationId {
         self.contact(node).map_or(NO_GENERATION, |contact| contact.generation)
     }
@@ -87,7 +91,8 @@ impl Outbox {
             return false;
         }
         let strangers = self.contacts.iter().filter(|contact| !members.contains(contact.node));
-        let evicted = strangers.min_by_key(|contact| contact.heard).filter(|_| self.contacts.len() >= MOST_CONTACTS);
+        let evicted =
+            strangers.min_by_key(|contact| contact.liveness.heard()).filter(|_| self.contacts.len() >= MOST_CONTACTS);
         let evicted = evicted.map(|contact| contact.node);
         self.contacts.retain(|contact| contact.node != node && Some(contact.node) != evicted);
         self.contacts.push(Contact {
@@ -95,7 +100,7 @@ impl Outbox {
             generation,
             recovery_status: None,
             lineage: 0,
-            heard: None,
+            liveness: Liveness::default(),
             last_status: None,
             dead_until: Moment(0),
         });
@@ -112,7 +117,7 @@ impl Outbox {
     pub(crate) fn hear(&mut self, now: Moment, from: NodeId, message: &Message, members: &Members) -> bool {
         let is_new = self.learn_generation(from, message.from_generation, members);
         let contact = self.contact_mut(from).expect("it was just noted");
-        contact.heard = Some(now);
+        contact.liveness.hear(now);
         contact.lineage = message.lineage;
         // Within one generation a recovery status only improves, so a worse one comes from a late message.
         contact.recovery_status =

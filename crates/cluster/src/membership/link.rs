@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use loom_units::{GenerationId, Moment};
+use loom_units::{GenerationId, Liveness, Moment};
 
 use super::message::Delta;
 use crate::{Cursor, Directory};
@@ -27,7 +27,7 @@ const MAX_LEARNT: usize = 64;
 #[derive(Debug, Default)]
 pub(super) struct Link {
     generation: Option<GenerationId>,
-    heard: Option<Moment>,
+    pub(super) liveness: Liveness,
     /// How much of the peer's history we have without a gap.
     received: Cursor,
     missed_some: bool,
@@ -46,10 +46,6 @@ pub(super) struct Link {
 }
 
 impl Link {
-    pub(super) fn heard(&self) -> Option<Moment> {
-        self.heard
-    }
-
     /// Handles a delta whose records were merged as the stretch `merged` of our own history. Returns whether we
     /// now have everything that the peer had.
     pub(super) fn receive(
@@ -63,7 +59,7 @@ impl Link {
         if self.generation != Some(generation) {
             *self = Self { generation: Some(generation), owes_answer: true, ..Self::default() };
         }
-        self.heard = Some(now);
+        self.liveness.hear(now);
         if merged.0 < merged.1 && self.learnt.len() < MAX_LEARNT {
             self.learnt.push(merged);
         }
@@ -150,6 +146,6 @@ impl Link {
     }
 
     fn is_responsive(&self, now: Moment) -> bool {
-        self.heard.is_some_and(|heard| now - heard < RESPONSIVE_FOR)
+        self.liveness.heard().is_some_and(|heard| now - heard < RESPONSIVE_FOR)
     }
 }

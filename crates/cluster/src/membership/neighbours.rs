@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use loom_units::{GenerationId, LaneKey, Moment, NodeId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, Silence};
 
 use super::link::Link;
 use super::message::{Body, Delta};
@@ -18,7 +18,7 @@ use crate::{Cursor, Health, ring};
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// A neighbour that is silent this long is reported down.
-const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Silence::Down.after();
 /// In a large cluster it is this for each node instead, since a false report costs every one of them two records.
 /// Nothing urgent waits for it: elections and `tolerates` go by Raft's own watch.
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(10);
@@ -50,7 +50,6 @@ struct Peer {
     on_ring: bool,
     visiting_until: Moment,
     listening_until: Moment,
-    watched_since: Moment,
     accusations: u32,
 }
 
@@ -60,7 +59,7 @@ fn patience(state: &State) -> Duration {
 
 impl Peer {
     fn heard_within(&self, now: Moment, span: Duration) -> bool {
-        self.link.heard().is_some_and(|heard| now - heard < span)
+        self.link.liveness.heard().is_some_and(|heard| now - heard < span)
     }
 }
 
@@ -96,7 +95,7 @@ impl Neighbours {
     pub(super) fn turn(&mut self, now: Moment, state: &mut State) -> Moment {
         if now - std::mem::replace(&mut self.last_turn, now) > PATIENCE / 2 {
             // We were paused, so the silence was ours.
-            self.peers.values_mut().for_each(|peer| peer.watched_since = now);
+            self.peers.values_mut().for_each(|peer| peer.link.liveness.excuse(now));
         }
         self.accuse_the_silent(now, state);
         let mut deadline = self.choose(now, state).min(self.search(now, state));
@@ -125,7 +124,8 @@ impl Neighbours {
         for id in chosen {
             let peer = self.peers.entry(id).or_default();
             if !peer.on_ring {
-                (peer.on_ring, peer.watched_since) = (true, now);
+                peer.on_ring = true;
+                peer.link.liveness.excuse(now);
             }
         }
         Moment::NEVER
@@ -157,13 +157,13 @@ impl Neighbours {
     fn accuse_the_silent(&mut self, now: Moment, state: &mut State) {
         let hears_someone = self.peers.values().any(|peer| peer.heard_within(now, PATIENCE / 2));
         if !hears_someone && state.directory.nodes().len() > 2 {
-            self.peers.values_mut().for_each(|peer| peer.watched_since = now);
+            self.peers.values_mut().for_each(|peer| peer.link.liveness.excuse(now));
             return;
         }
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.on_ring) {
-            let last_sign = peer.link.heard().max(state.directory.steady_since(id)).unwrap_or(now);
+            let steady_for = now - state.directory.steady_since(id).unwrap_or(now);
             let patience = patience(state).saturating_mul(2u32.saturating_pow(peer.accusations)).min(LONGEST_PATIENCE);
-            if now - last_sign.max(peer.watched_since) > patience && state.directory.is_up(id) {
+            if peer.link.liveness.silence(now).min(steady_for) > patience && state.directory.is_up(id) {
                 peer.accusations += 1;
                 state.accuse(now, id, Health::Down);
             }

@@ -17,7 +17,7 @@ use crate::routes::Route;
 use crate::txn::IDLE_PATIENCE;
 
 /// How long an attempt that holds nothing waits for its first answer, unless commits are slow.
-const MAX_SILENCE: Duration = Duration::from_secs(1);
+const MAX_SILENCE: Duration = loom_units::Silence::Unreachable.after();
 /// How often a dry run repeats its unanswered calls.
 pub(crate) const DRY_RUN_PERIOD: Duration = Duration::from_millis(150);
 /// A wide event counts as this much older, since it has more to lose than the narrow ones that it meets.

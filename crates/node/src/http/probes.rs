@@ -10,7 +10,7 @@ use crate::clock;
 use crate::node::Node;
 
 /// A lane that has published nothing for this long is stuck.
-const STUCK_AFTER: Duration = Duration::from_secs(2);
+const STUCK_AFTER: Duration = loom_units::Silence::Down.after();
 
 /// Passes, or says why not.
 type Verdict = Result<(), &'static str>;

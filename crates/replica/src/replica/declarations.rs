@@ -6,7 +6,7 @@
 //! So a declaration never costs a write that was committed after it. That commit had a quorum, one of whom is among the
 //! election's voters. That voter has had a leader since, or has been restarted, and so no longer holds the declaration.
 
-use loom_units::{GenerationId, Moment, NodeId};
+use loom_units::{GenerationId, Moment, NodeId, Silence};
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
@@ -32,8 +32,7 @@ impl Replica {
             return;
         }
         for &node in nodes {
-            let heard = self.outbox.contact(node).and_then(|contact| contact.heard);
-            let is_silent = heard.is_none_or(|then| now - then >= self.host.settings.election_timeout);
+            let is_silent = !self.outbox.has_heard_within(now, node, Silence::Suspect);
             if is_silent && node != self.host.node && !self.holds_lost(&[node]) {
                 self.campaign.lost.push(node);
             }

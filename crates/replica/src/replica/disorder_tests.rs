@@ -142,6 +142,7 @@ impl Disorder {
             asks_pledge: rejoin_grant.filter(|_| self.one_in(30)),
             succession,
             may_give_up: false,
+            promises_more: false,
         }
     }
 

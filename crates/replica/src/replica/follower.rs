@@ -73,6 +73,9 @@ impl Replica {
         if append.succession == Succession::Recovery {
             self.blockage.note(term, append.committed);
         }
+        if append.promises_more {
+            self.campaign.note_promise();
+        }
         self.note_succession(now, append.succession);
         if append.may_give_up {
             self.give_up_on_bad_sector();

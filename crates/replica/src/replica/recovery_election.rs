@@ -5,7 +5,7 @@
 //! asks every replica and needs every answer, and commits nothing until all hold its first entry, or have
 //! [pledged](super::pledge) it.
 
-use loom_units::{LogIndex, Moment, NodeId, Term};
+use loom_units::{LogIndex, Moment, NodeId, Silence, Term};
 
 use super::Replica;
 use crate::log::{FOUNDING, Position};
@@ -156,7 +156,7 @@ impl Replica {
 
     fn recent_status(&self, now: Moment, node: NodeId) -> Option<LastStatus> {
         let status = self.outbox.contact(node)?.last_status;
-        status.filter(|status| now - status.at < self.host.settings.election_timeout * 2)
+        status.filter(|status| now - status.at < Silence::Unreachable.after())
     }
 
     fn tally(&self, now: Moment) -> Tally {
@@ -237,8 +237,7 @@ impl Replica {
         let lead = self.lead.as_ref().expect("only a leader lets replicas rejoin");
         let (mut fenced, mut held_up, mut stale) = (0, 0, 0);
         for peer in lead.peers.iter().filter(|peer| self.members.voters.contains(&peer.node)) {
-            let heard = self.outbox.contact(peer.node).and_then(|contact| contact.heard);
-            if heard.is_none_or(|then| now - then >= self.host.settings.election_timeout) {
+            if !self.outbox.has_heard_within(now, peer.node, Silence::Suspect) {
                 return false;
             }
             fenced += usize::from(peer.is_fenced());

@@ -1,13 +1,9 @@
 //! A replica's account of its group, for the cluster layer and for its own decisions about membership.
 
-use loom_units::{Moment, NodeId};
+use loom_units::{Moment, NodeId, Silence};
 
 use super::Replica;
 use crate::{RecoveryStatus, ReplicaView, View};
-
-/// A follower that has not answered for this many heartbeats is not healthy. One that is well answers at least every
-/// third. It must be well short of the time after which a leader resigns, since only a leader's view is passed on.
-const HEARTBEATS_MISSED: f32 = 3.5;
 
 impl Replica {
     /// How many replicas were healthy at the leader's last heartbeat. Unlike [`Self::view`], it costs nothing.
@@ -65,12 +61,12 @@ impl Replica {
                 receiving_snapshot: self.incoming.is_some(),
             };
         }
-        let is_recent = |then: Moment| now - then < self.host.settings.election_timeout * 2;
         let recovery_status = self.outbox.recovery_status_of(node);
-        let reachable = self.outbox.contact(node).and_then(|contact| contact.heard).is_some_and(is_recent);
+        let reachable = self.outbox.has_heard_within(now, node, Silence::Unreachable);
         let peer = self.lead.as_ref().and_then(|lead| lead.peer(node));
         let keeps_up = self.lead.as_ref().zip(peer).is_none_or(|(lead, peer)| {
-            now - peer.answered < self.host.settings.heartbeat.mul_f32(HEARTBEATS_MISSED)
+            // A follower that is well answers at least every third heartbeat.
+            peer.liveness.was_heard_within(now, Silence::Late)
                 && peer.snapshot.is_none()
                 && !(self.is_stuck(peer.disk_wait) && self.may_avoid_stuck_disks())
                 && !(may_avoid_full_disks && peer.is_disk_full())

@@ -7,13 +7,11 @@
 
 use std::time::Duration;
 
-use loom_units::{LogIndex, Moment};
+use loom_units::{LogIndex, Moment, Silence};
 
 use super::Replica;
 use crate::DiskError;
 
-/// A disk is stuck once one read or write has taken this many election timeouts.
-const STUCK_TIMEOUTS: u32 = 6;
 const MOST_DOUBLINGS: u32 = 10;
 
 #[derive(Default)]
@@ -44,7 +42,7 @@ impl Replica {
     }
 
     pub(super) fn is_stuck(&self, disk_wait: Duration) -> bool {
-        disk_wait > self.host.settings.election_timeout * STUCK_TIMEOUTS
+        disk_wait > Silence::Stuck.after()
     }
 
     /// Whether a leader's own flush keeps it waiting while others commit.

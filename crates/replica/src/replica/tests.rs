@@ -127,6 +127,7 @@ fn append(previous: Position, terms: &[u64], committed: u64, rejoin_grant: Optio
         asks_pledge: None,
         succession: Succession::None,
         may_give_up: false,
+        promises_more: false,
     })
 }
 
@@ -205,6 +206,7 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
                 asks_pledge: None,
                 succession: Succession::None,
                 may_give_up: false,
+                promises_more: false,
             }),
         );
         assert!(bench.replica.pages().read(b"any").is_err(), "{data:?}");
@@ -272,7 +274,7 @@ fn the_formats_stay_as_they_are() {
     };
     assert_eq!(
         postcard::to_stdvec(&message).unwrap(),
-        [1, 2, 3, 1, 9, 10, 11, 12, 13, 14, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0]
+        [1, 2, 3, 1, 9, 10, 11, 12, 13, 14, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0, 0]
     );
 }
 

@@ -127,6 +127,11 @@ impl Replica {
         self.lead.as_ref().is_some_and(|lead| lead.transfer.is_some())
     }
 
+    /// Whether a transfer waits for its checkpoint.
+    pub fn plans_transfer(&self) -> bool {
+        self.lead.as_ref().is_some_and(|lead| lead.planned_transfer.is_some())
+    }
+
     /// Whether a transfer has only its last step left.
     pub(super) fn is_drained(&self) -> bool {
         let last_index = self.log().last().index;
@@ -163,7 +168,7 @@ impl Replica {
             return Moment::NEVER;
         }
         let (is_late, timeout) = (now >= deadline, self.host.settings.election_timeout);
-        let is_well = |peer: &&Peer| now - peer.answered < timeout && !self.is_stuck(peer.disk_wait);
+        let is_well = |peer: &&Peer| peer.answers(now) && !self.is_stuck(peer.disk_wait);
         let Some(peer) = lead.peer(to).filter(is_well) else { return self.call_off_transfer() };
         if is_draining {
             return if is_late { self.call_off_transfer() } else { deadline };

@@ -8,7 +8,6 @@ use crate::stage::*;
 
 const BRANCHES: [&str; 5] =
     ["/branch:b", "/branch:a/branch:c", "/branch:a/branch:d", "/branch:b/branch:c", "/branch:b/branch:d"];
-const FAILING: usize = 4;
 const CLIENTS_OF_A_BRANCH: usize = 40;
 /// A client that has so many events open gives further ones up unsent, as their deadlines would.
 const MOST_OPEN: usize = 3;
@@ -19,19 +18,22 @@ struct Service {
     longest_wait_ms: u128,
     committed: usize,
     given_up: usize,
+    /// The nodes that led them 1.5 s after the kill.
+    leaders: Vec<Option<usize>>,
 }
 
-/// Five nodes each have a branch that keeps them so busy, and one is killed. Nothing moves. Returns how the survivors'
-/// branches are served in the next 12 s, and how the failed one is.
-fn service_after_a_kill(busy_percent: u32) -> Result<[Service; 2], Violation> {
+/// Five nodes each have a branch that keeps them so busy, and some are killed. Nothing moves. Returns how the survivors'
+/// branches are served in the next 12 s, and how the failed ones are.
+fn service_after_a_kill(busy_percent: u32, killed: &[usize]) -> Result<[Service; 2], Violation> {
     let mut shape = Shape::of(5);
     shape.tuning.stopwatch = Some(loom_sim::stopwatch);
     shape.tuning.is_balancing_off = true;
     let mut grove = Simulation::<Grove>::found(&shape, 1)?;
     grove.cluster.excuses_stalls = true;
-    let mut clients = Vec::new();
+    let (mut clients, mut shards) = (Vec::new(), Vec::new());
     for (node, branch) in BRANCHES.into_iter().enumerate() {
         grove.place(&path(branch), node)?;
+        shards.push(grove.shard_of(GroveEvent::Run(path(branch), vec![Step::Add(1)]))?);
         clients.push([(); CLIENTS_OF_A_BRANCH].map(|()| grove.add_client(Some(node))));
     }
     clients.iter().flatten().for_each(|&client| grove.give_up_when_declined(client));
@@ -39,7 +41,11 @@ fn service_after_a_kill(busy_percent: u32) -> Result<[Service; 2], Violation> {
     let (mut open, mut services) = (Vec::new(), <[Service; 2]>::default());
     for step in 0..1300 {
         if step == 100 {
-            grove.cluster.kill(FAILING);
+            killed.iter().for_each(|&node| grove.cluster.kill(node));
+        } else if step == 250 {
+            for (node, &shard) in shards.iter().enumerate() {
+                services[usize::from(killed.contains(&node))].leaders.push(grove.cluster.leader(shard));
+            }
         }
         for (node, branch) in BRANCHES.into_iter().enumerate() {
             let client = clients[node][step % CLIENTS_OF_A_BRANCH];
@@ -47,12 +53,12 @@ fn service_after_a_kill(busy_percent: u32) -> Result<[Service; 2], Violation> {
                 let call = grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Add(1)]));
                 open.push((node, client, call, grove.cluster.time()));
             } else {
-                services[usize::from(node == FAILING)].given_up += 1;
+                services[usize::from(killed.contains(&node))].given_up += 1;
             }
         }
         grove.run_for(ms(10))?;
         open.retain(|&(node, _, call, sent)| {
-            let service = &mut services[usize::from(node == FAILING)];
+            let service = &mut services[usize::from(killed.contains(&node))];
             service.longest_wait_ms = service.longest_wait_ms.max((grove.cluster.time() - sent).as_millis());
             match grove.outcome(call) {
                 None => return true,
@@ -67,7 +73,7 @@ fn service_after_a_kill(busy_percent: u32) -> Result<[Service; 2], Violation> {
 }
 
 fn check_that_bystanders_do_not_pay(busy_percent: u32) -> Verdict {
-    let [bystanders, failed] = service_after_a_kill(busy_percent)?;
+    let [bystanders, failed] = service_after_a_kill(busy_percent, &[4])?;
     println!("{busy_percent}%: {bystanders:?} {failed:?}");
     assert!(bystanders.given_up == 0 && bystanders.longest_wait_ms < 200, "{bystanders:?}");
     assert!(failed.given_up > 0 && failed.longest_wait_ms < 10_000, "{failed:?}");
@@ -89,7 +95,19 @@ fn bystanders_do_not_pay_for_a_failure_on_lanes_that_are_90_percent_busy() -> Ve
 
 #[test]
 fn a_guest_for_which_the_lane_has_time_gives_nothing_up() -> Verdict {
-    let [bystanders, failed] = service_after_a_kill(45)?;
+    let [bystanders, failed] = service_after_a_kill(45, &[4])?;
     assert_eq!(bystanders.given_up + failed.given_up, 0, "{bystanders:?} {failed:?}");
+    Ok(())
+}
+
+/// In half of these pairs, one's heir is the other.
+#[test]
+fn the_shards_of_two_busy_nodes_that_fail_together_go_to_different_lanes() -> Verdict {
+    for killed in (0..5).flat_map(|second| (0..second).map(move |first| [first, second])) {
+        let [bystanders, failed] = service_after_a_kill(70, &killed)?;
+        assert!(matches!(failed.leaders[..], [Some(one), Some(other)] if one != other), "{killed:?}: {failed:?}");
+        assert!(bystanders.given_up == 0 && bystanders.longest_wait_ms < 200, "{killed:?}: {bystanders:?}");
+        assert!(failed.longest_wait_ms < 10_000, "{killed:?}: {failed:?}");
+    }
     Ok(())
 }

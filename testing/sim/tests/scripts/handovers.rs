@@ -104,7 +104,6 @@ fn a_lead_that_goes_back_comes_with_a_short_tail() -> Result<(), Violation> {
 
 /// The same holds when the leader is asked to stop, as in a rolling restart.
 #[test]
-#[should_panic(expected = "outside-1")]
 fn a_leader_that_stops_leaves_a_short_tail() {
     let mut shape = Shape::of(7);
     shape.tuning.resident_bytes = 64 << 20;
@@ -120,5 +119,5 @@ fn a_leader_that_stops_leaves_a_short_tail() {
     stage.cluster.ask_to_stop(FIRST);
     stage.run_until("a successor", |this| this.cluster.leader(shard).is_some_and(|leader| leader != FIRST)).unwrap();
     let tail = stage.cluster.tail_entries(shard).unwrap();
-    assert!(tail < 100, "outside-1: the new leader has {tail} entries to replay");
+    assert!(tail < 100, "the new leader has {tail} entries to replay");
 }
