@@ -19,6 +19,12 @@ pub struct Occasion {
     last: Position,
 }
 
+/// What operators have declared to this replica since it last had a leader.
+#[derive(Default)]
+pub(super) struct Declarations {
+    lost: Vec<NodeId>,
+}
+
 impl Replica {
     /// What a declaration must name in order to count.
     pub fn occasion(&self) -> Occasion {
@@ -34,18 +40,18 @@ impl Replica {
         for &node in nodes {
             let is_silent = !self.outbox.has_heard_within(now, node, Silence::Suspect);
             if is_silent && node != self.host.node && !self.holds_lost(&[node]) {
-                self.campaign.lost.push(node);
+                self.declarations.lost.push(node);
             }
         }
     }
 
     /// Whether it would vote in a recovery election that leaves all these nodes out.
     pub fn holds_lost(&self, nodes: &[NodeId]) -> bool {
-        nodes.iter().all(|node| self.campaign.lost.contains(node))
+        nodes.iter().all(|node| self.declarations.lost.contains(node))
     }
 
     /// The node has been heard from, so it is not lost.
     pub(super) fn withdraw_declaration(&mut self, node: NodeId) {
-        self.campaign.lost.retain(|&lost| lost != node);
+        self.declarations.lost.retain(|&lost| lost != node);
     }
 }

@@ -156,8 +156,9 @@ impl Replica {
         #[cfg(feature = "planted")]
         let flushed = if crate::planted::is_planted(crate::planted::Bug::SkippedFlush) { agreed } else { flushed };
         let is_ready_to_lead = self.promotion.as_ref().is_some_and(Promotion::is_ready);
-        let has_got_ready =
-            is_ready_to_lead && !self.following.was_ready_to_lead && self.campaign.succession == Succession::Transferee;
+        let has_got_ready = is_ready_to_lead
+            && !self.following.was_ready_to_lead
+            && self.campaign.succession() == Succession::Transferee;
         if self.following.owes_ack || flushed > self.following.acknowledged || has_got_ready && self.may_acknowledge() {
             self.following.was_ready_to_lead = is_ready_to_lead;
             self.following.owes_ack = false;
@@ -173,7 +174,7 @@ impl Replica {
                     members_version: self.members.version,
                     is_ready_to_lead,
                     reached: self.following.canvass.as_ref().map_or(Vec::new(), |canvass| canvass.reached.clone()),
-                    disk_wait: self.disk_wait.longest,
+                    disk_wait: self.disk_wait.longest(),
                     credit,
                     most_credit: self.host.budget.most_credit(&self.host.settings),
                     fullness: self.host.budget.fullness(),

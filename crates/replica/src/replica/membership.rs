@@ -12,6 +12,14 @@ use crate::consensus::Role;
 use crate::message::Body;
 use crate::{CommandError, Members, payload};
 
+/// The changes of membership that a leader has made in its term.
+#[derive(Default)]
+pub(super) struct Changes {
+    last_index: LogIndex,
+    /// Removed replicas that have not been told.
+    dismissed: Vec<NodeId>,
+}
+
 impl Replica {
     /// Adds `new` as a learner, makes it a voter once it has caught up, then removes `old`. Later leaders carry it on.
     pub fn replace_replica(&mut self, old: NodeId, new: NodeId) -> Result<(), CommandError> {
@@ -57,7 +65,7 @@ impl Replica {
     }
 
     fn has_unapplied_change(&self) -> bool {
-        self.lead.as_ref().is_some_and(|lead| lead.change_index > self.applied())
+        self.lead.as_ref().is_some_and(|lead| lead.changes.last_index > self.applied())
     }
 
     pub(super) fn is_changing(&self) -> bool {
@@ -71,7 +79,7 @@ impl Replica {
         let removed = old.iter().filter(|node| !new.contains(node)).count();
         assert!(added + removed <= 1 && !new.is_empty(), "the voters would go from {old:?} to {new:?} in one step");
         let lead = self.lead.as_mut().expect("only a leader changes the membership");
-        lead.change_index = self.consensus.append_own(payload::encode_members(members));
+        lead.changes.last_index = self.consensus.append_own(payload::encode_members(members));
     }
 
     /// Whether the other voters have a healthy majority among them.
@@ -90,7 +98,7 @@ impl Replica {
                 .all(|peer| peer.matched >= self.members.version || Some(peer.node) == self.members.learner)
         {
             self.settled_version = self.members.version;
-            for node in std::mem::take(&mut lead.dismissed) {
+            for node in std::mem::take(&mut lead.changes.dismissed) {
                 self.tell_if_removed(node);
             }
         }
@@ -126,7 +134,7 @@ impl Replica {
         self.consensus.change_voters(&old.voters, &self.members.voters);
         let next = self.log().last().index.next();
         let Some(lead) = &mut self.lead else { return };
-        lead.dismissed.extend(old.all().filter(|node| !self.members.contains(*node)));
+        lead.changes.dismissed.extend(old.all().filter(|node| !self.members.contains(*node)));
         lead.peers.retain(|peer| self.members.contains(peer.node));
         let joined = self.members.all().filter(|node| !old.contains(*node));
         lead.peers.extend(joined.map(|node| Peer::new(now, node, next)));

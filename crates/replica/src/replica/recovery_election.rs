@@ -88,7 +88,7 @@ impl Replica {
     /// Whether this candidate's request for recovery votes waits for a flush. It says nothing else meanwhile, since a vote is
     /// granted only for a term above the voter's, and any message would raise that.
     pub(super) fn is_recovery_term_untold(&self) -> bool {
-        self.campaign.recovery_election.is_some() && self.outbox.awaits_flush()
+        self.recovery_election.is_some() && self.outbox.awaits_flush()
     }
 
     pub(super) fn send_status(&mut self, to: NodeId, asks: bool) {
@@ -110,7 +110,7 @@ impl Replica {
 
     /// The leader that this replica follows, if that has said that it is about to hold a recovery election.
     pub(super) fn blocked_leader(&self) -> Option<NodeId> {
-        self.leader().filter(|_| self.campaign.succession == Succession::Recovery)
+        self.leader().filter(|_| self.campaign.succession() == Succession::Recovery)
     }
 
     pub(super) fn handle_status(&mut self, now: Moment, from: NodeId, term: Term, status: &Status) {
@@ -146,11 +146,11 @@ impl Replica {
             self.send_status(from, false);
         }
         if self.leader().is_none()
-            && self.campaign.candidacies == 0
+            && !self.campaign.has_been_candidate()
             && self.consensus.vote().is_none()
             && self.plan_recovery_election(now).is_some()
         {
-            self.campaign.at = self.campaign.at.min(now + self.stagger());
+            self.campaign.hasten(now + self.stagger());
         }
     }
 
@@ -254,7 +254,7 @@ impl Replica {
             let named: Vec<_> = self.members.voters.iter().copied().filter(|&node| node != self.host.node).collect();
             self.become_follower(now, self.term());
             self.blockage.note(self.term(), self.committed());
-            self.campaign.succession = Succession::Recovery;
+            self.campaign.stand_for_recovery();
             self.hold_recovery_election(now, RecoveryElection { awaited: named.clone(), named, omitted: Vec::new() });
         }
     }
@@ -264,8 +264,8 @@ impl Replica {
         self.consensus.begin_recovery_election();
         self.follow_consensus(now);
         tracing::info!(shard = ?self.shard, term = self.term().0, "holding a recovery election");
-        self.campaign.recovery_election = Some(recovery_election);
-        self.campaign.candidacies += 1;
+        self.recovery_election = Some(recovery_election);
+        self.campaign.note_candidacy();
         self.ask_for_recovery_votes();
         self.allow_time_for_votes(now);
         self.count_recovery_votes(now);
@@ -274,7 +274,7 @@ impl Replica {
     /// Asks those that have not voted yet. This is repeated, since a single lost message would fail the recovery
     /// election.
     pub(super) fn ask_for_recovery_votes(&mut self) {
-        let Some(RecoveryElection { awaited, omitted, .. }) = &self.campaign.recovery_election else { return };
+        let Some(RecoveryElection { awaited, omitted, .. }) = &self.recovery_election else { return };
         let call = Body::AskRecoveryVote { last: self.log().last(), omitted: omitted.clone() };
         for &node in awaited {
             self.outbox.send_after_flush(node, self.consensus.term(), call.clone());
@@ -308,7 +308,7 @@ impl Replica {
 
     pub(super) fn handle_recovery_vote(&mut self, now: Moment, from: NodeId) {
         // A vote may come twice, or after the election was given up.
-        if let Some(recovery_election) = &mut self.campaign.recovery_election {
+        if let Some(recovery_election) = &mut self.recovery_election {
             recovery_election.awaited.retain(|node| *node != from);
         }
         self.count_recovery_votes(now);
@@ -316,7 +316,7 @@ impl Replica {
 
     fn count_recovery_votes(&mut self, now: Moment) {
         if let Some(mut recovery_election) =
-            self.campaign.recovery_election.take_if(|recovery_election| recovery_election.awaited.is_empty())
+            self.recovery_election.take_if(|recovery_election| recovery_election.awaited.is_empty())
         {
             let voters = recovery_election.named.iter().filter_map(|node| self.outbox.contact(*node));
             let mut lineages: Vec<_> = voters.map(|contact| (contact.node, contact.lineage)).collect();

@@ -47,7 +47,7 @@ impl Replica {
 
     fn replica_view(&self, now: Moment, node: NodeId) -> ReplicaView {
         // A full disk counts against a replica only while the others can do without it.
-        let may_avoid_full_disks = self.lead.as_ref().is_some_and(|lead| !lead.needs_full_disk);
+        let may_avoid_full_disks = self.lead.as_ref().is_some_and(|lead| !lead.disks.needs_full_disk());
         if node == self.host.node {
             return ReplicaView {
                 node,

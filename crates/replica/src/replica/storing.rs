@@ -282,7 +282,7 @@ impl Replica {
             store.untrimmed.push_back(manifest.covers.index);
             store.saved = manifest;
             self.counters.checkpoints += 1;
-            self.disk_wait.handovers = 0;
+            self.disk_wait.note_checkpoint();
         }
     }
 

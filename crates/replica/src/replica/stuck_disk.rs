@@ -17,11 +17,25 @@ const MOST_DOUBLINGS: u32 = 10;
 #[derive(Default)]
 pub(super) struct DiskWait {
     /// How long a side job or the page store had waited for the disk, at the last measure.
-    pub(super) longest: Duration,
+    longest: Duration,
     measure_at: Moment,
     /// How often this replica has given the lead away for that since its last checkpoint. Each time doubles its patience, so
     /// that some leader ends a checkpoint even if every disk has such waits.
-    pub(super) handovers: u32,
+    handovers: u32,
+}
+
+impl DiskWait {
+    pub(super) fn longest(&self) -> Duration {
+        self.longest
+    }
+
+    pub(super) fn note_handover(&mut self, was_stuck: bool) {
+        self.handovers += u32::from(was_stuck);
+    }
+
+    pub(super) fn note_checkpoint(&mut self) {
+        self.handovers = 0;
+    }
 }
 
 /// The first and the last time that a leader failed to read its log while it had more to apply, and made no progress.

@@ -162,9 +162,9 @@ impl Replica {
             let generations = lead.peers.iter().map(|peer| (peer.node, self.outbox.generation_of(peer.node))).collect();
             self.send(to, Body::TimeoutNow { generations });
             self.become_follower(now, self.term());
-            self.disk_wait.handovers += u32::from(self.is_store_stuck());
+            self.disk_wait.note_handover(self.is_store_stuck());
             // Asking for statuses now would tell the other followers to campaign too.
-            self.campaign.status_at = now + self.host.settings.heartbeat;
+            self.campaign.ask_for_statuses_at(now + self.host.settings.heartbeat);
             return Moment::NEVER;
         }
         let (is_late, timeout) = (now >= deadline, self.host.settings.election_timeout);
@@ -208,7 +208,7 @@ impl Replica {
 
     /// A transferee asks the voters that have yet to answer it. Its leader's heartbeats wake it often enough.
     pub(super) fn canvass(&mut self, now: Moment) {
-        let Some(leader) = self.leader().filter(|_| self.campaign.succession == Succession::Transferee) else {
+        let Some(leader) = self.leader().filter(|_| self.campaign.succession() == Succession::Transferee) else {
             self.following.canvass = None;
             return;
         };
