@@ -59,6 +59,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Erased data goes](decisions/erased-data-goes.md)
 - [A rescue in place of a salvage](decisions/rescue.md)
 - [`lost` is held by each voter](decisions/lost-is-held-by-each-voter.md)
+- [Noticing a silent machine sooner](decisions/silent-machines.md): a busy leader's promise, one scale of silence, and heirs.
 
 - [A longer period for a busy lane](decisions/a-longer-period-for-a-busy-lane.md)
 - [One search for each of a call's needs](decisions/one-search-for-each-call.md): five trims of the engine, and why they gain only 15%.
