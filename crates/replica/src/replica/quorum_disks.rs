@@ -6,6 +6,9 @@ use super::Replica;
 use super::peer::Peer;
 use crate::budget::{Fullness, Room};
 
+/// Disks often fill together, and every follower tells of its own within so many ticks.
+const TICKS_TO_TELL: u32 = 3;
+
 /// As of the leader's last tick.
 pub(super) struct QuorumDisks {
     /// Whether no commit could be made without a voter whose disk is full.
@@ -13,10 +16,13 @@ pub(super) struct QuorumDisks {
     /// What the followers could take: those with the most room, and just enough of them to commit.
     room: Room,
     fullness: Fullness,
+    /// At how many ticks in a row the leader's disk was full, and enough others were not.
+    ticks_worse: u32,
 }
 
 impl QuorumDisks {
-    pub(super) const ROOMY: Self = Self { needs_full_disk: false, room: Room::AMPLE, fullness: Fullness::Roomy };
+    pub(super) const ROOMY: Self =
+        Self { needs_full_disk: false, room: Room::AMPLE, fullness: Fullness::Roomy, ticks_worse: 0 };
 
     pub(super) fn needs_full_disk(&self) -> bool {
         self.needs_full_disk
@@ -40,6 +46,14 @@ impl Replica {
     pub(super) fn should_finish_checkpoint(&self) -> bool {
         let own = self.host.budget.room(&self.host.settings).lane;
         self.is_checkpointing() && self.lead.as_ref().is_some_and(|lead| lead.disks.room.lane / 2 < own)
+    }
+
+    /// Is called at each tick. Returns whether the leader's disk is full, and enough others have had room since.
+    pub(super) fn compare_own_disk(&mut self, now: Moment) -> bool {
+        let is_worse = self.host.budget.is_disk_full() && !self.is_healthy(now, self.host.node);
+        let disks = &mut self.lead.as_mut().expect("only a leader ticks").disks;
+        disks.ticks_worse = if is_worse { disks.ticks_worse.saturating_add(1) } else { 0 };
+        disks.ticks_worse >= TICKS_TO_TELL
     }
 
     pub(super) fn review_disks(&mut self, now: Moment) {
