@@ -234,7 +234,9 @@ impl ClientPipeline {
             // The router learns of the root shard only at the start of a turn.
             let Some(shard) = uplink.shard_for(call.request()) else { return };
             let mut after = None;
-            if self.has_refusal_before(seq) {
+            // A call that names the very one before it is applied only after that, and so can't overtake the refusal.
+            let follows_closely = at > 0 && self.calls()[at - 1].0 == seq - 1;
+            if self.has_refusal_before(seq) && !follows_closely {
                 if at > 0 || call.was_out_of_order() {
                     return;
                 }

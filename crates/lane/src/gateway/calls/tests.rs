@@ -617,6 +617,18 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
     }
 }
 
+#[test]
+fn calls_behind_a_refusal_go_to_the_shard_together_but_never_after_an_earlier_call() {
+    for (refused, expected) in [(1, 3), (2, 1)] {
+        with_gateway(|bench| {
+            (1..=2).for_each(|seq| bench.take(request(seq, "/")));
+            respond_to(bench, refused, Response::Done(CallError::new(ErrorCode::BadRequest, "bad").into()));
+            (3..=4).for_each(|seq| bench.take(request(seq, "/")));
+            assert_eq!(sent(bench), expected, "call {refused} was refused");
+        });
+    }
+}
+
 /// Three calls come, of which the window lets one go to the shard. That one is in doubt when the shard turns it away, at 1.5 s.
 fn fail_a_call_in_doubt(bench: &mut Bench) {
     narrow(bench, Allowance::ONE, None);
