@@ -14,6 +14,8 @@ Twelve parts of the code each judged silence by a constant of their own, and the
 | A moving average of the gaps between messages | not built | No. The average is shortest just when the calls end, and the gap grows tenfold |
 | **A busy leader promises its next message within 50 ms** | under 0.45 s in the simulator | **Chosen.** The margin is the same, and a busy shard sends that often anyway |
 
+On six real nodes of one core at 15,000 events/s, with a runner that leaves a silent node after 350 ms, three pauses gave longest waits of 465, 492 and 501 ms. That is one run, and a fifth of the load of the figures above.
+
 **What it costs.** A whole machine that stands still for 375 to 525 ms now loses its busy shards. Four rules narrow that. A leader is not held to its promise in the first second of its term, nor for 10 s after a stall of 175 ms,
 nor by a follower that stood still itself. And the watchdog now vouches once for any long turn. A lane that hangs on its disk is therefore replaced up to 200 ms later than before.
 No answer rests on a lease, since reads are committed too.
@@ -31,5 +33,9 @@ When one failed node was the other's heir, both shards can still meet. A full la
 The first try never passed one on. It took a lane for full only when a whole shard's windows were narrow, and a shard of one busy room narrows only that room's. `the_shards_of_two_busy_nodes_that_fail_together_go_to_different_lanes` failed on that.
 
 ## A leader that stops
-It now makes a checkpoint before it hands over, like any other, which ends what was left of [outside-1](../bugs/outside-1-outside-2-stalls-of-a-hot-room.md) in the simulator: `a_leader_that_stops_leaves_a_short_tail` was an expected failure, with 617 entries.
-A stop may take 3 s longer for that. Loading one very large context still stops the successor's lane.
+With a tail of 256 entries or more it now makes a checkpoint before it hands over, which ends what was left of [outside-1](../bugs/outside-1-outside-2-stalls-of-a-hot-room.md) in the simulator: `a_leader_that_stops_leaves_a_short_tail` was an expected failure, with 617 entries.
+A stop may take 3 s longer for that. Loading one very large context still stops the successor's lane: `known_busy_leader_is_stopped` had a wait of 0.78 s.
+
+## What the shift in timing showed
+- When all disks filled together, a leader handed over to a follower that had not yet said that it was full. A task's result went with the term, and the task was parked at its deadline. The leader now waits three ticks.
+- Calls that came after an unacknowledged refusal went to their shard one for each commit. `good_calls_behind_a_thousand_with_bad_arguments_need_only_a_few_retries` failed, with 328 replies in its first second. They now go together.
