@@ -40,3 +40,12 @@ In the simulator (`scripts/guests.rs`), five lanes are equally busy with slow ha
 | 90% | 90 ms | 8.4 s | 126 of 133 |
 
 The simulator charges nothing for reading or declining a call, so the real edge is lower.
+
+On 32 quiet cores, one run each. The new build also had the new balancer, heirs and a cheaper path for calls, so these are not the gains of this change alone.
+
+| | a4c880fb | new |
+| --- | --- | --- |
+| `lose-two`, at scales of 2.30 and 2.42: bystanders' p99; given up; longest wait | given up; 10.0%; 3.1 s | **held:** 92 ms; 1.0%; 2.3 s |
+| `festival-kill`: the slowest bystander; longest wait | 2,818 ms; 8.7 s | **still broken:** 532 ms, against a limit of 500; 0.6 s |
+
+That one slow bystander was not traced.

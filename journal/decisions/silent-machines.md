@@ -15,6 +15,7 @@ Twelve parts of the code each judged silence by a constant of their own, and the
 | **A busy leader promises its next message within 50 ms** | under 0.45 s in the simulator | **Chosen.** The margin is the same, and a busy shard sends that often anyway |
 
 On six real nodes of one core at 15,000 events/s, with a runner that leaves a silent node after 350 ms, three pauses gave longest waits of 465, 492 and 501 ms. That is one run, and a fifth of the load of the figures above.
+At 70,000 events/s on quiet cores they were 632, 860 and 849 ms, against 1.7, 4.0 and 3.8 s at a4c880fb. So the aim of 0.6 s is missed there, probably since the cold successor must also clear the backlog.
 
 **What it costs.** A whole machine that stands still for 375 to 525 ms now loses its busy shards. Four rules narrow that. A leader is not held to its promise in the first second of its term, nor for 10 s after a stall of 175 ms,
 nor by a follower that stood still itself. And the watchdog now vouches once for any long turn. A lane that hangs on its disk is therefore replaced up to 200 ms later than before.
