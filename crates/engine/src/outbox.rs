@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 
 use loom_units::ShardId;
 
-use crate::message::{Address, BetweenShards, GatewayId, Outgoing, ReplyTo, Response, ToGateway};
-use crate::multicast::Multicast;
+use crate::message::{Address, BetweenShards, GatewayId, Multicast, Outgoing, ReplyTo, Response, ToGateway};
 use crate::task::TaskTry;
 use crate::wait_log::{WaitLog, WaitReport};
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use crate::message::{Feed, GatewayId, ToGateway};
+use super::{Feed, GatewayId, ToGateway};
 use crate::view_stream::{News, ViewFeed};
 
 /// A feed, with the gateways that are still to get it.
