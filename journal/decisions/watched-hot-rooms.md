@@ -24,6 +24,11 @@ Sharing and pacing were not measured apart.
 - Snapshots were thought too rare to share. Picking 2,000 of them took over 10 s, and the view's history holds about a second at that rate. So every mirror needed another snapshot at its next turn.
   A snapshot is now the difference from nothing, and is split and shared like any other.
 
+With the growing allowance, the same room answered 12,000 events/s at a p99 of 25 ms, and made all 8.1 million deliveries/s within 170 ms of their calls at p99. A bare server that writes every 50 ms took 132 and 120 ms.
+
+A third wrong guess was that differences are cheap once they are shared. With 2,000 mirrors of servers spread over five nodes, and 20,000 events/s offered, 4,000 were answered. Sharing the servers' updates and charging
+differences to the allowance made that 14,400. Putting off the next publication in proportion to that work made it 19,100, at a p99 of 370 ms.
+
 **Options that were not taken.**
 - *Writing a shared frame without a copy.* Copying took 4% of the profile and the writes 31%. Send buffers are now pooled, which also leaves an idle socket without one.
 - *One frame for all mirrors.* An update names its mirror, and has private changes. So only the encoded public changes are shared.
