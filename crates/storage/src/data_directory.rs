@@ -17,8 +17,8 @@ const FORMAT: &str = "7";
 /// readable. The log's recovery converts a log of format 4, which it knows by its record of flushes.
 const EARLIER_FORMATS: [&str; 3] = ["4", "5", "6"];
 /// All that belongs in a data directory, without extensions.
-const CONTENTS: [&str; 8] =
-    ["lock", "identity", "known-issuers", CLUSTER_ID_METADATA, "log", "pages", "set-aside", "lost+found"];
+const CONTENTS: [&str; 9] =
+    ["lock", "identity", "known-issuers", CLUSTER_ID_METADATA, "log", "pages", "reserve", "set-aside", "lost+found"];
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);
