@@ -11,7 +11,8 @@ Consistent hashing with bounded loads keeps changes local: a shard also passes o
 | --- | --- | --- | --- |
 | three even zones | 20 | 7 | yes |
 | 45%, 45% and 10% | 33 | 14, and `status` says why | yes |
-| two, and a third of 8 nodes | 164 | 7 | no, and `status` says so |
+| two, and a third of 8 nodes | 164 | 140, and `status` says why | yes |
 | two, and a node without a label | 800 | 5 | no, and `status` names the node |
 
-**A small zone.** Counting a zone only from a fifth of the nodes would have broken P7 for a cluster of 4, 3 and 1 nodes, which the drill `a_zone_is_lost` has. So zones are heeded unless that takes over four times the mean on some nodes, which for a third zone is below a twentieth of the cluster.
+**A small zone.** Counting a zone only from a fifth of the nodes would have broken P7 for a cluster of 4, 3 and 1 nodes, which the drill `a_zone_is_lost` has. Passing over a third zone with under a twentieth of the nodes was built, and gave 7 in the third row.
+A second reading took that out again. It broke P7 too, and a cluster that could lose a zone before the upgrade would have moved its replicas until it could not. So a labelled zone of any size counts.
