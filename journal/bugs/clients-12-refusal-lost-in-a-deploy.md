@@ -1,6 +1,6 @@
 # clients-12, by another route: a call overtook one whose refusal was lost in a deploy
 
-2027-01-02 · clients · replaced in part by [More accidents of production](../decisions/more-accidents.md)
+2027-01-02 · clients · current
 
 ## How it showed
 It was found by reading, and then shown in the simulator. A client sends an event that the running build lacks, and then one that it has. The first is refused

@@ -32,7 +32,6 @@ pub(super) struct ClientPipeline {
 static NO_SETBACKS: Setbacks = Setbacks {
     gaps: BTreeSet::new(),
     refused: None,
-    held_up: (0, 0),
     is_closed: false,
     declined: None,
     paused_until: None,
@@ -47,8 +46,6 @@ struct Setbacks {
     gaps: BTreeSet<u64>,
     /// The lowest and the highest call that got a refusal which the client may lack, and which another build might not give.
     refused: Option<(u64, u64)>,
-    /// The call that was last turned away for such a refusal, and how often.
-    held_up: (u64, u8),
     /// No further call will join, so a refusal matters only while calls are open.
     is_closed: bool,
     /// The first open call that its shard has declined, and the end of the pause that came with that. It is answered once
@@ -163,13 +160,6 @@ impl ClientPipeline {
         let &(seq, slot) = self.calls().first()?;
         let are_all_back = || self.calls().iter().rev().all(|&(_, slot)| open[slot].sent_to().is_none());
         (self.has_refusal_before(seq) && open[slot].was_out_of_order() && are_all_back()).then_some(slot)
-    }
-
-    /// The call `seq` is turned away for an earlier one's refusal. Returns how often that has happened.
-    pub(super) fn note_held_up(&mut self, seq: u64) -> u8 {
-        let held_up = &mut self.setbacks.get_or_insert_default().held_up;
-        *held_up = (seq, if held_up.0 == seq { held_up.1.saturating_add(1) } else { 1 });
-        held_up.1
     }
 
     /// Where the call `seq` is, or would be.

@@ -431,26 +431,34 @@ fn runs_behind_a_repeated_refusal(acks: bool) -> bool {
     runs
 }
 
+/// Its replies are late, so it repeats both calls as overdue. Once it has read the refusal, it sends only the good one.
+#[test]
+fn a_good_call_gets_no_final_error_for_being_repeated_behind_an_unread_refusal() {
+    with_gateway(|bench| {
+        for _ in 0..10 {
+            (1..=2).for_each(|seq| bench.take(request(seq, "/")));
+            answer_seq(bench, 1, CallError::new(ErrorCode::UnknownEvent, "no").into());
+            respond_to(bench, 2, Response::OutOfOrder);
+        }
+        let codes = bench.clients.take_messages().into_iter().filter_map(|(_, message)| match message {
+            NodeMessage::Reply(Reply { seq: 2, outcome: Outcome::Error(error), .. }) => Some(error.code),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(codes), [ErrorCode::Unavailable; 10]);
+        bench.take(request(2, "/"));
+        assert!(sent(bench) == 1 && awaited(bench).is_none());
+    });
+}
+
 #[test]
 fn an_ack_lifts_a_refusal_that_is_given_again_after_it() {
     assert!(runs_behind_a_repeated_refusal(true));
 }
 
 #[test]
-fn a_client_that_repeats_a_refused_call_without_an_ack_is_told_so_and_is_never_overtaken() {
-    assert!(!runs_behind_a_repeated_refusal(false));
-    with_gateway(|bench| {
-        let codes = [(); 3].map(|()| {
-            (1..=2).for_each(|seq| bench.take(request(seq, "/")));
-            answer_seq(bench, 1, CallError::new(ErrorCode::UnknownEvent, "no").into());
-            respond_to(bench, 2, Response::OutOfOrder);
-            bench.clients.take_messages().into_iter().find_map(|(_, message)| match message {
-                NodeMessage::Reply(Reply { seq: 2, outcome: Outcome::Error(error), .. }) => Some(error.code),
-                _ => None,
-            })
-        });
-        assert_eq!(codes, [ErrorCode::Unavailable, ErrorCode::Unavailable, ErrorCode::Forbidden].map(Some));
-    });
+#[should_panic(expected = "ack-2")]
+fn a_refused_call_may_be_sent_again_with_each_retry_and_no_ack() {
+    assert!(runs_behind_a_repeated_refusal(false), "ack-2: the good call gets `unavailable` each time");
 }
 
 #[test]
