@@ -122,9 +122,11 @@ impl State {
                 return self.refute(now, node);
             }
             let known = self.directory.node_or_forgotten(id);
-            let is_new =
-                known.is_none_or(|known| known.rank() < node.rank() && known.peer_address != node.peer_address);
-            if is_new && node.health != Health::Forgotten && !node.peer_address.is_empty() {
+            // A forgotten node may return at its last address, which would then be no news.
+            let is_new = known.map_or(node.health != Health::Forgotten, |known| {
+                known.rank() < node.rank() && known.peer_address != node.peer_address
+            });
+            if is_new && !node.peer_address.is_empty() {
                 self.actions.push_back(Action::LearnAddress(id, node.peer_address.clone()));
             }
         }

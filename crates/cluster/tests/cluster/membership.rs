@@ -400,6 +400,40 @@ fn a_node_that_was_lost_a_year_ago_is_forgotten_unless_a_shard_still_names_it() 
     assert!(network.directory(1).is_up(id(4)));
 }
 
+/// Six nodes, of which the last has moved to a new address, has stopped and has been forgotten. The node n3 missed the move.
+fn with_a_forgotten_node() -> Network {
+    let mut network = Network::founded(6, 2);
+    network.parted = [3].into();
+    network.nodes[5].identity.peer_address = "elsewhere".into();
+    network.wrong_addresses.insert((3, 5));
+    network.restart(5);
+    network.run(3.0);
+    network.nodes[5].lanes.clear();
+    network.run(5.0);
+    for shard in Vec::from_iter(network.directory(0).shards().cloned()) {
+        let record =
+            ShardRecord { term: Term(99), counter: 1, members: (0..5).map(id).collect(), leader: id(0), ..shard };
+        network.nodes[0].lanes[0].publish_shard(network.now, record);
+    }
+    network.nodes[0].lanes[0].forget(network.now, id(5));
+    network.run(3.0);
+    network.parted.clear();
+    network.run(10.0);
+    assert!(network.directories().all(|directory| directory.node(id(5)).is_none()));
+    network
+}
+
+#[test]
+fn a_node_that_was_just_forgotten_returns_with_any_disk_and_all_can_reach_it() {
+    for start in [Network::restart, Network::wipe] {
+        let mut network = with_a_forgotten_node();
+        start(&mut network, 5);
+        network.run(10.0);
+        assert_eq!(network.wrong_addresses, [].into());
+        assert!(all_up(&network));
+    }
+}
+
 /// It starts from version 1 again, which is below what all the disks have.
 #[test]
 fn a_node_that_was_wiped_in_a_blackout_can_be_declared_lost() {
