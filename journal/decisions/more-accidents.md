@@ -20,13 +20,16 @@ Adding the sleep to the cluster's time would count it twice where peers have alr
 `Forgotten` is a fourth opinion of a node's health, so it spreads and is refuted like `Down`. Directories hide such a record, and drop it after a day. One that never knew the node ignores it, or else young nodes would hand it on for ever.
 Dropping records locally, without gossip, has that same fault. The old expected failure asked to forget a member of five shards, which would take its name out of the advice of `status`. The test now replaces those replicas first.
 A first version left a forgotten node's shard unadoptable, since the placer waited for an unknown preferred leader for ever.
+It also took no address from a `Forgotten` record, so a node that had missed a change of address never learnt it when the forgotten node returned there. `a_node_that_was_just_forgotten_returns_…` failed for that.
 
 ## Leftovers in the maps (cluster-10)
 A leader asks about 64 of its pass-through entries a minute. The address's present owner answers with the old `Absorbed`, if the address has no context and no entry there. It answers after a commit, since a deposed leader could name itself for a time before the move.
 The rule that kept entries of earlier terms served salvages, and is gone. The random model of the maps has these answers too. An entry still stays if others lie beneath it, or if the shard knows a newer and different route to its owner.
 
 ## A repeated refusal (ack-2)
-[No rule can let the later call pass](../bugs/clients-12-refusal-lost-in-a-deploy.md#why-ack-2-stays-open), so it gets a final `forbidden` the third time, which asks for `ack`. That code says nothing about an earlier copy, and holds up later calls as any refusal does.
+[No rule can let the later call pass](../bugs/clients-12-refusal-lost-in-a-deploy.md#why-ack-2-stays-open), so a final `forbidden` at the third time was tried, which asked for `ack`.
+A second reading took that out again. A client whose replies are late sends the same bytes, and its good call then failed for good, where one more retry would have applied it.
+`a_good_call_gets_no_final_error_for_being_repeated_behind_an_unread_refusal` guards against that. P38 keeps its wording, and ack-2 stays open, with its expected failure.
 
 ## A reserve of disk (shrink-1)
 A node allocates four times its log, up to 1 GiB a core, beyond the end of an empty file. It grows that only while four times as much is free, and releases all of it when less than twice as much is. The budget counts it as free, so a node that fills its own disk sees no change.
