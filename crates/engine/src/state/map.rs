@@ -379,6 +379,44 @@ mod tests {
         assert!(dropped > 1000, "{dropped}");
     }
 
+    /// Answers and the usual word are mixed, repeated, and also come between a move's two halves.
+    #[test]
+    fn no_absorption_changes_what_a_shard_owns() {
+        let (paths, mut dropped) = (PATHS.map(|path| path.parse::<Path>().unwrap()), 0);
+        let owned = |maps: &[Map]| Vec::from_iter(maps.iter().map(|map| paths.each_ref().map(|path| map.owns(path))));
+        for seed in 0..1000 {
+            let (mut random, mut maps, mut under_way) = (Random(seed), founded(), Vec::new());
+            for epoch in 1..60 {
+                let (prefix, to) = (&paths[random.below(paths.len() as u64) as usize], random.below(SHARDS) as usize);
+                let (from, route) = (owner(&maps, prefix), Route { prefix: prefix.clone(), shard: maps[to].me, epoch });
+                if from == to {
+                    continue;
+                }
+                let subtree = maps[from].subtree(prefix);
+                maps[from].give(route.clone(), &mut Log::default());
+
+                let asker = &maps[random.below(SHARDS) as usize];
+                for entry in asker.leftovers_after(None) {
+                    let into = maps.iter().find(|map| map.owns(&entry.prefix)).and_then(|map| map.route(&entry.prefix));
+                    let into = into.filter(|into| into.prefix != entry.prefix);
+                    under_way.extend(into.map(|into| (asker.me, entry.clone(), into.clone())));
+                }
+                let before = owned(&maps);
+                for word in Vec::from_iter(under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0)) {
+                    under_way.extend((random.below(3) == 0).then(|| word.clone()));
+                    dropped += u32::from(deliver(&mut maps, word, &mut under_way));
+                }
+                assert_eq!(owned(&maps), before, "seed {seed}");
+
+                take_and_tell(&mut maps[to], from, &subtree, epoch, &mut under_way);
+                maps[random.below(SHARDS) as usize].shorten(&route, &mut Log::default());
+                paths.iter().for_each(|path| _ = owner(&maps, path));
+                assert_all_in_reach(&maps, &paths, seed, &mut random);
+            }
+        }
+        assert!(dropped > 1000, "{dropped}");
+    }
+
     /// Moves an address from the root's shard through these shards and back, where it is absorbed. Returns how many maps
     /// still have an entry for it.
     fn entries_left_after_stays_at(shards: &[usize]) -> usize {
