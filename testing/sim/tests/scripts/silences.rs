@@ -94,3 +94,27 @@ fn a_leader_whose_calls_end_is_given_the_whole_timeout_again() -> Verdict {
     room.pause(&[FIRST], 390)?;
     room.finish_under_the_same_leader()
 }
+
+/// One of these followers is the heir.
+#[test]
+fn a_busy_shard_serves_again_within_a_second_if_any_follower_falls_silent_with_its_leader() -> Verdict {
+    for other in (0..7).filter(|node| ![FIRST, GATEWAY].contains(node)) {
+        let mut room = BusyRoom::new()?;
+        room.pause(&[FIRST, other], 1500)?;
+        assert!(room.was_led_elsewhere && room.longest_wait_ms < 1000, "with n{other}: {} ms", room.longest_wait_ms);
+        room.stage.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_wakes_during_the_election_leaves_its_shard_with_a_leader() -> Verdict {
+    for stall_ms in (350..=400).step_by(5) {
+        let mut room = BusyRoom::new()?;
+        room.pause(&[FIRST], stall_ms)?;
+        room.play(1000)?;
+        assert!(room.longest_wait_ms < 600, "after {stall_ms} ms, a call waited for {} ms", room.longest_wait_ms);
+        room.stage.finish()?;
+    }
+    Ok(())
+}
