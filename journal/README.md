@@ -280,6 +280,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [On a slow link, a large call was sent again for ever](bugs/clients-9-slow-link.md) (clients-9)
 - [Calls were refused and subscriptions ended while the source of tokens failed](bugs/clients-12-source-of-tokens-fails.md) (clients-12)
 - [A call overtook one whose refusal was lost in a deploy](bugs/clients-12-refusal-lost-in-a-deploy.md) (clients-12, by another route)
+- [One refusal stalled a stream of calls](bugs/a-refusal-stalled-a-stream.md)
 - [Numbers changed on the way through a client](bugs/clients-13-numbers-that-change.md) (clients-13)
 - [A panic in the Rust client's source of tokens hung it for good](bugs/clients-14-panic-in-the-source.md) (clients-14)
 - [A long key turned a value into `null`, and bindings mistyped integers of 128 bits](bugs/json-1-json-2-values-that-clients-misread.md) (json-1, json-2)

@@ -491,6 +491,32 @@ fn nor_does_it_if_both_are_sent_again_and_again_meanwhile() -> Verdict {
     Ok(())
 }
 
+/// The client calls so often that some call is always at the shard. Its `ack`, if it sends one, takes 20 ms.
+#[test]
+fn one_refusal_does_not_stall_a_stream_of_calls() -> Verdict {
+    for acks in [true, false] {
+        let mut stage = Stage::found(&Shape { tolerate: 1, latency: ms(2), ..Shape::of(3) }, 1)?;
+        stage.run_for(ms(1500))?;
+        stage.place(&path("/"), 0)?;
+        let bad = call(&stage, "a", ("/", "build", json!({"tower": []})));
+        let connection = stage.send_once(1, ClientMessage::Call(bad));
+        let is_answered = |stage: &Stage, seq| {
+            stage.received(connection).iter().any(|it| matches!(it, NodeMessage::Reply(reply) if reply.seq == seq))
+        };
+        let (mut seq, mut since_refusal_ms) = (1, 0);
+        while !is_answered(&stage, 2) {
+            seq += 1;
+            let ack = u64::from(acks && since_refusal_ms >= 20);
+            let good = Call { seq, ack, ..call(&stage, "a", ("/", "earn", json!({}))) };
+            stage.cluster.send(connection, ClientMessage::Call(good));
+            stage.run_for(ms(1))?;
+            since_refusal_ms += u64::from(is_answered(&stage, 1));
+        }
+        assert!(since_refusal_ms < 50, "the next reply took {since_refusal_ms} ms, with acks: {acks}");
+    }
+    Ok(())
+}
+
 /// The client sends all its unanswered calls again, with no `ack`, after a second. Where good and bad ones are mixed, a round deals
 /// with a window of them.
 #[test]

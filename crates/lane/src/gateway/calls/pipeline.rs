@@ -207,10 +207,23 @@ impl ClientPipeline {
     #[inline]
     pub(super) fn send_from(&mut self, seq: u64, open: &mut OpenCalls, windows: &Windows, uplink: &mut Uplink<'_>) {
         let held = self.held.take();
+        // The first call may have come back behind a refusal that has been acknowledged since.
+        if self.setbacks.is_some()
+            && let Some(first) = self.turned_back_call(open)
+        {
+            self.send_run(first, open, windows, uplink);
+        }
         self.send_run(seq, open, windows, uplink);
         if let Some(held) = held {
             self.send_run(held, open, windows, uplink);
         }
+    }
+
+    /// The first call, if it has come back out of order and waits for no new route.
+    fn turned_back_call(&self, open: &OpenCalls) -> Option<u64> {
+        let &(seq, slot) = self.calls().first()?;
+        let call = &open[slot];
+        (call.was_out_of_order() && call.sent_to().is_none() && !call.waits_for_scan()).then_some(seq)
     }
 
     fn send_run(&mut self, from: u64, open: &mut OpenCalls, windows: &Windows, uplink: &mut Uplink<'_>) {
@@ -224,6 +237,10 @@ impl ClientPipeline {
             // The router learns of the root shard only at the start of a turn.
             let Some(shard) = uplink.shard_for(call.request()) else { return };
             let mut after = None;
+            // The first call is answered once the others are back, and further ones would put that off.
+            if self.has_refusal_before(seq) && self.turned_back_call(open).is_some_and(|first| first < seq) {
+                return;
+            }
             // A call that names the very one before it is applied only after that, and so can't overtake the refusal.
             let follows_closely = at > 0 && self.calls()[at - 1].0 == seq - 1;
             if self.has_refusal_before(seq) && !follows_closely {

@@ -637,6 +637,35 @@ fn calls_behind_a_refusal_go_to_the_shard_together_but_never_after_an_earlier_ca
     }
 }
 
+/// The first call is refused. The second has come back for that, and the third is still at the shard.
+fn turn_one_back_behind_a_refusal(bench: &mut Bench) {
+    (1..=3).for_each(|seq| bench.take(request(seq, "/")));
+    answer_seq(bench, 1, forbidden().into());
+    respond_to(bench, 2, Response::OutOfOrder);
+}
+
+#[test]
+fn a_call_that_has_come_back_behind_a_refusal_goes_again_once_that_is_acknowledged() {
+    with_gateway(|bench| {
+        turn_one_back_behind_a_refusal(bench);
+        let mut fourth = request(4, "/");
+        fourth.call.ack = 1;
+        bench.take(fourth);
+        let (_, second) = bench.calls.open.iter().find(|(_, call)| call.seq() == 2).unwrap();
+        assert!(second.sent_to().is_some() && second.request().after.is_none());
+    });
+}
+
+#[test]
+fn further_calls_do_not_put_off_the_answer_to_one_that_has_come_back_behind_a_refusal() {
+    with_gateway(|bench| {
+        turn_one_back_behind_a_refusal(bench);
+        bench.take(request(4, "/"));
+        respond_to(bench, 3, Response::OutOfOrder);
+        assert_eq!(replies(bench), [1, 2, 3, 4].map(|seq| (seq, false)));
+    });
+}
+
 /// Three calls come, of which the window lets one go to the shard. That one is in doubt when the shard turns it away, at 1.5 s.
 fn fail_a_call_in_doubt(bench: &mut Bench) {
     narrow(bench, Allowance::ONE, None);
