@@ -5,7 +5,7 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 /// New data is written twice more, as images and to segments, and the log may have to copy those images.
 const TIMES_THE_LOG: u64 = 4;
@@ -17,14 +17,19 @@ const STEP: u64 = 1 << 20;
 
 /// The room lies beyond the end of an empty file, so a copy of the data directory does not take it along.
 pub(crate) struct Reserve {
-    /// Absent if the disk was too full for it at the start.
+    /// Absent if the disk was too full for it at the start, or another program's file has its name.
     file: Option<File>,
     bytes: AtomicU64,
+    was_given_back: AtomicBool,
 }
 
 impl Reserve {
     pub(crate) fn open(directory: &Path) -> Self {
-        Self { file: File::create(directory.join("reserve")).ok(), bytes: AtomicU64::new(0) }
+        let file = File::options().create(true).truncate(false).write(true).open(directory.join("reserve")).ok();
+        let file = file.filter(|file| file.metadata().is_ok_and(|found| found.len() == 0));
+        // The start may need the room that the last process has left in it.
+        let file = file.filter(|file| file.set_len(0).is_ok());
+        Self { file, bytes: AtomicU64::new(0), was_given_back: AtomicBool::new(false) }
     }
 
     pub(crate) fn bytes(&self) -> u64 {
@@ -35,12 +40,17 @@ impl Reserve {
     pub(crate) fn adjust(&self, free_bytes: u64, log_bytes: u64, lanes: usize) {
         let (Some(file), held) = (&self.file, self.bytes()) else { return };
         let most = if is_in_memory(file) { MOST_IN_MEMORY } else { MOST_FOR_A_LANE * lanes as u64 };
-        let wanted = log_bytes.saturating_mul(TIMES_THE_LOG).min(most).next_multiple_of(STEP);
+        let mut wanted = log_bytes.saturating_mul(TIMES_THE_LOG).min(most).next_multiple_of(STEP);
+        // A node that starts with a long log would otherwise hold nothing.
+        if !self.was_given_back.load(Relaxed) {
+            wanted = wanted.min(free_bytes / 4 / STEP * STEP);
+        }
         let may_grow = wanted > held && free_bytes / 4 >= wanted;
         if may_grow && allocate(file, wanted).is_ok() {
             self.bytes.store(wanted, Relaxed);
         } else if (may_grow || free_bytes / 2 < held) && file.set_len(0).is_ok() {
             self.bytes.store(0, Relaxed);
+            self.was_given_back.store(true, Relaxed);
         }
     }
 }
@@ -72,4 +82,40 @@ fn room_is_held_while_there_is_plenty_and_not_taken_again_until_there_is() {
         let file = directory.path().join("reserve").metadata().unwrap();
         assert_eq!((reserve.bytes(), file.blocks() * 512 / STEP, file.len()), (held * STEP, held, 0));
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_node_that_starts_with_a_long_log_holds_what_it_can() {
+    let directory = tempfile::tempdir().unwrap();
+    let reserve = Reserve::open(directory.path());
+    for (free, held) in [(100, 25), (75, 25), (40, 0), (65, 0)] {
+        reserve.adjust(free * STEP, 8 * STEP, 1);
+        assert_eq!(reserve.bytes(), held * STEP);
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_start_has_the_room_that_the_last_process_held() {
+    use std::os::unix::fs::MetadataExt;
+
+    let directory = tempfile::tempdir().unwrap();
+    let held = || directory.path().join("reserve").metadata().unwrap().blocks() * 512 / STEP;
+    Reserve::open(directory.path()).adjust(100 * STEP, STEP, 1);
+    assert_eq!(held(), 4);
+    Reserve::open(directory.path());
+    assert_eq!(held(), 0);
+}
+
+#[test]
+fn another_file_of_that_name_keeps_its_bytes() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("reserve");
+    std::fs::write(&path, "not the node's").unwrap();
+    let reserve = Reserve::open(directory.path());
+    for free in [100, 0] {
+        reserve.adjust(free * STEP, STEP, 1);
+    }
+    assert_eq!(std::fs::read_to_string(path).unwrap(), "not the node's");
 }

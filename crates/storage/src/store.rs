@@ -112,6 +112,10 @@ impl Stores {
     pub(crate) fn read(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
         let mut bytes = vec![0; range.end.saturating_sub(range.start) as usize];
         let read = self.open_segment(shard, segment)?.read_exact_at(&mut bytes, range.start);
+        if read.is_err() {
+            // The path may come to lead to a sound file, as when its volume is mounted again.
+            self.open.close(|open| open == (shard, segment));
+        }
         read.map_err(|error| classify_read(&error, Place::Segment(segment, range)))?;
         Ok(bytes)
     }

@@ -173,3 +173,15 @@ fn another_program_inherits_no_file() {
     let listing = String::from_utf8(listing.stdout).unwrap();
     assert!(listing.contains("pipe:") && !listing.contains(machine.path("data").to_str().unwrap()), "{listing}");
 }
+
+#[test]
+fn a_segment_that_is_put_back_is_read_though_the_lost_one_was_open() {
+    let (machine, node) = used_machine();
+    let (path, read) = (machine.path(SEGMENT), || node.disk.read_segment(SHARD, segment(1), 0..9));
+    fs::copy(&path, path.with_extension("copy")).unwrap();
+    assert_eq!(read().unwrap(), b"the bytes");
+    EMPTY(&path);
+    assert!(read().is_err());
+    fs::rename(path.with_extension("copy"), &path).unwrap();
+    assert_eq!(read().unwrap(), b"the bytes");
+}
