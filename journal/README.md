@@ -215,6 +215,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Large entries filled the disk with log that was never purged](bugs/disk-8-large-entries-dead-log.md) (disk-8)
 - [Disks that are full of pages refuse reads and deletions for good](bugs/disk-9-full-disks-refuse-deletions.md) (disk-9)
 - [A disk that shrinks below what a checkpoint owes stops its shard](bugs/shrink-1-a-disk-that-shrinks-below-a-checkpoint.md) (shrink-1)
+- [A renewal wrote a whole shard in one checkpoint](bugs/renewals-of-grown-pages.md)
 - [An unreadable sector was never repaired, and at a leader it stopped the repair of others](bugs/disk-10-raft-7-bad-sector.md) (disk-10, raft-7)
 - [A wrong page image would reach all five replicas](bugs/known-9-a-wrong-image-would-reach-every-replica.md) (known-9)
 - [One large entry, or one chunk, overruns a small disk](bugs/lineage-1-one-entry-overruns-a-small-disk.md) (lineage-1)

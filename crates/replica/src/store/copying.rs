@@ -3,13 +3,16 @@
 //! Neighbours that are cleaned are merged into segments that take their place in the manifest. That reads no other segment,
 //! and writes no more than was live. Only a page that is *folded* is read from its whole chain. Its image comes after all
 //! the older segments.
+//!
+//! Later deltas may have made a page far larger than a stale segment shows. A step of a renewal whose room is used up keeps
+//! its stale segments, and the next one goes on with the pages that still need them.
 
 use std::collections::VecDeque;
 
 use loom_pages::{Malformed, Write, fold, squash, writes};
 
 use super::builder::Builder;
-use super::cleaning::Fate;
+use super::cleaning::{Fate, StepRoom};
 use super::directory::Kind;
 use super::garbage::{Garbage, Merge};
 use super::segments::Segments;
@@ -31,6 +34,7 @@ pub(super) struct Copying {
     /// What stands for each of the segments that have been dealt with. The first of several that were merged has all.
     successors: Vec<Vec<SegmentFile>>,
     long_chains: VecDeque<Vec<u8>>,
+    step_room: StepRoom,
     stage: Stage,
     /// Whether a folded page has left a tombstone, which names what was erased.
     pub(super) has_copied_keys: bool,
@@ -50,13 +54,13 @@ enum Stage {
 }
 
 impl Copying {
-    pub(super) fn new(fates: Vec<Fate>, long_chains: VecDeque<Vec<u8>>) -> Self {
-        Self { fates, successors: Vec::new(), long_chains, stage: Stage::Between, has_copied_keys: false }
+    pub(super) fn new(fates: Vec<Fate>, long_chains: VecDeque<Vec<u8>>, step_room: StepRoom) -> Self {
+        Self { fates, successors: Vec::new(), long_chains, step_room, stage: Stage::Between, has_copied_keys: false }
     }
 
     /// All segments stay, and nothing is read.
     pub(super) fn nothing(segments: &Segments) -> Self {
-        Self::new(vec![Fate::Stays; segments.iter().len()], VecDeque::new())
+        Self::new(vec![Fate::Stays; segments.iter().len()], VecDeque::new(), StepRoom::default())
     }
 
     pub(super) fn is_done(&self) -> bool {
@@ -124,7 +128,7 @@ impl Copying {
 
     /// Writes a page whole, if its chain `is_long` or reaches a segment that is dropped.
     fn fold_page(&mut self, with: Workspace<'_>, key: &[u8], is_long: bool) -> Result<(), DiskError> {
-        let Workspace { reader, tail, segments, builder, .. } = with;
+        let Workspace { reader, tail, segments, garbage, builder } = with;
         if tail.supersedes(key) {
             return Ok(());
         }
@@ -133,11 +137,26 @@ impl Copying {
             return Ok(());
         }
         let page = folded(segments.read(reader, &chain)?)?;
+        if !is_long && !self.step_room.take(page.len()) {
+            self.keep_stale_segments(garbage);
+            return Ok(());
+        }
         if !page.is_empty() || segments.any_holds(reader, key, |place| self.fates[place] != Fate::Dropped)? {
             builder.add_marked(key, Kind::Whole, chain.first().is_some_and(|(_, newest)| newest.is_settled), &page);
             self.has_copied_keys |= page.is_empty();
         }
         Ok(())
+    }
+
+    /// Ends the step of a renewal. The pages that it has folded are right with or without their older images.
+    fn keep_stale_segments(&mut self, garbage: &[Garbage]) {
+        for (place, stale) in garbage.iter().enumerate() {
+            if self.fates[place] == Fate::Dropped && stale.live_weight() > 0 {
+                assert!(self.successors[place].is_empty(), "a stale segment is both dropped and merged");
+                (self.fates[place], self.successors[place]) = (Fate::Stays, vec![stale.segment.file()]);
+            }
+        }
+        self.stage = Stage::Folding(Merge::default());
     }
 }
 

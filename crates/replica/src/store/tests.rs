@@ -1,0 +1,187 @@
+//! Checkpoints of the pages that the store keeps, without a replica around them.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use loom_pages::{Batch, Write, fold};
+use loom_units::{LogIndex, Random, ShardId, Term};
+
+use super::{Rewriter, Segment, SegmentIds, Segments, Sizes, Spare, Survey, Tail};
+use crate::renewal::Renewal;
+use crate::{DiskError, Fullness, LogEntry, Reader, SegmentId};
+
+const SIZES: Sizes = Sizes { block: 64, piece: 256, segment: 8 << 10 };
+const PERIOD: Duration = Duration::from_secs(1000);
+const ROOMY: Spare = Spare {
+    surveyed_images: 1 << 20,
+    cleaning: 1 << 20,
+    stale_segments: 0,
+    copying: 1 << 20,
+    whole_pages: 1 << 20,
+    small_pages: 1 << 20,
+    largest_item: 1 << 20,
+    room_for_garbage: 1 << 20,
+    delta_charge: 256,
+    fullness: Fullness::Roomy,
+};
+
+#[derive(Default)]
+struct Files {
+    bytes: BTreeMap<SegmentId, Vec<u8>>,
+    reads_until_failure: Cell<Option<u64>>,
+}
+
+impl Reader for Files {
+    fn read_entries(&self, _: ShardId, _: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
+        unreachable!("a segment is read without the log")
+    }
+
+    fn read_segment(&self, _: ShardId, id: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        match self.reads_until_failure.take() {
+            Some(0) => return Err(DiskError::Unavailable("the disk does not answer".into())),
+            left => self.reads_until_failure.set(left.map(|left| left - 1)),
+        }
+        Ok(self.bytes[&id][range.start as usize..range.end as usize].to_vec())
+    }
+}
+
+struct Shard {
+    files: Files,
+    segments: Vec<Arc<Segment>>,
+    ids: SegmentIds,
+    survey: Survey,
+    renewal: Renewal,
+    now_ms: u64,
+    batch: Batch,
+    /// What a plain replay of all writes gives.
+    expected: BTreeMap<Vec<u8>, Vec<u8>>,
+}
+
+impl Shard {
+    fn new() -> Self {
+        let (files, segments, survey, batch, expected) = Default::default();
+        let (ids, renewal) = (SegmentIds::new(Term(1)), Renewal::NEEDLESS);
+        Self { files, segments, ids, survey, renewal, now_ms: 0, batch, expected }
+    }
+
+    fn write(&mut self, page: &str, write: Write<'_>) {
+        self.batch.write(page.as_bytes(), write);
+        let run = self.expected.entry(page.into()).or_default();
+        write.encode(run);
+        *run = fold(&[run]).unwrap();
+    }
+
+    /// Checks every page afterwards, and returns what the new segments weigh.
+    fn checkpoint(&mut self, spare: Spare) -> usize {
+        let mut tail = Tail::default();
+        tail.add_logged(self.batch.take()).unwrap();
+        let stale_segments = self.renewal.begin_step(self.now_ms, PERIOD, self.segments.len());
+        let (spare, survey) = (Spare { stale_segments, ..spare }, std::mem::take(&mut self.survey));
+        let (segments, ids) = (Segments::new(self.segments.clone()), self.ids.clone());
+        let (mut rewriter, _) = Rewriter::plan(&self.files, tail.into(), segments, ids, SIZES, spare, survey);
+        rewriter.advance(&self.files, usize::MAX);
+        assert!(matches!(rewriter.take_failure(), None | Some(DiskError::Unavailable(_))));
+        self.files.reads_until_failure.set(None);
+        for built in rewriter.built().iter() {
+            self.files.bytes.entry(built.part.segment).or_default().extend_from_slice(&built.part.data);
+        }
+        let load = |file| Arc::new(Segment::load(&self.files, ShardId(1), file).unwrap());
+        self.segments = rewriter.files().into_iter().map(load).collect();
+        (self.renewal, self.survey) = (rewriter.renew(self.renewal, self.now_ms), rewriter.take_survey());
+
+        let mut pages = self.runs();
+        for (key, expected) in &self.expected {
+            assert_eq!(fold(&[&pages.remove(key).unwrap_or_default()]).as_ref(), Ok(expected));
+        }
+        assert!(pages.is_empty());
+        rewriter.built().iter().map(|built| built.weight).sum()
+    }
+
+    fn runs(&self) -> BTreeMap<Vec<u8>, Vec<u8>> {
+        Segments::new(self.segments.clone()).read_all(&self.files).unwrap()
+    }
+
+    /// Takes the steps of all renewals that are needed, and returns what each wrote.
+    fn renew(&mut self, spare: Spare) -> Vec<usize> {
+        let (mut steps, deadline_ms) = (Vec::new(), self.now_ms + 4 * PERIOD.as_millis() as u64);
+        while let Some(wait) = self.renewal.wait(self.now_ms, PERIOD) {
+            self.now_ms += wait.as_millis() as u64 + 1;
+            assert!(self.now_ms < deadline_ms, "erased data may outlast its bound");
+            steps.push(self.checkpoint(spare));
+        }
+        steps
+    }
+}
+
+#[test]
+fn pages_outlast_cleaning_new_leaders_and_failed_reads_and_renewals_leave_nothing_else() {
+    for seed in 0..200 {
+        let (mut shard, mut random) = (Shard::new(), Random(seed));
+        for _ in 0..60 {
+            for _ in 0..random.below(12) {
+                let number = random.below(8);
+                let page = &[format!("/a:{number}/"), format!("/a:1/#{number}"), format!("!{number}")]
+                    [random.below(3) as usize];
+                let key: &[u8] = [&b"a"[..], b"ab", b"abc", b"b"][random.below(4) as usize];
+                let value = vec![random.below(256) as u8; [0, 5, 40, 700][random.below(4) as usize]];
+                let others = [Write::Remove(key), Write::Clear(key), Write::ERASE, Write::SETTLE];
+                shard.write(page, others.get(random.below(10) as usize).copied().unwrap_or(Write::Put(key, &value)));
+            }
+            let [surveyed_images, cleaning, copying, whole_pages, largest_item, room_for_garbage] =
+                [(); 6].map(|()| [3, 500, 3000, 1 << 20][random.below(4) as usize]);
+            let fullness = [Fullness::Roomy, Fullness::Roomy, Fullness::Full][random.below(3) as usize];
+            let spare = Spare { surveyed_images, cleaning, copying, whole_pages, largest_item, ..ROOMY };
+            if random.below(8) == 0 {
+                shard.survey = Survey::new(&Segments::new(shard.segments.clone()), spare, Random(random.next_u64()));
+            }
+            shard.files.reads_until_failure.set((random.below(8) == 0).then(|| random.below(60)));
+            shard.now_ms += random.below(100_000);
+            shard.checkpoint(Spare { room_for_garbage, fullness, ..spare });
+        }
+        shard.renew(ROOMY);
+        shard.expected.retain(|_, page| !page.is_empty());
+        for segment in &shard.segments {
+            for (key, image) in Segments::new([segment.clone()]).read_all(&shard.files).unwrap() {
+                assert_eq!(shard.expected.get(&key), Some(&image), "seed {seed}, page {}", key.escape_ascii());
+            }
+        }
+    }
+}
+
+#[test]
+fn a_step_of_a_renewal_fits_its_room_though_deltas_have_made_the_pages_large() {
+    let mut shard = Shard::new();
+    let pages = Vec::from_iter((0..100).map(|number| format!("/a:{number}/")));
+    for page in &pages {
+        shard.write(page, Write::Put(b"exists", b""));
+    }
+    shard.checkpoint(ROOMY);
+    for some in pages.chunks(4) {
+        for page in some {
+            shard.write(page, Write::Put(b"items", &[1; 2000]));
+        }
+        shard.checkpoint(ROOMY);
+    }
+    let steps = shard.renew(Spare { copying: 10_000, largest_item: 20_000, ..ROOMY });
+    assert!(steps.iter().all(|&bytes| bytes <= 20_000), "{steps:?}");
+    assert!((200_000..300_000).contains(&steps.iter().sum::<usize>()), "{steps:?}");
+}
+
+#[test]
+fn a_chunk_of_long_outputs_frees_its_room_once_the_last_has_aged() {
+    // The last byte of a chunk's number may be a slash.
+    for chunk in ["/a:1/#0", "/a:1/#/"] {
+        let mut shard = Shard::new();
+        (0..10).for_each(|output| shard.write(chunk, Write::Put(&[output], &[1; 2000])));
+        shard.checkpoint(ROOMY);
+        (0..10).for_each(|output| shard.write(chunk, Write::Remove(&[output])));
+        shard.checkpoint(ROOMY);
+        for _ in 0..3 {
+            shard.checkpoint(Spare { fullness: Fullness::Full, ..ROOMY });
+        }
+        assert_eq!(shard.segments.iter().map(|segment| segment.weight()).sum::<u64>(), 0);
+    }
+}
