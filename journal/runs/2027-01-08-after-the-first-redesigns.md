@@ -1,0 +1,33 @@
+# Figures and checks after the first redesigns
+
+2027-01-08 · runs · current
+
+These follow the new checkpoints, balancer, guests, path of calls and feeds.
+
+## Speed
+
+efc0df5e and 079dfdd2 ran alternately, three times each, on 32 cores of an AMD EPYC, unchecked, with the data in memory.
+
+| | efc0df5e | 079dfdd2 |
+| --- | --- | --- |
+| `trade.toml`, offered 2,000,000/s, eight cores | 619,000 to 657,000/s | 763,000 to 819,000 |
+| `one-room.toml`, offered 500,000/s | 112,000 to 120,000/s | 127,000 to 139,000 |
+| the game at 300,000/s | 22.2 to 22.8 µs; 7.8 KB a player | 20.2 to 21.3 µs; 9.8 to 10.3 KB |
+| two million players on 24 cores, lanes of 2,100 MiB, offered 1,500,000/s | 61,000 to 102,000/s | 140,000 to 158,000 |
+
+- **The last row's host was sick.** It withheld up to two cores, and efc0df5e has carried about five times as much elsewhere. Side jobs still took 40% of the new build's CPU there, against 16% on one lane of that size. The cause is not known.
+- The first three rows measure 7.5 s each, which flatters both builds.
+- Memory for a player rose by a third. The longer tails of the new checkpoints are the likely cause, but that was not measured.
+- On that one lane, Zstandard and copying are over half of the side jobs' 3.5 µs. Building a Huffman table for each small block is 8% of them.
+- The fixes of wrong answers were suspected of slowing Loom down. Side by side on one lane, an event cost 39.4 µs after them and 39.2 before.
+- The runner takes 8.5 µs an event at 600,000/s, so eight cores can't yet offer 1,500,000. Its profile is flat.
+
+## The profile-guided build
+
+Its first build had no link-time optimization, and its second had the fat kind. On a crate of one function, the profile named it `work17h9834…` and the program `work17he5b9…`.
+With the fat kind in both, the names agree. The first check for a mismatch passed wrongly, because `main` has the same name in every build, so it now counts only mangled names.
+
+## The promises
+
+A model that wrote none of the code ran the scenarios at 9075e362, once each, on 20 cores, while compilers used the other twelve.
+`failures`, `blackbox`, `hot-move` and `mirrors` held. `lose-two` kept P40, and broke P39 with a wait of 10.95 s. It had held in one run on a quiet machine shortly before, with 2.3 s.
