@@ -137,6 +137,7 @@ impl Calls {
         client: usize,
         arrival: &mut Arrival,
     ) -> Result<Verdict, Box<CallError>> {
+        self.table[client].pipeline.note_arrival(arrival.request.call.seq);
         if let Some(error) = arrival.objection.take() {
             return Err(error);
         }

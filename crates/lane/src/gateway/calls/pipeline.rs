@@ -104,6 +104,15 @@ impl ClientPipeline {
         }
     }
 
+    /// The call `seq` has come. If it is new, a higher one's wait no longer says anything about the lower ones.
+    #[inline]
+    pub(super) fn note_arrival(&mut self, seq: u64) {
+        let Setbacks { waiting, gaps, .. } = self.setbacks();
+        if waiting.is_some_and(|(last, _)| seq < last) && !gaps.contains(&seq) && self.slot_of(seq).is_none() {
+            self.setbacks.get_or_insert_default().waiting = None;
+        }
+    }
+
     /// How long the call that fills the gap at `seq` is known to have waited. Its `at` is only its client's word.
     pub(super) fn waited(&self, now: Moment, seq: u64) -> Duration {
         self.setbacks().waiting.filter(|&(last, _)| seq <= last).map_or(Duration::ZERO, |(_, since)| now - since)

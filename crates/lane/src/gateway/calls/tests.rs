@@ -110,7 +110,7 @@ fn calls_that_fail_after_their_connection_has_closed_leave_nothing() {
         (1..=3).for_each(|seq| bench.take(request(seq, "/")));
         bench.calls.handle_close(CONNECTION);
         answer_first(bench, full().into());
-        assert!(bench.calls.len() == 0 && bench.calls.table.is_idle());
+        assert!(bench.calls.len() == 0 && bench.calls.table.is_empty());
     });
 }
 
@@ -397,7 +397,7 @@ fn a_call_is_not_applied_behind_a_refusal_that_its_closed_connection_has_lost() 
             answer_seq(bench, 1, CallError::new(ErrorCode::UnknownEvent, "no").into());
             bench.calls.handle_close(CONNECTION);
             respond_to(bench, 2, Response::OutOfOrder);
-            assert!(bench.calls.len() == 0 && bench.calls.table.is_idle());
+            assert!(bench.calls.len() == 0 && bench.calls.table.is_empty());
         });
     }
 }
@@ -469,7 +469,7 @@ fn calls_that_are_all_refused_need_no_retry() {
         bench.take(request(4, "/"));
         answer_seq(bench, 4, forbidden().into());
         bench.calls.handle_close(CONNECTION);
-        assert!(bench.calls.table.is_idle());
+        assert!(bench.calls.table.is_empty());
     });
 }
 
@@ -484,7 +484,7 @@ fn blocked_clients_are_counted_and_too_many_close_their_connection() {
         assert!(bench.clients.will_close(CONNECTION));
         assert!(bench.calls.connection_bytes(CONNECTION) > MAX_OPEN * size_of::<table::Client>());
         bench.calls.handle_close(CONNECTION);
-        assert!(bench.calls.table.is_idle() && bench.calls.connection_bytes(CONNECTION) == 0);
+        assert!(bench.calls.table.is_empty() && bench.calls.connection_bytes(CONNECTION) == 0);
     });
 }
 
@@ -556,7 +556,7 @@ fn a_response_to_an_ended_call_does_not_answer_the_next_in_its_slot() {
 /// Clients that keep no rule, and a shard whose responses are late, repeated and of any kind.
 #[test]
 fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
-    for seed in 0..300 {
+    for (seed, limit) in (0..300).flat_map(|seed| [3, 10, usize::MAX].map(|limit| (seed, limit))) {
         with_gateway(|bench| {
             let mut random = Random(seed);
             let mut below = |bound: u64| random.next_u64() % bound;
@@ -569,8 +569,8 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
                 let uplink = &mut bench.lane.uplink(bench.now);
                 let (calls, clients) = (&mut bench.calls, &mut bench.clients);
                 let input = below(20);
-                // Calls and responses gather in batches until something else comes.
-                if input > 8 {
+                // Calls gather in a batch, which only the end of a connection must wait for. Responses do until anything else comes.
+                if input == 19 || (input > 8 && (seed % 2 == 0 || below(2) == 0)) {
                     calls.admit_arrivals(uplink, clients);
                 }
                 if !(9..16).contains(&input) {
@@ -582,7 +582,7 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
                         request.call.client = client.into();
                         request.call.ack = [0, 0, 0, 2, u64::MAX][below(5) as usize];
                         let objection = (input == 8).then(|| CallError::new(code, "").into());
-                        calls.add_arrival(uplink, (connection, 10), request.into(), objection);
+                        calls.add_arrival(uplink, (connection, limit), request.into(), objection);
                         calls_made += 1;
                     }
                     9..16 => {
@@ -693,6 +693,18 @@ fn only_a_call_that_has_waited_here_counts_as_older_when_it_comes_again() {
             bench.calls.open.iter().map(|(_, it)| (it.seq(), 5000 - it.request().arrived_ms)).collect();
         ages.sort_unstable();
         assert_eq!(ages, [(1, 1500), (2, 1500), (3, 1500), (4, 0), (5, 0)]);
+    });
+}
+
+#[test]
+fn a_call_that_is_left_waiting_far_ahead_lends_its_age_to_no_new_one() {
+    with_gateway(|bench| {
+        [1, 1000].into_iter().for_each(|seq| bench.take(request(seq, "/")));
+        respond_to(bench, 1, Response::Done(full().into()));
+        bench.now = at_ms(9000);
+        [2, 1, 2].into_iter().for_each(|seq| bench.take(Request { arrived_ms: 9000, ..request(seq, "/") }));
+        let (_, second) = bench.calls.open.iter().find(|(_, call)| call.seq() == 2).unwrap();
+        assert_eq!(second.request().arrived_ms, 9000);
     });
 }
 
