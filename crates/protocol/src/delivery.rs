@@ -96,6 +96,11 @@ impl SharedChanges {
         Self { bytes: changes.iter().map(|change| change.bytes()).sum(), changes, encoded: Default::default() }
     }
 
+    /// The changes, in order.
+    pub fn changes(&self) -> &[Arc<Change>] {
+        &self.changes
+    }
+
     /// The most bytes that they take in a message, in either encoding.
     pub fn bytes(&self) -> usize {
         self.bytes
