@@ -286,6 +286,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A panic in the Rust client's source of tokens hung it for good](bugs/clients-14-panic-in-the-source.md) (clients-14)
 - [A long key turned a value into `null`, and bindings mistyped integers of 128 bits](bugs/json-1-json-2-values-that-clients-misread.md) (json-1, json-2)
 - [Declined calls lost their age](bugs/flood-1-declined-calls-lost-their-age.md) (flood-1)
+- [Cut relays, and borrowed age](bugs/cut-relays-and-borrowed-age.md)
 - [Follow-ups kept a context's clients out](bugs/known-11-follow-ups-kept-clients-out.md) (known-11)
 - [Small faults in a newcomer's first steps](bugs/first-steps-with-the-command.md)
 - [The Python and C# bindings left out a null](bugs/bindings-left-out-a-null.md)

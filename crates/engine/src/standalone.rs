@@ -187,7 +187,14 @@ impl Standalone {
     pub fn outputs(&mut self, context: &Path, mut from: u64) -> Vec<Output> {
         let mut outputs = Vec::new();
         loop {
-            let watch = Watch { context: context.clone(), token: 1, from: Some(from), incarnation: None, rivals: 0 };
+            let watch = Watch {
+                context: context.clone(),
+                token: 1,
+                from: Some(from),
+                incarnation: None,
+                rivals: 0,
+                shuns_relays: false,
+            };
             let owner = self.owner(context);
             self.deliver(owner, Incoming::Gateway(GATEWAY, FromGateway::Watch(Box::new(watch))));
             let feed = self.settle().into_iter().find_map(|message| match message {

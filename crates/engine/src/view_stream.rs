@@ -73,6 +73,8 @@ pub(crate) enum Wish {
         raise: u64,
         /// Contexts whose state is older than the gateway's build, and which are to be upgraded.
         outdated: Vec<Path>,
+        /// The gateway has lately missed a slice, and wants them straight from the shard.
+        shuns_relays: bool,
     },
     Stop,
 }

@@ -1,5 +1,7 @@
 //! One feed for several gateways. A shard sends it once, and lanes pass it on (`docs/internals/feeds.md`).
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -27,6 +29,9 @@ pub struct Viewing {
 }
 
 impl Multicast {
+    /// A gateway that has missed feeds takes no multicasts for this long. Its relay can't tell that they don't arrive.
+    pub const SHUNNED_FOR: Duration = Duration::from_secs(60);
+
     /// The gateways that are to get it.
     pub fn gateways(&self) -> Vec<GatewayId> {
         match self {

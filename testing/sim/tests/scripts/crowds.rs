@@ -37,6 +37,52 @@ fn trade_to_and_fro(stage: &mut Stage, times: usize) -> Verdict {
     Ok(())
 }
 
+/// The longest times in ms for which a subscriber and a mirror lack a trade, once their node has been cut off from its relay
+/// for 5 s. Both nodes reach all others, the room's among them.
+fn lags_behind_a_cut_relay() -> Result<(u64, u64), loom_sim::Violation> {
+    const NODES: usize = 12;
+    let mut stage = stage_in(&Shape::of(NODES))?;
+    let watchers = Vec::from_iter((0..NODES).map(|node| stage.subscribe(node, &room_path(0), Start::default())));
+    watchers.iter().for_each(|&connection| stage.cluster.send(connection, mirror_of_room()));
+    stage.run_for(ms(1500))?;
+    let has_outputs =
+        |message: loom_lane::PeerMessage| matches!(message.multicast(), Some(loom_engine::Multicast::Outputs(..)));
+    stage
+        .cluster
+        .record(move |packet| ![FIRST, packet.to].contains(&packet.from) && packet.messages().any(has_outputs));
+    trade_to_and_fro(&mut stage, 2)?;
+    let hop = stage.cluster.take_recorded().remove(0);
+    stage.cluster.set_cut(hop.from, hop.to, true);
+    stage.cluster.set_cut(hop.to, hop.from, true);
+    let (near, far, mut lags) = (watchers[FIRST], watchers[hop.to], (0, 0));
+    for (count, (seller, buyer)) in [(0, 6), (6, 0)].into_iter().cycle().take(12).enumerate() {
+        assert!(committed(&stage.call(trade(seller, buyer, 0))?));
+        for waited in (100..=1700).step_by(100) {
+            stage.run_for(ms(100))?;
+            if count >= 3 && outputs(&stage, far) < outputs(&stage, near) {
+                lags.0 = lags.0.max(waited);
+            }
+            if count >= 3 && copy(&stage, far) != copy(&stage, near) {
+                lags.1 = lags.1.max(waited);
+            }
+        }
+    }
+    assert_eq!(outputs(&stage, far), 14);
+    Ok(lags)
+}
+
+#[test]
+fn a_mirror_that_its_relay_cannot_reach_is_fed_directly() {
+    let (_, lag) = lags_behind_a_cut_relay().unwrap();
+    assert!(lag < 250, "a change took {lag} ms");
+}
+
+#[test]
+fn a_subscriber_that_its_relay_cannot_reach_is_fed_directly() {
+    let (lag, _) = lags_behind_a_cut_relay().unwrap();
+    assert!(lag < 250, "an output took {lag} ms");
+}
+
 #[test]
 fn a_feed_reaches_each_node_once_through_relays_and_outlasts_them() -> Verdict {
     const NODES: usize = 20;

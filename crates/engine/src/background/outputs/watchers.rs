@@ -22,13 +22,18 @@ const MAX_FEED_BYTES: usize = 256 << 10;
 
 #[derive(Default)]
 pub(super) struct Watched {
-    /// Each with the end of its lease.
-    pub(super) gateways: Vec<(GatewayId, Moment)>,
+    pub(super) gateways: Vec<Lease>,
     pub(super) last_renewed: Moment,
     /// The incarnation that emitted `fresh`, and the number of the first.
     pub(super) incarnation: u64,
     pub(super) first_fresh: u64,
     pub(super) fresh: Vec<(Stamp, ByteBuf)>,
+}
+
+pub(super) struct Lease {
+    pub(super) gateway: GatewayId,
+    pub(super) ends: Moment,
+    shuns_relays: bool,
 }
 
 impl Watched {
@@ -46,12 +51,18 @@ impl Watched {
             first,
             outputs,
         };
-        match self.gateways[..] {
-            [] => {}
-            [(gateway, _)] => outbox.to_gateway_after_commit(gateway, ToGateway::Feed(Box::new(feed))),
-            _ => {
-                outbox.to_gateways_after_commit(Multicast::Outputs(feed, self.gateways.iter().map(|it| it.0).collect()))
+        let mut others = Vec::new();
+        for lease in &self.gateways {
+            if lease.shuns_relays {
+                outbox.to_gateway_after_commit(lease.gateway, ToGateway::Feed(Box::new(feed.clone())));
+            } else {
+                others.push(lease.gateway);
             }
+        }
+        match others[..] {
+            [] => {}
+            [gateway] => outbox.to_gateway_after_commit(gateway, ToGateway::Feed(Box::new(feed))),
+            _ => outbox.to_gateways_after_commit(Multicast::Outputs(feed, others)),
         }
     }
 }
@@ -70,7 +81,7 @@ impl Outputs {
         &mut self,
         core: &mut Core,
         from: GatewayId,
-        Watch { context, token, from: wanted, incarnation, rivals }: Watch,
+        Watch { context, token, from: wanted, incarnation, rivals, shuns_relays }: Watch,
     ) {
         if core.state.frozen_by(context.as_str()).is_some() {
             // No hint: the gateway is to ask again in a moment, when the move has ended one way or the other.
@@ -81,8 +92,8 @@ impl Outputs {
             return core.outbox.to_gateway(from, ToGateway::Redirect(context, hint));
         };
         let watched = self.watched.entry_ref(&context).or_default();
-        watched.gateways.retain(|&(gateway, _)| gateway != from);
-        watched.gateways.push((from, core.now.moment + LEASE));
+        watched.gateways.retain(|lease| lease.gateway != from);
+        watched.gateways.push(Lease { gateway: from, ends: core.now.moment + LEASE, shuns_relays });
         watched.last_renewed = core.now.moment;
 
         let (counter, incarnations) = (output_counter(core, slot), Incarnations::load(&mut core.state, slot));

@@ -4,7 +4,8 @@ use super::bench::*;
 use super::*;
 
 fn watch(world: &mut Standalone) {
-    let watch = Watch { context: Path::root(), token: 1, from: None, incarnation: None, rivals: 0 };
+    let watch =
+        Watch { context: Path::root(), token: 1, from: None, incarnation: None, rivals: 0, shuns_relays: false };
     hand(world, Incoming::Gateway(GATEWAY, FromGateway::Watch(Box::new(watch))));
 }
 

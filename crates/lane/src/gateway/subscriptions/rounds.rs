@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use loom_engine::Feed;
+use loom_engine::{Feed, Multicast};
 use loom_protocol::NodeMessage;
 use loom_units::{HashSet, Moment};
 
 use super::stretch::Stretch;
-use super::{Cursor, Subscriber, Topic};
+use super::{ASK_AGAIN_AFTER, Cursor, Subscriber, Topic};
 use crate::ConnectionId;
 use crate::gateway::client_outbox::ClientOutbox;
 use crate::gateway::pacing;
@@ -23,7 +23,9 @@ impl Topic {
     /// Takes in the outputs of a feed, and has a round hand them out.
     pub(super) fn take_outputs(&mut self, now: Moment, feed: Feed) {
         if feed.token == 0 {
-            self.flows_until = now + FLOW_LASTS;
+            (self.flows_until, self.missed_at) = (now + FLOW_LASTS, None);
+        } else if (1..feed.next).contains(&self.next) {
+            self.missed_at.get_or_insert(now);
         }
         // An answer overtakes the latest outputs. To ask for those would bring another such answer, for as long as they flow.
         if feed.token == 0 || now >= self.flows_until {
@@ -43,6 +45,14 @@ impl Topic {
             self.fetched.seal();
             self.round_at = now;
         }
+    }
+
+    /// Whether to ask for feeds straight from the shard, since some have lately failed to come.
+    pub(super) fn shuns_relays(&mut self, now: Moment) -> bool {
+        if self.missed_at.take_if(|since| now - *since >= ASK_AGAIN_AFTER).is_some() {
+            self.shuns_relays_until = now + Multicast::SHUNNED_FOR;
+        }
+        now < self.shuns_relays_until
     }
 
     /// Moves on the subscribers whose next outputs are no longer kept, by this answer.
