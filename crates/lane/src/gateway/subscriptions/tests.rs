@@ -1,5 +1,7 @@
 //! Crowds of subscribers that resume at once, which the simulator's few don't resemble.
 
+mod disorder;
+
 use loom_protocol::Stamp;
 
 use super::*;
