@@ -31,3 +31,13 @@ With the fat kind in both, the names agree. The first check for a mismatch passe
 
 A model that wrote none of the code ran the scenarios at 9075e362, once each, on 20 cores, while compilers used the other twelve.
 `failures`, `blackbox`, `hot-move` and `mirrors` held. `lose-two` kept P40, and broke P39 with a wait of 10.95 s. It had held in one run on a quiet machine shortly before, with 2.3 s.
+`festival-kill` folded back, and broke P40 with 578 ms. Its automatic moves paused for 331 ms at p99. Eleven drills held. No run lost, doubled or misanswered an event. The set was not finished.
+
+300 fresh seeds passed, from 7320000. Those from 7310000 ran out of time on a busy machine, and have no verdict.
+
+## Leads that the attempts at breaking left open
+
+- Seed 6300000014 with `--backups` failed `waits` on a branch that changes range locks. The root shard seemed to stop while it checkpointed one large page.
+- The scripts in `room.rs` for a shrinking disk no longer run with the default charge for a delta. Nothing judges the answer to a repeated query. The scripts that lose feeds lose no multicast.
+- Pages of incoming moves, shared snapshots of views and a lagging topic's outputs are not counted against memory.
+- A page that is larger than half of a lane's room puts off its shard's renewal, and so erasure.
