@@ -59,6 +59,10 @@ pub(crate) fn one_of_format_6_is_restored_with_all_that_it_held() {
     check_archive("format-6/archive.backup");
 }
 
+pub(crate) fn one_of_format_7_is_restored_with_all_that_it_held() {
+    check_archive("format-7/archive.backup");
+}
+
 pub(crate) fn values_of_every_form_come_back_from_a_salvaged_world() {
     let (_cluster, shell) = start("attic");
     shell.says(&format!("restore {}", old_file("format-5/attic.backup")), "Restored");

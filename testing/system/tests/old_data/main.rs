@@ -184,8 +184,19 @@ fn five_nodes_of_format_6_open_with_all_that_they_held() {
 }
 
 #[test]
+fn a_lone_node_of_format_7_opens_with_all_that_it_held() {
+    assert_it_opens("format-7/one-node.tar.gz", 1);
+}
+
+#[test]
+fn five_nodes_of_format_7_open_with_all_that_they_held() {
+    assert_it_opens("format-7/five-nodes.tar.gz", 5);
+}
+
+#[test]
 fn the_old_stored_schema_still_keeps_out_a_build_that_would_lose_state() {
-    for name in ["format-4/one-node.tar.gz", "format-5/one-node.tar.gz", "format-6/one-node.tar.gz"] {
+    for format in 4..=7 {
+        let name = &format!("format-{format}/one-node.tar.gz");
         let folder = unpack(name);
         // The node may end before it has answered, or after.
         if let Ok(mut cluster) = LocalCluster::start_unfounded(options(&folder, 1, "guild-first")) {
