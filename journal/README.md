@@ -149,6 +149,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [`create_unique` did not hold its address to `PATH_BYTES`](bugs/long-path-in-create-unique.md)
 - [An intent near three limits at once was larger than a packet](bugs/intent-too-large-for-a-packet.md)
 - [A reused id got another call's result](bugs/a-reused-id-got-another-calls-result.md)
+- [Many range locks took quadratic time](bugs/many-range-locks.md)
 
 ### Nodes, moves and balancing
 - [Moves never ended in a cool cluster whose lanes stall](bugs/balancer-1-stalls-taken-for-load.md) (balancer-1)

@@ -35,6 +35,8 @@ pub enum Step {
     After((u32, i64), usize),
     /// The same backwards, from this one on.
     DownFrom((u32, i64), usize),
+    /// Yields the price of the offer that has so many after it.
+    FromEnd(usize),
     /// Yields how many offers an item has.
     Count(u32),
     /// Removes all offers.
@@ -107,6 +109,7 @@ impl Ladder {
                 }
                 Step::After(key, most) => seen.extend(self.offers.range(..).after(Some(&key)).take(most).map(price)),
                 Step::DownFrom(key, most) => seen.extend(self.offers.range(..=key).rev().take(most).map(price)),
+                Step::FromEnd(skipped) => seen.extend(self.offers.range(..).nth_back(skipped).map(price)),
                 Step::Count(item) => seen.push(self.offers.starting_with(&item).count() as i64),
                 Step::CloseMarket => self.offers.clear(),
                 Step::Score(player, score) => _ = self.scores.insert(&player, score),

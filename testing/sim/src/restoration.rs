@@ -31,6 +31,7 @@ pub(crate) fn check<W: Workload>(
     let is_earlier = |exchange: &Exchange| matches!(&exchange.ending, Some((_, Outcome::Ok(own, _) | Outcome::Rejected(own, _))) if *own < stamp);
     let earlier = events.iter().zip(exchanges).filter(|(_, exchange)| is_earlier(exchange));
     let (mut events, mut exchanges): (Vec<_>, Vec<_>) = earlier.map(|(a, b)| (a.clone(), b.clone())).unzip();
+    exchanges.iter_mut().for_each(|exchange| exchange.later_answers.clear());
 
     let mut world = Standalone::new(W::application(), EPOCH_MS + now.0 / 1_000_000);
     let parts = backup.chunks.iter().flatten();
@@ -48,7 +49,16 @@ pub(crate) fn check<W: Workload>(
     for (seq, event) in (1..).zip(workload.closing_reads(&events, &exchanges)) {
         let (request, sent) = (W::request(&event), now + Duration::from_millis(seq));
         let outcome = world.call(&operator(), &request.to, request.event, request.args.clone());
-        exchanges.push(Exchange { client, seq, request, is_query: false, at: 0, sent, ending: Some((sent, outcome)) });
+        exchanges.push(Exchange {
+            client,
+            seq,
+            request,
+            is_query: false,
+            at: 0,
+            sent,
+            ending: Some((sent, outcome)),
+            later_answers: Vec::new(),
+        });
         events.push(event);
     }
     let verdict = workload.check(&events, &exchanges, &[], true);

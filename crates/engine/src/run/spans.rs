@@ -11,10 +11,9 @@ use super::tree::listing;
 use super::{Run, Scope};
 use crate::limits;
 use crate::state::layout::{Key, join};
-use crate::state::{Access, FieldId, Kind, Slot, Usage};
+use crate::state::{Access, FieldId, Kind, Slot};
 
-/// A lock on a stretch is joined to a neighbour among so many of the run's latest accesses. Each lock on a stretch costs
-/// all other events on its page a comparison.
+/// A lock on a stretch is joined to a neighbour among so many of the run's latest accesses, which keeps its intent small.
 const JOINED_WITHIN: usize = 16;
 
 /// A sorted set of cells in one context.
@@ -131,12 +130,22 @@ impl Scope {
         run.read_between(slot, &span.start, &span.end).count_between(&span.start, &span.end)
     }
 
-    /// Leaves out the first `count` cells of `span`, without visiting them.
-    pub fn skip(&self, span: &mut Span, count: usize) {
+    /// Leaves out `count` cells at one end of `span`, without visiting them.
+    pub fn skip(&self, span: &mut Span, from: End, count: usize) {
         let (mut run, slot) = self.own_page();
-        match run.cells(slot).nth_from(&span.start, count).filter(|next| **next < span.end[..]).map(Key::from_slice) {
-            Some(next) => run.read_between(slot, &std::mem::replace(&mut span.start, next), &span.start),
-            None => run.read_between(slot, &span.start, &std::mem::take(&mut span.end)),
+        let cells = run.cells(slot);
+        let place = match from {
+            End::Front => Some(count),
+            End::Back => (0..cells.count_between(&span.start, &span.end)).nth_back(count),
+        };
+        let next = place.and_then(|place| cells.nth_from(&span.start, place)).filter(|next| **next < span.end[..]);
+        match (next.map(Key::from_slice), from) {
+            (Some(next), End::Front) => run.read_between(slot, &std::mem::replace(&mut span.start, next), &span.start),
+            (Some(next), End::Back) => {
+                let end = std::mem::replace(&mut span.end, join(&[&next, &[0]]));
+                run.read_between(slot, &span.end, &end)
+            }
+            (None, _) => run.read_between(slot, &span.start, &std::mem::take(&mut span.end)),
         };
     }
 
@@ -171,14 +180,29 @@ impl Run {
     fn read_between(&mut self, slot: Slot, start: &[u8], end: &[u8]) -> &Cells {
         self.count_step(start.len() + end.len());
         if start < end && !self.is_quiet_at(slot) {
-            let noted = self.footprint.accesses.len();
-            self.access_contended(slot, &Access::between(start, end).key, Usage::ReadBetween);
-            let (earlier, new) = self.footprint.accesses.split_at_mut(noted);
-            let mut latest = earlier.iter_mut().rev().take(JOINED_WITHIN);
-            if !new.is_empty() && latest.any(|(page, access)| *page == slot && access.extend(start, end)) {
-                self.footprint.accesses.pop();
-            }
+            self.access_between(slot, start, end);
         }
         self.cells(slot)
+    }
+
+    /// What the run has just read is not looked at again. A handler that keeps taking the first entry would otherwise pass over
+    /// all those that it has taken, each time.
+    fn access_between(&mut self, slot: Slot, start: &[u8], end: &[u8]) {
+        let latest = self.footprint.accesses.iter().rev().take(JOINED_WITHIN).filter(|(page, _)| *page == slot);
+        let (start, end) = latest.fold((start, end), |(start, end), (_, access)| access.unread(start, end));
+        if start >= end {
+            return;
+        }
+        let (unread, noted) = (Access::between(start, end), self.footprint.accesses.len());
+        self.access_contended(slot, &unread.key, unread.usage);
+        let ((start, end), (earlier, new)) = (unread.bounds(), self.footprint.accesses.split_at_mut(noted));
+        let mut latest = earlier.iter_mut().rev().take(JOINED_WITHIN);
+        if !new.is_empty()
+            && let Some(age) = latest.position(|(page, access)| *page == slot && access.extend(start, end))
+        {
+            // The joined access becomes the latest, so that it stays within reach of the next.
+            earlier[noted - 1 - age..].rotate_left(1);
+            self.footprint.accesses.pop();
+        }
     }
 }

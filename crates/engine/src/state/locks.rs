@@ -8,6 +8,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Key, join};
+use super::stretches::Stretches;
 use super::subtree::Subtree;
 use crate::message::{AttemptId, IntentId, JobId, Priority};
 
@@ -44,6 +45,15 @@ impl Access {
         bounds(&self.key)
     }
 
+    /// What is left of the keys between `start` and `end`, without those at either end that this has read.
+    pub(crate) fn unread<'a>(&'a self, start: &'a [u8], end: &'a [u8]) -> (&'a [u8], &'a [u8]) {
+        match (self.usage == Usage::ReadBetween).then(|| self.bounds()) {
+            Some((first, last)) if (first..last).contains(&start) => (last, end),
+            Some((first, last)) if first < end && end <= last => (start, first),
+            _ => (start, end),
+        }
+    }
+
     /// Has this stand for a read between `start` and `end` too, if it is of a stretch that ends or starts right there.
     pub(crate) fn extend(&mut self, start: &[u8], end: &[u8]) -> bool {
         *self = match (self.usage == Usage::ReadBetween).then(|| self.bounds()) {
@@ -65,8 +75,8 @@ impl Usage {
         matches!(self, Self::Read | Self::ReadAll | Self::ReadBetween)
     }
 
-    fn is_range(self) -> bool {
-        matches!(self, Self::ReadAll | Self::WriteAll | Self::ReadBetween)
+    fn is_prefix(self) -> bool {
+        matches!(self, Self::ReadAll | Self::WriteAll)
     }
 
     fn commutes(self, other: Self) -> bool {
@@ -97,7 +107,9 @@ pub(crate) struct Locks(Option<Box<Table>>);
 struct Table {
     /// Holders in the order that they came, for `Read`, `Add` and `Write`.
     cells: BTreeMap<Key, [Vec<Holder>; 3]>,
-    ranges: Vec<(Access, Holder)>,
+    prefixes: Vec<(Access, Holder)>,
+    /// One for each holder, which counts as one lock.
+    stretches: Vec<(Stretches, Holder)>,
     local_claims: usize,
     pending: Pending,
 }
@@ -142,8 +154,11 @@ impl Locks {
         let Some(table) = self.0.as_ref().filter(|table| table.local_claims >= CROWD_OF_CLAIMS) else { return false };
         let is_older =
             |holder: &Holder| matches!(holder, Holder::Claim { priority: other, local: true, .. } if *other < priority);
-        if access.usage.is_range() {
-            table.ranges.iter().any(|(held, holder)| held == access && is_older(holder))
+        if access.usage == Usage::ReadBetween {
+            let (start, end) = access.bounds();
+            table.stretches.iter().any(|(held, holder)| is_older(holder) && held.contains(start, end))
+        } else if access.usage.is_prefix() {
+            table.prefixes.iter().any(|(held, holder)| held == access && is_older(holder))
         } else {
             table.cells.get(&access.key).is_some_and(|by_usage| by_usage[access.usage as usize].iter().any(is_older))
         }
@@ -151,19 +166,29 @@ impl Locks {
 
     pub(crate) fn add(&mut self, access: &Access, holder: Holder) {
         let table = self.0.get_or_insert_default();
-        table.local_claims += usize::from(matches!(holder, Holder::Claim { local: true, .. }));
-        if access.usage.is_range() {
-            table.ranges.push((access.clone(), holder));
+        if access.usage == Usage::ReadBetween {
+            let (start, end) = access.bounds();
+            if let Some((held, _)) = table.stretches.iter_mut().rfind(|(_, other)| *other == holder) {
+                return held.add(start, end);
+            }
+            let mut held = Stretches::default();
+            held.add(start, end);
+            table.stretches.push((held, holder));
+        } else if access.usage.is_prefix() {
+            table.prefixes.push((access.clone(), holder));
         } else {
             table.cells.entry(access.key.clone()).or_default()[access.usage as usize].push(holder);
         }
+        table.local_claims += usize::from(matches!(holder, Holder::Claim { local: true, .. }));
     }
 
-    /// Does nothing if there is no such lock.
+    /// Does nothing if there is no such lock. A holder gives up all its locks together, so its stretches go with the first.
     pub(crate) fn remove(&mut self, access: &Access, holder: Holder) {
         let Some(table) = &mut self.0 else { return };
-        let removed = if access.usage.is_range() {
-            table.ranges.extract_if(.., |lock| lock.1 == holder && lock.0 == *access).count()
+        let removed = if access.usage == Usage::ReadBetween {
+            table.stretches.extract_if(.., |lock| lock.1 == holder).count()
+        } else if access.usage.is_prefix() {
+            table.prefixes.extract_if(.., |lock| lock.1 == holder && lock.0 == *access).count()
         } else if let Some(by_usage) = table.cells.get_mut(&access.key) {
             let holders = &mut by_usage[access.usage as usize];
             let removed = holders.iter().position(|other| *other == holder).map(|at| holders.remove(at));
@@ -175,7 +200,7 @@ impl Locks {
             0
         };
         table.local_claims -= if matches!(holder, Holder::Claim { local: true, .. }) { removed } else { 0 };
-        self.0.take_if(|table| table.cells.is_empty() && table.ranges.is_empty());
+        self.0.take_if(|table| table.cells.is_empty() && table.prefixes.is_empty() && table.stretches.is_empty());
     }
 
     /// The holders of the locks that conflict with an access. Of those on one cell, the newest come first.
@@ -187,12 +212,15 @@ impl Locks {
                     [Usage::Read, Usage::Add, Usage::Write].into_iter().filter(move |held| !held.commutes(usage));
                 held.flat_map(|held| by_usage[held as usize].iter().rev())
             });
-            let ranges = table.ranges.iter().filter(move |(held, _)| {
+            let prefixes = table.prefixes.iter().filter(move |(held, _)| {
                 !held.usage.commutes(usage)
-                    && (held.usage.covers(&held.key, usage.first(key))
-                        || usage.covers(key, held.usage.first(&held.key)))
+                    && (held.usage.covers(&held.key, usage.first(key)) || usage.covers(key, &held.key))
             });
-            cells.chain(ranges.map(|(_, holder)| holder)).copied()
+            let stretches = if usage.is_read() { &[] } else { &table.stretches[..] };
+            let stretches = stretches
+                .iter()
+                .filter(move |(held, _)| held.first_from(key).is_some_and(|first| usage.covers(key, first)));
+            cells.chain(prefixes.map(|lock| &lock.1)).chain(stretches.map(|lock| &lock.1)).copied()
         })
     }
 }

@@ -154,7 +154,7 @@ impl<K: MapKey, S: MapKey + Data> Ranked<K, S> {
     /// The entries from this rank on. One that is of other types is `None`.
     fn entries_from(&self, rank: u64) -> impl Iterator<Item = Option<(K, S)>> {
         let (scope, mut rest) = (&self.scores.scope, Collection::Order(self.scores.id).all());
-        scope.skip(&mut rest, usize::try_from(rank - 1).unwrap_or(usize::MAX));
+        scope.skip(&mut rest, End::Front, usize::try_from(rank - 1).unwrap_or(usize::MAX));
         std::iter::from_fn(move || scope.next(&mut rest, End::Front, |place, _| entry_at(place)))
     }
 

@@ -70,6 +70,61 @@ fn a_range_is_read_from_both_ends_and_sees_the_events_own_writes() {
     Sandbox::<Shelf>::new().root().check();
 }
 
+/// To read each entry would pass `EVENT_STEPS`.
+#[test]
+fn entries_are_skipped_unread_from_either_end() {
+    root!(Inbox() { letters: Map<u32, ()> }
+        #[event]
+        fn check(&self) {
+            (0..3000).for_each(|number| _ = self.letters.insert(&number, ()));
+            for skipped in 0..3000 {
+                assert_eq!(keys(self.letters.range(..).skip(skipped).take(1)), [skipped as u32]);
+                assert_eq!(keys(self.letters.range(..).rev().skip(skipped).take(1)), [2999 - skipped as u32]);
+            }
+            let mut few = self.letters.range(5..9);
+            assert_eq!([few.nth_back(1), few.next(), few.nth_back(1), few.next()], [Some((7, ())), Some((5, ())), None, None]);
+            assert_eq!(self.letters.range(..).nth_back(usize::MAX), None);
+        }
+    );
+    Sandbox::<Inbox>::together().root().check();
+}
+
+/// With a list of locks, each of these took quadratic time.
+#[test]
+fn an_event_across_shards_may_read_very_many_stretches() {
+    root!(Town() { markets: Children<Market> }
+        #[event]
+        fn open(&self, items: u32) {
+            self.markets.get_or_create(&name("a")).open(items);
+        }
+
+        #[event]
+        fn sell_out(&self, items: u32) -> (usize, usize) {
+            let market = self.markets.get_or_create(&name("a"));
+            (market.count_stocked(items), market.drain())
+        }
+    );
+    root!(Market(owner = Town) { offers: Map<(u32, u32), ()> }
+        #[internal]
+        fn open(&self, items: u32) {
+            (0..items).for_each(|item| _ = self.offers.insert(&(item, 1), ()));
+        }
+
+        #[internal]
+        fn count_stocked(&self, items: u32) -> usize {
+            (0..items).filter_map(|item| self.offers.starting_with(&item).next()).count()
+        }
+
+        #[internal]
+        fn drain(&self) -> usize {
+            std::iter::from_fn(|| self.offers.remove(&self.offers.first()?.0)).count()
+        }
+    );
+    let town = Sandbox::<Town>::new();
+    town.root().open(50_000);
+    assert_eq!(town.root().sell_out(50_000), (50_000, 50_000));
+}
+
 #[test]
 fn the_empty_text_is_a_key_like_any_other_and_a_bound_may_be_longer_than_any_key() {
     root!(Words() { words: Map<String, u32> }

@@ -88,6 +88,7 @@ impl Client {
             at: 0,
             sent: Moment::NEVER,
             ending: None,
+            later_answers: Vec::new(),
         });
     }
 
@@ -202,8 +203,11 @@ impl Client {
         demand("declines", error.is_some() || !exchange.is_given_up(), || {
             format!("{exchange}\n  and then got {}", describe(&outcome))
         })?;
-        let is_same =
-            exchange.is_query || error.is_some() || matches!(original, Outcome::Error(_)) || *original == outcome;
+        if exchange.is_query {
+            exchange.later_answers.push((now, outcome));
+            return Ok(None);
+        }
+        let is_same = error.is_some() || matches!(original, Outcome::Error(_)) || *original == outcome;
         demand("retries", is_same, || format!("{exchange}\n  and then got {}", describe(&outcome))).map(|()| None)
     }
 }

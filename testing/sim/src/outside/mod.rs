@@ -50,6 +50,8 @@ pub struct Exchange {
     pub(crate) at: u64,
     pub(crate) sent: Moment,
     pub(crate) ending: Option<(Moment, Outcome)>,
+    /// What other copies of a query got afterwards. Its workload must judge these too.
+    pub(crate) later_answers: Vec<(Moment, Outcome)>,
 }
 
 impl Exchange {

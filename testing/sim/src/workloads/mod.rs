@@ -43,7 +43,7 @@ pub trait Workload {
     const HAS_DEAD_LETTERS: bool = false;
     /// Whether it starts tasks. If so, the operator retries parked ones amid the faults.
     const HAS_TASKS: bool = false;
-    /// The names of its queries, whose retries may get other answers.
+    /// The names of its queries, whose retries may get other answers. [`Self::check`] must judge each of those.
     const QUERIES: &[&str] = &[];
 
     /// A workload that draws from `random`.

@@ -50,6 +50,11 @@ fn a_write_waits_only_for_a_range_that_has_passed_over_its_key() -> Verdict {
 }
 
 #[test]
+fn entries_that_are_skipped_backwards_are_locked() -> Verdict {
+    race(FromEnd(1), &[Offer((1, 19), 1), Withdraw((1, 10))], &[Offer((1, 25), 1), Offer((2, 0), 1), Withdraw((1, 30))])
+}
+
+#[test]
 fn a_range_that_finds_nothing_keeps_its_stretch_empty() -> Verdict {
     race(Buy(2), &[Offer((1, 99), 1), Offer((3, -1), 1)], &[Offer((2, 0), 1)])
 }

@@ -19,21 +19,24 @@ struct Ladder {
 }
 
 pub(super) fn check(events: &[LadderEvent], exchanges: &[Exchange]) -> Result<(), Violation> {
-    let mut decided = Vec::new();
-    for (event, exchange) in events.iter().zip(exchanges) {
-        if let Some((ended, outcome @ (Outcome::Ok(stamp, _) | Outcome::Rejected(stamp, _)))) = &exchange.ending {
-            decided.push((*stamp, *ended, event, exchange, outcome));
-        }
-    }
-    decided.sort_by_key(|&(stamp, ..)| stamp);
     // An expired event may have taken effect at any stamp, but not before it was sent.
     let doubt = exchanges.iter().filter(|exchange| exchange.is_in_doubt());
     let first_doubt = doubt.map(|exchange| exchange.sent).min().unwrap_or(Moment::NEVER);
+    let mut decided = Vec::new();
+    for (event, exchange) in events.iter().zip(exchanges) {
+        let later = exchange.later_answers.iter().filter(|(ended, _)| *ended < first_doubt);
+        for (ended, outcome) in exchange.ending.iter().chain(later) {
+            if let Outcome::Ok(stamp, _) | Outcome::Rejected(stamp, _) = outcome {
+                decided.push((*stamp, *ended, event, exchange, outcome));
+            }
+        }
+    }
+    decided.sort_by_key(|&(stamp, ..)| stamp);
 
     let mut ladders: [Ladder; LADDERS] = Default::default();
     // For each ladder and player, the events that have used the score, and whether they changed it.
     let mut users: BTreeMap<(usize, u32), Vec<(&Exchange, bool)>> = BTreeMap::new();
-    for &(_, ended, event, exchange, outcome) in decided.iter().take_while(|&&(_, ended, ..)| ended < first_doubt) {
+    for &(stamp, ended, event, exchange, outcome) in decided.iter().take_while(|&&(_, ended, ..)| ended < first_doubt) {
         let before = ladders.clone();
         let (visits, expected) = match event {
             LadderEvent::Found(_) => continue,
@@ -49,7 +52,9 @@ pub(super) fn check(events: &[LadderEvent], exchanges: &[Exchange]) -> Result<()
             Outcome::Rejected(_, rejection) => Err(rejection.code.as_str()),
             Outcome::Error(_) => unreachable!("it has a stamp"),
         };
-        demand("replay", found == expected, || format!("{exchange}\n  but in stamp order it gives {expected:?}"))?;
+        demand("replay", found == expected, || {
+            format!("{exchange}\n  got {found:?} at {stamp}, but in stamp order it gives {expected:?}")
+        })?;
 
         for (at, step) in visits.iter().flat_map(|(at, steps)| steps.iter().map(|step| (*at, step))) {
             let (Step::Score(player, _) | Step::Retire(player) | Step::Rank(player)) = *step else { continue };
@@ -82,6 +87,7 @@ impl Ladder {
             Step::DownFrom(key, most) => {
                 return offers.rev().filter(|it| *it <= key).take(most).map(|it| it.1).collect();
             }
+            Step::FromEnd(skipped) => return offers.rev().skip(skipped).take(1).map(|it| it.1).collect(),
             Step::Count(item) => return vec![offers.filter(|it| it.0 == item).count() as i64],
             Step::Rank(player) => {
                 return self.lines().filter(|line| line[1] == i64::from(player)).map(|line| line[0]).collect();

@@ -1,0 +1,63 @@
+//! The keys that one holder has read as ranges, on one page.
+//!
+//! An event may read very many stretches, and each access to the page must be compared with them. So they are kept sorted and
+//! joined, and a comparison is a search.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Included, Unbounded};
+
+use super::layout::Key;
+
+/// The end of each stretch, which is left out, by its start. No two touch.
+#[derive(Default)]
+pub(super) struct Stretches(BTreeMap<Key, Key>);
+
+impl Stretches {
+    pub(super) fn add(&mut self, start: &[u8], end: &[u8]) {
+        assert!(start < end, "a stretch that is locked has keys");
+        let touched = self.last_up_to(start).filter(|&(_, its_end)| start <= its_end);
+        let (start, mut end) = (Key::from_slice(touched.map_or(start, |it| it.0)), Key::from_slice(end));
+        for (_, its_end) in self.0.extract_if(start.clone()..=end.clone(), |_, _| true) {
+            end = end.max(its_end);
+        }
+        self.0.insert(start, end);
+    }
+
+    /// Whether it has all the keys from `start` on and before `end`.
+    pub(super) fn contains(&self, start: &[u8], end: &[u8]) -> bool {
+        self.last_up_to(start).is_some_and(|(_, its_end)| end <= its_end)
+    }
+
+    /// The least of its keys that is `key` or later.
+    pub(super) fn first_from<'a>(&'a self, key: &'a [u8]) -> Option<&'a [u8]> {
+        if self.last_up_to(key).is_some_and(|(_, end)| key < end) {
+            return Some(key);
+        }
+        self.0.range::<[u8], _>((Included(key), Unbounded)).next().map(|(start, _)| &start[..])
+    }
+
+    /// The last stretch that starts no later than `key`.
+    fn last_up_to(&self, key: &[u8]) -> Option<(&[u8], &[u8])> {
+        self.0.range::<[u8], _>((Unbounded, Included(key))).next_back().map(|(start, end)| (&start[..], &end[..]))
+    }
+}
+
+#[test]
+fn stretches_have_just_the_keys_that_were_added() {
+    let mut random = loom_units::Random(1);
+    for _ in 0..200 {
+        let (mut stretches, mut added) = (Stretches::default(), std::collections::BTreeSet::new());
+        for _ in 0..10 {
+            let (start, length) = (random.below(40) as u8, 1 + random.below(9) as u8);
+            assert_eq!(
+                stretches.contains(&[start], &[start + length]),
+                (start..start + length).all(|key| added.contains(&key))
+            );
+            stretches.add(&[start], &[start + length]);
+            added.extend(start..start + length);
+            for key in 0..50 {
+                assert_eq!(stretches.first_from(&[key]).map(|first| first[0]), added.range(key..).next().copied());
+            }
+        }
+    }
+}
