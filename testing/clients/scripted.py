@@ -20,7 +20,7 @@ from .driving import HERE, LONGEST_WAIT, Failure, driver, expect
 # The nodes' clock is this far ahead of the machine's, so a client that uses its own is caught.
 CLOCK_OFFSET = 86_400
 # A client may send these when it likes, so they count only where a script waits for one.
-OPTIONAL = ("auth", "sync", "unsubscribe", "unmirror")
+OPTIONAL = ("auth", "guide", "sync", "unsubscribe", "unmirror")
 # A node closes the connection at a larger frame, until it has had a token.
 ANONYMOUS_FRAME_BYTES = 64 << 10
 # Unless a script is about silence, a busy machine must not look like a silent node.
@@ -158,6 +158,8 @@ class Stage:
                 await self.step([name, ">"], {"op": "update", **value, **({"synced": asked[-1]} if asked else {})})
             case [name, "drops"]:
                 self.connections[name].transport.close()
+            case [name, "closed"]:
+                await asyncio.wait_for(self.connections[name].wait_closed(), 5)
             case [name, "freezes"]:
                 self.connections[name].transport.pause_reading()
             case [name, "hangs"]:

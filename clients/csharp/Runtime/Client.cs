@@ -126,6 +126,10 @@ namespace Loom
             {
                 if (busy.TryGetValue(message["client"].TextOrNull ?? "", out outbox)) outbox.HandleReply(link, message);
             }
+            else if (message["op"].TextOrNull == "via")
+            {
+                pool.HandleFeedVia(message["via"].TextOrNull ?? link.Node.Address, message["context"].TextOrNull);
+            }
             else if (feeds.ById.TryGetValue(message["id"].IntegerOrZero, out feed))
             {
                 feed.HandleMessage(link, message);

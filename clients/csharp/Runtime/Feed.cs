@@ -87,10 +87,9 @@ namespace Loom
                 pool.Suspect(link);
                 Withdraw();
             }
-            var best = pool.LinkTo(via) ?? pool.IfSound(link) ?? pool.Primary;
+            var best = pool.LinkForFeed(Context, pool.LinkTo(via) ?? link);
             if (best != link) Withdraw();
-            if (link != null) link.KeepOpen();
-            else if (best?.MayAsk == true && Clock.Now >= waitUntil) Ask(best);
+            if (link == null && best?.MayAsk == true && Clock.Now >= waitUntil) Ask(best);
         }
 
         public void HandleMessage(Link from, Json message)

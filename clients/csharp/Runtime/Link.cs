@@ -48,6 +48,8 @@ namespace Loom
         public double DialledAt { get; private set; }
         public double OpenedAt { get; private set; } = double.PositiveInfinity;
         public double UsedAt { get; private set; }
+        /// <summary>When it last carried a subscription or a mirror.</summary>
+        public double? FedAt { get; set; }
         public bool HasBeenPrimary { get; set; }
         /// <summary>The node would not open it with its token.</summary>
         public bool WasRefused { get; private set; }

@@ -59,6 +59,10 @@ namespace Loom
         /// <summary>The wait before dialling a node again doubles from the first to the last of these.</summary>
         const double FirstRedial = 0.1, LongestRedial = 1.5;
         const double UnusedLifetime = 60;
+        /// <summary>A link whose feeds have left is closed once it has been unused for this long, by when its calls have been answered.</summary>
+        const double LeftLifetime = Overdue;
+        /// <summary>A link carries a feed if one has been found there this lately. Every poll looks at them all.</summary>
+        const double FeedLasts = 1;
         /// <summary>A network counts as strained for this long after the last sign.</summary>
         const double StrainLasts = 10;
         /// <summary>
@@ -78,6 +82,8 @@ namespace Loom
         readonly int maxConnections;
         readonly Dictionary<string, KnownNode> nodes = new Dictionary<string, KnownNode>();
         readonly Dictionary<string, KnownNode> routes = new Dictionary<string, KnownNode>();
+        /// <summary>Where nodes have said that contexts are best watched.</summary>
+        readonly Dictionary<string, KnownNode> feedRoutes = new Dictionary<string, KnownNode>();
         /// <summary>A link that has closed stays here until the end of the poll.</summary>
         readonly List<Link> links = new List<Link>();
         readonly Random random = new Random(Guid.NewGuid().GetHashCode());
@@ -133,6 +139,41 @@ namespace Loom
         {
             KnownNode node;
             return routes.TryGetValue(context, out node) ? LinkTo(node) : null;
+        }
+
+        /// <summary>The connection on which to watch a context, which is kept open for that.</summary>
+        public Link LinkForFeed(string context, Link present = null)
+        {
+            KnownNode node;
+            var link = (feedRoutes.TryGetValue(context, out node) ? LinkTo(node) : null) ?? IfSound(present) ?? Primary;
+            if (link == null) return null;
+            if (link.FedAt == null && maxConnections > 1) link.Send(Json.Parse("{\"op\":\"guide\"}"));
+            link.FedAt = Clock.Now;
+            link.KeepOpen();
+            return link;
+        }
+
+        /// <summary>A node has said where to watch a context. Calls within it go there too, until a reply says otherwise.</summary>
+        public void HandleFeedVia(string address, string context)
+        {
+            var node = Reach(address, true);
+            if (node == null || context == null) return;
+            foreach (var target in routes.Keys.Where(it => it == context || it.StartsWith(context + "/", StringComparison.Ordinal)).ToList())
+                routes[target] = node;
+            if (feedRoutes.Count == MaxRoutes) feedRoutes.Clear();
+            feedRoutes[context] = node;
+        }
+
+        /// <summary>The primary goes where the feeds are, so that a player is left with one connection.</summary>
+        void FollowFeeds()
+        {
+            foreach (var link in links)
+            {
+                if (Clock.Now - Primary?.FedAt < FeedLasts) return;
+                if (!(Clock.Now - link.FedAt < FeedLasts) || IfSound(link) == null) continue;
+                Primary = link;
+                link.HasBeenPrimary = true;
+            }
         }
 
         /// <summary>A sound connection to the node, which may be null.</summary>
@@ -262,10 +303,12 @@ namespace Loom
             var hasChoice = false;
             foreach (var link in links) hasChoice |= IsResponsive(link);
             var allowed = hasChoice ? Patience : LongestSilence;
+            FollowFeeds();
             foreach (var link in links)
             {
                 if (link.IsOpen && link.Silences >= allowed && Clock.Now >= GraceUntil(link)) LeaveSilent(link);
-                else if (link != Primary && Clock.Now - link.UsedAt > UnusedLifetime) link.Close("no longer needed");
+                else if (link != Primary && Clock.Now - link.UsedAt > (link.FedAt == null ? UnusedLifetime : LeftLifetime))
+                    link.Close("no longer needed");
             }
             links.RemoveAll(link => link.IsClosed);
             ChoosePrimary();

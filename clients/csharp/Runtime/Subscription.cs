@@ -130,10 +130,11 @@ namespace Loom
             if (state == State.Flowing) Withdraw();
         }
 
-        /// <summary>Brings the subscription to the primary, or ends it. Returns whether the watch is still needed.</summary>
+        /// <summary>Brings the subscription to its best node, or ends it. Returns whether the watch is still needed.</summary>
         public bool Review()
         {
-            if (link?.IsClosed == true || (state == State.Flowing && (Subscription.IsClosed || link != pool.Primary)))
+            var best = pool.LinkForFeed(context);
+            if (link?.IsClosed == true || (state == State.Flowing && (Subscription.IsClosed || link != best)))
             {
                 Withdraw();
             }
@@ -143,7 +144,7 @@ namespace Loom
                 Withdraw();
             }
             var isDue = state == State.Unasked && !Subscription.IsClosed && Clock.Now - askedAt > ShortestInterval;
-            if (isDue && pool.Primary?.MayAsk == true) Ask();
+            if (isDue && best?.MayAsk == true) Ask(best);
             return !Subscription.IsClosed || state != State.Unasked;
         }
 
@@ -180,10 +181,10 @@ namespace Loom
             }
         }
 
-        void Ask()
+        void Ask(Link best)
         {
             state = State.Asked;
-            link = pool.Primary;
+            link = best;
             askedAt = Clock.Now;
             var request = new JsonObject { { "op", "subscribe" }, { "context", context }, { "cluster", Subscription.Cluster } };
             if (Subscription.Wanted != null) request.Add("from", Subscription.Wanted.Value);

@@ -85,6 +85,8 @@ class Link:
         self._has_caught_up = False
         # It has been asked for outputs or a view.
         self._has_feeds = False
+        # When it last carried a subscription or a mirror.
+        self.fed_at: float | None = None
         self.task = asyncio.create_task(self._run())
 
     @property

@@ -176,12 +176,10 @@ class Feed:
         if self._link and awaits_answer and pool.waited_since(self._heard_at) > OVERDUE:
             pool.suspect(self._link)
             self._withdraw()
-        best = pool.link_to(self._via) or pool.if_sound(self._link) or pool.primary
+        best = pool.link_for_feed(self.context, pool.link_to(self._via) or self._link)
         if best is not self._link:
             self._withdraw()
-        if self._link:
-            self._link.used_at = now
-        elif best and now >= self._wait_until:
+        if not self._link and best and now >= self._wait_until:
             self._ask(best)
 
     def handle_message(self, link: Link, message: Message) -> None:

@@ -46,6 +46,10 @@ PATIENCE = 2.0
 SUSPICION = 5.0
 # A node answers within 5 s. After this long a request is taken as lost.
 OVERDUE = 6.0
+# A link carries a feed if one has been found there this lately. Every tick looks at them all.
+FEED_LASTS = 1.0
+# A link whose feeds have left is closed once it has been unused for the first of these, and any other after the second.
+LEFT_LIFETIME = 6.0
 UNUSED_LIFETIME = 60.0
 # A network counts as strained for this long after the last sign. The allowed silence, and the waits before a ping and
 # between dials, are then so many times as long. That still keeps a failover within 10 s.
@@ -96,6 +100,8 @@ class Pool:
         self.silence = silence
         # An open connection for whatever has no better place.
         self.primary: Link | None = None
+        # Where nodes have said that contexts are best watched.
+        self._feed_routes: dict[str, str] = {}
         self._max_connections = max_connections
         self._on_message = on_message
         self._review = review
@@ -127,6 +133,15 @@ class Pool:
     def route(self, context: str) -> Link | None:
         """The sound connection that serves `context` without a further hop, if that is known."""
         return self.link_to(self._routes.get(context))
+
+    def link_for_feed(self, context: str, present: Link | None = None) -> Link | None:
+        """The connection on which to watch `context`, which is kept open for that."""
+        link = self.link_to(self._feed_routes.get(context)) or self.if_sound(present) or self.primary
+        if link:
+            if link.fed_at is None and self._max_connections > 1:
+                link.send({"op": "guide"})
+            link.fed_at = link.used_at = monotonic()
+        return link
 
     def link_to(self, address: str | None) -> Link | None:
         node = self._nodes.get(address or "")
@@ -218,7 +233,25 @@ class Pool:
         self._tick_soon()
 
     def handle_message(self, link: Link, message: Message) -> None:
-        self._on_message(link, message)
+        if message.get("op") == "via":
+            self._handle_feed_via(message.get("via") or link.address, message["context"])
+        else:
+            self._on_message(link, message)
+
+    def _handle_feed_via(self, address: str, context: str) -> None:
+        """A node has said where to watch `context`. Calls within it go there too, until a reply says otherwise."""
+        self.handle_via(address, context)
+        self._routes.update({target: address for target in self._routes if target.startswith(f"{context}/")})
+        if len(self._feed_routes) == MAX_ROUTES:
+            self._feed_routes.clear()
+        self._feed_routes[context] = address
+
+    def _follow_feeds(self) -> None:
+        """The primary goes where the feeds are, so that a player is left with one connection."""
+        fed = [link for link in self._links() if link.fed_at is not None and monotonic() - link.fed_at < FEED_LASTS]
+        if self.primary not in fed and (best := next(filter(self.if_sound, fed), None)):
+            self.primary = best
+            best.has_been_primary = True
 
     def handle_silence(self, link: Link) -> None:
         if monotonic() - self._hasty_from >= STRAIN_LASTS:
@@ -274,11 +307,13 @@ class Pool:
         links = self._links()
         has_choice = any(self.is_responsive(link) for link in links)
         allowed = self.patience() if has_choice else LONGEST_SILENCE
+        self._follow_feeds()
         for link in links:
+            lifetime = UNUSED_LIFETIME if link.fed_at is None else LEFT_LIFETIME
             if link.silences >= allowed and monotonic() >= self._grace_until(link):
                 self._count_stall(link)
                 link.close("the node is silent")
-            elif link is not self.primary and monotonic() - link.used_at > UNUSED_LIFETIME:
+            elif link is not self.primary and monotonic() - link.used_at > lifetime:
                 link.close("no longer needed")
         self._choose_primary()
         if not self.if_sound(self.primary):

@@ -122,22 +122,22 @@ class Watch:
             self._withdraw()
 
     def review(self) -> bool:
-        """Brings the subscription to the primary, or ends it if nobody reads. Returns whether it is still needed."""
+        """Brings the subscription to its best node, or ends it if nobody reads. Returns whether it is still needed."""
         reader = self.reader
-        primary = self._pool.primary
+        best = self._pool.link_for_feed(self._context)
         if link := self._link:
-            if link.is_closed or (self._state == "flowing" and (reader.is_closed or link is not primary)):
+            if link.is_closed or (self._state == "flowing" and (reader.is_closed or link is not best)):
                 self._withdraw()
             elif self._state != "flowing" and self._pool.waited_since(self._asked_at) > OVERDUE:
                 self._withdraw()
                 self._pool.suspect(link)
                 return True
-        if self._state == "unasked" and primary and not reader.is_closed and len(reader.unread) < UNREAD_UPDATES / 2:
+        if self._state == "unasked" and best and not reader.is_closed and len(reader.unread) < UNREAD_UPDATES / 2:
             self._state = "asked"
-            self._link = primary
+            self._link = best
             self._asked_at = monotonic()
             place = {"from": reader.wanted, "incarnation": reader.incarnation, "cluster": reader.cluster}
-            primary.send({"op": "subscribe", "context": self._context, **place})
+            best.send({"op": "subscribe", "context": self._context, **place})
         return not reader.is_closed or self._state != "unasked"
 
     def handle_message(self, link: Link, message: Message) -> None:

@@ -102,6 +102,7 @@ export class Client<A extends Application<A> = AnyApplication> {
 
   private handleMessage(link: Link, message: NodeMessage): void {
     if (message.op === "reply") this.busy.get(message.client)?.handleReply(link, message);
+    else if (message.op === "via") this.pool.handleFeedVia(message.via ?? link.address, message.context);
     else if ("id" in message) this.mirrors.handleMessage(link, message);
     else if ("context" in message && message.context) this.watches.get(message.context)?.handleMessage(link, message);
   }

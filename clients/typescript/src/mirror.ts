@@ -166,22 +166,23 @@ class Copy<View> implements Mirror<View> {
     this.announceEnd(error);
   }
 
-  /** Brings the mirror to the home node. */
+  /** Brings the mirror to its best node. */
   review(): void {
     const { pool } = this.owner;
     const { request } = this;
-    if (request && (request.link.state === "closed" || request.link !== pool.home)) {
+    const best = pool.linkForFeed(this.context);
+    if (request && (request.link.state === "closed" || request.link !== best)) {
       this.withdraw();
     } else if (request && pool.waitedSince(request.unansweredSince ?? Infinity) > OVERDUE_MS) {
       this.withdraw();
       pool.suspect(request.link);
     }
-    if (this.request || this.error || !pool.home || performance.now() < this.notBefore) return;
+    if (this.request || this.error || !best || performance.now() < this.notBefore) return;
     const id = this.owner.newId(this);
-    const { caller } = pool.home;
+    const { caller } = best;
     const from = this.from?.caller === caller ? this.from.stamp : undefined;
-    this.request = { link: pool.home, id, caller, unansweredSince: performance.now(), unfinished: [] };
-    pool.home.send(JSON.stringify({ op: "mirror", id, context: this.context, from, identity: this.identity }));
+    this.request = { link: best, id, caller, unansweredSince: performance.now(), unfinished: [] };
+    best.send(JSON.stringify({ op: "mirror", id, context: this.context, from, identity: this.identity }));
     if (this.synced < this.lastSync) this.sendSync();
   }
 

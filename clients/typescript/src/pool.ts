@@ -37,6 +37,10 @@ const DIALS_WHILE_PUT_OFF = 5;
 /** A node that only gives retryable errors may be cut off from the others. It is avoided for this long. */
 const SUSPICION_MS = 5000;
 const UNUSED_LIFETIME_MS = 60_000;
+/** A link carries a feed if one has been found there this lately. Every tick looks at them all. */
+const FEED_LASTS_MS = 1000;
+/** A link whose feeds have left is closed once it has been unused for this long, by when its calls have been answered. */
+const LEFT_LIFETIME_MS = 6000;
 /**
  * A network counts as strained for this long after the last sign. The allowed silence, and the waits before a ping
  * and between dials, are then so many times as long. That still keeps a failover within 10 s.
@@ -91,6 +95,9 @@ export class Pool implements LinkOwner {
   home?: Link;
   private readonly nodes = new Map<string, KnownNode>();
   private readonly routes = new Map<string, KnownNode>();
+  /** Where nodes have said that contexts are best watched, and when each link last carried a feed. */
+  private readonly feedRoutes = new Map<string, KnownNode>();
+  private readonly fedAt = new WeakMap<Link, number>();
   private readonly timer: ReturnType<typeof setInterval>;
   private readonly hasTls: boolean;
   /** The links that were dialled to be the home, and are not open yet. */
@@ -128,6 +135,26 @@ export class Pool implements LinkOwner {
   /** The open connection that serves `context` without a further hop, if that is known. */
   route(context: string): Link | undefined {
     return this.routes.get(context)?.links.find((link) => this.ifSound(link));
+  }
+
+  /** The connection on which to watch `context`, which is kept open for that. */
+  linkForFeed(context: string): Link | undefined {
+    const link = this.feedRoutes.get(context)?.links.find((it) => this.ifSound(it)) ?? this.home;
+    if (!link) return undefined;
+    if (!this.fedAt.has(link) && this.options.maxConnections !== 1) link.send('{"op":"guide"}');
+    link.usedAt = performance.now();
+    this.fedAt.set(link, link.usedAt);
+    return link;
+  }
+
+  /** A node has said where to watch `context`. Calls within it go there too, until a reply says otherwise. */
+  handleFeedVia(address: string, context: string): void {
+    this.handleVia(address, context);
+    const node = this.nodes.get(address);
+    if (!node) return;
+    for (const target of this.routes.keys()) if (target.startsWith(`${context}/`)) this.routes.set(target, node);
+    if (this.feedRoutes.size === MAX_ROUTES) this.feedRoutes.clear();
+    this.feedRoutes.set(context, node);
   }
 
   /** The link, if it is open, not silent, and its node is not under suspicion. */
@@ -263,11 +290,20 @@ export class Pool implements LinkOwner {
     this.noticeWaking();
     this.leaveSilentNodes();
     this.seekHome();
+    this.followFeeds();
     for (const link of this.links()) {
       link.reviewToken();
-      if (link !== this.home && performance.now() - link.usedAt > UNUSED_LIFETIME_MS) link.close("no longer needed");
+      const lifetime = this.fedAt.has(link) ? LEFT_LIFETIME_MS : UNUSED_LIFETIME_MS;
+      if (link !== this.home && performance.now() - link.usedAt > lifetime) link.close("no longer needed");
     }
     this.user.review();
+  }
+
+  /** The home goes where the feeds are, so that a player is left with one connection. */
+  private followFeeds(): void {
+    const fed = this.links().filter((link) => performance.now() - (this.fedAt.get(link) ?? -Infinity) < FEED_LASTS_MS);
+    const best = fed.find((link) => link === this.home) ?? fed.find((link) => this.ifSound(link));
+    if (best) [this.home, best.hasBeenHome] = [best, true];
   }
 
   private seekHome(): void {

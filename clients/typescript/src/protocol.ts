@@ -42,6 +42,7 @@ export type MirrorMessage =
 export type NodeMessage =
   | { op: "hello"; node: string; time: number }
   | { op: "window"; calls: number }
+  | { op: "via"; context: string; via?: string }
   | Reply
   | SubscriptionMessage
   | MirrorMessage;

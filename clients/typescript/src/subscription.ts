@@ -102,19 +102,20 @@ export class Watch {
     if (this.state === "flowing") this.withdraw();
   }
 
-  /** Brings the subscription to the home node, or ends it if nobody reads. Returns whether it is still needed. */
+  /** Brings the subscription to its best node, or ends it if nobody reads. Returns whether it is still needed. */
   review(): boolean {
     const { reader, pool, link } = this;
-    if (link?.state === "closed" || (this.state === "flowing" && (reader.isClosed || link !== pool.home))) {
+    const best = pool.linkForFeed(this.context);
+    if (link?.state === "closed" || (this.state === "flowing" && (reader.isClosed || link !== best))) {
       this.withdraw();
     } else if (link && this.state !== "flowing" && pool.waitedSince(this.askedAt) > OVERDUE_MS) {
       this.withdraw();
       pool.suspect(link);
     }
-    if (this.state === "unasked" && !reader.isClosed && pool.home && reader.unread.length < UNREAD_UPDATES / 2) {
-      [this.state, this.link, this.askedAt] = ["asked", pool.home, performance.now()];
+    if (this.state === "unasked" && !reader.isClosed && best && reader.unread.length < UNREAD_UPDATES / 2) {
+      [this.state, this.link, this.askedAt] = ["asked", best, performance.now()];
       const { wanted: from, incarnation, cluster } = reader;
-      pool.home.send(JSON.stringify({ op: "subscribe", context: this.context, from, incarnation, cluster }));
+      best.send(JSON.stringify({ op: "subscribe", context: this.context, from, incarnation, cluster }));
     }
     return !reader.isClosed || this.state !== "unasked";
   }

@@ -58,6 +58,8 @@ pub(crate) enum Envelope {
     Detour(Signal),
     /// From a shard's engine at `leader`, for several gateways. The receiving lane [passes it on](crate::relays).
     Multicast { shard: ShardId, leader: NodeId, multicast: Box<loom_engine::Multicast> },
+    /// Between gateways, about a context's watchers.
+    Census(Box<(loom_protocol::Path, crate::gateway::Census)>),
 }
 
 /// A whole packet on a detour.
@@ -86,7 +88,7 @@ impl Envelope {
     pub(crate) fn takes_detours(&self) -> bool {
         match self {
             Self::FromGateway(..) | Self::ToGateway(..) | Self::Served(_) | Self::Between { .. } => true,
-            Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Multicast { .. } => true,
+            Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Multicast { .. } | Self::Census(_) => true,
             Self::Raft(..) | Self::Flushed { .. } | Self::Control(_) | Self::Clocks(_) => false,
             Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => false,
         }
@@ -98,7 +100,7 @@ impl Envelope {
         match self {
             Self::FromGateway(..) | Self::Between { .. } => Activity::Events,
             Self::ToGateway(..) | Self::Served(_) => Activity::Clients,
-            Self::Multicast { .. } => Activity::Clients,
+            Self::Multicast { .. } | Self::Census(_) => Activity::Clients,
             Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => Activity::Peers,
             Self::Raft(..) | Self::Flushed { .. } => Activity::Replication,
             Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Control(_) | Self::Clocks(_) => Activity::Control,

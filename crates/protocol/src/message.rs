@@ -68,6 +68,8 @@ pub enum ClientMessage {
     Auth(String),
     /// Asks for another `hello`, at once. It stands in for the WebSocket ping that browsers can't send.
     Ping,
+    /// Asks for a [`Via`](NodeMessage::Via) whenever what this connection watches has a better place.
+    Guide,
 }
 
 /// From a node to a client.
@@ -120,6 +122,13 @@ pub enum NodeMessage {
         context: Path,
         /// Why.
         error: CallError,
+    },
+    /// Where to watch a context, and to send the calls within it. Only a client that has [asked](ClientMessage::Guide) is told.
+    Via {
+        /// What the connection subscribes to, or mirrors.
+        context: Path,
+        /// The `host:port` of that node, unless it is this one.
+        via: Option<CompactString>,
     },
     /// An update of a mirror, or a part of one.
     Update(MirrorUpdate),

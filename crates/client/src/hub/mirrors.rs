@@ -146,7 +146,7 @@ impl Mirrors {
         }
     }
 
-    /// Drops the mirrors that nobody reads, and brings the others to the primary node.
+    /// Drops the mirrors that nobody reads, and brings the others to their best nodes.
     pub(super) fn tick(&mut self, now: Moment, nodes: &mut Nodes) {
         for name in self.mirrors.keys().copied().collect::<Vec<_>>() {
             let mirror = &self.mirrors[&name];
@@ -155,7 +155,7 @@ impl Mirrors {
                 if request.unanswered_since.is_some_and(|since| nodes.waited_since(now, since) > OVERDUE) {
                     nodes.suspect(now, request.node);
                     self.withdraw(name, nodes);
-                } else if !is_wanted || Some(request.node) != nodes.primary() {
+                } else if !is_wanted || Some(request.node) != nodes.node_for_feed(now, &mirror.end.context) {
                     self.withdraw(name, nodes);
                 }
             }
@@ -171,7 +171,7 @@ impl Mirrors {
         let mirror = self.mirrors.get_mut(&name).expect("only a mirror is asked for");
         let has_room = mirror.end.updates.capacity() > mirror.end.updates.max_capacity() / 2;
         let is_due = mirror.request.is_none() && has_room && now >= mirror.not_before;
-        let Some(node) = nodes.primary().filter(|_| is_due) else { return };
+        let Some(node) = nodes.node_for_feed(now, &mirror.end.context).filter(|_| is_due) else { return };
         if mirror.caller.as_ref() != nodes.caller(node) {
             mirror.caller = nodes.caller(node).cloned();
             mirror.stamp = None;

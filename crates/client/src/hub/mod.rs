@@ -142,6 +142,9 @@ impl Hub {
                             self.calls.handle_reply(now, &self.transport.clock, node, reply, &mut self.nodes)
                         }
                         NodeMessage::Window(calls) => self.nodes.handle_window(node, calls),
+                        NodeMessage::Via { context, via } => {
+                            self.nodes.handle_feed_via(now, node, context, via.as_deref())
+                        }
                         NodeMessage::Update(update) => self.mirrors.handle_update(node, update, &mut self.nodes),
                         NodeMessage::MirrorError { id, error } => {
                             self.mirrors.handle_error(now, node, id, error, &mut self.nodes);

@@ -10,6 +10,8 @@
 //! A *given* address, one of the settings, may be a load balancer, and the only one that can be reached. So it is dialled
 //! again while its connection is in trouble, and no dial of a *hint* from `via` delays it.
 
+mod feeds;
+
 use std::collections::HashMap;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -62,6 +64,8 @@ pub(super) struct Nodes {
     nodes: Vec<Node>,
     by_address: HashMap<String, NodeIndex>,
     routes: HashMap<Path, NodeIndex>,
+    /// Where nodes have said that contexts are best watched.
+    feed_routes: HashMap<Path, NodeIndex>,
     primary: Option<NodeIndex>,
     /// The nodes that have an open frame.
     unflushed: Vec<NodeIndex>,
@@ -116,6 +120,8 @@ struct Node {
     /// The connection's, if the node has told of one.
     window: Option<NonZeroU32>,
     used_at: Moment,
+    /// When its present connection last carried a subscription or a mirror.
+    fed_at: Option<Moment>,
     suspect_until: Moment,
     redial_at: Moment,
     /// Connections in a row that failed or soon ended.
@@ -179,6 +185,7 @@ impl Nodes {
             nodes: Vec::new(),
             by_address: HashMap::new(),
             routes: HashMap::new(),
+            feed_routes: HashMap::new(),
             primary: None,
             unflushed: Vec::new(),
             next_hedge: Moment(0),
@@ -437,6 +444,7 @@ impl Nodes {
         node.calls_in_frame = 0;
         node.in_flight = 0;
         node.window = None;
+        node.fed_at = None;
         node.has_been_primary = false;
         self.unflushed.retain(|other| *other != index);
         self.choose_primary(now);
@@ -466,11 +474,7 @@ impl Nodes {
             self.dial_candidate(now, true);
             self.dial_candidate(now, false);
         }
-        for (index, node) in self.nodes.iter_mut().enumerate() {
-            if node.is_open() && Some(index) != self.primary && now - node.used_at > UNUSED_LIFETIME {
-                node.state = State::Changing;
-            }
-        }
+        self.leave_unused_nodes(now);
     }
 
     /// Dials a given address or a hint, if one is due.

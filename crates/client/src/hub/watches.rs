@@ -111,7 +111,7 @@ impl Watches {
             NodeMessage::Error { context: Some(context), .. } | NodeMessage::Ended { context, .. } => context,
             NodeMessage::Error { error, .. } => return tracing::warn!(%error, "a node refused a frame"),
             NodeMessage::Hello { .. } | NodeMessage::Reply(_) | NodeMessage::Window(_) => return,
-            NodeMessage::Update(_) | NodeMessage::MirrorError { .. } => return,
+            NodeMessage::Update(_) | NodeMessage::MirrorError { .. } | NodeMessage::Via { .. } => return,
         };
         let Some(watch) = self.0.get_mut(context).filter(|watch| watch.state.node() == Some(node)) else { return };
         match (&message, watch.state) {
@@ -160,12 +160,12 @@ impl Watches {
         }
     }
 
-    /// Drops subscriptions that nobody reads, and brings the others to the primary node.
+    /// Drops subscriptions that nobody reads, and brings the others to their best nodes.
     pub(super) fn tick(&mut self, now: Moment, nodes: &mut Nodes) {
         self.0.retain(|context, watch| {
             let is_wanted = !watch.subscriber.updates.is_closed();
             match watch.state {
-                State::Flowing { node } if !is_wanted || Some(node) != nodes.primary() => {
+                State::Flowing { node } if !is_wanted || Some(node) != nodes.node_for_feed(now, context) => {
                     watch.withdraw(context, nodes)
                 }
                 State::Asked { node, at } | State::Superseded { node, at } if nodes.waited_since(now, at) > OVERDUE => {
@@ -186,7 +186,7 @@ impl Watch {
     fn ask_if_due(&mut self, now: Moment, context: &Path, nodes: &mut Nodes) {
         let updates = &self.subscriber.updates;
         let is_due = self.state == State::Unasked && updates.capacity() > updates.max_capacity() / 2;
-        if let Some(node) = nodes.primary().filter(|_| is_due) {
+        if let Some(node) = nodes.node_for_feed(now, context).filter(|_| is_due) {
             let (from, incarnation, cluster) = (self.subscriber.next, self.incarnation, self.cluster.or(Some(0)));
             nodes.send(node, &ClientMessage::Subscribe { context: context.clone(), from, incarnation, cluster });
             self.state = State::Asked { node, at: now };

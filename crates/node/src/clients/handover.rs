@@ -37,6 +37,16 @@ impl Leaving {
 }
 
 impl Clients {
+    /// Has a connection go to another lane, unless its client has asked for this one.
+    pub(crate) fn begin_handover(&mut self, id: ConnectionId, to: u8) {
+        if let Some(connection) = self.connections.get_mut(id.0 as usize & OVER_HTTP).filter(|it| it.session.id == id)
+            && connection.affinity.is_some()
+            && !std::mem::replace(&mut connection.is_leaving, true)
+        {
+            self.leaving.push(Leaving::new(id, to));
+        }
+    }
+
     /// Gives each connection that is ready to leave to `send`, with its new lane. Returns when to call again at the latest.
     pub(crate) fn hand_over(
         &mut self,

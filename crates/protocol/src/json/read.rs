@@ -43,10 +43,11 @@ impl Fields<'_> {
             }),
             Ok("sync") => self.id().and_then(|id| Ok(ClientMessage::Sync { id, n: number("n", self.n)? })),
             Ok("unmirror") => self.id().map(ClientMessage::Unmirror),
+            Ok("guide") => Ok(ClientMessage::Guide),
             Ok("ping") => Ok(ClientMessage::Ping),
             Ok("auth") => string("token", self.token).map(|token| ClientMessage::Auth(token.into())),
             _ => Err("a message is an object whose `op` is `call`, `subscribe`, `unsubscribe`, `mirror`, `sync`, \
-                     `unmirror`, `auth` or `ping`"
+                     `unmirror`, `guide`, `auth` or `ping`"
                 .into()),
         };
         Found::Other(Box::new(message.map_err(Refusal::of_frame)))
@@ -105,6 +106,7 @@ impl Fields<'_> {
                 incarnation: optional("incarnation", self.incarnation, number)?.unwrap_or(0),
                 cluster: optional("cluster", self.cluster, number)?,
             },
+            "via" => NodeMessage::Via { context: context()?, via: optional("via", self.via, string)?.map(Into::into) },
             "gap" => NodeMessage::Gap { context: context()?, next: number("next", self.next)? },
             "update" => NodeMessage::Update(MirrorUpdate {
                 id: self.id()?,

@@ -39,6 +39,7 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
             text.number(r#","n":"#, *n);
         }
         ClientMessage::Unmirror(id) => text.number(r#"{"op":"unmirror","id":"#, (*id).into()),
+        ClientMessage::Guide => text.literal(r#"{"op":"guide""#),
         ClientMessage::Ping => text.literal(r#"{"op":"ping""#),
         ClientMessage::Auth(token) => text.string(r#"{"op":"auth","token":"#, token),
     }
@@ -83,6 +84,12 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
             text.number(r#","n":"#, output.n);
             text.stamp(output.stamp);
             text.payload(r#","data":"#, &output.data);
+        }
+        NodeMessage::Via { context, via } => {
+            text.path(r#"{"op":"via","context":"#, context);
+            if let Some(via) = via {
+                text.string(r#","via":"#, via);
+            }
         }
         NodeMessage::Gap { context, next } => {
             text.path(r#"{"op":"gap","context":"#, context);

@@ -505,7 +505,7 @@ impl Client {
     fn choose_link(&mut self, best: Option<Route>, now: Time, network: &mut Network) -> bool {
         let Some(route @ Route { node, .. }) = best else { return false };
         if self.owns_link {
-            if self.in_flight == 0 && network.node_of(self.link) != Some(node) {
+            if self.in_flight == 0 && network.node_of(self.link) != Some(node) && !network.is_guided(self.link) {
                 network.redirect_own(self.link, node);
             }
             return true;

@@ -139,6 +139,7 @@ impl Mirrors {
                 self.stranded.push(player);
                 continue;
             };
+            network.guide(link);
             self.last_id += 1;
             let message = ClientMessage::Mirror {
                 id: self.last_id,

@@ -149,6 +149,7 @@ impl Watchers {
         let context: Path = room.to_string().parse().expect("the runner's names are numbers");
         // A room is never deleted and never changes owner, so it has only one incarnation.
         let message = ClientMessage::Subscribe { context, from: watcher.next, incarnation: None, cluster: None };
+        network.guide(link);
         network.send(link, |encoding, frame| encoding.append_client_message(&message, frame));
         self.linked.insert((link, room), Watcher { confirmed: false, ..watcher });
     }

@@ -237,6 +237,7 @@ impl Core {
                     }
                     ClientMessage::Sync { id, n } => lane.handle_sync(now, connection, id, n),
                     ClientMessage::Unmirror(id) => lane.handle_unmirror(connection, id),
+                    ClientMessage::Guide => lane.handle_guide(connection),
                     ClientMessage::Auth(_) | ClientMessage::Ping => {}
                 },
                 FromClient::Congestion(congested) => lane.handle_congestion(connection, congested),

@@ -85,7 +85,7 @@ impl Subscriber {
                 true
             }
             NodeMessage::Hello { .. } | NodeMessage::Reply(_) | NodeMessage::Window(_) => false,
-            NodeMessage::Update(_) | NodeMessage::MirrorError { .. } => false,
+            NodeMessage::Update(_) | NodeMessage::MirrorError { .. } | NodeMessage::Via { .. } => false,
         };
         demand("outputs", is_in_turn, || format!("a subscriber awaited output {awaited}, and got {message:?}"))
     }

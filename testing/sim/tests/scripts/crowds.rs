@@ -119,3 +119,65 @@ fn a_feed_reaches_each_node_once_through_relays_and_outlasts_them() -> Verdict {
     }
     stage.finish()
 }
+
+/// Subscribers that go where they are told, each with its node.
+struct Followers(Vec<(usize, ConnectionId)>);
+
+impl Followers {
+    fn join(stage: &mut Stage, node: usize) -> (usize, ConnectionId) {
+        let connection = stage.send_once(node, ClientMessage::Guide);
+        stage.cluster.send(
+            connection,
+            ClientMessage::Subscribe { context: room_path(0), from: None, incarnation: None, cluster: None },
+        );
+        (node, connection)
+    }
+
+    /// Plays eight seconds, and returns how often a follower has moved.
+    fn follow(&mut self, stage: &mut Stage) -> Result<usize, loom_sim::Violation> {
+        let mut moves = 0;
+        for _ in 0..80 {
+            stage.run_for(ms(100))?;
+            for follower in &mut self.0 {
+                let via =
+                    |message: &NodeMessage| if let NodeMessage::Via { via, .. } = message { via.clone() } else { None };
+                let Some(via) = stage.received(follower.1).iter().find_map(via) else { continue };
+                let node = (0..7).find(|&node| via == format!("{}:7700", loom_sim::node_name(node))).unwrap();
+                stage.cluster.send(follower.1, ClientMessage::Unsubscribe(room_path(0)));
+                *follower = Self::join(stage, node);
+                moves += 1;
+            }
+        }
+        Ok(moves)
+    }
+
+    fn at(&self, node: usize) -> usize {
+        self.0.iter().filter(|follower| follower.0 == node).count()
+    }
+}
+
+#[test]
+fn a_few_watchers_are_led_to_their_room_wherever_it_goes() -> Verdict {
+    let mut stage = stage()?;
+    let unguided = stage.subscribe(GATEWAY, &room_path(0), Start::default());
+    let mut followers = Followers((0..21).map(|count| Followers::join(&mut stage, count % 7)).collect());
+    assert_eq!((followers.follow(&mut stage)?, followers.at(FIRST)), (18, 21));
+    stage.place(&room_path(0), SPARE)?;
+    assert_eq!((followers.follow(&mut stage)?, followers.at(SPARE)), (21, 21));
+    assert!(matches!(stage.received(unguided), [NodeMessage::Subscribed { .. }]));
+    stage.finish()
+}
+
+#[test]
+fn a_crowd_spreads_over_a_few_nodes_and_mostly_stays_when_its_room_moves() -> Verdict {
+    let mut stage = stage()?;
+    let mut followers = Followers((0..900).map(|_| Followers::join(&mut stage, FIRST)).collect());
+    followers.follow(&mut stage)?;
+    assert_eq!(followers.follow(&mut stage)?, 0);
+    let counts = Vec::from_iter((0..7).map(|node| followers.at(node)).filter(|&count| count > 0));
+    assert!(counts.len() == 4 && counts.iter().all(|&count| count <= 256), "{counts:?}");
+    let empty = (0..7).find(|&node| followers.at(node) == 0).unwrap();
+    stage.place(&room_path(0), empty)?;
+    assert!((1..300).contains(&followers.follow(&mut stage)?));
+    stage.finish()
+}

@@ -1,0 +1,128 @@
+//! Counts the watchers of the contexts that this lane leads, and decides which nodes are to serve them.
+//!
+//! A small audience belongs at its context's node. A *crowd* would take the time that the context's events need, so most of it
+//! belongs at other *hosts*. Those are as few as can carry it, and are the nodes that have most of it already.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_cluster::Directory;
+use loom_protocol::Path;
+use loom_units::{HashMap, Moment, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::packet::Peer;
+
+/// A lane serves so many watchers of one context, unless all lanes have that many.
+const WATCHERS_PER_LANE: u64 = 256;
+/// Lanes tell their counts once a second. No plan is made until all have had time for that.
+const COMPLETE_AFTER: Duration = Duration::from_millis(1100);
+const COUNT_LASTS: Duration = Duration::from_millis(1500);
+/// How many hosts with room a plan names at most.
+const NAMED_HOSTS: usize = 8;
+
+/// What gateways say to each other about a context's watchers. Any of it may be lost.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Census {
+    /// For the lane that leads the context.
+    Count { watchers: u32, wants_plan: bool },
+    /// From that lane.
+    Plan(Plan),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Plan {
+    pub(super) is_crowd: bool,
+    /// How many watchers the receiving lane is to keep.
+    pub(super) keep: u64,
+    /// Where the others are to go, each with the number that it has room for.
+    pub(super) hosts: Vec<(NodeId, u64)>,
+}
+
+#[derive(Default)]
+pub(super) struct Audiences(HashMap<Path, Audience>);
+
+struct Audience {
+    since: Moment,
+    counts: BTreeMap<Peer, Count>,
+}
+
+struct Count {
+    watchers: u64,
+    wants_plan: bool,
+    at: Moment,
+}
+
+impl Audiences {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(super) fn note(&mut self, now: Moment, context: Path, lane: Peer, watchers: u32, wants_plan: bool) {
+        let audience = self.0.entry(context).or_insert_with(|| Audience { since: now, counts: BTreeMap::new() });
+        audience.counts.insert(lane, Count { watchers: watchers.into(), wants_plan, at: now });
+    }
+
+    /// Gives `send` a plan for each lane that wants one, or has part of a crowd. This lane is at the node `home`.
+    pub(super) fn plan(
+        &mut self,
+        now: Moment,
+        home: NodeId,
+        directory: &Directory,
+        mut send: impl FnMut(Peer, &Path, Plan),
+    ) {
+        self.0.retain(|context, audience| {
+            audience.counts.retain(|_, count| now - count.at < COUNT_LASTS);
+            if now - audience.since >= COMPLETE_AFTER {
+                audience.plan(home, directory, |lane, plan| send(lane, context, plan));
+            }
+            !audience.counts.is_empty()
+        });
+    }
+}
+
+impl Audience {
+    fn plan(&self, home: NodeId, directory: &Directory, mut send: impl FnMut(Peer, Plan)) {
+        let total: u64 = self.counts.values().map(|count| count.watchers).sum();
+        let is_crowd = total > WATCHERS_PER_LANE;
+        if !is_crowd && !self.counts.values().any(|count| count.wants_plan) {
+            return;
+        }
+        let mut at_node = BTreeMap::<NodeId, u64>::new();
+        self.counts.iter().for_each(|(lane, count)| *at_node.entry(lane.0).or_default() += count.watchers);
+        let watchers_at = |node| at_node.get(&node).copied().unwrap_or(0);
+
+        // Each host with its lanes, apart from the one that leads.
+        let mut hosts = vec![(home, directory.node(home).map_or(0, |node| node.lanes.saturating_sub(1) as u64))];
+        let (overflow, mut lanes) = (total.saturating_sub(WATCHERS_PER_LANE), hosts[0].1);
+        if lanes * WATCHERS_PER_LANE < overflow {
+            let takes_work =
+                directory.nodes().filter(|&(id, node)| id != home && directory.is_up(id) && !node.draining);
+            let mut others = Vec::from_iter(takes_work.map(|(id, node)| (id, node.lanes as u64)));
+            others.sort_by_key(|&(id, _)| (watchers_at(id), id.0 ^ home.0));
+            while let Some(host) = others.pop_if(|_| lanes * WATCHERS_PER_LANE < overflow) {
+                lanes += host.1;
+                hosts.push(host);
+            }
+        }
+        // The slack keeps a few arrivals from moving anybody.
+        let quota = (overflow.div_ceil(lanes.max(1)) * 9 / 8).max(WATCHERS_PER_LANE);
+        let room = |&(id, lanes): &(NodeId, u64)| {
+            let capacity = lanes * quota + if id == home { WATCHERS_PER_LANE } else { 0 };
+            Some((id, capacity.saturating_sub(watchers_at(id)))).filter(|&(_, room)| room > 0)
+        };
+        let with_room = Vec::from_iter(hosts.iter().filter_map(room));
+        let mut named = with_room.iter().copied().cycle();
+        for (&lane, _) in self.counts.iter().filter(|(_, count)| is_crowd || count.wants_plan) {
+            let keep = if hosts.iter().any(|&(id, _)| id == lane.0) { quota } else { 0 };
+            send(lane, Plan { is_crowd, keep, hosts: named.by_ref().take(with_room.len().min(NAMED_HOSTS)).collect() });
+        }
+    }
+}
+
+impl Plan {
+    /// The plan for the lane that leads the context.
+    pub(super) fn for_leader(self) -> Self {
+        Self { keep: WATCHERS_PER_LANE, ..self }
+    }
+}
