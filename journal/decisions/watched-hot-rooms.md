@@ -36,3 +36,7 @@ differences to the allowance made that 14,400. Putting off the next publication 
   The price is that the shard still hears from each lane once a second, and that the lanes behind a dead relay lag by about a second until it counts as down.
 
 An answer from the shard can overtake relayed outputs. A lane that believed it would ask for those, get another such answer, and never stop. So it ignores an answer's count while outputs flow.
+
+**Where watchers go.** A field on `subscribed` could not tell a spectator that its room has moved, and older clients need not ignore a new kind of message. So a client asks with `guide`, and gets `via` messages.
+Clients could have followed the `via` of replies with their feeds, but that would draw a whole crowd back to its room. The leading lane counts the audience for over a second before it plans,
+since a new leader would otherwise take the first count for the whole crowd.
