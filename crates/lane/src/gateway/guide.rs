@@ -94,6 +94,8 @@ impl Guide {
             Census::Count { watchers, wants_plan } => {
                 return self.audiences.note(uplink.now(), context, from, watchers, wants_plan);
             }
+            // The count that it answers went by a route that has since been corrected.
+            Census::Plan(_) if uplink.leading_lane(&context).is_none_or(|leader| leader.0 != from.0) => return,
             Census::Plan(plan) if uplink.is_me(from) => plan.for_leader(),
             Census::Plan(plan) => plan,
         };
@@ -192,6 +194,8 @@ impl Topic {
                     );
                 } else if let Some(lane) = draw_lane(uplink, leader, random) {
                     clients.hand_over(connection, lane);
+                } else {
+                    continue;
                 }
                 (*told, excess) = (Told::ToGo(now), excess - 1);
             } else if plan.is_crowd && std::mem::replace(told, Told::ToStay) != Told::ToStay {
