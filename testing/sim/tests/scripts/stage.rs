@@ -80,6 +80,11 @@ macro_rules! carries {
     ($packet:expr, FromGateway::$($pattern:tt)+) => {
         carries!(@ $packet, sent_by_gateway, loom_engine::FromGateway::$($pattern)+)
     };
+    // New outputs for several gateways travel as a multicast.
+    ($packet:expr, ToGateway::Feed(_)) => {
+        carries!(@ $packet, sent_to_gateway, loom_engine::ToGateway::Feed(_))
+            || carries!(@ $packet, multicast, loom_engine::Multicast::Outputs(..))
+    };
     ($packet:expr, ToGateway::$($pattern:tt)+) => {
         carries!(@ $packet, sent_to_gateway, loom_engine::ToGateway::$($pattern)+)
     };
