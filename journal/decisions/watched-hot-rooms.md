@@ -40,3 +40,6 @@ An answer from the shard can overtake relayed outputs. A lane that believed it w
 **Where watchers go.** A field on `subscribed` could not tell a spectator that its room has moved, and older clients need not ignore a new kind of message. So a client asks with `guide`, and gets `via` messages.
 Clients could have followed the `via` of replies with their feeds, but that would draw a whole crowd back to its room. The leading lane counts the audience for over a second before it plans,
 since a new leader would otherwise take the first count for the whole crowd.
+
+At first the hosts were as few as could carry the crowd, by the latest counts. `a_crowd_spreads_over_a_few_nodes_and_stays_when_its_room_moves` then failed: it allowed 1 to 299 of 900 watchers to move
+after their room. By reading, watchers who have just moved can be in no count, so a plan drops a host that the next one needs again. Now the crowd's size sinks only slowly, and a node with 64 of it stays a host. Nobody moves.

@@ -1,7 +1,7 @@
 //! Counts the watchers of the contexts that this lane leads, and decides which nodes are to serve them.
 //!
 //! A small audience belongs at its context's node. A *crowd* would take the time that the context's events need, so most of it
-//! belongs at other *hosts*. Those are as few as can carry it, and are the nodes that have most of it already.
+//! belongs at other *hosts*. Those are the nodes that have a fair part of it already, and as few more as it needs.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,6 +15,8 @@ use crate::packet::Peer;
 
 /// A lane serves so many watchers of one context, unless all lanes have that many.
 const WATCHERS_PER_LANE: u64 = 256;
+/// A node with so many of a crowd keeps them. Moving them would cost more handshakes than its feed is worth.
+const SMALLEST_HOSTED: u64 = WATCHERS_PER_LANE / 4;
 /// Lanes tell their counts once a second. No plan is made until all have had time for that.
 const COMPLETE_AFTER: Duration = Duration::from_millis(1100);
 const COUNT_LASTS: Duration = Duration::from_millis(1500);
@@ -44,6 +46,8 @@ pub(super) struct Audiences(HashMap<Path, Audience>);
 
 struct Audience {
     since: Moment,
+    /// It sinks only slowly, since those who have just moved may be in no count.
+    size: u64,
     counts: BTreeMap<Peer, Count>,
 }
 
@@ -59,7 +63,8 @@ impl Audiences {
     }
 
     pub(super) fn note(&mut self, now: Moment, context: Path, lane: Peer, watchers: u32, wants_plan: bool) {
-        let audience = self.0.entry(context).or_insert_with(|| Audience { since: now, counts: BTreeMap::new() });
+        let audience =
+            self.0.entry(context).or_insert_with(|| Audience { since: now, size: 0, counts: BTreeMap::new() });
         audience.counts.insert(lane, Count { watchers: watchers.into(), wants_plan, at: now });
     }
 
@@ -82,9 +87,9 @@ impl Audiences {
 }
 
 impl Audience {
-    fn plan(&self, home: NodeId, directory: &Directory, mut send: impl FnMut(Peer, Plan)) {
-        let total: u64 = self.counts.values().map(|count| count.watchers).sum();
-        let is_crowd = total > WATCHERS_PER_LANE;
+    fn plan(&mut self, home: NodeId, directory: &Directory, mut send: impl FnMut(Peer, Plan)) {
+        self.size = self.counts.values().map(|count| count.watchers).sum::<u64>().max(self.size * 15 / 16);
+        let is_crowd = self.size > WATCHERS_PER_LANE;
         if !is_crowd && !self.counts.values().any(|count| count.wants_plan) {
             return;
         }
@@ -94,13 +99,15 @@ impl Audience {
 
         // Each host with its lanes, apart from the one that leads.
         let mut hosts = vec![(home, directory.node(home).map_or(0, |node| node.lanes.saturating_sub(1) as u64))];
-        let (overflow, mut lanes) = (total.saturating_sub(WATCHERS_PER_LANE), hosts[0].1);
-        if lanes * WATCHERS_PER_LANE < overflow {
+        let (overflow, mut lanes) = (self.size.saturating_sub(WATCHERS_PER_LANE), hosts[0].1);
+        if is_crowd {
             let takes_work =
                 directory.nodes().filter(|&(id, node)| id != home && directory.is_up(id) && !node.draining);
             let mut others = Vec::from_iter(takes_work.map(|(id, node)| (id, node.lanes as u64)));
             others.sort_by_key(|&(id, _)| (watchers_at(id), id.0 ^ home.0));
-            while let Some(host) = others.pop_if(|_| lanes * WATCHERS_PER_LANE < overflow) {
+            while let Some(host) =
+                others.pop_if(|(id, _)| lanes * WATCHERS_PER_LANE < overflow || watchers_at(*id) >= SMALLEST_HOSTED)
+            {
                 lanes += host.1;
                 hosts.push(host);
             }

@@ -169,7 +169,7 @@ fn a_few_watchers_are_led_to_their_room_wherever_it_goes() -> Verdict {
 }
 
 #[test]
-fn a_crowd_spreads_over_a_few_nodes_and_mostly_stays_when_its_room_moves() -> Verdict {
+fn a_crowd_spreads_over_a_few_nodes_and_stays_when_its_room_moves() -> Verdict {
     let mut stage = stage()?;
     let mut followers = Followers((0..900).map(|_| Followers::join(&mut stage, FIRST)).collect());
     followers.follow(&mut stage)?;
@@ -178,6 +178,6 @@ fn a_crowd_spreads_over_a_few_nodes_and_mostly_stays_when_its_room_moves() -> Ve
     assert!(counts.len() == 4 && counts.iter().all(|&count| count <= 256), "{counts:?}");
     let empty = (0..7).find(|&node| followers.at(node) == 0).unwrap();
     stage.place(&room_path(0), empty)?;
-    assert!((1..300).contains(&followers.follow(&mut stage)?));
+    assert_eq!(followers.follow(&mut stage)?, 0);
     stage.finish()
 }
