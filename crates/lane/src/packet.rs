@@ -59,7 +59,7 @@ pub(crate) enum Envelope {
     /// From a shard's engine at `leader`, for several gateways. The receiving lane [passes it on](crate::relays).
     Multicast { shard: ShardId, leader: NodeId, multicast: Box<loom_engine::Multicast> },
     /// Between gateways, about a context's watchers.
-    Census(Box<(loom_protocol::Path, crate::gateway::Census)>),
+    Census(Box<(loom_protocol::Path, crate::census::Census)>),
 }
 
 /// A whole packet on a detour.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use loom_cluster::Directory;
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, NodeId};
-use serde::{Deserialize, Serialize};
 
+use crate::census::Plan;
 use crate::packet::Peer;
 
 /// A lane serves so many watchers of one context, unless all lanes have that many.
@@ -22,24 +22,6 @@ const COMPLETE_AFTER: Duration = Duration::from_millis(1100);
 const COUNT_LASTS: Duration = Duration::from_millis(1500);
 /// How many hosts with room a plan names at most.
 const NAMED_HOSTS: usize = 8;
-
-/// What gateways say to each other about a context's watchers. Any of it may be lost.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Census {
-    /// For the lane that leads the context.
-    Count { watchers: u32, wants_plan: bool },
-    /// From that lane.
-    Plan(Plan),
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Plan {
-    pub(super) is_crowd: bool,
-    /// How many watchers the receiving lane is to keep.
-    pub(super) keep: u64,
-    /// Where the others are to go, each with the number that it has room for.
-    pub(super) hosts: Vec<(NodeId, u64)>,
-}
 
 #[derive(Default)]
 pub(super) struct Audiences(HashMap<Path, Audience>);

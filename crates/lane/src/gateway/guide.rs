@@ -3,30 +3,26 @@
 //! Once a second, a lane tells each context's leader how many of them watch it here, and may get a [`Plan`] back. All of this is
 //! advice: a feed is served wherever it is asked for.
 
-use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use compact_str::CompactString;
 use loom_protocol::{NodeMessage, Path};
 use loom_units::{HashMap, HashSet, Moment, NodeId, Random};
 
-use super::audiences::{Audiences, Census, Plan};
-use super::client_outbox::ClientOutbox;
+use super::audiences::Audiences;
+use super::client_outbox::{ClientOutbox, Lure};
 use super::mirrors::Mirrors;
 use super::pacing::Beat;
 use super::subscriptions::Subscriptions;
 use super::uplink::Uplink;
 use crate::ConnectionId;
+use crate::census::{Census, Plan};
 use crate::packet::Peer;
 
 const COUNT_EVERY: Duration = Duration::from_secs(1);
 /// A watcher that has been sent away and has stayed, as behind a load balancer, is told again after this long.
 const REMIND_AFTER: Duration = Duration::from_secs(30);
-
-/// The `via` and `lane` with which a reply would draw its connection to a context's leader.
-pub(super) type Lure = RefCell<(Option<CompactString>, Option<u8>)>;
 
 pub(super) struct Guide {
     guided: HashSet<ConnectionId>,
