@@ -13,9 +13,10 @@ efc0df5e and 079dfdd2 ran alternately, three times each, on 32 cores of an AMD E
 | `trade.toml`, offered 2,000,000/s, eight cores | 619,000 to 657,000/s | 763,000 to 819,000 |
 | `one-room.toml`, offered 500,000/s | 112,000 to 120,000/s | 127,000 to 139,000 |
 | the game at 300,000/s | 22.2 to 22.8 µs; 7.8 KB a player | 20.2 to 21.3 µs; 9.8 to 10.3 KB |
-| two million players on 24 cores, lanes of 2,100 MiB, offered 1,500,000/s | 61,000 to 102,000/s | 140,000 to 158,000 |
+| two million players on 24 cores, lanes of 525 MiB, offered 1,500,000/s | 61,000 to 102,000/s | 140,000 to 158,000 |
 
-- **The last row's host was sick.** It withheld up to two cores, and efc0df5e has carried about five times as much elsewhere. Side jobs still took 40% of the new build's CPU there, against 16% on one lane of that size. The cause is not known.
+- **The last row's disks were a quarter of the intended size.** `--disk-mib 2100` was taken for a lane's budget, but a node's four lanes share it. A sick host was blamed at first, wrongly: both builds collapsed again with no steal.
+  Side jobs took 40% of the new build's CPU there, led by the survey of garbage.
 - The first three rows measure 7.5 s each, which flatters both builds.
 - Memory for a player rose by a third. The longer tails of the new checkpoints are the likely cause, but that was not measured.
 - On that one lane, Zstandard and copying are over half of the side jobs' 3.5 µs. Building a Huffman table for each small block is 8% of them.
@@ -32,6 +33,8 @@ With the fat kind in both, the names agree. The first check for a mismatch passe
 A model that wrote none of the code ran the scenarios at 9075e362, once each, on 20 cores, while compilers used the other twelve.
 `failures`, `blackbox`, `hot-move` and `mirrors` held. `lose-two` kept P40, and broke P39 with a wait of 10.95 s. It had held in one run on a quiet machine shortly before, with 2.3 s.
 `festival-kill` folded back, and broke P40 with 578 ms. Its automatic moves paused for 331 ms at p99. Eleven drills held. No run lost, doubled or misanswered an event. The set was not finished.
+
+At 3f082dfc, eight runs held, with `lose-two` among them at a lower calibrated load. `busy-moves` and `flood` could not be judged.
 
 300 fresh seeds passed, from 7320000. Those from 7310000 ran out of time on a busy machine, and have no verdict.
 
