@@ -158,6 +158,8 @@ fn parts_that_meet_split_regions_and_each_judges_a_fault_that_was_made_from_outs
             assert!(!must_work || check["examined"] != 0, "{printed}");
         }
     }
+    let fault = &read("0.json".into())["summary"]["faults"][0];
+    assert!(fault["bystanders"]["p99_ms"].as_f64().is_some_and(|p99| p99 > 0.0), "{fault}");
     let words = "merge 0.json 1.json --history 0.history 1.history --json result.json".split(' ');
     let output = Command::new(BINARY).args(words).current_dir(folder.path()).output().unwrap();
     let printed = String::from_utf8_lossy(&output.stdout);

@@ -195,7 +195,7 @@ impl Summary {
         let nodes = || raw.observations.nodes.values();
         let answered = |range: &Range<usize>| part(&tally.answered, range).iter().sum::<u64>() as f64;
         let cpu =
-            |range: &Range<usize>| nodes().flat_map(|node| part(node, range)).map(|second| second.cpu).sum::<f64>();
+            |range: &Range<usize>| nodes().flat_map(|node| part(node, range)).fold(0.0, |sum, second| sum + second.cpu);
         let memory = |second: usize| nodes().filter_map(|node| node.get(second)).map(|used| used.memory_bytes).sum();
         let windows = (0..seconds).step_by(WINDOW_SECONDS).zip(by_window.chunks(1)).map(|(from_second, window)| {
             let range = from_second..seconds.min(from_second + WINDOW_SECONDS);

@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use serde_json::json;
 
 use super::machines::Order;
-use super::{Mark, MoveSeen, Run, placement};
+use super::{AFTERMATH_SECONDS, Mark, MoveSeen, Run, placement};
 use crate::clock;
 use crate::load::{Outage, Shared};
 use crate::plan::Rng;
@@ -18,8 +18,6 @@ use crate::scenario::{Action, Happening, Place, Target};
 
 /// A rewound node gets a disk of this age.
 const REWIND_SECONDS: f64 = 10.0;
-/// Bystanders are told apart until this long after a node is back, so that its catching up is covered.
-const AFTERMATH_SECONDS: f64 = 10.0;
 /// A move or drain runs beside later cues, but they wait this long for it, to keep the file's order.
 const HEAD_START: Duration = Duration::from_millis(500);
 

@@ -27,6 +27,8 @@ use crate::scenario::Scenario;
 /// How long one node gets to answer a question, before another is asked.
 const ANSWER_TIME: Duration = Duration::from_secs(3);
 const NODES_ASKED: usize = 3;
+/// Bystanders are told apart until this long after a node is back, so that its catching up is covered.
+const AFTERMATH_SECONDS: f64 = 10.0;
 
 /// What was seen of the cluster, and done to it. Times are seconds of the run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -255,7 +257,8 @@ pub(crate) fn perform<'scope>(
     scope.spawn(move || monitor::watch_processes(run));
     scope.spawn(move || monitor::watch_status(run));
     scope.spawn(move || monitor::watch_placement(run));
-    if stage.faults_file.is_some() {
+    if let Some(file) = &stage.faults_file {
+        scope.spawn(move || outside::follow_faults(run, file, load));
         scope.spawn(move || monitor::watch_hosts(run));
     }
 }

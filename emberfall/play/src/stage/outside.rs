@@ -4,13 +4,19 @@
 //! when it hears of the fault afterwards, so it keeps a log of where every context was.
 
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use emberfall_check::{Fault, Name, Time};
 use loom_units::HashMap;
 use serde::Deserialize;
 
+use super::{AFTERMATH_SECONDS, Run};
+use crate::clock;
+use crate::load::{Outage, Shared};
 use crate::scenario::Place;
+
+const READ_EVERY: Duration = Duration::from_millis(20);
 
 /// One line of the file. Times are Unix times in seconds.
 #[derive(Deserialize)]
@@ -57,9 +63,33 @@ impl HostLog {
     }
 }
 
+fn time(second: f64) -> Time {
+    Time((second * 1e9) as u64)
+}
+
+/// Tells the load threads of the faults that are reported while they last, so that they time bystanders apart.
+pub(super) fn follow_faults(run: Run<'_>, file: &Path, load: &Shared) {
+    let mut known = Vec::new();
+    while run.second() < f64::from(run.plan.scenario.seconds) {
+        std::thread::sleep(READ_EVERY);
+        // A line may be half written. Mistakes are reported when play has ended.
+        let text = std::fs::read_to_string(file).unwrap_or_default();
+        let lines = text.lines().filter_map(|text| serde_json::from_str::<Line>(text).ok());
+        let lasting =
+            lines.filter(|line| line.until.is_none_or(|until| clock::now() < time(until + AFTERMATH_SECONDS)));
+        let faults = Vec::from_iter(lasting.map(|line| (Name::new(&line.node), time(line.from))));
+        if faults != known {
+            let log = &run.stage.state().host_log;
+            let hosted = faults.iter().filter_map(|&(node, from)| log.hosted_by(node, from)).flatten().collect();
+            let outage = Outage { nodes: faults.iter().map(|&(node, _)| node).collect(), hosted };
+            load.set_outage((!faults.is_empty()).then_some(outage));
+            known = faults;
+        }
+    }
+}
+
 /// Reads a file with a JSON object on each line. A name that is not one of the `nodes` is a mistake.
 pub(super) fn read_faults(file: &Path, nodes: &[String], log: &HostLog) -> Result<Vec<Fault>> {
-    let time = |second: f64| Time((second * 1e9) as u64);
     let mut faults = Vec::new();
     for (number, text) in (1..).zip(std::fs::read_to_string(file)?.lines()).filter(|(_, text)| !text.is_empty()) {
         let line: Line = serde_json::from_str(text).with_context(|| format!("line {number}"))?;
