@@ -133,6 +133,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The scenario runner](decisions/load-runner.md): offering 1.5 million events a second without being the bottleneck.
 - [Testing the alerts](decisions/testing-the-alerts.md): an alert that could never fire, and why a test of names missed it.
 - [Local clusters](decisions/local-clusters.md): real processes that leave nothing behind.
+- [Pinned lanes](decisions/pinned-lanes.md): each lane is held to a processor, if the node has a lane for each.
 
 ## Bugs
 

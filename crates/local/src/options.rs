@@ -22,7 +22,7 @@ pub struct Options {
     pub cores: usize,
     /// How many zones the nodes are dealt into, in turn; 0 for none.
     pub zones: usize,
-    /// Holds all nodes to these processors, which they share.
+    /// Holds all nodes to these processors. They share them, unless there is exactly one for each lane.
     pub cpus: Option<CpuList>,
     /// More flags for every node.
     pub flags: Vec<String>,
@@ -49,6 +49,13 @@ impl Options {
     /// The default cluster, of another program.
     pub fn new(binary: impl Into<PathBuf>) -> Self {
         Self { binary: Some(binary.into()), ..Self::default() }
+    }
+
+    /// The processors that a node is held to. One that joins later has none of its own.
+    pub(crate) fn cpus_of(&self, node: usize) -> Option<CpuList> {
+        let all = &self.cpus.as_ref()?.0;
+        let own = all.get(node * self.cores..(node + 1) * self.cores).filter(|_| all.len() == self.nodes * self.cores);
+        Some(CpuList(own.unwrap_or(all).to_vec()))
     }
 }
 

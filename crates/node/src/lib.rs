@@ -14,6 +14,7 @@
 mod aborts;
 mod acquaintance;
 mod addresses;
+mod affinity;
 mod args;
 mod banned_subjects;
 mod clients;

@@ -107,7 +107,7 @@ impl Drop for TaskExecutor {
 fn start_threads(count: usize) -> Option<Runtime> {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(count).max_blocking_threads(MAX_THREADS).thread_name("tasks").enable_all();
-    builder.thread_stack_size(aborts::STACK_BYTES);
+    builder.thread_stack_size(aborts::STACK_BYTES).on_thread_start(crate::affinity::unpin);
     // `tokio` panics if it gets no thread.
     catch_unwind(AssertUnwindSafe(|| builder.build())).ok()?.ok()
 }

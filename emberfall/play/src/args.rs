@@ -105,7 +105,7 @@ pub(crate) struct OwnClusterArgs {
     /// Give each this many cores instead.
     #[arg(long)]
     pub cores: Option<usize>,
-    /// Hold all nodes to these processors, such as 0-7.
+    /// Hold all nodes to these processors, such as 0-7. With one for each lane, every node gets its own.
     #[arg(long, value_name = "LIST")]
     pub server_cpus: Option<CpuList>,
     /// Hold every packet between nodes this long. A round trip grows by twice as much.

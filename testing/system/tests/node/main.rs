@@ -1,5 +1,7 @@
 //! Real node processes, and clients that speak the protocol by hand so that they can get it wrong.
 
+#[cfg(target_os = "linux")]
+mod affinity;
 mod attacks;
 mod bad_input;
 mod bans;
