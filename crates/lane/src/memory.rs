@@ -51,6 +51,12 @@ impl MemoryShares {
         }
     }
 
+    /// The bound on the pages that the lane's replicas build in order to lead. They have what the engines' `resident` bytes leave,
+    /// and at least a little beside those.
+    pub(crate) fn for_warm_pages(&self, resident: usize) -> usize {
+        self.resident.saturating_sub(resident).max(self.resident / 8)
+    }
+
     /// The limits for one of so many engines, which has `own` of the `resident` bytes that all have. It may use what the others
     /// don't, and always has a right to an equal share.
     pub(crate) fn for_engine(&self, engines: usize, own: usize, resident: usize) -> MemoryLimits {

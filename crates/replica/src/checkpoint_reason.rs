@@ -13,11 +13,9 @@ pub enum CheckpointReason {
     Memory,
     /// A step of a renewal is due.
     Renewal,
-    /// The leader is about to hand over.
-    Handover,
 }
 
 impl CheckpointReason {
     /// Their names in metrics, in order.
-    pub const NAMES: [&str; 6] = ["writes", "age", "disk", "memory", "renewal", "handover"];
+    pub const NAMES: [&str; 5] = ["writes", "age", "disk", "memory", "renewal"];
 }

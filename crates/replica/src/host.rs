@@ -17,4 +17,6 @@ pub struct Host {
     pub budget: Rc<Budget>,
     /// Intervals and bounds.
     pub settings: Settings,
+    /// Whether an engine holds the page with this key in memory once it has used it. A standby builds no others.
+    pub is_resident_page: fn(&[u8]) -> bool,
 }

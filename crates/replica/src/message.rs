@@ -166,6 +166,18 @@ pub struct Append {
     pub(crate) may_give_up: bool,
     /// Whether the leader will write again within [`loom_units::Liveness::PROMISED_GAP`].
     pub(crate) promises_more: bool,
+    pub(crate) warmth: Warmth,
+}
+
+/// Whether a follower is to build the pages that are being written, and why.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Warmth {
+    #[default]
+    Cold,
+    /// It is to lead if the leader fails.
+    Heir,
+    /// A transfer waits for it.
+    Transferee,
 }
 
 /// How likely a leader thinks it that a follower will lead next. No promise rests on it.
@@ -198,6 +210,8 @@ pub(crate) struct Ack {
     pub(crate) members_version: LogIndex,
     /// Whether it could serve almost at once.
     pub(crate) is_ready_to_lead: bool,
+    /// Whether it has also built nearly all the pages that are being written.
+    pub(crate) is_warm: bool,
     /// The other voters that have answered it since it became the transferee.
     pub(crate) reached: Vec<NodeId>,
     /// How long a side job or its page store has been waiting for its disk.

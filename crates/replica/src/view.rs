@@ -120,6 +120,10 @@ pub struct RecoveryElectionView {
 pub struct Counters {
     /// Elections won, of either kind.
     pub elections: u64,
+    /// Terms that it began to serve without having warmed up.
+    pub cold_starts: u64,
+    /// Pages that its engines found built.
+    pub warm_pages_used: u64,
     /// Checkpoints finished.
     pub checkpoints: u64,
     /// Bytes of segments and entries read to bring other replicas up to date.

@@ -83,7 +83,8 @@ impl Disorder {
         let entries = if seed.is_multiple_of(4) { None } else { Some(RefCell::default()) };
         let disk = Rc::new(ForgetfulDisk { entries, ..ForgetfulDisk::default() });
         let settings = Settings { checkpoint_log_bytes: 200, retained_log_bytes: 200, ..Settings::default() };
-        let host = Host { node: VOTERS[0], disk: disk.clone(), budget: Rc::default(), settings };
+        let host =
+            Host { node: VOTERS[0], disk: disk.clone(), budget: Rc::default(), settings, is_resident_page: |_| true };
         let replica = Replica::found(Moment(0), host, SHARD, &VOTERS, seed);
         Self { replica, disk, random: Random(!seed), now: Moment(0) }
     }
@@ -143,6 +144,7 @@ impl Disorder {
             succession,
             may_give_up: false,
             promises_more: false,
+            warmth: if self.one_in(2) { crate::message::Warmth::Heir } else { Default::default() },
         }
     }
 
@@ -183,6 +185,7 @@ impl Disorder {
                 has_bad_sector: false,
                 members_version: self.index(),
                 is_ready_to_lead: self.one_in(2),
+                is_warm: self.one_in(2),
                 reached: self.members().voters,
                 disk_wait: std::time::Duration::from_secs(self.random.below(2) * self.random.below(6)),
             }),

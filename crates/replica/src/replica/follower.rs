@@ -27,6 +27,7 @@ pub(super) struct Following {
     acknowledged: LogIndex,
     acknowledged_at: Moment,
     was_ready_to_lead: bool,
+    was_warm: bool,
     /// Whether its last acknowledgement gave no credit, so that the leader waits for the next.
     has_refused_credit: bool,
 }
@@ -44,6 +45,7 @@ impl Following {
             acknowledged: LogIndex::NONE,
             acknowledged_at: Moment(0),
             was_ready_to_lead: false,
+            was_warm: false,
             has_refused_credit: false,
         }
     }
@@ -77,6 +79,7 @@ impl Replica {
             self.campaign.note_promise();
         }
         self.note_succession(now, append.succession);
+        self.warming.note_request(now, append.warmth);
         if append.may_give_up {
             self.give_up_on_bad_sector();
         }
@@ -156,11 +159,13 @@ impl Replica {
         #[cfg(feature = "planted")]
         let flushed = if crate::planted::is_planted(crate::planted::Bug::SkippedFlush) { agreed } else { flushed };
         let is_ready_to_lead = self.promotion.as_ref().is_some_and(Promotion::is_ready);
+        let is_warm = self.promotion.as_ref().is_some_and(Promotion::is_warm);
         let has_got_ready = is_ready_to_lead
             && !self.following.was_ready_to_lead
-            && self.campaign.succession() == Succession::Transferee;
+            && self.campaign.succession() == Succession::Transferee
+            || is_warm && !self.following.was_warm;
         if self.following.owes_ack || flushed > self.following.acknowledged || has_got_ready && self.may_acknowledge() {
-            self.following.was_ready_to_lead = is_ready_to_lead;
+            (self.following.was_ready_to_lead, self.following.was_warm) = (is_ready_to_lead, is_warm);
             self.following.owes_ack = false;
             self.following.has_refused_credit = credit == 0;
             self.following.acknowledged = flushed;
@@ -173,6 +178,7 @@ impl Replica {
                     has_bad_sector: self.has_bad_sector(),
                     members_version: self.members.version,
                     is_ready_to_lead,
+                    is_warm,
                     reached: self.following.canvass.as_ref().map_or(Vec::new(), |canvass| canvass.reached.clone()),
                     disk_wait: self.disk_wait.longest(),
                     credit,

@@ -1,6 +1,6 @@
 //! When a leader begins its next checkpoint, and why.
 
-use loom_units::{LogIndex, Moment, Now};
+use loom_units::{Moment, Now};
 
 use super::Replica;
 use super::checkpoint::Checkpoints;
@@ -33,9 +33,6 @@ impl Replica {
         // A checkpoint builds on the last manifest, which may be an earlier leader's.
         if self.is_checkpointing() || self.promotion.as_ref()?.manifest() != latest.entry || self.is_transferring() {
             return None;
-        }
-        if self.lead.as_ref()?.planned_transfer.is_some_and(|planned| planned.covers > latest.covers.index) {
-            return Some((now, CheckpointReason::Handover));
         }
         let (period, reason) = self.present_period(checkpoints, is_short_of_memory);
         if checkpoints.logged_bytes > period.saturating_mul(checkpoints.percent as usize) / 100 {
@@ -95,15 +92,5 @@ impl Replica {
 
     fn hurried_period(&self) -> usize {
         self.host.budget.longest_period(&self.host.settings) / SHORTEST_PERIOD_SHARE / SHORTEST_PERIOD_SHARE
-    }
-
-    /// The entry that a checkpoint must cover for a serving leader's tail to be short, unless it is short already.
-    pub(super) fn end_of_long_tail(&self) -> Option<LogIndex> {
-        let checkpoints = self.checkpoints()?;
-        if checkpoints.logged_bytes > self.hurried_period() {
-            Some(self.log().last().index)
-        } else {
-            checkpoints.running_cover()
-        }
     }
 }

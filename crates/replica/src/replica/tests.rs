@@ -63,7 +63,13 @@ struct Bench {
 impl Bench {
     fn new() -> Self {
         let disk = Rc::new(CountingDisk::default());
-        let host = Host { node: NodeId(1), disk: disk.clone(), budget: Rc::default(), settings: Settings::default() };
+        let host = Host {
+            node: NodeId(1),
+            disk: disk.clone(),
+            budget: Rc::default(),
+            settings: Settings::default(),
+            is_resident_page: |_| true,
+        };
         let mut bench = Self {
             replica: Replica::found(Moment(0), host, SHARD, &[1, 2, 3, 4, 5].map(NodeId), 1),
             disk,
@@ -128,6 +134,7 @@ fn append(previous: Position, terms: &[u64], committed: u64, rejoin_grant: Optio
         succession: Succession::None,
         may_give_up: false,
         promises_more: false,
+        warmth: Default::default(),
     })
 }
 
@@ -207,6 +214,7 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
                 succession: Succession::None,
                 may_give_up: false,
                 promises_more: false,
+                warmth: Default::default(),
             }),
         );
         assert!(bench.replica.pages().read(b"any").is_err(), "{data:?}");
@@ -274,7 +282,7 @@ fn the_formats_stay_as_they_are() {
     };
     assert_eq!(
         postcard::to_stdvec(&message).unwrap(),
-        [1, 2, 3, 1, 9, 10, 11, 12, 13, 14, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0, 0]
+        [1, 2, 3, 1, 9, 10, 11, 12, 13, 14, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0, 0, 0]
     );
 }
 
@@ -327,6 +335,12 @@ fn a_failed_read_at_the_start_is_no_damage() {
         segments: Default::default(),
         guarded_mark: None,
     };
-    let host = Host { node: NodeId(1), disk: Rc::new(BusyDisk), budget: Rc::default(), settings: Settings::default() };
+    let host = Host {
+        node: NodeId(1),
+        disk: Rc::new(BusyDisk),
+        budget: Rc::default(),
+        settings: Settings::default(),
+        is_resident_page: |_| true,
+    };
     assert!(matches!(Replica::open(Moment(0), host, saved, 1), Err(DiskError::Unavailable(_))));
 }

@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use loom_units::{GenerationId, LogIndex, Moment, NodeId};
+use loom_units::{GenerationId, Moment, NodeId};
 
 use super::Replica;
 use super::peer::Peer;
@@ -30,22 +30,34 @@ impl Transfer {
     }
 }
 
-/// A transfer that has yet to begin, because it waits for a checkpoint.
+/// A transfer that has yet to begin, because its transferee is warming up.
 #[derive(Clone, Copy)]
 pub(super) struct PlannedTransfer {
     to: NodeId,
-    /// The entry that the checkpoint must cover.
-    pub(super) covers: LogIndex,
-    /// When it begins without one.
-    deadline: Moment,
+    timetable: Timetable,
+}
+
+impl PlannedTransfer {
+    pub(super) fn to(&self) -> NodeId {
+        self.to
+    }
+}
+
+/// The moments at which a planned transfer may begin.
+#[derive(Clone, Copy, Debug)]
+pub struct Timetable {
+    /// The next of them.
+    pub next: Moment,
+    /// The time from each to the one after it.
+    pub interval: Duration,
+    /// From then on the transfer no longer waits for its transferee to be warm.
+    pub deadline: Moment,
 }
 
 /// A transferee's questions to the other voters. A node that returns from a cut gets its links back one by one, and with
 /// only that to the leader it could not win.
 pub(super) struct Canvass {
     pub(super) reached: Vec<NodeId>,
-    /// When this replica learned that it is the transferee.
-    pub(super) began: Moment,
     ask_at: Moment,
 }
 
@@ -66,15 +78,20 @@ impl Replica {
         self.begin_transfer(now, to)
     }
 
-    /// The same when there is no hurry. The next leader's lane will replay all that the tail has of each page that it needs,
-    /// while events wait. So a long tail is checkpointed first, for as long as a transferee may take to get ready.
-    pub fn plan_transfer(&mut self, now: Moment, to: NodeId) -> Result<(), CommandError> {
-        let Some(covers) = self.end_of_long_tail().filter(|_| !self.is_handing_over()) else {
-            return self.transfer_leadership(now, Some(to));
-        };
-        let deadline = now + self.host.settings.election_timeout * TIMEOUTS_TO_GET_READY;
-        let lead = self.lead.as_mut().expect("only a leader has a tail");
-        lead.planned_transfer.get_or_insert(PlannedTransfer { to, covers, deadline }).to = to;
+    /// The same when there is no hurry. A cold leader builds each page that it needs while events wait, so the transferee first
+    /// warms up. Asking again for the same transferee can only bring the deadline forward.
+    pub fn plan_transfer(&mut self, to: NodeId, timetable: Timetable) -> Result<(), CommandError> {
+        self.serving_term().ok_or(CommandError::NotServing)?;
+        let lead = self.lead.as_mut().expect("only a leader serves");
+        if lead.transfer.is_some() {
+            return Err(CommandError::Busy);
+        } else if let Some(planned) = lead.planned_transfer.as_mut().filter(|planned| planned.to == to) {
+            planned.timetable.deadline = planned.timetable.deadline.min(timetable.deadline);
+            return Ok(());
+        }
+        let peer = lead.peer_mut(to).ok_or(CommandError::WrongMembers)?;
+        (peer.has_warmed_up, peer.owes_heartbeat) = (false, true);
+        lead.planned_transfer = Some(PlannedTransfer { to, timetable });
         Ok(())
     }
 
@@ -127,7 +144,7 @@ impl Replica {
         self.lead.as_ref().is_some_and(|lead| lead.transfer.is_some())
     }
 
-    /// Whether a transfer waits for its checkpoint.
+    /// Whether a transfer waits for its transferee to warm up.
     pub fn plans_transfer(&self) -> bool {
         self.lead.as_ref().is_some_and(|lead| lead.planned_transfer.is_some())
     }
@@ -143,9 +160,14 @@ impl Replica {
 
     pub(super) fn poll_planned_transfer(&mut self, now: Moment) -> Moment {
         let Some(lead) = &mut self.lead else { return Moment::NEVER };
-        let Some(PlannedTransfer { to, covers, deadline }) = lead.planned_transfer else { return Moment::NEVER };
-        if self.store.saved().covers.index < covers && now < deadline {
-            return deadline;
+        let Some(PlannedTransfer { to, timetable }) = &mut lead.planned_transfer else { return Moment::NEVER };
+        if now < timetable.next {
+            return timetable.next;
+        }
+        let (to, peer) = (*to, lead.peers.iter().find(|peer| peer.node == *to));
+        if now < timetable.deadline && peer.is_some_and(|peer| peer.answers(now) && !peer.has_warmed_up) {
+            timetable.next = timetable.next + timetable.interval;
+            return timetable.next;
         }
         lead.planned_transfer = None;
         if let Err(error) = self.transfer_leadership(now, Some(to)) {
@@ -212,7 +234,7 @@ impl Replica {
             self.following.canvass = None;
             return;
         };
-        let canvass = self.following.canvass.get_or_insert(Canvass { reached: Vec::new(), began: now, ask_at: now });
+        let canvass = self.following.canvass.get_or_insert(Canvass { reached: Vec::new(), ask_at: now });
         if now >= canvass.ask_at {
             canvass.ask_at = now + self.host.settings.heartbeat / 2;
             let mut awaited = self.members.voters.clone();

@@ -193,32 +193,14 @@ fn a_transferee_reads_a_long_tail_while_writes_go_on() {
     world.settle();
 }
 
-/// Five voters whose leader is near its next checkpoint, and plans to hand over to node 3.
+/// Five voters whose leader has a long tail, and plans to hand over to node 3.
 fn with_a_planned_transfer() -> World {
     let checkpoint_age = Duration::from_secs(3600);
     let mut world = World::five_with(Settings { checkpoint_log_bytes: 512 << 10, checkpoint_age, ..small_settings() });
     world.write(400);
-    let now = world.now;
-    world.replica(0).plan_transfer(now, id(3)).unwrap();
+    world.plan_transfer(0, 3).unwrap();
     assert!(!world.replica(0).is_handing_over());
     world
-}
-
-#[test]
-fn a_transferee_that_saves_the_checkpoint_late_still_gets_a_short_tail() {
-    let mut world = with_a_planned_transfer();
-    world.nodes[3].side_jobs_wait_until = Moment::NEVER;
-    world.nodes[3].has_stuck_pages = true;
-    world.run_until("the transfer begins", |world| world.replica(0).is_handing_over());
-    world.run(50);
-    world.nodes[3].has_stuck_pages = false;
-    world.run(300);
-    world.nodes[3].side_jobs_wait_until = world.now;
-    world.run_until("it leads", |world| world.leader() == Some(3));
-    world.run(300);
-    let now = world.now;
-    world.replica(3).plan_transfer(now, id(0)).unwrap();
-    assert!(world.replica(3).is_handing_over(), "its tail is long");
 }
 
 #[test]
@@ -227,9 +209,10 @@ fn a_transferee_that_is_ready_stays_so_when_a_checkpoint_ends() {
     let (message_bytes, checkpoint_age) = (32_000, Duration::from_secs(3600));
     let settings = Settings { checkpoint_log_bytes: 512 << 10, message_bytes, checkpoint_age, ..small_settings() };
     let mut world = World::five_with(settings);
-    world.write(400);
+    while !world.replica(0).is_checkpointing() {
+        world.write(1);
+    }
     let began = world.now;
-    world.replica(0).plan_transfer(began, id(3)).unwrap();
     world.nodes[0].side_jobs_wait_until = began + Duration::from_millis(1800);
     world.run(10);
     // The missing link draws the transfer out to 2 s, so the checkpoint ends just before it.
@@ -291,16 +274,17 @@ fn a_planned_transfer_to_a_replica_that_dies_or_is_removed_stops_no_write() {
 }
 
 #[test]
-fn a_planned_transfer_does_not_wait_long_for_its_checkpoint() {
+fn a_planned_transfer_does_not_wait_beyond_its_deadline() {
     let mut world = with_a_planned_transfer();
-    world.nodes[0].side_jobs_wait_until = Moment::NEVER;
-    let waited = world.run_until("the lead is handed over", |world| {
-        // Asking again does not put it off.
-        let now = world.now;
-        world.replica(0).plan_transfer(now, id(3)).ok();
-        world.leader() == Some(3)
-    });
-    assert!(waited < Duration::from_millis(2200), "{waited:?}");
+    world.nodes[3].side_jobs_wait_until = world.now + Duration::from_millis(2100);
+    world.run(1900);
+    // Asking again does not put it off.
+    world.plan_transfer(0, 3).unwrap();
+    assert!(!world.replica(0).is_handing_over());
+    world.run(150);
+    assert!(world.replica(0).is_handing_over());
+    let waited = world.run_until("the lead is handed over", |world| world.leader() == Some(3));
+    assert!(waited < Duration::from_millis(150), "{waited:?}");
 }
 
 #[test]

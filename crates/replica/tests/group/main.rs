@@ -10,6 +10,7 @@ mod repair;
 mod restarts;
 mod retention;
 mod room;
+mod standbys;
 mod stopped;
 mod storage;
 mod stuck_disks;

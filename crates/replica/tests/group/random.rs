@@ -208,9 +208,18 @@ impl Mischief {
             if self.world.random.below(3) == 0 {
                 let node = self.world.random.below(NODES as u64) as usize;
                 self.world.propose(node);
+                self.name_heir(node);
             }
             self.world.step();
         }
+    }
+
+    /// In two terms of three, the leader has an heir.
+    fn name_heir(&mut self, node: usize) {
+        let Some(replica) = &mut self.world.nodes[node].replica else { return };
+        let Some(term) = replica.serving_term().filter(|term| term.0 % 3 != 0) else { return };
+        let followers: Vec<_> = replica.members().voters.iter().copied().filter(|&it| it != id(node)).collect();
+        replica.name_heir(followers.get(term.0 as usize % followers.len().max(1)).copied());
     }
 
     fn strike(&mut self, faults: &[u64]) {

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use loom_pages::{Batch, Write};
 use loom_replica::{
-    Completion, Disk, FlushMark, Host, KeptPages, Members, Message, Outcome, RecoveryStatus, Replica, Settings, Space,
-    View,
+    CommandError, Completion, Disk, FlushMark, Host, KeptPages, Members, Message, Outcome, RecoveryStatus, Replica,
+    Settings, Space, Timetable, View,
 };
 use loom_units::{LogIndex, Moment, NodeId, Now, Random, ShardId, Term};
 
@@ -180,6 +180,7 @@ impl World {
             disk: disk.clone(),
             budget: disk.budget.borrow().clone(),
             settings: self.settings.clone(),
+            is_resident_page: |_| true,
         }
     }
 
@@ -201,6 +202,12 @@ impl World {
     pub(crate) fn leader(&self) -> Option<usize> {
         let serving = (0..NODES).filter(|node| self.nodes[*node].serving.is_some() && !self.nodes[*node].is_paused);
         serving.max_by_key(|node| self.nodes[*node].serving)
+    }
+
+    /// Gives the transferee 2 s to warm up.
+    pub(crate) fn plan_transfer(&mut self, from: usize, to: usize) -> Result<(), CommandError> {
+        let (next, interval) = (self.now, Duration::from_millis(10));
+        self.replica(from).plan_transfer(id(to), Timetable { next, interval, deadline: next + Duration::from_secs(2) })
     }
 
     /// Cuts these nodes off from the rest, in place of any earlier loss.

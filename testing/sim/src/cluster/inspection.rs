@@ -79,6 +79,11 @@ impl Cluster {
         leader(self.groups().get(&shard)?).map(|(.., view)| view.applied.entries_since(view.checkpointed))
     }
 
+    /// What the replica that leads the shard has counted since its node started.
+    pub fn leader_counters(&self, shard: ShardId) -> Option<loom_replica::Counters> {
+        leader(self.groups().get(&shard)?).map(|(.., view)| view.counters)
+    }
+
     /// The nodes that hold the shard's votes, its leader first. None if it has no leader.
     pub fn voters(&self, shard: ShardId) -> Vec<usize> {
         let groups = self.groups();

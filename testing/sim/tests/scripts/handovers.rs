@@ -75,9 +75,9 @@ fn the_end_of_a_cut_holds_up_no_event_though_its_links_return_one_by_one() {
     assert!(waits.iter().all(|&(_, wait)| wait < 200), "(lag, wait) in ms: {waits:?}");
 }
 
-/// A new leader's lane replays the tail while events wait. The simulator charges nothing for that, so the tail is measured.
+/// A cold leader's lane replays the tail while events wait. The simulator charges nothing for that, so cold starts are counted.
 #[test]
-fn a_lead_that_goes_back_comes_with_a_short_tail() -> Result<(), Violation> {
+fn a_lead_that_goes_back_finds_its_pages_built() -> Result<(), Violation> {
     let mut shape = Shape::of(7);
     shape.tuning.resident_bytes = 64 << 20;
     shape.tuning.replicas.checkpoint_log_bytes = 512 << 10;
@@ -97,14 +97,41 @@ fn a_lead_that_goes_back_comes_with_a_short_tail() -> Result<(), Violation> {
         let handle = stage.submit(client, walk(0, 0));
         stage.reply(handle)?;
     }
-    let tail = stage.cluster.tail_entries(shard);
-    assert!(tail < Some(100), "the new leader has {tail:?} entries to replay");
+    expect_warm_leader(&mut stage)
+}
+
+fn expect_warm_leader(stage: &mut Stage) -> Result<(), Violation> {
+    let shard = stage.shard_of(walk(0, 0))?;
+    stage.run_for(ms(200))?;
+    let counters = stage.cluster.leader_counters(shard).expect("the shard has a leader");
+    assert!(counters.cold_starts == 0 && counters.warm_pages_used > 0, "{counters:?}");
+    Ok(())
+}
+
+#[test]
+fn the_heir_of_a_busy_shard_takes_over_warm_however_its_leader_fails() -> Result<(), Violation> {
+    for is_silent in [false, true] {
+        let mut shape = Shape::of(7);
+        shape.tuning.resident_bytes = 64 << 20;
+        let mut stage = stage_in(&shape)?;
+        let client = stage.add_client(Some(GATEWAY));
+        for _ in 0..800 {
+            stage.submit(client, walk(0, 0));
+            stage.run_for(ms(5))?;
+        }
+        if is_silent {
+            stage.cluster.power_off(FIRST);
+        } else {
+            stage.cluster.kill(FIRST);
+        }
+        expect_warm_leader(&mut stage)?;
+    }
     Ok(())
 }
 
 /// The same holds when the leader is asked to stop, as in a rolling restart.
 #[test]
-fn a_leader_that_stops_leaves_a_short_tail() {
+fn a_leader_that_stops_leaves_a_warm_successor() {
     let mut shape = Shape::of(7);
     shape.tuning.resident_bytes = 64 << 20;
     shape.tuning.replicas.checkpoint_log_bytes = 512 << 10;
@@ -118,6 +145,5 @@ fn a_leader_that_stops_leaves_a_short_tail() {
     assert!(stage.cluster.tail_entries(shard) >= Some(600), "the tail is not long");
     stage.cluster.ask_to_stop(FIRST);
     stage.run_until("a successor", |this| this.cluster.leader(shard).is_some_and(|leader| leader != FIRST)).unwrap();
-    let tail = stage.cluster.tail_entries(shard).unwrap();
-    assert!(tail < 100, "the new leader has {tail} entries to replay");
+    expect_warm_leader(&mut stage).unwrap();
 }

@@ -1,0 +1,123 @@
+//! What a follower makes of its log in order to lead: the tail and, if it has been asked in time, the pages that are being
+//! written. Side jobs pass it along, so all of this runs away from the lane.
+
+use std::collections::VecDeque;
+
+use loom_pages::{Cells, Malformed};
+use loom_units::{LogIndex, Moment};
+
+use super::segments::Segments;
+use super::tail::Tail;
+use super::warm::{WarmPage, WarmSet};
+use crate::Reader;
+
+/// One step builds about so many pages, or so many bytes of them. A takeover waits for the step that is under way.
+const PAGES_PER_STEP: usize = 256;
+const BYTES_PER_STEP: usize = 1 << 20;
+/// A step that reads more pages than this from the segments shows that the log is still coming to new ones, at a rate that
+/// would hold a leader up.
+const FEW_PAGES: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Standby {
+    tail: Tail,
+    /// The entry of each of the tail's batches.
+    entries: VecDeque<LogIndex>,
+    /// From the first step of warming up.
+    warm: Option<(WarmSet, Limits)>,
+    is_warm: bool,
+}
+
+/// Which pages a standby may build.
+#[derive(Clone, Copy)]
+pub(crate) struct Limits {
+    pub(crate) is_wanted: fn(&[u8]) -> bool,
+    pub(crate) most_bytes: usize,
+}
+
+impl Standby {
+    /// Takes the batch of the next entry that has one.
+    pub(crate) fn add(&mut self, now: Moment, entry: LogIndex, batch: Vec<u8>) -> Result<(), Malformed> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        if let Some((set, limits)) = &mut self.warm {
+            set.apply(now, &batch, limits.is_wanted, limits.most_bytes)?;
+        }
+        self.entries.push_back(entry);
+        self.tail.add_logged(batch)
+    }
+
+    /// Builds some more pages, from the `segments` of a manifest that `covers` an entry which has been added. No older segments
+    /// will do for the tail from now on.
+    pub(crate) fn warm_up(
+        &mut self,
+        now: Moment,
+        reader: &dyn Reader,
+        (mut segments, covers): (Segments, LogIndex),
+        limits: Limits,
+    ) -> Result<(), Malformed> {
+        let has_trimmed = self.trim(covers)?;
+        let mut set = match self.warm.take() {
+            Some((set, _)) => set,
+            None => self.tail.batches().iter().try_fold(WarmSet::default(), |mut set, batch| {
+                set.apply(now, batch, limits.is_wanted, limits.most_bytes).map(|()| set)
+            })?,
+        };
+        // The slack spares a full set a sweep at every step.
+        if has_trimmed || set.bytes() > limits.most_bytes.saturating_add(limits.most_bytes / 16) {
+            set.sweep(now, limits.most_bytes);
+        }
+        let (mut built, mut read_bytes, mut from_segments) = (0, 0, 0);
+        while set.has_pages_to_build() && built < PAGES_PER_STEP && read_bytes < BYTES_PER_STEP {
+            let has_room = set.bytes() < limits.most_bytes;
+            set.build_next(|key| {
+                has_room.then(|| built += 1)?;
+                // A page that can't be read stays cold. The engine's own read then finds out what is wrong.
+                let (mut run, deltas) = if self.tail.supersedes(key) {
+                    Default::default()
+                } else {
+                    segments.read_page(reader, key).ok()?
+                };
+                let image_bytes = run.len();
+                self.tail.find(key).into_iter().for_each(|place| self.tail.append_runs(place, &mut run));
+                (read_bytes, from_segments) = (read_bytes + run.len(), from_segments + usize::from(image_bytes > 0));
+                Some(WarmPage { cells: Cells::from_run(&run).ok()?, image_bytes, deltas })
+            });
+        }
+        self.is_warm = !set.has_pages_to_build() && from_segments <= FEW_PAGES;
+        self.warm = Some((set, limits));
+        Ok(())
+    }
+
+    /// Drops the batches up to the entry that a manifest `covers`, and returns whether there were any. A numbering ends there.
+    fn trim(&mut self, covers: LogIndex) -> Result<bool, Malformed> {
+        let covered = self.entries.partition_point(|&entry| entry <= covers);
+        if covered > 0 {
+            self.entries.drain(..covered);
+            let shorter = Tail::sized_like(&self.tail);
+            for batch in std::mem::replace(&mut self.tail, shorter).into_batches().into_iter().skip(covered) {
+                self.tail.add_logged(batch)?;
+            }
+        }
+        Ok(covered > 0)
+    }
+
+    /// Whether nearly all the pages that are being written are built, as far as they fit.
+    pub(crate) fn is_warm(&self) -> bool {
+        self.is_warm
+    }
+
+    pub(crate) fn has_pages_to_build(&self) -> bool {
+        self.warm.as_ref().is_none_or(|(set, _)| set.has_pages_to_build())
+    }
+
+    /// The memory that its pages take.
+    pub(crate) fn warm_bytes(&self) -> usize {
+        self.warm.as_ref().map_or(0, |(set, _)| set.bytes())
+    }
+
+    pub(crate) fn into_parts(self) -> (Tail, WarmSet) {
+        (self.tail, self.warm.map(|(set, _)| set).unwrap_or_default())
+    }
+}

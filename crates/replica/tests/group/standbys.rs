@@ -1,0 +1,72 @@
+//! Heirs and transferees, which build pages before they lead. The world holds each such page against the served one.
+
+use std::time::Duration;
+
+use loom_pages::{Batch, Write};
+use loom_units::Moment;
+
+use crate::world::{World, id};
+
+/// Node 3 has been the heir through many checkpoints.
+fn with_an_heir() -> World {
+    let mut world = World::five();
+    world.replica(0).name_heir(Some(id(3)));
+    world.write(400);
+    world.run(300);
+    assert!(world.view(3).counters.checkpoints > 5);
+    world
+}
+
+fn fail_over(world: &mut World) -> Duration {
+    world.kill(0);
+    world.refuse(0);
+    world.run_until("the heir serves", |world| world.leader() == Some(3))
+}
+
+#[test]
+fn an_heir_takes_over_with_its_pages_built_and_needs_no_side_job() {
+    let mut world = with_an_heir();
+    assert!([1, 2, 4].iter().all(|&node| world.replica(node).warm_bytes() == 0));
+    world.nodes[3].side_jobs_wait_until = Moment::NEVER;
+    assert!(fail_over(&mut world) < Duration::from_millis(20));
+    assert_eq!(world.view(3).counters.cold_starts, 0);
+    assert!((1..16).step_by(2).all(|number| world.replica(3).warm_pages().has(&[b'm', number])));
+    world.check_pages(3);
+}
+
+#[test]
+fn a_warm_page_is_not_given_out_once_the_term_has_written_to_it() {
+    let mut world = with_an_heir();
+    fail_over(&mut world);
+    let mut batch = Batch::default();
+    batch.write(&[b'm', 1], Write::Put(b"new", b"cell"));
+    world.replica(3).propose(&batch.take()).unwrap();
+    let pages = world.replica(3).warm_pages();
+    assert!(pages.take(&[b'm', 1]).is_none() && pages.take(&[b'm', 3]).is_some());
+}
+
+#[test]
+fn an_heir_keeps_to_its_memory_and_gives_it_back_once_it_is_heir_no_longer() {
+    let mut world = with_an_heir();
+    let all = world.replica(3).warm_bytes();
+    world.nodes[3].disk.budget.borrow().set_warm_bytes(all / 4, 0);
+    world.write(100);
+    assert!((1..all / 3).contains(&world.replica(3).warm_bytes()));
+    world.replica(0).name_heir(None);
+    world.run(3200);
+    assert_eq!(world.replica(3).warm_bytes(), 0);
+}
+
+#[test]
+fn a_planned_transfer_waits_until_its_transferee_is_warm() {
+    let mut world = World::five();
+    world.nodes[3].side_jobs_wait_until = world.now + Duration::from_secs(1);
+    world.plan_transfer(0, 3).unwrap();
+    while world.now < world.nodes[3].side_jobs_wait_until {
+        assert!(world.leader() == Some(0) && !world.replica(0).is_handing_over());
+        world.write(1);
+    }
+    assert!(world.run_until("it leads", |world| world.leader() == Some(3)) < Duration::from_millis(100));
+    assert_eq!(world.view(3).counters.cold_starts, 0);
+    world.settle();
+}
