@@ -6,13 +6,13 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use loom_pages::{Cells, Index, Item, Keeper, KeyHash, Malformed, items, prefetch, same_key};
+use loom_pages::{Cells, Index, Item, Keeper, KeyHash, Malformed, Position, Write, items, prefetch, same_key, writes};
 use loom_units::Moment;
 
 /// A page that has not been written for this long is dropped.
 const IDLE_LIMIT: Duration = Duration::from_secs(300);
-/// A page's cells are fetched into the cache so many runs ahead, and the page itself twice as many.
-const PREFETCH_DISTANCE: usize = 6;
+/// Writes are applied in groups of this many, whose waits for memory overlap.
+const GROUP: usize = 48;
 /// In place of a page that is not tracked.
 const UNTRACKED: u32 = u32::MAX;
 
@@ -86,7 +86,7 @@ impl WarmSet {
         is_wanted: fn(&[u8]) -> bool,
         most_bytes: usize,
     ) -> Result<(), Malformed> {
-        let mut runs = Vec::new();
+        let mut group = Vec::with_capacity(GROUP);
         for item in items(batch) {
             match item? {
                 Item::Restart => self.numbered.clear(),
@@ -94,21 +94,44 @@ impl WarmSet {
                     let place = self.define(now, key, keeper, self.bytes < most_bytes && is_wanted(key));
                     self.numbered.push(place.map_or(UNTRACKED, |place| place as u32));
                 }
-                Item::Run(number, run) => match *self.numbered.get(number as usize).ok_or(Malformed)? {
-                    UNTRACKED => {}
-                    place => runs.push((place as usize, run)),
-                },
+                Item::Run(number, run) => {
+                    let place = *self.numbered.get(number as usize).ok_or(Malformed)? as usize;
+                    let Some(page) = self.pages.get(place) else { continue };
+                    prefetch(page);
+                    for write in writes(run) {
+                        group.push((place, write?));
+                        if group.len() == GROUP {
+                            self.apply_group(&mut group)?;
+                        }
+                    }
+                }
             }
         }
-        for (nth, &(place, run)) in runs.iter().enumerate() {
-            let ahead = |distance| runs.get(nth + distance).map(|&(place, _): &(usize, _)| &self.pages[place]);
-            ahead(2 * PREFETCH_DISTANCE).into_iter().for_each(prefetch);
-            ahead(PREFETCH_DISTANCE).and_then(Tracked::cells).into_iter().for_each(Cells::prefetch);
-            if let State::Built(WarmPage { cells, .. }) = &mut self.pages[place].state {
-                self.bytes -= cells.bytes();
-                cells.apply_run(run)?;
-                self.bytes += cells.bytes();
+        self.apply_group(&mut group)
+    }
+
+    /// Each pass fetches what the next one reads.
+    fn apply_group(&mut self, group: &mut Vec<(usize, Write<'_>)>) -> Result<(), Malformed> {
+        let long_keys = || {
+            let with_cells = group.iter().filter_map(|(place, write)| Some((self.pages[*place].cells()?, write.key())));
+            with_cells.filter_map(|(cells, key)| Some((cells, key.split_first_chunk().filter(|it| !it.1.is_empty())?)))
+        };
+        let mut positions = [Position::default(); GROUP];
+        long_keys().for_each(|(cells, _)| cells.prefetch());
+        for (position, (cells, (&first, rest))) in positions.iter_mut().zip(long_keys()) {
+            *position = cells.prefetch_leaf(first, rest);
+        }
+        for (position, (cells, (&first, rest))) in positions.into_iter().zip(long_keys()) {
+            cells.prefetch_cell(position, first, rest);
+        }
+        for (place, write) in group.drain(..) {
+            let State::Built(WarmPage { cells, .. }) = &mut self.pages[place].state else { continue };
+            if write.key().len() > Cells::MAX_KEY {
+                return Err(Malformed);
             }
+            self.bytes -= cells.bytes();
+            cells.apply(write);
+            self.bytes += cells.bytes();
         }
         Ok(())
     }
