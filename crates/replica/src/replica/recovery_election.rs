@@ -132,7 +132,12 @@ impl Replica {
         if !self.members.contains(from) && self.members.version != LogIndex::NONE {
             self.tell_if_removed(from);
         } else if term > self.term() {
+            let is_deposed_for_nobody = self.lead.is_some() && !status.has_leader;
             self.become_follower(now, term);
+            // The followers that have heard this leader since the pre-vote refuse the candidate, and would wait a whole timeout.
+            if is_deposed_for_nobody {
+                self.campaign.hasten(now + self.host.settings.election_timeout / 10);
+            }
         } else if term == self.term() && self.leader() == Some(from) && !status.has_leader {
             self.lose_leader(now);
         }
