@@ -50,6 +50,10 @@ struct Tracked {
     written: Moment,
 }
 
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly all are built, and a box would cost each write a miss of the cache"
+)]
 enum State {
     Cold,
     Queued,
