@@ -60,6 +60,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A rescue in place of a salvage](decisions/rescue.md)
 - [`lost` is held by each voter](decisions/lost-is-held-by-each-voter.md)
 - [Noticing a silent machine sooner](decisions/silent-machines.md): a busy leader's promise, one scale of silence, and heirs.
+- [A shard's next leader keeps its pages built](decisions/warm-heirs.md): failovers and handovers that replay nothing, for 6% more CPU.
 
 - [A longer period for a busy lane](decisions/a-longer-period-for-a-busy-lane.md)
 - [One search for each of a call's needs](decisions/one-search-for-each-call.md): five trims of the engine, and why they gain only 15%.

@@ -34,7 +34,7 @@ When one failed node was the other's heir, both shards can still meet. A full la
 The first try never passed one on. It took a lane for full only when a whole shard's windows were narrow, and a shard of one busy room narrows only that room's. `the_shards_of_two_busy_nodes_that_fail_together_go_to_different_lanes` failed on that.
 
 ## A leader that stops
-With a tail of 256 entries or more it now makes a checkpoint before it hands over, which ends what was left of [outside-1](../bugs/outside-1-outside-2-stalls-of-a-hot-room.md) in the simulator: `a_leader_that_stops_leaves_a_short_tail` was an expected failure, with 617 entries.
+[Warm heirs](warm-heirs.md) have replaced this. With a tail of 256 entries or more it now makes a checkpoint before it hands over, which ends what was left of [outside-1](../bugs/outside-1-outside-2-stalls-of-a-hot-room.md) in the simulator: `a_leader_that_stops_leaves_a_short_tail` was an expected failure, with 617 entries.
 A stop may take 3 s longer for that. Loading one very large context still stops the successor's lane: `known_busy_leader_is_stopped` had a wait of 0.78 s.
 
 ## What the shift in timing showed

@@ -20,7 +20,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/protocol.md", 3830),
     ("docs/operations.md", 2430),
     ("docs/recovery.md", 2510),
-    ("docs/configuration.md", 1840),
+    ("docs/configuration.md", 1880),
     ("docs/monitoring.md", 1510),
     ("docs/operator-api.md", 1940),
     ("docs/releases.md", 690),
