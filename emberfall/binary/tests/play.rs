@@ -100,6 +100,55 @@ fn players_with_their_own_secure_sockets_keep_every_promise() {
 }
 
 #[test]
+fn a_crowd_that_is_split_among_threads_gets_every_output_while_its_room_moves() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let flags = "--json result.json --socket-per-player --threads 2 --seconds 10 --peak-rate 40";
+    let output = play("watched-hot-room", folder.path()).args(flags.split(' ')).output().unwrap();
+    expect_clean(&output, folder.path(), &["replay", "outputs", "moves"]);
+}
+
+#[test]
+fn an_audience_is_dealt_over_all_parts_and_judged_by_the_one_that_plays_its_room() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let scenario = r#"
+        seconds = 3
+        world = { regions = 2, rooms_per_region = 1, players = 10, item_kinds = 1 }
+        stream = [{ name = "talk", within = "/", rate = [[0, 100]], mix = { say = 1 } }]
+        watch.audience = { "/region:0/room:0" = 30 }
+    "#;
+    std::fs::write(folder.path().join("talk.toml"), scenario).unwrap();
+    let cluster = LocalCluster::start(Options::new(BINARY)).unwrap();
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
+    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let meet = listeners.map(|listener| listener.local_addr().unwrap().to_string()).join(",");
+    let parts = [0, 1].map(|part| {
+        let address = cluster.address(0);
+        let words = format!(
+            "play talk.toml --cluster {address} --part {part}/2 --meet {meet} --start-at {start} --json {part}"
+        );
+        (
+            part,
+            Command::new(BINARY)
+                .args(words.split(' '))
+                .current_dir(folder.path())
+                .stdout(Stdio::piped())
+                .spawn()
+                .unwrap(),
+        )
+    });
+    let [first, second] = parts.map(|(part, process)| {
+        let output = process.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+        let result: Value =
+            serde_json::from_slice(&std::fs::read(folder.path().join(part.to_string())).unwrap()).unwrap();
+        let mut checks = result["raw"]["verdict"]["checks"].as_array().unwrap().iter();
+        let examined = &checks.find(|check| check["name"] == "outputs").unwrap()["examined"];
+        (result["summary"]["crowd_delay"]["count"].as_u64().unwrap(), examined.as_u64().unwrap())
+    });
+    assert!(first.0 > 0 && second.0 > 0 && first.1 == first.0 + second.0, "{first:?} and {second:?}");
+}
+
+#[test]
 fn the_parts_of_a_run_merge_into_one_that_is_checked() {
     let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
     let cluster = LocalCluster::start(Options::new(BINARY)).unwrap();

@@ -88,7 +88,7 @@ fn opens_a_place(event: &Event) -> bool {
 
 impl History {
     /// For each of the `others`, what it needs of this history, which is that of `own`: the events that touch its rooms,
-    /// and all faults and moves.
+    /// what their subscribers saw, and all faults and moves.
     pub fn extracts(&self, own: &Share, others: &[Share]) -> Vec<Self> {
         let crossing = self
             .records
@@ -100,6 +100,7 @@ impl History {
             for record in crossing.iter().filter(|record| other.is_touched_by(&record.event)) {
                 extract.records.push(record.clone());
             }
+            extract.sightings.extend(self.sightings.iter().filter(|sighting| other.has_room(sighting.room)).cloned());
             extracts.push(extract);
         }
         extracts

@@ -1,7 +1,8 @@
 //! Everything that follows from a scenario and its seed: where players start, and who plays which room.
 //!
 //! A room is played by one thread of one load machine, which therefore always knows who is in it. Every machine works
-//! out the same plan, so they need not talk.
+//! out the same plan, so they need not talk. A crowd with a socket each is more than one thread can read for, so its players are
+//! *split* among all threads of the machine, and trade with those of their own thread.
 
 use std::ops::Range;
 use std::str::FromStr;
@@ -21,6 +22,12 @@ pub(crate) type RoomId = u32;
 
 /// What one thread is given, which leaves it time to read replies as they come.
 const EVENTS_PER_THREAD: f64 = 250_000.0;
+
+/// Every output costs each socket a read, and those are most of the work. A socket in a crowd gets far more of them.
+const SOCKETS_PER_THREAD: f64 = 2_500.0;
+const CROWD_SOCKETS_PER_THREAD: f64 = 500.0;
+/// The players who start in one room are a crowd if they are more than this.
+const LARGEST_UNSPLIT: usize = 500;
 
 /// One of several load machines, written `i/n` with `i` from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -67,11 +74,10 @@ pub(crate) struct Plan {
 impl Plan {
     /// Without `threads`, takes as many as the scenario's peak needs.
     pub(crate) fn new(scenario: Scenario, part: Part, threads: Option<usize>) -> Self {
-        let needed = Self::threads_needed(&scenario, part);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut plan = Self {
             part,
-            threads: threads.unwrap_or(needed.min(cores)).max(1),
+            threads: 1,
             regions: *scenario.world.regions.get_ref(),
             rooms_per_region: *scenario.world.rooms_per_region.get_ref(),
             players: *scenario.world.players.get_ref(),
@@ -81,13 +87,20 @@ impl Plan {
             thread_of: Vec::new(),
         };
         plan.seat_players();
+        plan.threads = threads.unwrap_or_else(|| plan.threads_needed().min(cores)).max(1);
         plan.deal_rooms();
         plan
     }
 
-    pub(crate) fn threads_needed(scenario: &Scenario, part: Part) -> usize {
+    fn threads_needed(&self) -> usize {
+        let (scenario, parts) = (&self.scenario, f64::from(self.part.count));
         let peak: f64 = scenario.streams.iter().map(|stream| stream.rate.peak()).sum();
-        (peak / f64::from(part.count) / EVENTS_PER_THREAD).ceil() as usize
+        let split: usize = self.split_rooms().map(|room| self.starters(room).len()).sum();
+        let audience: f64 = scenario.watch.audience.values().map(|count| f64::from(*count.get_ref())).sum();
+        let others = if scenario.watch.socket_per_player { f64::from(self.players) - split as f64 } else { 0.0 };
+        let for_players = others / SOCKETS_PER_THREAD / parts + split as f64 / CROWD_SOCKETS_PER_THREAD;
+        (for_players.max(peak / EVENTS_PER_THREAD / parts) + audience / CROWD_SOCKETS_PER_THREAD / parts).ceil()
+            as usize
     }
 
     pub(crate) fn rooms_in(&self, place: Place) -> Range<RoomId> {
@@ -124,6 +137,38 @@ impl Plan {
         self.thread_of[room as usize].map(usize::from)
     }
 
+    /// The thread that plays a player who is in this room, unless another machine does.
+    pub(crate) fn thread_for(&self, player: u32, room: RoomId) -> Option<usize> {
+        self.thread_of(room).map(|thread| if self.is_split(room) { player as usize % self.threads } else { thread })
+    }
+
+    /// The share of a room's events that a thread of this machine sends.
+    pub(crate) fn share_played(&self, room: RoomId, thread: usize) -> Option<f64> {
+        let home = self.thread_of(room)?;
+        if self.is_split(room) { Some(1.0 / self.threads as f64) } else { (home == thread).then_some(1.0) }
+    }
+
+    fn is_split(&self, room: RoomId) -> bool {
+        self.scenario.watch.socket_per_player && self.starters(room).len() > LARGEST_UNSPLIT
+    }
+
+    fn split_rooms(&self) -> impl Iterator<Item = RoomId> {
+        self.rooms_in(Place::World).filter(|&room| self.is_split(room))
+    }
+
+    /// Whether the room has watchers on other threads than the one that plays it.
+    pub(crate) fn has_crowd(&self, room: RoomId) -> bool {
+        self.is_split(room) || self.scenario.watch.audience.contains_key(&self.place_of(room))
+    }
+
+    /// The room of each member of an audience whom this thread of this machine has.
+    pub(crate) fn audience(&self, thread: usize) -> impl Iterator<Item = RoomId> {
+        let all = self.scenario.watch.audience.iter();
+        let all =
+            all.flat_map(|(&place, count)| std::iter::repeat_n(self.rooms_in(place).start, *count.get_ref() as usize));
+        all.skip(self.part.index as usize).step_by(self.part.count as usize).skip(thread).step_by(self.threads)
+    }
+
     /// The rooms in `place` that this machine plays.
     pub(crate) fn own_rooms(&self, place: Place) -> impl Iterator<Item = RoomId> {
         self.rooms_in(place).filter(|&room| self.thread_of(room).is_some())
@@ -143,11 +188,13 @@ impl Plan {
         Share::new(part as u16, rooms)
     }
 
-    /// The rooms that have a subscriber, on any machine.
+    /// The rooms that have a subscriber on a shared link, on any machine. A crowd's outputs are held against those of that one.
     pub(crate) fn watched(&self) -> Vec<RoomId> {
         let crowded: Vec<RoomId> = self.scenario.world.crowd.keys().flat_map(|&place| self.rooms_in(place)).collect();
         let others = self.ranking(0).into_iter().filter(|room| !crowded.contains(room));
-        crowded.iter().copied().chain(others).take(self.scenario.watch.rooms).collect()
+        let chosen = crowded.iter().copied().chain(others).take(self.scenario.watch.rooms);
+        let with_crowds = self.rooms_in(Place::World).filter(|&room| self.has_crowd(room));
+        with_crowds.chain(chosen.filter(|&room| !self.has_crowd(room))).collect()
     }
 
     /// Each room's share of a stream's events, after so many reshuffles.

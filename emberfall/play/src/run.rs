@@ -22,8 +22,6 @@ use crate::stage::{self, Stage};
 const LEAD_TIME: Duration = Duration::from_millis(200);
 /// For shared links, questions to the cluster, and files.
 const SPARE_FILES: u64 = 500;
-/// With a socket for each player, every output costs a read, and those are most of the work.
-const SOCKETS_PER_THREAD: u32 = 2_500;
 
 /// At the height of a check, with what the packed history takes.
 const BYTES_PER_CHECKED_EVENT: f64 = 100.0;
@@ -59,7 +57,7 @@ pub(crate) fn measure(args: &PlayArgs) -> Result<Measurements> {
     })?;
     let runner_cpu_s = (Usage::of(std::process::id()).cpu - own_cpu).as_secs_f64();
 
-    let complete_to = clock::now();
+    crew.await_outputs(clock::now())?;
     let mut history = crew.take_history()?;
     stage.record_disturbances(start, history.as_mut());
     let mut foreign = None;
@@ -74,7 +72,7 @@ pub(crate) fn measure(args: &PlayArgs) -> Result<Measurements> {
         (Some(history), None) => emberfall_check::closing_reads(history),
         (None, _) => Vec::new(),
     };
-    let mut tally = crew.finish(closing_reads, complete_to, history.as_mut())?;
+    let mut tally = crew.finish(closing_reads, history.as_mut())?;
     tally.traffic = traffic;
     let about = About {
         scenario: args.scenario.display().to_string(),
@@ -132,20 +130,20 @@ fn judge(mut history: History, foreign: Option<History>, plan: &Plan, mut limits
 
 fn plan(args: &PlayArgs, part: Part) -> Result<Plan> {
     let scenario = read_scenario(args)?;
-    let for_sockets = || (scenario.world.players.get_ref() / part.count).div_ceil(SOCKETS_PER_THREAD) as usize;
-    let threads = args.clients.threads.map(usize::from).or_else(|| args.clients.socket_per_player.then(for_sockets));
-    let cores = args.clients.load_cpus.as_ref().map(|cpus| cpus.0.len());
-    let threads = threads.or(cores.map(|cores| Plan::threads_needed(&scenario, part).min(cores)));
-    let plan = Plan::new(scenario, part, threads);
-    let allowed = loom_local::allow_many_sockets();
-    if args.clients.socket_per_player {
-        let own_players = plan.own_rooms(Place::World).flat_map(|room| plan.starters(room));
-        let needed = own_players.count() as u64 + SPARE_FILES;
-        ensure!(
-            needed <= allowed,
-            "a socket for each player needs {needed} open files, and `ulimit -Hn` allows {allowed}"
-        );
+    let mut plan = Plan::new(scenario, part, args.clients.threads.map(usize::from));
+    let cores = args.clients.load_cpus.as_ref().map_or(usize::MAX, |cpus| cpus.0.len());
+    if args.clients.threads.is_none() && plan.threads > cores {
+        plan = Plan::new(plan.scenario, part, Some(cores));
     }
+    let mut sockets: usize = (0..plan.threads).map(|thread| plan.audience(thread).count()).sum();
+    if args.clients.socket_per_player {
+        sockets += plan.own_rooms(Place::World).flat_map(|room| plan.starters(room)).count();
+    }
+    let (needed, allowed) = (sockets as u64 + SPARE_FILES, loom_local::allow_many_sockets());
+    ensure!(
+        sockets == 0 || needed <= allowed,
+        "a socket for each player and watcher needs {needed} open files, and `ulimit -Hn` allows {allowed}"
+    );
     Ok(plan)
 }
 
@@ -160,7 +158,6 @@ fn set_up(args: &PlayArgs, plan: &Arc<Plan>, stage: &Stage) -> Result<Crew> {
         dialer: Dialer::new(args.clients.encoding, stage.access.as_ref())?,
         tick: Duration::from_micros(args.clients.tick_us),
         max_open: args.clients.max_open,
-        socket_per_player: args.clients.socket_per_player,
         focus: (!args.no_check).then(|| plan.focus(each_checks * f64::from(plan.part.count))),
         meeting: plan.part.meets.then(|| Meeting::open(&args.running.meet, plan.part)).transpose()?,
     };
@@ -191,6 +188,7 @@ pub(crate) fn read_scenario(args: &PlayArgs) -> Result<Scenario> {
     let mut scenario = read().with_context(|| args.scenario.display().to_string())?;
     scenario.seed = args.seed.unwrap_or(scenario.seed);
     scenario.seconds = args.seconds.unwrap_or(scenario.seconds);
+    scenario.watch.socket_per_player = args.clients.socket_per_player;
     scenario.nodes = args.own.nodes.unwrap_or(scenario.nodes);
     scenario.cores = args.own.cores.unwrap_or(scenario.cores);
     let scale = args.peak_rate.map_or(args.rate_scale, |rate| rate / scenario.peak_rate());

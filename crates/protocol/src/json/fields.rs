@@ -4,7 +4,7 @@
 //! message, and an application's value is never parsed into a tree.
 
 use super::scanner::{Scanner, unquote};
-use crate::BadFrame;
+use crate::{BadFrame, NodeMessage};
 
 /// Defines [`Fields`] and the lookup by key from one list of names.
 macro_rules! fields {
@@ -56,6 +56,12 @@ pub(crate) fn read_frame<'a>(frame: &'a [u8], mut each: impl FnMut(Fields<'a>)) 
     }
     scanner.items(|scanner| Fields::scan(scanner).map(&mut each))?;
     scanner.end()
+}
+
+/// The first of a node's `messages`, and its length.
+pub(crate) fn first_node_message(messages: &[u8]) -> Result<(Option<NodeMessage>, usize), BadFrame> {
+    let mut scanner = Scanner::new(messages);
+    Ok((Fields::scan(&mut scanner)?.into_node_message()?, scanner.offset()))
 }
 
 /// Reads a text that is one message.

@@ -4,6 +4,7 @@
 //! need not follow real time or stamps, except where their events conflict or are one client's.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use loom_protocol::Stamp;
 use loom_units::{HashMap, HashSet};
@@ -31,6 +32,42 @@ struct Watched<'a> {
     subscribers: BTreeMap<Client, Vec<&'a Sighting>>,
 }
 
+/// A room's due outputs, arranged so that each of thousands of subscribers is judged in a few steps.
+struct Owed {
+    /// Those that somebody saw, by number. Each has the latest time at which it or an earlier one was sent.
+    seen: Vec<(u64, Index, Time)>,
+    /// The others, by when they were sent.
+    unseen: Vec<(Time, Index)>,
+    /// When each was answered, in order.
+    answered: Vec<Time>,
+}
+
+impl Owed {
+    fn new(run: &Run<'_>, due: &[Due], matched: &[(u64, Due)]) -> Self {
+        let mut latest = Time(0);
+        let seen = matched.iter().map(|&(n, due)| {
+            latest = latest.max(run.header(due.event).sent);
+            (n, due.event, latest)
+        });
+        let events = HashSet::from_iter(matched.iter().map(|(_, due)| due.event));
+        let unseen = due.iter().filter(|due| !events.contains(&due.event));
+        let mut unseen = Vec::from_iter(unseen.map(|due| (run.header(due.event).sent, due.event)));
+        let mut answered = Vec::from_iter(due.iter().map(|due| run.header(due.event).ended));
+        unseen.sort_unstable();
+        answered.sort_unstable();
+        Self { seen: seen.collect(), unseen, answered }
+    }
+
+    /// The events whose outputs are not among `numbers`. Most that were sent before `since` are left out.
+    fn beyond(&self, numbers: RangeInclusive<u64>, since: Time) -> impl Iterator<Item = Index> {
+        let seen = &self.seen[self.seen.partition_point(|&(.., latest)| latest < since)..];
+        let before = &seen[..seen.partition_point(|(n, ..)| n < numbers.start())];
+        let after = &seen[seen.partition_point(|(n, ..)| n <= numbers.end())..];
+        let unseen = &self.unseen[self.unseen.partition_point(|&(sent, _)| sent < since)..];
+        before.iter().chain(after).map(|&(_, event, _)| event).chain(unseen.iter().map(|&(_, event)| event))
+    }
+}
+
 pub(super) fn check(run: &Run<'_>) -> Check {
     let mut check = Check::new("outputs", "outputs are committed, complete, numbered alike and in order");
     let mut rooms: BTreeMap<Room, Watched<'_>> = BTreeMap::new();
@@ -42,10 +79,12 @@ pub(super) fn check(run: &Run<'_>) -> Check {
     for (&room, watched) in &rooms {
         let mut judge = Judge { run, room, due: &watched.due, check: &mut check };
         let numbered = judge.numbering(&watched.subscribers);
+        judge.runs(&watched.subscribers, &numbered);
         let matched = judge.commitment(&numbered);
         judge.order(&matched);
+        let owed = Owed::new(run, &watched.due, &matched);
         for sightings in watched.subscribers.values() {
-            unfinished += u64::from(!judge.completeness(sightings));
+            unfinished += u64::from(!judge.completeness(sightings, &owed));
         }
     }
     if unfinished > 0 {
@@ -115,22 +154,26 @@ impl Judge<'_> {
         for (who, sightings) in subscribers {
             let mut cursor = None;
             for &&Sighting { at, seen, .. } in sightings {
+                if let Seen::Output { n, stamp, data } | Seen::Decoded { n, stamp, data } = seen {
+                    let known = *numbered.entry(n).or_insert((stamp, data));
+                    if known != (stamp, data) {
+                        self.violate(|| format!("output {n} was both {known:?} and {:?}", (stamp, data)));
+                    }
+                }
                 let awaited = cursor;
+                let mut take = |first: u64, end: u64| {
+                    self.check.examined += end.saturating_sub(first);
+                    cursor.replace(end).map_or(first > 0, |awaited| first == awaited)
+                };
                 let in_turn = match seen {
                     Seen::Subscribed { next } => cursor.replace(next).is_none_or(|awaited| next <= awaited),
                     Seen::Gap { next } => {
                         cursor = Some(next);
                         false
                     }
-                    Seen::Output { n, stamp, data } => {
-                        self.check.examined += 1;
-                        let known = *numbered.entry(n).or_insert((stamp, data));
-                        if known != (stamp, data) {
-                            self.violate(|| format!("output {n} was both {known:?} and {:?}", (stamp, data)));
-                        }
-                        cursor.replace(n.saturating_add(1)).map_or(n > 0, |awaited| n == awaited)
-                    }
-                    Seen::Finished { .. } => true,
+                    Seen::Output { n, .. } => take(n, n.saturating_add(1)),
+                    Seen::Run { first, end, .. } => take(first, end),
+                    Seen::Decoded { .. } | Seen::Finished { .. } => true,
                 };
                 if !in_turn {
                     let awaited = awaited.unwrap_or(1);
@@ -139,6 +182,23 @@ impl Judge<'_> {
             }
         }
         numbered
+    }
+
+    /// Demands that each run has the outputs that its numbers stand for.
+    fn runs(&mut self, subscribers: &BTreeMap<Client, Vec<&Sighting>>, numbered: &BTreeMap<u64, (Stamp, Emitted)>) {
+        let (numbers, mut sums) = (Vec::from_iter(numbered.keys().copied()), vec![0_u64]);
+        for (&n, &(stamp, data)) in numbered {
+            sums.push(sums[sums.len() - 1].wrapping_add(Digest::of_output(n, stamp, data).0));
+        }
+        for &&Sighting { subscriber, seen, .. } in subscribers.values().flatten() {
+            let Seen::Run { first, end, digest } = seen else { continue };
+            let [from, to] = [first, end].map(|bound| numbers.partition_point(|&n| n < bound));
+            if sums[to].wrapping_sub(sums[from]) != digest.0 {
+                self.violate(|| {
+                    format!("subscriber {subscriber:?} got other outputs than the rest, in {first}..{end}")
+                });
+            }
+        }
     }
 
     /// Demands that each output is one that is due, once. Returns these by number.
@@ -225,29 +285,35 @@ impl Judge<'_> {
     }
 
     /// Demands that a subscriber saw all that was emitted while it listened. Returns false if it never finished.
-    fn completeness(&mut self, sightings: &[&Sighting]) -> bool {
+    fn completeness(&mut self, sightings: &[&Sighting], owed: &Owed) -> bool {
         let (run, who) = (self.run, sightings[0].subscriber);
         let (mut first, mut last, mut complete_to) = (None, 0, None);
-        let mut stamps = HashSet::default();
         for sighting in sightings {
             match sighting.seen {
                 Seen::Subscribed { next } | Seen::Gap { next } => {
                     first.get_or_insert((next, sighting.at));
                     last = last.max(next.saturating_sub(1));
                 }
-                Seen::Output { n, stamp, .. } => {
+                Seen::Output { n, .. } => {
                     first.get_or_insert((n, sighting.at));
                     last = last.max(n);
-                    stamps.insert(Some(stamp));
                 }
+                Seen::Run { first: n, end, .. } => {
+                    first.get_or_insert((n, sighting.at));
+                    last = last.max(end.saturating_sub(1));
+                }
+                Seen::Decoded { .. } => {}
                 Seen::Finished { complete_to: time } => complete_to = Some(time.minus(run.margin)),
             }
         }
-        let (Some((first, since)), Some(complete_to)) = (first, complete_to) else { return complete_to.is_some() };
+        let (Some((first, since)), Some(complete_to)) = (first, complete_to) else {
+            return complete_to.is_some() || first.is_none();
+        };
         let since = if first == 1 { Time(0) } else { since.plus(run.margin) };
-        let owed = || self.due.iter().map(|due| run.record(due.event)).filter(|record| record.ended < complete_to);
-        let count = owed().count() as u64;
-        if let Some(record) = owed().find(|record| record.sent >= since && !stamps.contains(&record.stamp())) {
+        let count = owed.answered.partition_point(|&ended| ended < complete_to) as u64;
+        // It has been demanded already that the subscriber skipped no number in between.
+        let mut unseen = owed.beyond(first..=last, since).map(|event| run.record(event));
+        if let Some(record) = unseen.find(|record| record.sent >= since && record.ended < complete_to) {
             self.violate(|| format!("subscriber {who:?} never got the output of\n  {record}"));
         } else if last < count {
             self.violate(|| format!("subscriber {who:?} ended at output {last}, but {count} had been emitted"));

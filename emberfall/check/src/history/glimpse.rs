@@ -1,11 +1,10 @@
-//! What a mirror of a room showed, as a digest that the model can work out too.
+//! What a mirror of a room showed, and the digests of views and outputs, which the checks can work out too.
 
 use loom_protocol::Stamp;
 use loom_units::Random;
 use serde::{Deserialize, Serialize};
-use serde_json::Value;
 
-use super::{Digest, Entry, Name, Room, Time};
+use super::{Digest, Emitted, Entry, Name, Room, Time};
 
 /// A server's copy of a room's view, just after an update.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,7 +19,7 @@ pub struct Glimpse {
     pub before: Option<Stamp>,
     /// If it was a mirror's first update: read just before that was asked for.
     pub asked: Option<Time>,
-    /// See [`Digest::of_view`]. None if the update did not fit the copy, or left something that is no room's view.
+    /// See [`RoomView::digest`](super::RoomView::digest). None if the update did not fit the copy, or left something that is no room's view.
     pub view: Option<Digest>,
 }
 
@@ -29,26 +28,17 @@ fn mixed(words: impl IntoIterator<Item = u64>) -> u64 {
 }
 
 impl Digest {
-    /// Stands for a room's view, as a server sees it. None if it has any other shape.
-    pub fn of_view(view: &Value) -> Option<Self> {
-        let mut entries = Vec::new();
-        for (number, trade) in view["ledger"].as_object()? {
-            let (seller, buyer, item, count, price) = <(&str, &str, &str, u32, u32)>::deserialize(trade).ok()?;
-            let [seller, buyer, item] = [seller, buyer, item].map(Name::new);
-            entries.push(Entry { entry: number.parse().ok()?, seller, buyer, item, count, price });
-        }
-        entries.sort_by_key(|entry| entry.entry);
-        let mut players = Vec::new();
-        for (name, player) in view["players"].as_object()? {
-            let (x, y, steps) = <(i32, i32, u64)>::deserialize(&player["position"]).ok()?;
-            let mut items = Self(0);
-            for (item, count) in player["items"].as_object().filter(|_| has_members(player, 3))? {
-                items = items.with_items(Name::new(item), count.as_u64().filter(|&count| count > 0)?);
-            }
-            players.push(Self::of_player(Name::new(name), player["gold"].as_u64()?, items, (x, y), steps));
-        }
-        let digest = Self::of_room(view["tax"].as_u64()?, view["till"].as_u64()?, entries.into_iter(), players);
-        Some(digest).filter(|_| has_members(view, 4))
+    /// Stands for one output. A run of outputs has the wrapping sum of theirs.
+    pub fn of_output(n: u64, stamp: Stamp, data: Emitted) -> Self {
+        let [kind, first, second] = match data {
+            Emitted::Traded(entry) => [0, Self(0).with_entry(&entry).0, 0],
+            Emitted::Said { player, text } => [1, player.fingerprint(), text.0],
+            Emitted::Left { player } => [2, player.fingerprint(), 0],
+            Emitted::Arrived { player } => [3, player.fingerprint(), 0],
+            Emitted::Tax { percent } => [4, percent.into(), 0],
+            Emitted::Garbled => [5, 0, 0],
+        };
+        Self(mixed([n, stamp.clock, stamp.shard, kind, first, second]))
     }
 
     pub(crate) fn of_player(name: Name, gold: u64, items: Self, (x, y): (i32, i32), steps: u64) -> Self {
@@ -60,8 +50,4 @@ impl Digest {
         let ledger = ledger.fold(Self(0), |digest, entry| digest.with_entry(&entry));
         Self(mixed([tax, till, ledger.0, players.iter().fold(0, |sum: u64, player| sum.wrapping_add(player.0))]))
     }
-}
-
-fn has_members(object: &Value, count: usize) -> bool {
-    object.as_object().is_some_and(|object| object.len() == count)
 }

@@ -7,6 +7,7 @@ mod glimpse;
 mod name;
 mod numbers;
 mod records;
+mod view;
 
 use std::fmt;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use loom_protocol::{Output, Path, Stamp};
 pub use name::{Name, Room};
 pub(crate) use records::{Header, Location, Records};
 use serde::{Deserialize, Serialize};
+pub use view::{RoomView, ViewChanges};
 
 /// Everything that one thread, one load machine or a whole run saw.
 ///
@@ -115,6 +117,18 @@ pub enum Seen {
         next: u64,
     },
     Output {
+        n: u64,
+        stamp: Stamp,
+        data: Emitted,
+    },
+    /// The outputs from `first` to before `end`, in order, with the sum of their [digests](Digest::of_output).
+    Run {
+        first: u64,
+        end: u64,
+        digest: Digest,
+    },
+    /// What a number stands for in the runs of all subscribers. The sighting's own subscriber means nothing.
+    Decoded {
         n: u64,
         stamp: Stamp,
         data: Emitted,

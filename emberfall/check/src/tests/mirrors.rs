@@ -1,9 +1,11 @@
 //! The check of mirrors accepts a true view, and catches one that is wrong, stale or going back.
 
-use loom_protocol::Stamp;
+use loom_protocol::{Change, Encoding, Payload, Stamp};
 use serde_json::json;
 
-use crate::{Answer, Digest, Ending, Event, Glimpse, History, Items, Limits, Name, Record, Room, Time, check};
+use crate::{
+    Answer, Ending, Event, Glimpse, History, Items, Limits, Name, Record, Room, RoomView, Time, ViewChanges, check,
+};
 
 fn stamp(clock: u64) -> Stamp {
     Stamp { clock, shard: 1 }
@@ -24,7 +26,10 @@ fn violations(clock: u64, steps: u64, before: u64, asked: u64) -> u64 {
         history.record(Record { client: 1.into(), seq, event, node: None, sent: Time(ended.0 - 1), ended, ending });
     }
     let players = json!({"7": {"position": [0, 0, steps], "gold": 9, "items": {"item0": 2}}});
-    let view = Digest::of_view(&json!({"tax": 5, "till": 0, "ledger": {}, "players": players}));
+    let snapshot = Payload::from_value(Encoding::Json, &json!({"tax": 5, "till": 0, "ledger": {}, "players": players}));
+    let mut view = RoomView::default();
+    view.apply(&ViewChanges::of(&[Change::new([].into(), snapshot.ok()).into()]));
+    let view = view.digest();
     let (before, asked) = (Some(stamp(before)), Some(Time(asked)));
     history.glimpse(Glimpse { room, at: Time(99), stamp: stamp(clock), before, asked, view });
     let report = check(&mut history, &Limits::safety_only());

@@ -190,7 +190,18 @@ fn outputs() {
     let numbered = |clocks: &[u64]| (1..).zip(clocks).map(|(n, &clock)| output(n, clock)).collect::<Vec<_>>();
     let all = numbered(&[1, 2, 3, 4]);
     let garbled = Seen::Output { n: 4, stamp: stamp(4), data: Emitted::Garbled };
+    let run = |first: u64, clocks: &[u64]| {
+        let digests = (first..).zip(clocks).map(|(n, &at)| Digest::of_output(n, stamp(at), emitted[at as usize - 1]).0);
+        Seen::Run { first, end: first + clocks.len() as u64, digest: Digest(digests.fold(0, u64::wrapping_add)) }
+    };
+    let decoded = Vec::from_iter((1..5).map(|n| Seen::Decoded { n, stamp: stamp(n), data: emitted[n as usize - 1] }));
     for (subscribers, complaint) in [
+        (vec![decoded.clone(), vec![run(1, &[1, 2, 3, 4])], vec![run(2, &[2]), run(3, &[3, 4])]], None),
+        (vec![decoded.clone(), vec![run(1, &[1, 2, 4, 3])]], Some("other outputs")),
+        (vec![decoded.clone(), vec![run(1, &[1, 2, 3, 4, 5])]], Some("other outputs")),
+        (vec![decoded.clone(), vec![run(1, &[1, 2, 3])]], Some("never got")),
+        (vec![decoded.clone(), vec![run(1, &[1]), run(3, &[3, 4])]], Some("awaited output 2")),
+        (vec![decoded.clone(), vec![run(1, &[1, 2, 3]), run(3, &[3, 4])]], Some("awaited output 4")),
         (vec![all.clone(), all[2..].to_vec()], None),
         (vec![numbered(&[3, 1, 4, 2])], None),
         (vec![[&all[..3], &[Seen::Subscribed { next: 3 }], &all[2..]].concat()], None),

@@ -76,15 +76,7 @@ fn run() -> Result<()> {
     println!("Opening Emberfall for {} players…", grouped(plan.players.into()));
     let dialer = Dialer::new(Encoding::Binary, None)?;
     let tick = Duration::from_millis(1);
-    let settings = Settings {
-        addresses: cluster.addresses(),
-        dialer,
-        tick,
-        max_open: 16,
-        socket_per_player: false,
-        focus: None,
-        meeting: None,
-    };
+    let settings = Settings { addresses: cluster.addresses(), dialer, tick, max_open: 16, focus: None, meeting: None };
     let crew = Crew::set_up(plan, settings)?;
     crew.shared().restart_stream(FESTIVAL_STREAM, FESTIVAL_LASTS.as_secs_f64());
 

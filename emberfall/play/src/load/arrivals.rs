@@ -94,7 +94,8 @@ impl Source {
             Some(kind) => travel_shares(&self.plan, stream, kind),
             None => self.plan.shares(stream, self.reshuffles),
         };
-        Lottery::new(shares.into_iter().filter(|&(room, _)| self.plan.thread_of(room) == Some(self.thread)))
+        let played = |(room, share): (RoomId, f64)| Some((room, share * self.plan.share_played(room, self.thread)?));
+        Lottery::new(shares.into_iter().filter_map(played))
     }
 }
 

@@ -31,6 +31,8 @@ const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
 /// A client changes link for free when nothing is open. One that is never idle does so after this many calls the long
 /// way round, at the price of sending its open calls again.
 const MAX_DETOURS: u8 = 32;
+/// A player with a link of its own leaves a node that has been unavailable for this long, as Loom's clients do.
+const OWN_LINK_PATIENCE: Duration = Duration::from_secs(2);
 /// A duplicate that gets no reply in this time is forgotten.
 const DUPLICATE_PATIENCE: Duration = loom_protocol::Timeouts::STANDARD.overdue();
 /// A client's window until a node tells it another, as the Rust client's is.
@@ -455,7 +457,7 @@ impl Calls {
     }
 
     fn back_off(&mut self, key: u32, error: &CallError, now: Time, network: &mut Network) {
-        let Open { client: number, ref event, .. } = self.open[key as usize];
+        let Open { client: number, ref event, sent, .. } = self.open[key as usize];
         let Some(client) = self.clients.get_mut(&number) else { return };
         let asked = clock::after(now, Duration::from_millis(error.after_ms.unwrap_or(0).into()));
         // Later errors share the wait, unless one brings a longer pause.
@@ -473,6 +475,9 @@ impl Calls {
             && let Some(node) = network.node_of(client.link)
         {
             self.routes.avoid(home_of(event), node, network);
+            if client.owns_link && now.since(sent) > OWN_LINK_PATIENCE {
+                network.suspect(client.link);
+            }
         }
     }
 
@@ -505,9 +510,6 @@ impl Client {
     fn choose_link(&mut self, best: Option<Route>, now: Time, network: &mut Network) -> bool {
         let Some(route @ Route { node, .. }) = best else { return false };
         if self.owns_link {
-            if self.in_flight == 0 && network.node_of(self.link) != Some(node) && !network.is_guided(self.link) {
-                network.redirect_own(self.link, node);
-            }
             return true;
         }
         let link =

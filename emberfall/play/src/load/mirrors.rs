@@ -1,15 +1,17 @@
-//! Players who mirror their rooms. Each times its updates against their events' replies, and some keep a copy for the checker.
+//! Players who mirror their rooms. Each times its updates against their events' replies, and keeps a copy for the checker.
+//!
+//! Mirrors that had equal copies and get equal updates share the next copy, which is worked out and recorded once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use emberfall_check::{Digest, Glimpse, Room, Time};
-use loom_protocol::{Change, ClientMessage, MirrorUpdate, Stamp};
+use emberfall_check::{Digest, Glimpse, Room, RoomView, Time};
+use loom_protocol::{ClientMessage, Stamp};
 use loom_units::HashMap;
-use serde_json::Value;
 
+use super::decoder::Update;
 use super::network::{LinkId, Network};
 use super::recorder::Recorder;
 use super::routes::{Routes, place_of};
@@ -17,10 +19,8 @@ use crate::clock;
 
 /// How long a reply is remembered, for the update that reflects it to be timed.
 const MEMORY: Duration = Duration::from_secs(10);
-/// One in so many mirrors keeps a copy.
-const COPIES: u32 = 8;
-/// A copy is recorded at most this often, since that takes a look at all of it. A wrong update shows in later ones too.
-const RECORD_EVERY: Duration = Duration::from_millis(100);
+/// A step is remembered for this long.
+const STEPS_KEPT: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Mirrors {
@@ -31,8 +31,8 @@ pub(super) struct Mirrors {
     stranded: Vec<u32>,
     /// When the replies for mirrored rooms came.
     replies: HashMap<Room, BTreeMap<Stamp, Time>>,
-    last_id: u32,
-    added: u32,
+    /// The latest of each room, the oldest first.
+    steps: HashMap<Room, VecDeque<Step>>,
 }
 
 struct Mirror {
@@ -42,22 +42,48 @@ struct Mirror {
     /// When the request was made, until its first update.
     asked: Option<Time>,
     stamp: Option<Stamp>,
-    copy: Option<Copy>,
+    copy: Arc<Copy>,
+    /// The messages of an update that has not ended.
+    unfinished: Vec<Arc<Update>>,
 }
 
 #[derive(Default)]
 struct Copy {
-    view: Value,
-    unfinished: Vec<Arc<Change>>,
-    recorded: Time,
+    view: RoomView,
+    digest: Option<Digest>,
+}
+
+/// What an update has made of a copy.
+struct Step {
+    at: Time,
+    from: Option<Digest>,
+    update: Vec<Arc<Update>>,
+    to: Arc<Copy>,
+}
+
+impl Step {
+    fn take(mirror: &Mirror, now: Time) -> Self {
+        let mut view = mirror.copy.view.clone();
+        mirror.unfinished.iter().for_each(|message| view.apply(&message.changes));
+        let to = Arc::new(Copy { digest: view.digest(), view });
+        Self { at: now, from: mirror.copy.digest, update: mirror.unfinished.clone(), to }
+    }
+
+    fn is_next_of(&self, mirror: &Mirror) -> bool {
+        let are_equal = |(one, other): (&Arc<Update>, &Arc<Update>)| {
+            Arc::ptr_eq(one, other) || (one.stamp == other.stamp && one.changes == other.changes)
+        };
+        (self.from, self.update.len()) == (mirror.copy.digest, mirror.unfinished.len())
+            && self.update.iter().zip(&mirror.unfinished).rev().all(are_equal)
+    }
 }
 
 impl Mirrors {
     /// Mirrors a room on a player's own link, or else on a shared one.
     pub(super) fn add(&mut self, player: u32, room: Room, own_link: Option<LinkId>) {
-        let copy = self.added.is_multiple_of(COPIES).then(Copy::default);
-        self.added += 1;
-        self.by_player.insert(player, Mirror { room, own_link, request: None, asked: None, stamp: None, copy });
+        let (copy, unfinished) = Default::default();
+        self.by_player
+            .insert(player, Mirror { room, own_link, request: None, asked: None, stamp: None, copy, unfinished });
         self.replies.entry(room).or_default();
         self.stranded.push(player);
     }
@@ -65,7 +91,7 @@ impl Mirrors {
     pub(super) fn remove(&mut self, player: u32, network: &mut Network) {
         if let Some((link, id)) = self.by_player.remove(&player).and_then(|mirror| mirror.request) {
             self.players.remove(&(link, id));
-            network.send(link, |encoding, frame| encoding.append_client_message(&ClientMessage::Unmirror(id), frame));
+            network.tell(link, &ClientMessage::Unmirror(id));
         }
     }
 
@@ -82,25 +108,29 @@ impl Mirrors {
         }
     }
 
-    pub(super) fn handle_update(&mut self, link: LinkId, update: &MirrorUpdate, now: Time, recorder: &mut Recorder) {
+    pub(super) fn handle_update(&mut self, link: LinkId, update: Arc<Update>, now: Time, recorder: &mut Recorder) {
         let Some(mirror) = self.players.get(&(link, update.id)).and_then(|it| self.by_player.get_mut(it)) else {
             return;
         };
-        if let Some(copy) = &mut mirror.copy {
-            copy.unfinished.extend(update.changes.iter().cloned());
-        }
-        let Some(stamp) = update.stamp else { return };
+        let stamp = update.stamp;
+        mirror.unfinished.push(update);
+        let Some(stamp) = stamp else { return };
         let (before, asked) = (mirror.stamp.replace(stamp), mirror.asked.take());
         if let Some(before) = before.filter(|&before| before < stamp) {
             let mut reflected = self.replies[&mirror.room].range((Bound::Excluded(before), Bound::Included(stamp)));
             recorder.tally.mirror_lag.record(reflected.next().map_or(Duration::ZERO, |(_, &at)| now.since(at)));
         }
-        let Some(copy) = &mut mirror.copy else { return };
-        let fits = copy.unfinished.drain(..).all(|change| change.apply(&mut copy.view).is_ok());
-        if asked.is_some() || !fits || Some(stamp) < before || now.since(copy.recorded) >= RECORD_EVERY {
-            copy.recorded = now;
-            let view = Digest::of_view(&copy.view).filter(|_| fits);
-            recorder.glimpse(Glimpse { room: mirror.room, at: now, stamp, before, asked, view });
+        let steps = self.steps.entry(mirror.room).or_default();
+        let known = steps.iter().rfind(|step| step.is_next_of(mirror)).map(|step| step.to.clone());
+        let is_news = known.is_none() || asked.is_some() || Some(stamp) < before;
+        mirror.copy = known.unwrap_or_else(|| {
+            while steps.pop_front_if(|step| now.since(step.at) > STEPS_KEPT).is_some() {}
+            steps.push_back(Step::take(mirror, now));
+            steps[steps.len() - 1].to.clone()
+        });
+        mirror.unfinished.clear();
+        if is_news {
+            recorder.glimpse(Glimpse { room: mirror.room, at: now, stamp, before, asked, view: mirror.copy.digest });
         }
     }
 
@@ -108,6 +138,7 @@ impl Mirrors {
     pub(super) fn handle_interruption(&mut self, link: LinkId, id: u32, routes: &mut Routes, network: &mut Network) {
         let Some(player) = self.players.remove(&(link, id)) else { return };
         self.strand(player);
+        network.suspect(link);
         if let Some(node) = network.node_of(link) {
             routes.avoid(place_of(self.by_player[&player].room), node, network);
         }
@@ -124,9 +155,7 @@ impl Mirrors {
     fn strand(&mut self, player: u32) {
         let mirror = self.by_player.get_mut(&player).expect("a request has its mirror");
         mirror.request = None;
-        if let Some(copy) = &mut mirror.copy {
-            copy.unfinished.clear();
-        }
+        mirror.unfinished.clear();
         self.stranded.push(player);
     }
 
@@ -140,16 +169,12 @@ impl Mirrors {
                 continue;
             };
             network.guide(link);
-            self.last_id += 1;
-            let message = ClientMessage::Mirror {
-                id: self.last_id,
-                context: mirror.room.to_string(),
-                from: mirror.stamp,
-                identity: None,
-            };
+            let id = network.next_mirror_id(link);
+            let message =
+                ClientMessage::Mirror { id, context: mirror.room.to_string(), from: mirror.stamp, identity: None };
             mirror.asked = Some(clock::now());
-            mirror.request = Some((link, self.last_id));
-            self.players.insert((link, self.last_id), player);
+            mirror.request = Some((link, id));
+            self.players.insert((link, id), player);
             network.send(link, |encoding, frame| encoding.append_client_message(&message, frame));
         }
     }

@@ -5,10 +5,12 @@
 
 mod arrivals;
 mod calls;
+mod decoder;
 mod habits;
 mod mirrors;
 mod network;
 mod players;
+mod postmark;
 mod recorder;
 mod routes;
 mod servers;
@@ -41,7 +43,6 @@ pub(crate) struct Settings {
     pub tick: Duration,
     /// How many events a player may have open. More are counted as unsent.
     pub max_open: u32,
-    pub socket_per_player: bool,
     /// What is recorded for the checker, if anything.
     pub focus: Option<Focus>,
     /// The way to the other load machines, if they meet.
@@ -52,15 +53,18 @@ pub(crate) struct Settings {
 enum Task {
     Connect,
     Chores(Vec<Event>),
-    /// Open the rooms, spawn the players, and subscribe.
+    /// Open the rooms, and spawn the players.
     Populate,
+    /// Seat the players and the audience, with their subscriptions and mirrors.
+    Seat,
     Play {
         start: Time,
     },
-    HandInHistory,
-    Finish {
+    AwaitOutputs {
         complete_to: Time,
     },
+    HandInHistory,
+    Finish,
 }
 
 /// What a task brought.
@@ -71,9 +75,8 @@ struct Yield {
 }
 
 /// News for a thread, at any time. Its queue is bounded by the number of players.
-#[derive(Clone)]
 enum Notice {
-    Traveller { player: u32, progress: calls::Progress, room: u32 },
+    Traveller { player: u32, progress: calls::Progress, room: u32, link: Option<network::Carried> },
     Outage(Option<Arc<Outage>>),
     Restart { stream: usize, from_second: f64 },
 }
@@ -96,12 +99,13 @@ impl Shared {
     }
 
     pub(crate) fn set_outage(&self, outage: Option<Outage>) {
-        self.tell_all(&Notice::Outage(outage.map(Arc::new)));
+        let outage = outage.map(Arc::new);
+        self.tell_all(|| Notice::Outage(outage.clone()));
     }
 
     /// Sets a stream's own clock to this second of its `rate`.
     pub(crate) fn restart_stream(&self, stream: usize, from_second: f64) {
-        self.tell_all(&Notice::Restart { stream, from_second });
+        self.tell_all(|| Notice::Restart { stream, from_second });
     }
 
     pub(crate) fn meeting(&self) -> Option<&Meeting> {
@@ -111,23 +115,23 @@ impl Shared {
     /// Takes in a player from another load machine.
     pub(crate) fn welcome(&self, traveller: Traveller) {
         let known = self.left_behind.lock().unwrap_or_else(PoisonError::into_inner).remove(&traveller.player);
-        self.pass_on(traveller, known.unwrap_or(calls::Progress::NEW));
+        self.pass_on(traveller, known.unwrap_or(calls::Progress::NEW), None);
     }
 
     /// Gives a player to the thread or the machine that plays its new room.
-    fn pass_on(&self, traveller: Traveller, progress: calls::Progress) {
+    fn pass_on(&self, traveller: Traveller, progress: calls::Progress, link: Option<network::Carried>) {
         let Traveller { player, room } = traveller;
-        if let Some(thread) = self.plan.thread_of(room) {
+        if let Some(thread) = self.plan.thread_for(player, room) {
             // A thread stops listening only when the run is over.
-            let _ = self.notices[thread].send(Notice::Traveller { player, progress, room });
+            let _ = self.notices[thread].send(Notice::Traveller { player, progress, room, link });
         } else if let Some(meeting) = self.meeting() {
             self.left_behind.lock().unwrap_or_else(PoisonError::into_inner).insert(player, progress);
             meeting.send_traveller(self.plan.part_of(room), traveller);
         }
     }
 
-    fn tell_all(&self, notice: &Notice) {
-        self.notices.iter().for_each(|thread| _ = thread.send(notice.clone()));
+    fn tell_all(&self, notice: impl Fn() -> Notice) {
+        self.notices.iter().for_each(|thread| _ = thread.send(notice()));
     }
 }
 
@@ -162,6 +166,7 @@ impl Crew {
         let treasury = plan.scenario.world.treasury;
         crew.do_chores(regions.map(|region| Event::OpenRegion { region: region.into(), treasury }).collect())?;
         crew.all(|| Task::Populate)?;
+        crew.all(|| Task::Seat)?;
         Ok(crew)
     }
 
@@ -174,6 +179,11 @@ impl Crew {
         self.all(|| Task::Play { start }).map(drop)
     }
 
+    /// Has the subscribers wait for the outputs of the events answered by `complete_to`, which are the last that they record.
+    pub(crate) fn await_outputs(&self, complete_to: Time) -> Result<()> {
+        self.all(|| Task::AwaitOutputs { complete_to }).map(drop)
+    }
+
     /// What has been recorded so far, if anything is.
     pub(crate) fn take_history(&self) -> Result<Option<History>> {
         let Some(mut history) = self.shared.settings.focus.clone().map(History::new) else { return Ok(None) };
@@ -183,17 +193,11 @@ impl Crew {
         Ok(Some(history))
     }
 
-    /// Reads the final state, waits for the outputs of the events answered by `complete_to`, and hands over the rest of
-    /// what was seen.
-    pub(crate) fn finish(
-        self,
-        closing_reads: Vec<Event>,
-        complete_to: Time,
-        mut history: Option<&mut History>,
-    ) -> Result<Tally> {
+    /// Reads the final state, and hands over the rest of what was seen.
+    pub(crate) fn finish(self, closing_reads: Vec<Event>, mut history: Option<&mut History>) -> Result<Tally> {
         self.do_chores(closing_reads)?;
         let mut tally = Tally::default();
-        for finished in self.all(|| Task::Finish { complete_to })? {
+        for finished in self.all(|| Task::Finish)? {
             tally.absorb(&finished.tally);
             if let Some(history) = &mut history {
                 finished.history.into_iter().for_each(|piece| history.merge(piece));

@@ -169,14 +169,20 @@ impl Recorder {
         }
     }
 
+    /// A watcher in a crowd has had the output of an event that was `due` then.
+    pub(super) fn heard_by_crowd(&mut self, due: Time, now: Time) {
+        let second = self.second(due.min(now));
+        slot(&mut self.tally.crowd_delay, second).record(now.since(due));
+    }
+
     pub(super) fn sight(&mut self, sighting: Sighting) {
-        if let Some(history) = self.piece() {
+        if let Some(history) = self.piece().filter(|history| history.follows(&Event::Look { room: sighting.room })) {
             history.sight(sighting);
         }
     }
 
     pub(super) fn glimpse(&mut self, glimpse: Glimpse) {
-        if let Some(history) = self.piece() {
+        if let Some(history) = self.piece().filter(|history| history.follows(&Event::Look { room: glimpse.room })) {
             history.glimpse(glimpse);
         }
     }
@@ -194,6 +200,7 @@ impl Recorder {
         }
         tally.longest_waits_us.extend(self.moved.drain(..).map(|(place, waits)| (place.to_string(), waits)));
         tally.note("connection lost", network.connections_lost);
+        tally.note("own socket dialled again", network.redials);
         tally
     }
 

@@ -1,7 +1,9 @@
 //! One non-blocking WebSocket, plain or over TLS, from its dialling on.
 
+use std::cell::RefCell;
 use std::io::{self, ErrorKind, Read, Write};
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -54,7 +56,7 @@ impl Dialer {
     ) -> Result<Socket> {
         let mut tcp = TcpStream::connect(resolved)?;
         tcp.set_nodelay(true)?;
-        registry.register(&mut tcp, token, Interest::READABLE | Interest::WRITABLE)?;
+        registry.register(&mut tcp, token, Socket::INTEREST)?;
         let query = lane.map(|lane| format!("?lane={lane}")).unwrap_or_default();
         let mut request = ClientRequestBuilder::new(format!("ws://{address}/v1/ws{query}").parse()?)
             .with_sub_protocol(self.encoding.subprotocol());
@@ -62,11 +64,11 @@ impl Dialer {
             request = request.with_header("Authorization", format!("Bearer {token}"));
         }
         let wire = match &self.tls {
-            None => Wire::Plain(tcp),
+            None => Wire::Plain(Tcp(tcp)),
             Some(tls) => {
                 let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
                 let session = rustls::ClientConnection::new(tls.clone(), ServerName::try_from(host.to_owned())?)?;
-                Wire::Tls(Box::new(rustls::StreamOwned::new(session, tcp)))
+                Wire::Tls(Box::new(rustls::StreamOwned::new(session, Tcp(tcp))))
             }
         };
         let config = WebSocketConfig::default()
@@ -85,8 +87,21 @@ pub(super) enum Socket {
 }
 
 impl Socket {
+    pub(super) const INTEREST: Interest = Interest::READABLE.add(Interest::WRITABLE);
+
+    /// Its connection, once it is open.
+    pub(super) fn tcp(&mut self) -> Option<&mut TcpStream> {
+        let Self::Open(socket) = self else { return None };
+        Some(match socket.get_mut() {
+            Wire::Plain(tcp) => &mut tcp.0,
+            Wire::Tls(stream) => &mut stream.sock.0,
+        })
+    }
+
     /// Does whatever the socket has become ready for, and passes on each frame. Returns whether anything came.
     pub(super) fn advance(&mut self, mut each: impl FnMut(&[u8]) -> Result<()>) -> Result<bool> {
+        // What is left is of a socket that has failed.
+        READ_AHEAD.with_borrow_mut(|(_, unread)| *unread = 0..0);
         if !matches!(self, Self::Open(_)) {
             self.shake_hands()?;
         }
@@ -146,8 +161,8 @@ fn unless_blocked<T>(result: Result<T, Error>) -> Result<Option<T>> {
 }
 
 pub(super) enum Wire {
-    Plain(TcpStream),
-    Tls(Box<rustls::StreamOwned<rustls::ClientConnection, TcpStream>>),
+    Plain(Tcp),
+    Tls(Box<rustls::StreamOwned<rustls::ClientConnection, Tcp>>),
 }
 
 impl Read for Wire {
@@ -181,5 +196,38 @@ impl Write for Wire {
             Self::Plain(stream) => stream.flush(),
             Self::Tls(stream) => stream.flush(),
         }
+    }
+}
+
+thread_local! {
+    /// What has been taken from the kernel for the socket that is being [advanced](Socket::advance), which reads all of it.
+    static READ_AHEAD: RefCell<(Vec<u8>, Range<usize>)> = RefCell::new((vec![0; 256 << 10], 0..0));
+}
+
+/// TLS and WebSockets read a few KB at a time. This serves them with one system call, and without a large buffer for each socket.
+pub(super) struct Tcp(TcpStream);
+
+impl Read for Tcp {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        READ_AHEAD.with_borrow_mut(|(bytes, unread)| {
+            if unread.start == unread.end {
+                *unread = 0..self.0.read(bytes)?;
+            }
+            (&bytes[unread.clone()]).read(buffer).inspect(|length| unread.start += length)
+        })
+    }
+}
+
+impl Write for Tcp {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, pieces: &[io::IoSlice<'_>]) -> io::Result<usize> {
+        self.0.write_vectored(pieces)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
     }
 }

@@ -1,11 +1,16 @@
-//! Subscribers: they keep reading, resume where they left off, and time each output against its event's reply.
+//! Subscribers: they keep reading, resume where they left off, and time their outputs.
+//!
+//! The history has each output once, from the thread that plays its room. Of each subscriber it has only the unbroken runs of
+//! outputs, each with a digest.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use emberfall_check::{Client, Emitted, Room, Seen, Sighting, Time};
+use emberfall_check::{Client, Digest, Emitted, Room, Seen, Sighting, Time};
 use loom_protocol::{ClientMessage, NodeMessage, Path, Stamp};
 use loom_units::HashMap;
 
+use super::decoder::Outputs;
 use super::network::{LinkId, Network};
 use super::recorder::Recorder;
 use super::routes::{Routes, place_of};
@@ -28,29 +33,61 @@ pub(super) struct Watchers {
 }
 
 struct Watcher {
-    /// Its name in the history, if what it sees is recorded.
-    name: Option<Client>,
+    /// Its name in the history.
+    name: Client,
+    /// Other threads get some or all of its room's replies, so it times its outputs by their postmarks.
+    is_in_crowd: bool,
     next: Option<u64>,
+    /// The outputs that it has had since its last sighting.
+    run: Option<(Range<u64>, Digest)>,
     confirmed: bool,
     last_output: Time,
 }
 
+impl Watcher {
+    fn end_run(&mut self, room: Room, recorder: &mut Recorder) {
+        if let Some((Range { start: first, end }, digest)) = self.run.take() {
+            let seen = Seen::Run { first, end, digest };
+            recorder.sight(Sighting { subscriber: self.name, room, at: self.last_output, seen });
+        }
+    }
+
+    fn sight(&mut self, room: Room, seen: Seen, now: Time, recorder: &mut Recorder) {
+        self.end_run(room, recorder);
+        recorder.sight(Sighting { subscriber: self.name, room, at: now, seen });
+    }
+}
+
 impl Watchers {
-    /// Subscribes on a player's own link, or else on a shared one.
-    pub(super) fn add(&mut self, room: Room, name: Option<Client>, own_link: Option<LinkId>, network: &mut Network) {
+    /// Subscribes on an own link, or else on a shared one.
+    pub(super) fn add(
+        &mut self,
+        room: Room,
+        name: Client,
+        is_in_crowd: bool,
+        own_link: Option<LinkId>,
+        network: &mut Network,
+    ) {
         *self.count_in.entry(room).or_default() += 1;
-        let watcher = Watcher { name, next: None, confirmed: false, last_output: Time(0) };
+        let watcher = Watcher { name, is_in_crowd, next: None, run: None, confirmed: false, last_output: Time(0) };
         match own_link {
             Some(link) => self.subscribe(link, room, watcher, network),
             None => self.stranded.push((room, watcher)),
         }
     }
 
-    /// Forgets the subscription on a link that is being closed.
-    pub(super) fn remove(&mut self, link: LinkId, room: Room) {
-        if self.linked.remove(&(link, room)).is_some() {
+    /// Ends the subscription of a player who has left the room.
+    pub(super) fn remove(&mut self, link: LinkId, room: Room, network: &mut Network, recorder: &mut Recorder) {
+        if let Some(mut watcher) = self.linked.remove(&(link, room)) {
+            // It is owed nothing beyond the last output that it had.
+            watcher.sight(room, Seen::Finished { complete_to: Time(0) }, watcher.last_output, recorder);
             self.count_in.entry(room).and_modify(|count| *count -= 1);
+            network.tell(link, &ClientMessage::Unsubscribe(path_of(room)));
         }
+    }
+
+    pub(super) fn has(&self, link: LinkId, context: &Path) -> bool {
+        Room::of(context).is_some_and(|room| self.linked.contains_key(&(link, room)))
     }
 
     pub(super) fn unconfirmed(&self) -> usize {
@@ -73,29 +110,38 @@ impl Watchers {
         let (context, seen, next) = match message {
             NodeMessage::Subscribed { context, next, .. } => (context, Seen::Subscribed { next: *next }, *next),
             NodeMessage::Gap { context, next } => (context, Seen::Gap { next: *next }, *next),
-            NodeMessage::Output(output) => (&output.context, Seen::output(output), output.n + 1),
             _ => return,
         };
         let Some(room) = Room::of(context) else { return };
         let Some(watcher) = self.linked.get_mut(&(link, room)) else { return };
         (watcher.next, watcher.confirmed, self.last_output) = (Some(next), true, now);
         let quiet = now.since(watcher.last_output);
-        if matches!(seen, Seen::Output { .. }) {
-            watcher.last_output = now;
-        }
         match seen {
-            Seen::Output { stamp, data: Emitted::Traded(_) | Emitted::Said { .. }, .. } => {
-                let replied = self.replies.iter().find_map(|replies| replies.get(&stamp));
-                recorder.tally.output_lag.record(replied.map_or(Duration::ZERO, |&replied| now.since(replied)));
-            }
             Seen::Gap { .. } if quiet > RESUME_WITHIN => {
                 recorder.tally.note("gap in a subscription, after more than 10 s without an output", 1)
             }
             Seen::Gap { .. } => recorder.tally.note("gap in a subscription", 1),
             _ => {}
         }
-        if let Some(subscriber) = watcher.name {
-            recorder.sight(Sighting { subscriber, room, at: now, seen });
+        watcher.sight(room, seen, now, recorder);
+    }
+
+    pub(super) fn handle_outputs(&mut self, link: LinkId, outputs: &Outputs, now: Time, recorder: &mut Recorder) {
+        let (room, numbers) = (outputs.room(), outputs.numbers());
+        let Some(watcher) = self.linked.get_mut(&(link, room)) else { return };
+        if watcher.next.replace(numbers.end) != Some(numbers.start) {
+            watcher.end_run(room, recorder);
+        }
+        let (run, digest) = watcher.run.get_or_insert((numbers.clone(), Digest(0)));
+        (run.end, digest.0) = (numbers.end, digest.0.wrapping_add(outputs.digest().0));
+        (watcher.confirmed, watcher.last_output, self.last_output) = (true, now, now);
+        if watcher.is_in_crowd {
+            return outputs.postmarks().for_each(|due| recorder.heard_by_crowd(due, now));
+        }
+        for output in outputs.decoded().iter().filter(|it| matches!(it.data, Emitted::Traded(_) | Emitted::Said { .. }))
+        {
+            let replied = self.replies.iter().find_map(|replies| replies.get(&output.stamp));
+            recorder.tally.output_lag.record(replied.map_or(Duration::ZERO, |&replied| now.since(replied)));
         }
     }
 
@@ -120,10 +166,16 @@ impl Watchers {
     ) {
         let (Some(room), Some(node)) = (Room::of(context), network.node_of(link)) else { return };
         routes.avoid(place_of(room), node, network);
-        if network.link_to(node) == Some(link) {
+        if !network.suspect(link) {
             self.stranded.extend(self.linked.remove(&(link, room)).map(|watcher| (room, watcher)));
-        } else if let Some(other) = network.any_node(Some(node)) {
-            network.redirect_own(link, other);
+        }
+    }
+
+    pub(super) fn ask_again(&mut self, link: LinkId, context: &Path, network: &mut Network) {
+        if let Some(room) = Room::of(context)
+            && let Some(watcher) = self.linked.remove(&(link, room))
+        {
+            self.subscribe(link, room, watcher, network);
         }
     }
 
@@ -137,20 +189,23 @@ impl Watchers {
     }
 
     /// Declares that every subscriber has waited long enough for the outputs of the events answered by `complete_to`.
-    pub(super) fn finish(&self, complete_to: Time, now: Time, recorder: &mut Recorder) {
-        for (&(_, room), watcher) in &self.linked {
-            if let Some(subscriber) = watcher.name {
-                recorder.sight(Sighting { subscriber, room, at: now, seen: Seen::Finished { complete_to } });
-            }
+    pub(super) fn finish(&mut self, complete_to: Time, now: Time, recorder: &mut Recorder) {
+        for ((_, room), mut watcher) in self.linked.drain() {
+            watcher.sight(room, Seen::Finished { complete_to }, now, recorder);
         }
+        self.stranded.drain(..).for_each(|(room, mut watcher)| watcher.end_run(room, recorder));
     }
 
     fn subscribe(&mut self, link: LinkId, room: Room, watcher: Watcher, network: &mut Network) {
-        let context: Path = room.to_string().parse().expect("the runner's names are numbers");
+        let context = path_of(room);
         // A room is never deleted and never changes owner, so it has only one incarnation.
         let message = ClientMessage::Subscribe { context, from: watcher.next, incarnation: None, cluster: None };
         network.guide(link);
         network.send(link, |encoding, frame| encoding.append_client_message(&message, frame));
         self.linked.insert((link, room), Watcher { confirmed: false, ..watcher });
     }
+}
+
+fn path_of(room: Room) -> Path {
+    room.to_string().parse().expect("the runner's names are numbers")
 }

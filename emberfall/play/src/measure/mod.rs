@@ -35,6 +35,9 @@ pub(crate) struct Tally {
     /// For each update of a mirror: how long after the reply to the first event that it reflects it came.
     #[serde(default)]
     pub mirror_lag: Histogram,
+    /// By second: how long after a `say` was due each watcher in a crowd had its output.
+    #[serde(default)]
+    pub crowd_delay: Vec<Histogram>,
     /// For each place that the scenario moves, by slice of time.
     pub longest_waits_us: BTreeMap<String, Vec<u32>>,
     /// How often each rejection, error or mishap occurred.
@@ -174,6 +177,7 @@ impl Absorb for Tally {
         self.own_lag.absorb(&other.own_lag);
         self.output_lag.absorb(&other.output_lag);
         self.mirror_lag.absorb(&other.mirror_lag);
+        self.crowd_delay.absorb(&other.crowd_delay);
         self.incidents.absorb(&other.incidents);
         self.profiles.absorb(&other.profiles);
         self.efforts.absorb(&other.efforts);

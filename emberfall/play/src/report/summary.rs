@@ -43,6 +43,9 @@ pub(super) struct Summary {
     pub moves: Vec<MoveFigures>,
     pub output_lag: Latency,
     pub mirror_lag: Latency,
+    /// From when a `say` was due until a watcher in a crowd had its output: in all, and in each window.
+    pub crowd_delay: Latency,
+    pub crowd_delay_by_window: Vec<Latency>,
     pub runner: Runner,
     /// The time of the run's slowest 1% of events, by cause and node.
     pub slowest: Slowest,
@@ -230,6 +233,10 @@ impl Summary {
             moves: moves.map(|seen| MoveFigures::of(seen, raw)).collect(),
             output_lag: (&tally.output_lag).into(),
             mirror_lag: (&tally.mirror_lag).into(),
+            crowd_delay: (&Histogram::from_iter(&tally.crowd_delay)).into(),
+            crowd_delay_by_window: (tally.crowd_delay.chunks(WINDOW_SECONDS))
+                .map(|seconds| (&Histogram::from_iter(seconds)).into())
+                .collect(),
             runner: Runner::of(raw, total.sent.count),
             slowest: profile.slowest(),
             notices: raw.observations.notices.len(),

@@ -93,6 +93,14 @@ pub(super) fn remarks(summary: &Summary, raw: &Measurements) -> Vec<String> {
             grouped(outputs.count as f64)
         ));
     }
+    let crowds = summary.crowd_delay;
+    if crowds.count > 0 {
+        let (p50, p99, max) = (ms(crowds.p50_ms), ms(crowds.p99_ms), ms(crowds.max_ms));
+        let worst = ms(summary.crowd_delay_by_window.iter().map(|window| window.p99_ms).fold(0.0, f64::max));
+        remarks.push(format!(
+            "Crowds: heard a `say` after it was due by p50 {p50}, p99 {p99}, max {max} ms; worst-window p99 {worst} ms"
+        ));
+    }
     let mirrors = summary.mirror_lag;
     if mirrors.count > 0 {
         let (p50, p99, max) = (ms(mirrors.p50_ms), ms(mirrors.p99_ms), ms(mirrors.max_ms));

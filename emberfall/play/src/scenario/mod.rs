@@ -75,6 +75,12 @@ pub(crate) struct Stream {
 pub(crate) struct Watch {
     #[serde(default)]
     pub rooms: usize,
+    /// For some rooms, how many subscribe who do not play, each on a socket of its own.
+    #[serde(default)]
+    pub audience: BTreeMap<Place, Spanned<u32>>,
+    /// Each player subscribes to its room, on a socket of its own. The command line sets this.
+    #[serde(skip)]
+    pub socket_per_player: bool,
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]
@@ -199,6 +205,10 @@ impl Scenario {
             require(&stream.name, unique, "another stream has this name")?;
             stream.validate(&self.world)?;
         }
+        for (&place, count) in &self.watch.audience {
+            let is_a_room = matches!(place, Place::Room(..)) && self.world.has(place);
+            require(count, |_| is_a_room, "an audience needs a room of this world")?;
+        }
         let Clients { duplicate, never_ack, ignore_window, give_up, mirror, .. } = &self.clients;
         for share in [duplicate, never_ack, ignore_window, give_up, mirror].into_iter().flatten() {
             require(share, |share| (0.0..=1.0).contains(share), "a share is from 0 to 1")?;
@@ -277,6 +287,7 @@ mod tests {
             ("within = \"/region:0/room:0\"", "within = \"region\""),
             ("[[0, 290]]", "[[5, 290], [4, 1]]"),
             ("burst = 4", "burst = 0"),
+            ("rooms = 10", "audience = { \"/region:0\" = 5 }"),
             ("walk = 45", "run = 45"),
             ("do = \"kill\"", "do = \"maim\""),
             ("duplicate = 0.01", "duplicate = 2"),

@@ -9,19 +9,19 @@ use std::time::Duration;
 
 use anyhow::Result;
 use emberfall_check::{Event, Time};
-use loom_protocol::NodeMessage;
 
 use super::arrivals::Source;
 use super::calls::{Calls, Progress, Purpose};
+use super::decoder::Heard;
 use super::habits::Shares;
 use super::mirrors::Mirrors;
-use super::network::{LinkId, Network};
+use super::network::{Carried, LinkId, Network};
 use super::players::{Deed, Players};
 use super::recorder::Recorder;
 use super::servers::Servers;
 use super::timing::EffortMeter;
 use super::watch::Watchers;
-use super::{Notice, Shared, Task, Yield};
+use super::{Notice, Shared, Task, Yield, postmark};
 use crate::clock;
 use crate::plan::{Plan, Rng, RoomId};
 
@@ -35,8 +35,6 @@ const MAX_STEP_SECONDS: f64 = 0.02;
 const MAX_OVERTIME: Duration = Duration::from_secs(5);
 /// Beyond this, a thread's events are counted as unsent.
 const MAX_OPEN_CALLS: usize = 1_000_000;
-/// With a socket for each player, what one in so many sees is recorded.
-const RECORDED_SUBSCRIBERS: u32 = 64;
 const PUBLISH_EVERY: Duration = Duration::from_millis(100);
 
 pub(super) struct Worker {
@@ -45,7 +43,7 @@ pub(super) struct Worker {
     thread: usize,
     notices: Receiver<Notice>,
     network: Network,
-    inbox: Vec<(LinkId, Time, NodeMessage)>,
+    inbox: Vec<(LinkId, Time, Heard)>,
     calls: Calls,
     players: Players,
     servers: Servers,
@@ -114,11 +112,14 @@ impl Worker {
             Task::Connect => self.connect()?,
             Task::Chores(events) => self.do_chores(events)?,
             Task::Populate => self.populate()?,
+            Task::Seat => self.seat()?,
             Task::Play { start } => self.play(start)?,
             Task::HandInHistory => result.history = self.recorder.take_history(),
-            Task::Finish { complete_to } => {
+            Task::AwaitOutputs { complete_to } => {
                 self.tick_until(|worker, now| now.since(worker.watchers.last_output.max(complete_to)) > OUTPUTS_QUIET)?;
                 self.watchers.finish(complete_to, clock::now(), &mut self.recorder);
+            }
+            Task::Finish => {
                 result =
                     Yield { history: self.recorder.take_history(), tally: self.recorder.take_tally(&self.network) };
             }
@@ -176,7 +177,12 @@ impl Worker {
         };
         let stream = source.stream as u16;
         self.recorder.sent(due, now);
-        for (player, kind, event) in deeds.drain(..) {
+        for (player, kind, mut event) in deeds.drain(..) {
+            if let Event::Say { room, text, .. } = &mut event
+                && self.plan.has_crowd(self.plan.id_of(*room))
+            {
+                postmark::write(text, due);
+            }
             match player
                 .map_or_else(|| self.servers.hire(&mut self.calls), |player| (!drawn.held_back).then_some(player))
             {
@@ -242,7 +248,7 @@ impl Worker {
         let mut inbox = std::mem::take(&mut self.inbox);
         loop {
             self.network.receive(self.next_tick, &mut inbox)?;
-            inbox.drain(..).for_each(|(link, at, message)| self.handle_message(link, &message, at));
+            inbox.drain(..).for_each(|(link, at, heard)| self.handle(link, heard, at));
             now = clock::now();
             let broken = self.network.take_broken();
             if !broken.is_empty() {
@@ -269,7 +275,7 @@ impl Worker {
 
     fn handle_notice(&mut self, notice: Notice) {
         match notice {
-            Notice::Traveller { player, progress, room } => self.welcome(player, progress, room),
+            Notice::Traveller { player, progress, room, link } => self.welcome(player, progress, room, link),
             Notice::Outage(outage) => self.recorder.set_outage(outage),
             Notice::Restart { stream, from_second } => {
                 let origin = self.played - from_second;
@@ -281,12 +287,10 @@ impl Worker {
         }
     }
 
-    fn welcome(&mut self, player: u32, progress: Progress, room: RoomId) {
-        let own_link = self.shared.settings.socket_per_player.then(|| {
-            let node = self.calls.routes.node_for(self.plan.place_of(room), &mut self.network);
-            let link = self.network.open_own(node.unwrap_or_default());
-            let name = player.is_multiple_of(RECORDED_SUBSCRIBERS).then(|| self.name_subscriber());
-            self.watchers.add(self.plan.name_of(room), name, Some(link), &mut self.network);
+    fn welcome(&mut self, player: u32, progress: Progress, room: RoomId, carried: Option<Carried>) {
+        let own_link = self.plan.scenario.watch.socket_per_player.then(|| {
+            let link = carried.and_then(|it| self.network.take_in(it)).unwrap_or_else(|| self.network.open_own(None));
+            self.watch(room, Some(link));
             link
         });
         if Shares::of(&self.plan.scenario.clients).habits_of(player).mirrors_its_room {
@@ -296,8 +300,9 @@ impl Worker {
         self.players.seat(player, room);
     }
 
-    fn name_subscriber(&mut self) -> emberfall_check::Client {
+    fn watch(&mut self, room: RoomId, own_link: Option<LinkId>) {
         self.subscribers_named += 1;
-        self.recorder.client(self.subscribers_named * self.plan.threads as u32 + self.thread as u32)
+        let name = self.recorder.client(self.subscribers_named * self.plan.threads as u32 + self.thread as u32);
+        self.watchers.add(self.plan.name_of(room), name, self.plan.has_crowd(room), own_link, &mut self.network);
     }
 }

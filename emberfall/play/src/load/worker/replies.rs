@@ -1,24 +1,55 @@
 //! What a load thread does with each message from a node, and with a traveller whose last reply has come.
 
-use emberfall_check::{Event, Time};
-use loom_protocol::{NodeMessage, Outcome, Reply};
+use emberfall_check::{Event, Seen, Sighting, Time};
+use loom_protocol::{ErrorCode, NodeMessage, Outcome, Reply};
 use rand::RngExt;
 
 use super::Worker;
 use crate::load::calls::{Answer, Open, Purpose};
+use crate::load::decoder::{Decoded, Heard, Outputs};
 use crate::load::network::LinkId;
 use crate::meeting::Traveller;
 use crate::plan::{RoomId, number_of};
 
 impl Worker {
-    pub(super) fn handle_message(&mut self, link: LinkId, message: &NodeMessage, now: Time) {
+    pub(super) fn handle(&mut self, link: LinkId, heard: Heard, now: Time) {
+        match heard {
+            Heard::Outputs(outputs) => self.handle_outputs(link, &outputs, now),
+            Heard::Update(update) => self.mirrors.handle_update(link, update, now, &mut self.recorder),
+            Heard::Other(message) => self.handle_message(link, &message, now),
+        }
+    }
+
+    fn handle_outputs(&mut self, link: LinkId, outputs: &Outputs, at: Time) {
+        let (room, subscriber) = (outputs.room(), self.recorder.client(self.thread as u32));
+        if outputs.are_new && self.plan.thread_of(self.plan.id_of(room)) == Some(self.thread) {
+            for (n, &Decoded { stamp, data, .. }) in outputs.numbers().zip(outputs.decoded()) {
+                self.recorder.sight(Sighting { subscriber, room, at, seen: Seen::Decoded { n, stamp, data } });
+            }
+        }
+        self.watchers.handle_outputs(link, outputs, at, &mut self.recorder);
+    }
+
+    fn handle_message(&mut self, link: LinkId, message: &NodeMessage, now: Time) {
         match message {
             NodeMessage::Reply(reply) => self.handle_reply(link, reply, now),
+            // The player has left that room.
+            NodeMessage::Via { context, .. } | NodeMessage::Error { context: Some(context), .. }
+                if !self.watchers.has(link, context) => {}
+            NodeMessage::Via { via: Some(address), .. } => {
+                let node = self.network.node_at(address);
+                self.network.move_own(link, node);
+            }
             NodeMessage::Error { context: Some(context), error } if error.code.is_retryable() => {
                 self.recorder.tally.note("subscription resumed at another node", 1);
                 self.watchers.handle_interruption(link, context, &mut self.calls.routes, &mut self.network);
             }
-            NodeMessage::Update(update) => self.mirrors.handle_update(link, update, now, &mut self.recorder),
+            // The machine that plays an audience's room may not have opened it yet.
+            NodeMessage::Error { context: Some(context), error }
+                if error.code == ErrorCode::NoSuchContext && self.recorder.start == Time(0) =>
+            {
+                self.watchers.ask_again(link, context, &mut self.network);
+            }
             NodeMessage::MirrorError { id, error } if error.code.is_retryable() => {
                 self.recorder.tally.note("mirror asked for again", 1);
                 self.mirrors.handle_interruption(link, *id, &mut self.calls.routes, &mut self.network);
@@ -107,12 +138,15 @@ impl Worker {
 
     /// Passes a player who has nothing open to the thread that plays its new room.
     fn hand_over(&mut self, player: u32, left: RoomId, room: RoomId) {
+        if left == room && self.plan.scenario.watch.socket_per_player {
+            return self.players.seat(player, room);
+        }
         let Some((progress, own_link)) = self.calls.release(player) else { return };
         self.mirrors.remove(player, &mut self.network);
-        if let Some(link) = own_link {
-            self.watchers.remove(link, self.plan.name_of(left));
-            self.network.close_own(link);
-        }
-        self.shared.pass_on(Traveller { player, room }, progress);
+        let carried = own_link.and_then(|link| {
+            self.watchers.remove(link, self.plan.name_of(left), &mut self.network, &mut self.recorder);
+            self.network.carry_off(link)
+        });
+        self.shared.pass_on(Traveller { player, room }, progress, carried);
     }
 }

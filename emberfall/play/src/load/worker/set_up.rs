@@ -40,14 +40,25 @@ impl Worker {
         // New regions are placed a moment after they are made, so what `via` said during the spawns may be stale.
         let spawned = clock::now();
         self.tick_until(|_, now| now.since(spawned) > PLACEMENT_TIME)?;
-        self.do_chores(rooms.iter().map(|&room| Event::Look { room: plan.name_of(room) }).collect())?;
+        self.do_chores(rooms.iter().map(|&room| Event::Look { room: plan.name_of(room) }).collect())
+    }
+
+    pub(super) fn seat(&mut self) -> Result<()> {
+        let (plan, thread) = (self.plan.clone(), Some(self.thread));
         for room in plan.watched().into_iter().filter(|&room| plan.thread_of(room) == thread) {
-            let name = self.name_subscriber();
-            self.watchers.add(plan.name_of(room), Some(name), None, &mut self.network);
+            self.watch(room, None);
         }
-        for (count, (room, player)) in starters().enumerate() {
-            self.welcome(player, Progress::NEW, room);
-            if self.shared.settings.socket_per_player && count.is_multiple_of(DIAL_BATCH) {
+        let starters = plan.own_rooms(Place::World).flat_map(|room| plan.starters(room).map(move |it| (room, it)));
+        for (count, (room, player)) in starters.filter(|&(room, it)| plan.thread_for(it, room) == thread).enumerate() {
+            self.welcome(player, Progress::NEW, room, None);
+            if plan.scenario.watch.socket_per_player && count.is_multiple_of(DIAL_BATCH) {
+                self.await_subscriptions()?;
+            }
+        }
+        for (count, room) in plan.audience(self.thread).enumerate() {
+            let link = self.network.open_own(None);
+            self.watch(room, Some(link));
+            if count.is_multiple_of(DIAL_BATCH) {
                 self.await_subscriptions()?;
             }
         }

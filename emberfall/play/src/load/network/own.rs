@@ -1,0 +1,172 @@
+//! A player's own link, which goes where Loom's clients would take their feeds.
+//!
+//! It begins at any node, and moves when a node advises that, or when it is in trouble. It keeps its connection until the next has
+//! been greeted, and dials further nodes while a dial hangs. A traveller takes it along.
+
+use std::time::Duration;
+
+use emberfall_check::Time;
+use loom_protocol::ClientMessage;
+use loom_protocol::timing::Cause;
+use rand::RngExt;
+
+use super::{Link, LinkId, Network, NodeIndex, PONG_WITHIN};
+use crate::clock;
+use crate::load::socket::Socket;
+
+/// While a link is in trouble, the wait between its dials doubles from the first to the last of these.
+const FIRST_HEDGE: Duration = Duration::from_millis(200);
+const LONGEST_HEDGE: Duration = Duration::from_secs(2);
+const LONGEST_DIAL: Duration = Duration::from_secs(5);
+
+/// How an own link seeks its next connection.
+#[derive(Default)]
+pub(super) struct Search {
+    dials: Vec<Dial>,
+    /// The dials since it was last greeted.
+    count: u32,
+    next_dial: Time,
+    /// Its node answers, but does not serve it.
+    is_suspect: bool,
+    /// It has had a connection, on which something may have been lost.
+    has_opened: bool,
+}
+
+struct Dial {
+    node: NodeIndex,
+    socket: Socket,
+    since: Time,
+    /// It is to replace even a sound connection.
+    is_advised: bool,
+}
+
+/// An own link on its way to another thread.
+pub(in crate::load) struct Carried {
+    address: String,
+    link: Box<Link>,
+}
+
+impl Link {
+    fn is_in_trouble(&self, now: Time) -> bool {
+        !self.greeted || self.search.is_suspect || self.is_silent(now)
+    }
+
+    fn is_silent(&self, now: Time) -> bool {
+        self.pinged.is_some_and(|pinged| now.since(pinged) > PONG_WITHIN)
+    }
+
+    /// Ends the dials that have taken too long, and returns whether another is due.
+    pub(super) fn review_dials(&mut self, now: Time) -> bool {
+        self.search.dials.retain(|dial| now.since(dial.since) < LONGEST_DIAL);
+        self.is_in_trouble(now) && now >= self.search.next_dial
+    }
+}
+
+impl Search {
+    fn hedge(&self) -> Duration {
+        (FIRST_HEDGE * (1 << self.count.saturating_sub(1).min(8))).min(LONGEST_HEDGE)
+    }
+}
+
+impl Network {
+    /// Opens a link for one player, to `node` or else to any.
+    pub(in crate::load) fn open_own(&mut self, node: Option<NodeIndex>) -> LinkId {
+        let node = node.or_else(|| self.any_node(None)).unwrap_or_default();
+        let id = self.add_link(Link::new(node, None, false));
+        self.dial_own(id, node, false);
+        id
+    }
+
+    /// Removes a traveller's link. It keeps its connection if another thread [takes it in](Self::take_in).
+    pub(in crate::load) fn carry_off(&mut self, id: LinkId) -> Option<Carried> {
+        let mut link = Box::new(self.links.remove(&id).filter(|link| link.greeted)?);
+        self.poll.registry().deregister(link.socket.tcp()?).ok()?;
+        link.is_broken = false;
+        link.search.dials.clear();
+        Some(Carried { address: self.nodes[usize::from(link.node)].address.clone(), link })
+    }
+
+    pub(in crate::load) fn take_in(&mut self, Carried { address, mut link }: Carried) -> Option<LinkId> {
+        link.node = self.node_at(&address);
+        let token = LinkId(self.last_id + 1).token();
+        self.poll.registry().register(link.socket.tcp()?, token, Socket::INTEREST).ok()?;
+        let id = self.add_link(*link);
+        self.unflushed.push(id);
+        Some(id)
+    }
+
+    /// A feed is about to be asked for on this link.
+    pub(in crate::load) fn guide(&mut self, id: LinkId) {
+        if let Some(link) = self.links.get_mut(&id).filter(|link| !link.is_shared && !link.is_broken)
+            && !std::mem::replace(&mut link.is_guided, true)
+        {
+            self.tell(id, &ClientMessage::Guide);
+        }
+    }
+
+    /// Takes an own link to another node, if that can be reached. It is then reported by [`Self::take_broken`].
+    pub(in crate::load) fn move_own(&mut self, id: LinkId, node: NodeIndex) {
+        let is_due = |link: &Link| link.search.dials.is_empty() && clock::now() >= link.search.next_dial;
+        if self.links.get(&id).is_some_and(|link| !link.is_shared && link.node != node && is_due(link)) {
+            self.dial_own(id, node, true);
+        }
+    }
+
+    /// Has an own link leave its node for any other. Returns whether it is an own link.
+    pub(in crate::load) fn suspect(&mut self, id: LinkId) -> bool {
+        self.links.get_mut(&id).filter(|link| !link.is_shared).map(|link| link.search.is_suspect = true).is_some()
+    }
+
+    /// Dials some other node. A player does not know which of them are up.
+    pub(super) fn dial_elsewhere(&mut self, id: LinkId) {
+        let (link, count) = (&self.links[&id], self.nodes.len());
+        let start = self.random.random_range(0..count);
+        let is_untried = |&node: &NodeIndex| {
+            (node != link.node || link.search.count > 1) && link.search.dials.iter().all(|dial| dial.node != node)
+        };
+        let untried = (start..start + count).map(|index| (index % count) as NodeIndex).find(is_untried);
+        self.redials += u64::from(link.search.has_opened);
+        self.dial_own(id, untried.unwrap_or(start as NodeIndex), false);
+    }
+
+    fn dial_own(&mut self, id: LinkId, node: NodeIndex, is_advised: bool) {
+        let (socket, since) = (self.dial(id, node, None, false), clock::now());
+        let search = &mut self.links.get_mut(&id).expect("only a link is dialled").search;
+        search.dials.extend(socket.map(|socket| Dial { node, socket, since, is_advised }));
+        search.count += 1;
+        search.next_dial = clock::after(since, search.hedge());
+    }
+
+    /// Goes on with a link's dials. If one has been greeted and has become its connection, returns what came on that.
+    pub(super) fn advance_dials(&mut self, id: LinkId) -> Option<Vec<Vec<u8>>> {
+        let link = self.links.get_mut(&id).filter(|link| !link.search.dials.is_empty())?;
+        let now = clock::now();
+        for mut dial in std::mem::take(&mut link.search.dials) {
+            let mut frames = Vec::new();
+            let advanced = dial.socket.advance(|frame| {
+                frames.push(frame.to_vec());
+                Ok(())
+            });
+            if let Err(error) = advanced {
+                self.last_failure = Some(format!("{}: {error:#}", self.nodes[usize::from(dial.node)].address));
+                // A client backs off from each address by itself, so after a refusal it soon tries the next.
+                link.search.next_dial = clock::after(now, link.search.hedge() / self.nodes.len().min(8) as u32);
+            } else if frames.is_empty() {
+                link.search.dials.push(dial);
+            } else if dial.is_advised || link.is_in_trouble(now) {
+                if link.greeted && link.is_silent(now) {
+                    self.connections_lost += 1;
+                    self.nodes[usize::from(link.node)].cause_of_loss = Cause::SilentNode;
+                }
+                if link.search.has_opened {
+                    *link = Link { is_broken: true, ..Link::new(dial.node, None, false) };
+                    self.broken.push(id);
+                }
+                (link.node, link.socket) = (dial.node, dial.socket);
+                link.search = Search { has_opened: true, ..Search::default() };
+                return Some(frames);
+            }
+        }
+        None
+    }
+}
