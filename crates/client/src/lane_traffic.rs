@@ -1,7 +1,7 @@
 //! When a client gains by a connection to one lane of a node, beside its connection to that node.
 //!
-//! It saves each call a hop between two cores, which costs the node a few microseconds. But a frame costs both ends ten
-//! times as much, or more, whatever is in it. So the connection pays only if its frames carry several calls each.
+//! It saves each call a hop between two cores, which costs the node several microseconds and the call a wait at each end. But a
+//! frame costs more, whatever is in it. So the connection pays only if its [paced](crate::FramePacer) frames carry a few calls each.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use loom_units::Moment;
 /// Calls are counted over this time.
 const PERIOD: Duration = Duration::from_millis(250);
 /// So many calls in a period are worth a connection, which is then kept until there are fewer than a quarter of them.
-const WORTHWHILE_CALLS: u32 = 1000;
+const WORTHWHILE_CALLS: u32 = 200;
 
 /// Counts the calls that a client has for one lane of one node.
 ///
@@ -53,7 +53,7 @@ impl LaneTraffic {
 #[test]
 fn a_connection_is_opened_for_a_high_rate_and_kept_for_a_lower_one() {
     let (mut traffic, mut now) = (LaneTraffic::default(), Moment(0));
-    for (calls_a_second, expected) in [(2000, false), (5000, true), (2000, true), (500, false), (2000, false)] {
+    for (calls_a_second, expected) in [(400, false), (1000, true), (400, true), (100, false), (400, false)] {
         for _ in 0..calls_a_second {
             now = now + Duration::from_secs(1) / calls_a_second;
             traffic.note_call(now);

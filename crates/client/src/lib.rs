@@ -25,12 +25,13 @@
 //! ```
 //!
 //! [`Operator`] makes the operator's calls. [`Outbox`] is the ordering rule alone, for programs with their own I/O,
-//! and [`LaneTraffic`] the rule on when to dial a lane.
+//! [`LaneTraffic`] the rule on when to dial a lane, and [`FramePacer`] that on when a frame leaves.
 
 mod client;
 mod clock;
 mod error;
 mod find;
+mod frame_pacer;
 mod hub;
 mod lane_traffic;
 mod link;
@@ -46,6 +47,7 @@ mod transport;
 
 pub use client::Client;
 pub use error::Error;
+pub use frame_pacer::FramePacer;
 pub use hub::Update;
 pub use lane_traffic::LaneTraffic;
 pub use loom_protocol::operator::{NodeStatus, Placement, Status};

@@ -27,7 +27,7 @@ use crate::transport::Transport;
 
 /// How often the hub looks for things that are overdue.
 const TICK: Duration = Duration::from_millis(50);
-/// How soon it looks again when a link has no room.
+/// How soon it looks again when a frame waits for room in its link, or for more calls.
 const CONGESTION_WAIT: Duration = Duration::from_millis(1);
 /// When this much news is queued, links stop reading.
 const QUEUED_NEWS: usize = 256;

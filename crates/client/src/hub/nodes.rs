@@ -26,12 +26,14 @@ use tokio::sync::mpsc;
 
 use crate::link::{Frame, Handle, Link, News, NodeIndex};
 use crate::transport::Transport;
-use crate::{Error, LaneTraffic};
+use crate::{Error, FramePacer, LaneTraffic};
 
 /// Further addresses in `via` are ignored.
 const MAX_KNOWN_NODES: usize = 4096;
 /// When this many routes are known they are all forgotten, at the cost of one extra hop each.
 const MAX_ROUTES: usize = 1 << 16;
+/// Routes are looked for among so many of a context's lineage. All of a long path's would take quadratic time.
+const ROUTE_DEPTH: usize = 4;
 /// A frame takes no further call once it has this many bytes.
 const FULL_FRAME_BYTES: usize = 64 << 10;
 /// While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
@@ -115,6 +117,7 @@ struct Node {
     has_been_primary: bool,
     frame: Vec<u8>,
     calls_in_frame: u32,
+    pacer: FramePacer,
     /// The calls on this connection that have had no reply. A node answers each copy once.
     in_flight: u32,
     /// The connection's, if the node has told of one.
@@ -212,9 +215,10 @@ impl Nodes {
         self.primary
     }
 
-    /// The open connection that takes a call to `context` with the fewest hops, if that is known.
+    /// The open connection that takes a call to `context` with the fewest hops, as far as that is known. A context that has no
+    /// route of its own is taken to be with its nearest owner that has one.
     pub(super) fn route(&mut self, now: Moment, context: &Path) -> Option<NodeIndex> {
-        let best = *self.routes.get(context)?;
+        let best = *context.lineage().take(ROUTE_DEPTH).find_map(|path| self.routes.get(path))?;
         let node = self.whole_node(best);
         if !self.is_sound(now, node) {
             return None;
@@ -309,10 +313,17 @@ impl Nodes {
     }
 
     fn learn_route(&mut self, context: Path, node: NodeIndex, lane: Option<u8>) {
-        if self.routes.len() == MAX_ROUTES {
+        if self.routes.len() >= MAX_ROUTES {
             self.routes.clear();
         }
         let best = lane.and_then(|lane| self.learn_lane(node, lane)).unwrap_or(node);
+        // Most contexts are with their owners, so one reply teaches the way to a whole room, and a first guess for its region.
+        let mut owners =
+            std::iter::successors(context.parent(), Path::parent).take(ROUTE_DEPTH - 1).filter(|it| !it.is_root());
+        self.routes.extend(owners.next().map(|parent| (parent, best)));
+        for owner in owners {
+            self.routes.entry(owner).or_insert(best);
+        }
         self.routes.insert(context, best);
     }
 
@@ -559,10 +570,16 @@ impl Nodes {
         self.nodes[node].has_feeds = true;
     }
 
-    /// Hands the open frames to their links. Returns whether all had room.
+    /// Hands the open frames to their links. Returns whether all have left.
     pub(super) fn flush(&mut self, now: Moment) -> bool {
         let mut unflushed = std::mem::take(&mut self.unflushed);
-        unflushed.retain(|&node| !self.flush_one(now, node));
+        unflushed.retain(|&index| {
+            let node = &mut self.nodes[index];
+            // With a full window, no further call could join the frame.
+            let is_full = node.window.is_some_and(|window| node.in_flight >= window.get());
+            let leaves = is_full || node.pacer.releases(now, node.calls_in_frame, node.in_flight);
+            !(leaves && self.flush_one(now, index))
+        });
         self.unflushed = unflushed;
         self.unflushed.is_empty()
     }

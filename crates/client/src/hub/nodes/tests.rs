@@ -36,6 +36,17 @@ fn dials(nodes: &Nodes) -> usize {
 }
 
 #[tokio::test]
+async fn one_reply_teaches_the_route_to_a_room_and_a_guess_for_its_region() {
+    let mut nodes = connected(3);
+    for (node, player) in [(1, "/region:a/room:a/player:a"), (2, "/region:a/room:b/player:b")] {
+        nodes.handle_via(ms(0), player.parse().ok(), &nodes.nodes[node].address.to_string(), None);
+        open(&mut nodes, 0, node);
+    }
+    let paths = ["/region:a/room:a", "/region:a/room:b/player:c", "/region:a/room:c/player:d", "/region:b"];
+    assert_eq!(paths.map(|path| nodes.route(ms(0), &path.parse().unwrap())), [Some(1), Some(2), Some(1), None]);
+}
+
+#[tokio::test]
 async fn a_silent_node_is_left_as_soon_as_another_answers() {
     let mut nodes = connected(3);
     silent(&mut nodes, 1000, 0, 1);
