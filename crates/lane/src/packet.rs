@@ -84,7 +84,38 @@ pub(crate) enum Signal {
     Pong,
 }
 
+/// Has `postcard` write at the end of a packet. Its own `to_extend` copies byte by byte.
+struct Appender<'a>(&'a mut Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Appender<'_> {
+    type Output = ();
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            // Most numbers and all tags are such, and need no call to copy them.
+            &[byte] => self.0.push(byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
 impl Envelope {
+    pub(crate) fn append_to(&self, packet: &mut Vec<u8>) {
+        postcard::serialize_with_flavor(self, Appender(packet)).expect("an envelope always encodes");
+    }
+
     pub(crate) fn takes_detours(&self) -> bool {
         match self {
             Self::FromGateway(..) | Self::ToGateway(..) | Self::Served(_) | Self::Between { .. } => true,

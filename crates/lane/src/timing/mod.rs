@@ -90,10 +90,13 @@ impl Timing {
         self.turn_began = self.now();
     }
 
-    /// Returns what the lane did in the turn.
-    pub(crate) fn end_turn(&mut self) -> Usage {
+    pub(crate) fn end_turn(&mut self) {
         self.ledger.switch_to(Activity::Peers);
         self.ledger.end_turn();
+    }
+
+    /// What the lane has done since the turn began.
+    pub(crate) fn usage_in_turn(&self) -> Usage {
         self.ledger.between(self.turn_began, self.now())
     }
 
