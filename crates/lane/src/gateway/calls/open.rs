@@ -23,6 +23,8 @@ const MAX_HOPS: u8 = 12;
 
 pub(super) struct OpenCalls {
     slots: Slots<OpenCall>,
+    /// By slot, the shard of the last sending from there. It spares a search from fetching every call.
+    destinations: Vec<ShardId>,
     /// The size of their arguments.
     bytes: usize,
     max_bytes: usize,
@@ -56,7 +58,7 @@ pub(super) struct OpenCall {
 
 impl OpenCalls {
     pub(super) fn new(seed: u64, max_bytes: usize) -> Self {
-        Self { slots: Slots::default(), bytes: 0, max_bytes, serial: seed, last_sending: 0 }
+        Self { slots: Slots::default(), destinations: Vec::new(), bytes: 0, max_bytes, serial: seed, last_sending: 0 }
     }
 
     pub(super) fn len(&self) -> usize {
@@ -140,11 +142,23 @@ impl OpenCalls {
         self.slots.iter()
     }
 
+    /// The calls that await a response from `shard`.
+    pub(super) fn sent_to(&self, shard: ShardId) -> impl Iterator<Item = (usize, &OpenCall)> {
+        let slots = self.destinations.iter().enumerate().filter(move |&(_, &to)| to == shard);
+        slots
+            .filter_map(|(slot, _)| Some((slot, self.get(slot)?)))
+            .filter(move |(_, call)| call.sent_to() == Some(shard))
+    }
+
     /// Sends an unsent call.
     #[inline]
     pub(super) fn send(&mut self, uplink: &mut Uplink<'_>, slot: usize, shard: ShardId, after: Option<Predecessor>) {
         self.last_sending = self.last_sending.saturating_add(1);
         let id = self.next_id(slot);
+        if self.destinations.len() <= slot {
+            self.destinations.resize(slot + 1, shard);
+        }
+        self.destinations[slot] = shard;
         self.slots[slot].send(uplink, shard, after, id, self.last_sending);
     }
 
@@ -155,6 +169,8 @@ impl OpenCalls {
 
     pub(super) fn shrink(&mut self) {
         self.slots.shrink_to_fit();
+        self.destinations.truncate(self.slots.capacity());
+        self.destinations.shrink_to_fit();
     }
 }
 
