@@ -62,7 +62,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Noticing a silent machine sooner](decisions/silent-machines.md): a busy leader's promise, one scale of silence, and heirs.
 - [A shard's next leader keeps its pages built](decisions/warm-heirs.md): failovers and handovers that replay nothing, for 6% more CPU.
 
-- [A longer period for a busy lane](decisions/a-longer-period-for-a-busy-lane.md)
+- [A longer period for a busy lane](decisions/a-longer-period-for-a-busy-lane.md) *Replaced.*
+- [Fewer turns, packets and flushes](decisions/fewer-turns.md): why calls were not direct, and what a busy lane waits for.
 - [One search for each of a call's needs](decisions/one-search-for-each-call.md): five trims of the engine, and why they gain only 15%.
 ### Nodes and the cluster
 - [Membership without a registry](decisions/no-registry.md): gossip along fixed rings, placing copies, and founding.

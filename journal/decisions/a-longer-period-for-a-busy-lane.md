@@ -1,6 +1,6 @@
 # A longer period for a busy lane
 
-2027-01-08 · performance · current
+2027-01-08 · performance · replaced by [Fewer turns, packets and flushes](fewer-turns.md)
 
 A lane's period was twice its commit time. So whatever made a lane faster shortened its period, and the gain went into more batches, each with packets,
 flushes and wakeups on five machines. The period now also grows with the rate of calls, to 6 ms at 25,000 a second. Below 8,000 nothing changes.

@@ -1,0 +1,43 @@
+# Fewer turns, packets and flushes
+
+2027-01-08 · performance · current
+
+It replaces [a longer period for a busy lane](a-longer-period-for-a-busy-lane.md).
+
+## The problem
+At the whole peak on twelve machines, a lane has 83,000 players and 15,600 events a second. Six nodes of four such lanes took 53.7 µs for an event, of which the executor had 11.
+A turn had 8 events, and 31% of the calls were direct.
+
+**Why calls were not direct.** A client dialled a lane only for 4,000 calls a second, and each of the runner's threads had about 2,000 for a lane. So its calls shared the node's connection, and three in four took a hop.
+The Rust client had a second cause: it kept a route for each exact target, and forgot them all at 65,536. A server with more players than that never learnt its routes.
+
+## The roofline
+A batch costs about 0.7 ms of CPU over its five replicas, whatever is in it. That follows from the second and third rows below, and is as much as forty events take in the engine and the store.
+A wakeup costs about 50 µs with its cold caches, a flush 85 with its wakeups, and a packet 15 on loopback. None of those can be made much cheaper, so each has to be shared by more events. Only latency pays for that.
+
+## What each change gains
+Each row is one run of 8.5 measured seconds on a quiet AMD EPYC, with 24 cores for the nodes, data in memory, no TLS and no link-time optimization. A row has the changes of the unmarked rows above it.
+Runs of one build differ by about 1 µs. The p99 is the worst window's after the first.
+
+| at 375,000 events/s | µs an event | median; p99, ms | TCP segments, peers' packets and sleeps for 100 events | events a flush |
+| --- | --- | --- | --- | --- |
+| before | 53.7 | 9; 29 | 33, 8.4, 7.7 | 34 |
+| a lane is dialled from a lower rate: all calls are direct | 49.2 | 6; 13 | 77, 9.2, 9.7 | 27 |
+| a period of 8 ms | 42.7 | 8; 17 | 69, 7.0, 9.2 | 32 |
+| *dropped:* clients are read once a period | 42.4 | 10; 21 | 65, 6.9, 8.1 | 33 |
+| *dropped:* that, and no early seals | 40.1 | 12; 22 | 63, 5.0, 6.8 | 46 |
+| paced frames, an early seal in four periods, fewer explanations, and polls only for news | 40.6 | 9; 18 | 43, 6.1, 8.4 | 37 |
+| flushes 1 ms apart, and a smaller table for Zstandard | 38.3 | 10; 19 | 42, 6.1, 7.8 | 83 |
+
+By the profiles, explaining slow calls went from 0.6 µs to 0.2, polling the replicas from 2.6 to 1.4 (partly by the fewer batches), the log's thread from 3.0 to 2.1, and compressing batches from 1.25 to 1.06.
+
+- **Paced frames.** Direct calls alone more than doubled the packets, which are dear on a real network. A frame now waits until it has a third of its connection's unanswered calls, for 3 ms at most. A client with few calls open never waits.
+- **The period** follows only the calls that still come in its last quarter. Fifty clients that each wait for a reply would otherwise have been slowed from 25,000 calls a second to about 9,000.
+- **Polls.** Any mutable use of a replica marks it, so no call site has to remember to.
+- **Zstandard's table** is cold at each batch. With 12 bits, and even 10, a batch grew by no more than the noise of about 2%.
+- **Routes.** The Rust client now takes a reply's route for the target's owner too, and as a first guess for those above it. This was tested, and not timed.
+- **The log's files.** On a disk of 8 GiB, eight lanes had 128 files of 8 MiB. At 125 MB/s a node began one every 11 flushes, and each beginning takes several flushes more. It now has 32 of 32 MiB. This was counted, and not timed.
+
+## Wrong guesses
+- Reading clients once a period was expected to halve their system calls. It gained nothing that showed, and cost 4 ms.
+- The log's files were suspected of not being reused on real disks, where a flush of a new file took 0.5 to 1.0 ms and one of an old file 0.2 to 0.3. A profile showed that they are.
