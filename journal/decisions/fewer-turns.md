@@ -9,7 +9,7 @@ At the whole peak on twelve machines, a lane has 83,000 players and 15,600 event
 A turn had 8 events, and 31% of the calls were direct.
 
 **Why calls were not direct.** A client dialled a lane only for 4,000 calls a second, and each of the runner's threads had about 2,000 for a lane. So its calls shared the node's connection, and three in four took a hop.
-The Rust client had a second cause: it kept a route for each exact target, and forgot them all at 65,536. A server with more players than that never learnt its routes.
+The four clients had a second cause: each kept a route for each exact target, and forgot them all at 65,536. A server with more players than that never learnt its routes.
 
 ## The roofline
 A batch costs about 0.7 ms of CPU over its five replicas, whatever is in it. That follows from the second and third rows below, and is as much as forty events take in the engine and the store.
@@ -35,7 +35,7 @@ By the profiles, explaining slow calls went from 0.6 µs to 0.2, polling the rep
 - **The period** follows only the calls that still come in its last quarter. Fifty clients that each wait for a reply would otherwise have been slowed from 25,000 calls a second to about 9,000.
 - **Polls.** Any mutable use of a replica marks it, so no call site has to remember to.
 - **Zstandard's table** is cold at each batch. With 12 bits, and even 10, a batch grew by no more than the noise of about 2%.
-- **Routes.** The Rust client now takes a reply's route for the target's owner too, and as a first guess for those above it. This was tested, and not timed.
+- **Routes.** A client now takes a reply's route for the target's owner too, and as a first guess for those above it. Its script failed in three clients before their change. It was not timed.
 - **The log's files.** On a disk of 8 GiB, eight lanes had 128 files of 8 MiB. At 125 MB/s a node began one every 11 flushes, and each beginning takes several flushes more. It now has 32 of 32 MiB. This was counted, and not timed.
 
 ## Wrong guesses

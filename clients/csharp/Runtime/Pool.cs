@@ -49,6 +49,8 @@ namespace Loom
         const int MaxKnownNodes = 4096;
         /// <summary>When this many routes are known they are all forgotten, at the cost of one extra hop each.</summary>
         const int MaxRoutes = 1 << 16;
+        /// <summary>Routes are looked for among so many of a context's lineage. All of a long path's would take quadratic time.</summary>
+        const int RouteDepth = 4;
         /// <summary>
         /// While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
         /// doubles with each further dial that is under way, since it is then more likely the network that is slow.
@@ -134,11 +136,21 @@ namespace Loom
         public static double Backoff(int setbacks, Json error) =>
             Math.Max(Math.Min(10 << Math.Min(setbacks, 8), 200), error["after_ms"].IntegerOrZero) / 1000.0;
 
-        /// <summary>The sound connection that serves a context without a further hop, if that is known.</summary>
+        /// <summary>The sound connection that serves a context without a further hop, as far as its route or an owner's tells.</summary>
         public Link Route(string context)
         {
-            KnownNode node;
-            return routes.TryGetValue(context, out node) ? LinkTo(node) : null;
+            var known = Lineage(context).FirstOrDefault(routes.ContainsKey);
+            return known == null ? null : LinkTo(routes[known]);
+        }
+
+        /// <summary>The context, and then its nearest owners, apart from the root.</summary>
+        static IEnumerable<string> Lineage(string path)
+        {
+            for (var count = 0; path.Length > 0 && count < RouteDepth; count++)
+            {
+                yield return path;
+                path = path.Substring(0, Math.Max(path.LastIndexOf('/'), 0));
+            }
         }
 
         /// <summary>The connection on which to watch a context, which is kept open for that.</summary>
@@ -234,8 +246,10 @@ namespace Loom
         {
             var node = Reach(address, context != null);
             if (node == null || context == null) return;
-            if (routes.Count == MaxRoutes) routes.Clear();
-            routes[context] = node;
+            if (routes.Count >= MaxRoutes) routes.Clear();
+            // Most contexts are with their owners, so one reply teaches the way to a whole room, and a guess for its region.
+            foreach (var path in Lineage(context).Where((it, height) => height < 2 || !routes.ContainsKey(it)))
+                routes[path] = node;
         }
 
         /// <summary>Dials a node, if that is allowed and worthwhile. Saving a hop is not worth a handshake over a starved network.</summary>

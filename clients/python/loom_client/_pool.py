@@ -30,6 +30,8 @@ from ._link import Link, Message
 MAX_KNOWN_NODES = 4096
 # When this many routes are known they are all forgotten, at the cost of one extra hop each.
 MAX_ROUTES = 1 << 16
+# Routes are looked for among so many of a context's lineage. All of a long path's would take quadratic time.
+ROUTE_DEPTH = 4
 TICK = 0.05
 # While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
 # doubles with each further dial that is under way, since it is then more likely the network that is slow.
@@ -131,8 +133,8 @@ class Pool:
         self._next_tick = self._loop.call_soon(self._tick)
 
     def route(self, context: str) -> Link | None:
-        """The sound connection that serves `context` without a further hop, if that is known."""
-        return self.link_to(self._routes.get(context))
+        """The sound connection that serves `context` without a further hop, as far as its route or an owner's tells."""
+        return self.link_to(next(filter(None, map(self._routes.get, _lineage(context))), None))
 
     def link_for_feed(self, context: str, present: Link | None = None) -> Link | None:
         """The connection on which to watch `context`, which is kept open for that."""
@@ -206,9 +208,12 @@ class Pool:
         if context is None:
             self._reach(address)
             return
-        if len(self._routes) == MAX_ROUTES:
+        if len(self._routes) >= MAX_ROUTES:
             self._routes.clear()
-        self._routes[context] = address
+        # Most contexts are with their owners, so one reply teaches the way to a whole room, and a guess for its region.
+        for height, path in enumerate(_lineage(context)):
+            if height < 2 or path not in self._routes:
+                self._routes[path] = address
         self.save_hop(address)
 
     def save_hop(self, address: str) -> None:
@@ -426,6 +431,14 @@ class Pool:
 
     def _links(self) -> list[Link]:
         return [link for node in self._nodes.values() for link in node.links]
+
+
+def _lineage(context: str) -> list[str]:
+    """The context, and then its nearest owners, apart from the root."""
+    paths = [context]
+    while len(paths) < ROUTE_DEPTH and (owner := paths[-1].rpartition("/")[0]):
+        paths.append(owner)
+    return paths
 
 
 def backoff(setbacks: int, error: Message) -> float:

@@ -20,6 +20,8 @@ import type { NodeMessage } from "./protocol.js";
 const MAX_KNOWN_NODES = 4096;
 /** When this many routes are known they are all forgotten, at the cost of one extra hop each. */
 const MAX_ROUTES = 1 << 16;
+/** Routes are looked for among so many of a context's lineage. All of a long path's would take quadratic time. */
+const ROUTE_DEPTH = 4;
 const TICK_MS = 200;
 /**
  * While there is no home, another node is dialled at the first tick after this long, without waiting for the earlier
@@ -132,9 +134,13 @@ export class Pool implements LinkOwner {
     this.seekHome();
   }
 
-  /** The open connection that serves `context` without a further hop, if that is known. */
+  /** The open connection that serves `context` without a further hop, as far as its route or an owner's tells. */
   route(context: string): Link | undefined {
-    return this.routes.get(context)?.links.find((link) => this.ifSound(link));
+    for (const path of lineage(context)) {
+      const node = this.routes.get(path);
+      if (node) return node.links.find((link) => this.ifSound(link));
+    }
+    return undefined;
   }
 
   /** The connection on which to watch `context`, which is kept open for that. */
@@ -221,8 +227,7 @@ export class Pool implements LinkOwner {
     if (limit > 1 && !this.nodes.has(address) && this.nodes.size < MAX_KNOWN_NODES) this.learn(address, false);
     const node = this.nodes.get(address);
     if (!node) return;
-    if (this.routes.size === MAX_ROUTES) this.routes.clear();
-    if (context) this.routes.set(context, node);
+    if (context) this.learnRoute(context, node);
     // Saving a hop is not worth a handshake over a starved network.
     if (context && this.patience() > 1) return;
     if (node.links.length === 0 && performance.now() >= node.redialAt && this.links().length < limit) this.dial(node);
@@ -353,6 +358,14 @@ export class Pool implements LinkOwner {
     if (url) this.nodes.set(address, new KnownNode(address, url, isGiven));
   }
 
+  /** Most contexts are with their owners, so one reply teaches the way to a whole room, and a guess for its region. */
+  private learnRoute(context: string, node: KnownNode): void {
+    if (this.routes.size >= MAX_ROUTES) this.routes.clear();
+    for (const [height, path] of [...lineage(context)].entries()) {
+      if (height < 2 || !this.routes.has(path)) this.routes.set(path, node);
+    }
+  }
+
   /** The nodes that were given or have worked. A hint may be out of reach for good. */
   private trusted(): KnownNode[] {
     return [...this.nodes.values()].filter((node) => node.isGiven || node.hasWorked);
@@ -430,6 +443,14 @@ export class Pool implements LinkOwner {
 
   private nodeOf(link: Link): KnownNode {
     return this.nodes.get(link.address)!;
+  }
+}
+
+/** The context, and then its nearest owners, apart from the root. */
+function* lineage(context: string): Generator<string> {
+  for (let [path, count] = [context, 0]; path !== "" && count < ROUTE_DEPTH; count++) {
+    yield path;
+    path = path.slice(0, Math.max(path.lastIndexOf("/"), 0));
   }
 }
 
