@@ -40,7 +40,8 @@ pub(crate) fn report(error: &anyhow::Error, screen: Screen) -> ExitCode {
         eprintln!("{} {}", style("error:").for_stderr().red().bold(), paragraph(&format!("{error:#}")));
         next.inspect(|next| eprintln!("{} {next}", style("next:").for_stderr().bold()));
     }
-    if matches!(cause, Some(Error::Rejected { .. })) { ExitCode::from(3) } else { ExitCode::FAILURE }
+    let is_rejected = matches!(cause, Some(Error::Rejected { .. } | Error::Operator { status: 422, .. }));
+    if is_rejected { ExitCode::from(3) } else { ExitCode::FAILURE }
 }
 
 fn next_step(error: &Error) -> Option<String> {

@@ -29,14 +29,26 @@ impl Connection {
         Ok(Operator::new(self.settings()?)?)
     }
 
+    /// For requests that are shared out among the nodes.
+    pub(crate) fn operator_for_each_address(&self) -> Result<Vec<Operator>> {
+        self.addresses().map(|address| Ok(Operator::new(self.settings_for([address])?)?)).collect()
+    }
+
     pub(crate) async fn client(&self, encoding: Encoding) -> Result<Client> {
         Ok(Client::connect(self.settings()?.encoding(encoding)).await?)
     }
 
     /// A real token is never sent in the clear.
+    fn addresses(&self) -> impl Iterator<Item = &str> {
+        self.address.iter().map(|address| address.trim()).filter(|address| !address.is_empty())
+    }
+
     fn settings(&self) -> Result<Settings> {
-        let mut settings =
-            Settings::new(self.address.iter().map(|address| address.trim()).filter(|address| !address.is_empty()));
+        self.settings_for(self.addresses())
+    }
+
+    fn settings_for<'a>(&self, addresses: impl IntoIterator<Item = &'a str>) -> Result<Settings> {
+        let mut settings = Settings::new(addresses);
         if let Some(player) = &self.player {
             settings = settings.token(format!("player:{player}")).without_tls();
         }

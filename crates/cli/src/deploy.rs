@@ -96,7 +96,7 @@ pub(crate) async fn upgrade(args: UpgradeArgs, cluster: &Connection, screen: Scr
     let (contexts, failures) = loop {
         let spinner = screen.spinner(format!("Listing the contexts in {}", args.context));
         let version = |kind: &str| build.kind(kind).map_or(1, |kind| kind.version);
-        let (contexts, is_any_outdated) = list_contexts(&client, &args.context, version).await?;
+        let (contexts, is_any_outdated) = list_contexts(&client, cluster, &args.context, version).await?;
         drop(spinner);
         let doing = if upgraded == 0 { "Upgrading" } else { "Checking" };
         let bar = screen.progress(Some(contexts.len() as u64), "{msg} {wide_bar} {human_pos} contexts ({eta} left)");

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use loom_pages::CutMark;
 use loom_units::ShardId;
 
 use crate::message::{Address, BetweenShards, GatewayId, Multicast, Outgoing, ReplyTo, Response, ToGateway};
@@ -18,6 +19,11 @@ pub(crate) struct Outbox {
     for_open_batch: Vec<Outgoing>,
     /// Whether one of those is for a shard, where a lock or a frozen subtree may be waiting for it.
     holds_up_shard: bool,
+    /// The marks that are to follow the open batch in the log, and the messages that wait for it to be sealed.
+    open_marks: Vec<CutMark>,
+    until_seal: Vec<Outgoing>,
+    /// The marks that follow the last sealed batch.
+    pub(crate) sealed_marks: Vec<CutMark>,
     /// For each batch that is sealed and not yet committed.
     for_sealed_batches: VecDeque<Vec<Outgoing>>,
     spare: Vec<Vec<Outgoing>>,
@@ -33,6 +39,18 @@ impl Outbox {
     pub(crate) fn to_shard_after_commit(&mut self, shard: ShardId, message: BetweenShards) {
         self.holds_up_shard = true;
         self.for_open_batch.push(Outgoing::Shard(shard, message));
+    }
+
+    /// Has a mark logged after the open batch.
+    pub(crate) fn mark_cut(&mut self, mark: CutMark) {
+        self.holds_up_shard = true;
+        self.open_marks.push(mark);
+    }
+
+    /// Sends a message once the marks that have been asked for have their places in the log.
+    pub(crate) fn to_shard_after_marks(&mut self, shard: ShardId, message: BetweenShards) {
+        let list = if self.open_marks.is_empty() { &mut self.ready } else { &mut self.until_seal };
+        list.push(Outgoing::Shard(shard, message));
     }
 
     pub(crate) fn to_gateway(&mut self, gateway: GatewayId, message: ToGateway) {
@@ -78,7 +96,7 @@ impl Outbox {
     }
 
     pub(crate) fn waits_for_open_batch(&self) -> bool {
-        !self.for_open_batch.is_empty()
+        !self.for_open_batch.is_empty() || !self.open_marks.is_empty()
     }
 
     pub(crate) fn held_for_open_batch(&self) -> (usize, bool) {
@@ -88,6 +106,8 @@ impl Outbox {
     /// The open batch has been sealed.
     pub(crate) fn seal(&mut self) {
         self.holds_up_shard = false;
+        self.sealed_marks = std::mem::take(&mut self.open_marks);
+        self.ready.append(&mut self.until_seal);
         let fresh = self.spare.pop().unwrap_or_default();
         self.for_sealed_batches.push_back(std::mem::replace(&mut self.for_open_batch, fresh));
     }

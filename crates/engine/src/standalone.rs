@@ -4,6 +4,7 @@
 //! a seed that don't depend on the [`Layout`]. So the same calls must give the same answers in every layout, and any
 //! difference is a bug in Loom, or a handler that breaks the rules.
 
+mod backups;
 mod follow_ups;
 mod shard;
 mod views;

@@ -1,8 +1,9 @@
 //! What one lane's control says to another's.
 
 use loom_cluster::{Directive, GateRecord, Record};
-use loom_engine::{DeadLetterId, DeadLetterListing, TaskListing, TaskRef};
+use loom_engine::{DeadLetterId, DeadLetterListing, ExportError, PackedStretch, TaskListing, TaskRef};
 use loom_protocol::Path;
+use loom_protocol::backup::{Keep, Read};
 use loom_replica::Occasion;
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
@@ -38,12 +39,16 @@ pub(crate) enum Message {
     Stances { task_id: TaskId, stances: Vec<(ShardId, Stance)> },
     /// A replica of the sender's waits for its disk to take writes again. This is repeated for as long as that lasts.
     DiskFails,
+    /// Asks a replica for a stretch of a backup.
+    ReadBackup { task_id: TaskId, read: Read },
+    /// That answer.
+    BackupStretch { task_id: TaskId, stretch: Result<PackedStretch, ExportError> },
 }
 
 impl Message {
     /// Such a message must not delay the vital ones.
     pub(crate) fn may_be_large(&self) -> bool {
-        matches!(self, Self::Rows { .. } | Self::Enroll(_))
+        matches!(self, Self::Rows { .. } | Self::Enroll(_) | Self::BackupStretch { .. })
     }
 }
 
@@ -76,6 +81,7 @@ pub(crate) enum Question {
     ParkedTasks { subtree: Path, after: Option<TaskRef>, limit: usize },
     // Asks only that the lane go by this record before it answers.
     Gate(GateRecord),
+    KeepBackup(Keep),
 }
 
 /// One row of a lane's answer.
@@ -123,4 +129,6 @@ pub(crate) enum Row {
         shard: ShardId,
         listing: TaskListing,
     },
+    /// The lane's replica of this shard keeps the backup's cut.
+    Cut(ShardId),
 }

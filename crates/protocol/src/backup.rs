@@ -1,6 +1,6 @@
 //! The events behind `loom backup` and `loom restore`. Every context has them, and only an operator may send them.
 //!
-//! A backup [`OPEN`]s a snapshot at a subtree's root, and [`READ`]s it piece by piece, starting there. A restore
+//! A backup [`OPEN`]s a snapshot at a subtree's root, and [`Read`]s each shard's share from any of its replicas. A restore
 //! [`CHECK`]s the cluster and [`VET`]s every part before it changes anything. It then [`IMPORT`]s every part, has each
 //! owner [`ADOPT`] the subtree, and only then [`WAKE`]s the timers and follow-ups, so that none runs in half a world.
 
@@ -13,14 +13,8 @@ use crate::{Path, Stamp};
 
 /// Starts the names of the events that read. They leave no retry record, so a repeat of one is a new request.
 pub const BACKUP: &str = "loom.backup.";
-/// Cuts a snapshot of the target's subtree, and gives [`Opened`]. It lasts [`LEASE_MS`], and holds moves off meanwhile.
+/// Cuts a snapshot of the target's subtree, and gives [`Opened`]. Replicas keep it for [`LEASE_MS`] after each [`Keep`].
 pub const OPEN: &str = "loom.backup.open";
-/// Sent to the snapshot's root with its [`SnapshotId`], renews the lease.
-pub const KEEP: &str = "loom.backup.keep";
-/// Sent to the snapshot's root with its [`SnapshotId`], drops it.
-pub const CLOSE: &str = "loom.backup.close";
-/// Sent to the root of a piece with a [`Read`], gives a [`Chunk`].
-pub const READ: &str = "loom.backup.read";
 
 /// Starts the names of the events that write. They take effect once, like any event.
 pub const RESTORE: &str = "loom.restore.";
@@ -67,23 +61,9 @@ pub const DIRECTORY_PREFIX: &str = "/loom.names:";
 pub const RELIST: &str = "loom.relist";
 
 /// How long a snapshot lasts unless it is kept.
-pub const LEASE_MS: u64 = 10_000;
-/// The rejection for a snapshot that no longer exists: its lease ran out, or one of its shards changed leader.
+pub const LEASE_MS: u64 = 20_000;
+/// The error of a [`Read`] at a replica that does not have the snapshot.
 pub const SNAPSHOT_LOST: &str = "snapshot_lost";
-
-/// Names a snapshot.
-///
-/// ```
-/// use loom_protocol::backup::{Opened, SnapshotId};
-/// use loom_protocol::{BadPayload, Encoding, Payload};
-///
-/// // The arguments of `KEEP` and of `CLOSE`.
-/// fn naming(opened: &Opened) -> Result<Payload, BadPayload> {
-///     Payload::from_value::<SnapshotId>(Encoding::Binary, &opened.snapshot)
-/// }
-/// ```
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SnapshotId(pub ByteBuf);
 
 /// A snapshot that has been cut.
 ///
@@ -95,62 +75,94 @@ pub struct SnapshotId(pub ByteBuf);
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Opened {
-    /// For the other events.
-    pub snapshot: SnapshotId,
+    /// Its name.
+    pub snapshot: String,
     /// It holds the effects of exactly the events before this.
     pub stamp: Stamp,
     /// The version of the format of [`Part::cells`].
     pub layout: u32,
+    /// The shards that have a share of it. The first has its root.
+    pub shards: Vec<u64>,
 }
 
-/// Asks for the next stretch of a *piece*: what one shard holds of a subtree.
+/// The body of `POST /v1/backup/keep`, which gives [`Kept`].
 ///
 /// ```
-/// use loom_protocol::backup::{Opened, Read};
+/// use loom_protocol::backup::{Keep, Opened};
 ///
-/// fn first_read(opened: &Opened) -> Read {
-///     Read { snapshot: opened.snapshot.clone(), from: None }
+/// fn closing(opened: Opened) -> Keep {
+///     Keep { snapshot: opened.snapshot, shards: Vec::new() }
 /// }
 /// ```
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keep {
+    /// Which snapshot.
+    pub snapshot: String,
+    /// The shards whose replicas are to go on keeping it. All others let go of it.
+    pub shards: Vec<u64>,
+}
+
+/// Where a snapshot can be read.
+///
+/// ```
+/// # fn example(kept: loom_protocol::backup::Kept) {
+/// for (shard, node) in &kept.replicas {
+///     println!("{node} has the share of {shard:016x}.");
+/// }
+/// # }
+/// ```
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Kept {
+    /// The replicas that have it, each as its shard and the name of its node.
+    pub replicas: Vec<(u64, String)>,
+}
+
+/// The body of `POST /v1/backup/read`, whose answer has a packed [`Stretch`] in `stretch`.
+///
+/// ```
+/// use loom_protocol::backup::{Read, Stretch};
+///
+/// // Nothing if the shard's share has ended.
+/// fn next_read(last: Read, stretch: Stretch) -> Option<Read> {
+///     Some(Read { from: Some(stretch.next?), ..last })
+/// }
+/// ```
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Read {
     /// Which snapshot.
-    pub snapshot: SnapshotId,
-    /// The previous chunk's [`Chunk::next`], or nothing at first.
+    pub snapshot: String,
+    /// The root that it was opened at.
+    pub root: Path,
+    /// Whose share.
+    pub shard: u64,
+    /// The node whose replica is to be read. Any replica can go on where another has left off.
+    pub node: String,
+    /// The previous [`Stretch::next`], or nothing at first.
     pub from: Option<ByteBuf>,
 }
 
-/// A stretch of a piece, small enough for one [`Import`].
+/// Some of a shard's share of a snapshot.
 ///
 /// ```
-/// use loom_protocol::backup::{Chunk, Read};
-///
-/// // Nothing if the piece has ended. The pieces in `chunk.beyond` are still to be read.
-/// fn next_read(last: Read, chunk: &Chunk) -> Option<Read> {
-///     Some(Read { from: Some(chunk.next.clone()?), ..last })
-/// }
+/// # fn example(stretch: loom_protocol::backup::Stretch) {
+/// println!("It has {} parts.", stretch.chunks.iter().flatten().count());
+/// # }
 /// ```
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Chunk {
-    /// Perhaps none, even though there is more.
-    pub parts: Vec<Part>,
-    /// Where to go on, unless this is the piece's end.
+pub struct Stretch {
+    /// Each is small enough for one [`Import`]. There may be none, even though there is more.
+    pub chunks: Vec<Vec<Part>>,
+    /// Where to go on, unless this is the share's end.
     pub next: Option<ByteBuf>,
-    /// At the start: the roots of the pieces that hang from this one, which can be read beside it.
-    pub beyond: Vec<Path>,
-    /// The shard of each of those, as far as this one knows.
-    #[serde(default)]
-    pub beyond_shards: Vec<u64>,
     /// For each kind of which a context [exists](Part::exists) in these parts, the lowest version of their state.
-    #[serde(default)]
     pub least_versions: BTreeMap<String, u32>,
 }
 
 /// Some of what is stored at one path. A path's parts must be imported in the order that they were read.
 ///
 /// ```
-/// # fn example(chunk: loom_protocol::backup::Chunk) {
-/// for part in &chunk.parts {
+/// # fn example(chunk: Vec<loom_protocol::backup::Part>) {
+/// for part in &chunk {
 ///     println!("{} bytes of {}", part.cells.len(), part.context);
 /// }
 /// # }
@@ -215,10 +227,10 @@ pub struct Claim {
 /// Asks for parts to be stored.
 ///
 /// ```
-/// use loom_protocol::backup::{Chunk, Import, Opened, Restore};
+/// use loom_protocol::backup::{Import, Opened, Part, Restore};
 ///
-/// fn import_of(chunk: Chunk, opened: &Opened, restore: Restore) -> Import {
-///     Import { stamp: opened.stamp, parts: chunk.parts, restore }
+/// fn import_of(parts: Vec<Part>, opened: &Opened, restore: Restore) -> Import {
+///     Import { stamp: opened.stamp, parts, restore }
 /// }
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -96,11 +96,11 @@ impl Reader for CountingReader<'_> {
 }
 
 /// The result of a side job that has been submitted. Dropping this calls the side job off.
-pub(crate) struct Pending<T>(Arc<Mutex<Option<T>>>);
+pub struct Pending<T>(Arc<Mutex<Option<T>>>);
 
 impl<T> Pending<T> {
     /// Takes the side job out of `pending` and returns its result, if it has ended.
-    pub(crate) fn take_from(pending: &mut Option<Self>) -> Option<T> {
+    pub fn take_from(pending: &mut Option<Self>) -> Option<T> {
         let result = pending.as_ref()?.0.lock().unwrap_or_else(PoisonError::into_inner).take()?;
         *pending = None;
         Some(result)

@@ -33,6 +33,7 @@ impl Shape {
     /// So many nodes of one lane, which checkpoint and evict all the time, and explain every call.
     pub fn of(nodes: usize) -> Self {
         let mut tuning = Tuning { resident_bytes: 16 << 10, slow_call: Duration::ZERO, ..Tuning::default() };
+        tuning.backup_stretch_bytes = 64;
         tuning.replicas.checkpoint_log_bytes = 1 << 10;
         tuning.replicas.retained_log_bytes = 2 << 10;
         Self {
@@ -56,6 +57,7 @@ impl Shape {
         let nodes = random.pick(&[5, 5, 5, 6, 6, 7, 8, 9]);
         let most_lanes = random.pick(&[1, 1, 2]);
         let mut tuning = Tuning {
+            backup_stretch_bytes: 2 << 10,
             retry_window: ms(random.pick(&[4000, 15_000, 600_000, 600_000])),
             resident_bytes: random.pick(&[2 << 10, 16 << 10, 1 << 30]),
             ..Tuning::default()

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use loom_engine::{DeadLetter, ParkedTask, Standalone};
-use loom_protocol::backup::{self, Chunk, Extent, Import, Opened, Part, Read, Restore};
+use loom_protocol::backup::{self, Extent, Import, Part, Restore};
 use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role, Stamp};
 use loom_units::Moment;
 use serde::Serialize;
@@ -27,7 +27,7 @@ pub(crate) fn check<W: Workload>(
     now: Moment,
     may_have_forgotten: bool,
 ) -> Result<(), Violation> {
-    let stamp = backup.opened.stamp;
+    let stamp = backup.stamp;
     let is_earlier = |exchange: &Exchange| matches!(&exchange.ending, Some((_, Outcome::Ok(own, _) | Outcome::Rejected(own, _))) if *own < stamp);
     let earlier = events.iter().zip(exchanges).filter(|(_, exchange)| is_earlier(exchange));
     let (mut events, mut exchanges): (Vec<_>, Vec<_>) = earlier.map(|(a, b)| (a.clone(), b.clone())).unzip();
@@ -76,17 +76,9 @@ pub(crate) fn import_of(stamp: Stamp, parts: Vec<Part>) -> Import {
 
 /// A backup of the restored world shows whether any timer or follow-up is stuck.
 fn check_nothing_is_pending(world: &mut Standalone) -> Result<(), Violation> {
-    let Opened { snapshot, .. } = send(world, backup::OPEN, &())?;
-    let mut read = Read { snapshot, from: None };
-    loop {
-        let chunk: Chunk = send(world, backup::READ, &read)?;
-        let stuck = chunk.parts.iter().find(|part| part.sleeps).map(|part| &part.context);
-        demand("backups", stuck.is_none(), || format!("after a restore, {stuck:?} never gets done"))?;
-        read.from = chunk.next;
-        if read.from.is_none() {
-            return Ok(());
-        }
-    }
+    let (_, chunks) = world.back_up(&Path::root()).map_err(|error| Violation::new("backups", format!("{error:?}")))?;
+    let stuck = chunks.iter().flatten().find(|part| part.sleeps).map(|part| &part.context);
+    demand("backups", stuck.is_none(), || format!("after a restore, {stuck:?} never gets done"))
 }
 
 fn send<R: DeserializeOwned>(world: &mut Standalone, event: &str, args: &impl Serialize) -> Result<R, Violation> {

@@ -208,6 +208,9 @@ fn follow<W: Workload>(plan: &Plan, mut random: Random, backups: bool) -> Result
     }
     Nemesis::new(&mut simulation, plan).blow()?;
     simulation.finish()?;
+    if backups {
+        simulation.insist_on_backup()?;
+    }
     let outcomes = || simulation.exchanges.iter().flat_map(|exchange| &exchange.ending).map(|(_, outcome)| outcome);
     Ok(Summary {
         simulated: simulation.cluster.time() - Moment(0),

@@ -243,6 +243,36 @@ impl<W: Workload> Simulation<W> {
         self.backup_taker = Some(BackupTaker::new(Random(seed)));
     }
 
+    /// Has one backup cut, and kept unread until [`Self::read_backup`].
+    pub fn cut_backup(&mut self) -> Result<(), Violation> {
+        self.read_backup()?;
+        (self.backup_taker().is_retired, self.backup_taker().is_held) = (false, true);
+        self.run_until("a backup's cut", |this| this.backup_taker.as_ref().is_some_and(BackupTaker::is_reading))
+    }
+
+    /// Lets the backup that has been cut end, and returns whether it is whole. No other is begun.
+    pub fn read_backup(&mut self) -> Result<bool, Violation> {
+        let earlier = self.backup_taker().finished.len();
+        (self.backup_taker().is_retired, self.backup_taker().is_held) = (true, false);
+        self.run_until("a backup's end", |this| !this.backup_taker.as_ref().is_some_and(BackupTaker::is_reading))?;
+        Ok(self.backup_taker().finished.len() > earlier)
+    }
+
+    /// A cluster without faults gives a backup within as many tries as `loom backup` makes.
+    pub(crate) fn insist_on_backup(&mut self) -> Result<(), Violation> {
+        for _ in 0..5 {
+            self.cut_backup()?;
+            if self.read_backup()? {
+                return Ok(());
+            }
+        }
+        Err(Violation::new("backups", "a healed cluster loses every snapshot".to_owned()))
+    }
+
+    fn backup_taker(&mut self) -> &mut BackupTaker {
+        self.backup_taker.get_or_insert_with(|| BackupTaker::new(Random(0)))
+    }
+
     /// Takes a machine away for good, with its disk.
     pub fn destroy(&mut self, node: usize) {
         self.cluster.power_off(node);
@@ -461,7 +491,10 @@ impl<W: Workload> Simulation<W> {
         while let Some(notice) = self.cluster.next_notice(limit) {
             match notice {
                 Notice::Broken(check, evidence) => return Err(Violation::new(check, evidence)),
-                Notice::Answer(id, response) => self.operator.handle_answer(id, response)?,
+                Notice::Answer(id, response) => match self.backup_taker.as_mut().filter(|it| it.has_asked(id)) {
+                    Some(backup_taker) => backup_taker.handle_answer(&mut self.cluster, id, response)?,
+                    None => self.operator.handle_answer(id, response)?,
+                },
                 Notice::Held => break,
                 Notice::Message(connection, NodeMessage::Reply(reply)) => {
                     if let Some(backup_taker) =

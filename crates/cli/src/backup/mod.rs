@@ -5,10 +5,10 @@ mod disks;
 mod file;
 mod founding;
 mod mixing;
-mod pieces;
 mod rescue;
 mod restore;
 mod selection;
+mod shares;
 mod take;
 
 use std::time::Duration;

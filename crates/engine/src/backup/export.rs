@@ -1,95 +1,177 @@
-//! Reads this shard's share of a snapshot, a chunk at a time.
-//!
-//! The subtrees tile the subtree, because a shard loses its snapshot when its share changes.
+//! Turns a shard's pages, as they were at a cut, into the parts of a backup. It needs no engine, so any replica can do it.
+
+use std::collections::VecDeque;
 
 use loom_pages::Cells;
-use loom_protocol::backup::{Chunk, Extent, Part, Read, Stage, UNSETTLED};
-use loom_protocol::{Path, Payload, Rejection};
+use loom_protocol::backup::{Extent, Part, Stage, Stretch, UNSETTLED};
+use loom_protocol::{Path, Rejection};
+use loom_units::ShardId;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Fragment, arguments, attempt_of, is_from_outside, lost, malformed, noted_progress, result};
+use super::{Fragment, is_from_outside, malformed, noted_progress};
 use crate::expiry::Expiry;
 use crate::state::layout::{
-    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP, SHARD_FLOORS, TIMER, VERSION_FIELD, is_closed,
-    is_record_page, page_key, parse_page_key, read_counter,
+    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, EXPIRY, FOLLOW_UP, SHARD_FLOORS, SHARD_PAGE, TIMER, VERSION_FIELD,
+    is_closed, is_record_page, page_key, parse_page_key, read_counter,
 };
-use crate::state::{Listing, ShardFloors, Snapshot, SomeKeys, State, Subtree};
-use crate::txn::{SnapshotReads, SnapshotStatus};
+use crate::state::{Committed, Damaged, Map, ShardFloors, read_map, read_table};
 
-/// No event runs while a chunk is read, so it is small, and takes few pages from the disk.
+/// A chunk is imported by one event, so it is small, and has few pages.
 pub(crate) const CHUNK_BYTES: usize = 128 << 10;
 pub(crate) const PAGES_PER_CHUNK: usize = 128;
 /// Listing keys costs about the same for few or many.
 const KEYS_AT_ONCE: usize = 8192;
 
-/// The first byte that has not been read. A read can be repeated, since the reader keeps this.
-#[derive(Default, Serialize, Deserialize)]
+/// Reads one shard's share of the backup of a subtree.
+pub struct Export {
+    shard: ShardId,
+    extent: Extent,
+    /// Where the last read ended. The rest only spares a read from there some work.
+    cursor: Cursor,
+    /// The keys that follow the cursor's page, as far as they have been listed.
+    keys: VecDeque<Vec<u8>>,
+    /// The cursor's page, if it is unfinished.
+    cells: Option<Cells>,
+}
+
+/// The first byte that has not been read. It means the same at every replica.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Cursor {
     /// The last page that was begun.
     page: Vec<u8>,
     unfinished: Option<Place>,
 }
 
-/// What the command of 0.1.0 may ask for. If it were ignored, that command would write a file that no restore takes.
-#[derive(Deserialize)]
-struct LeftOut {
-    #[serde(default)]
-    without: Vec<String>,
-}
-
 /// A cell's key, and an offset into its value.
 type Place = (Vec<u8>, usize);
 
-/// Runs the event that reads a chunk of the snapshot of `root`, and returns its result.
-pub(crate) fn read_chunk(
-    state: &mut State,
-    reads: &SnapshotReads,
-    root: &Path,
-    args: &Payload,
-) -> Result<Payload, Rejection> {
-    let Read { snapshot, from } = arguments(args)?;
-    if !arguments::<LeftOut>(args)?.without.is_empty() {
-        return Err(Rejection::new(
-            "bad_request",
-            "a backup leaves no kinds out any more; take it again, with no --without",
-        ));
+/// Why an [`Export`] gave nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ExportError {
+    /// This replica can't give the pages, though another may.
+    Unreadable,
+    /// No backup can be made of them. With a code, and a message.
+    Refused(String, String),
+}
+
+impl From<Damaged> for ExportError {
+    fn from(_: Damaged) -> Self {
+        Self::Unreadable
     }
-    let attempt = attempt_of(&snapshot)?;
-    let mut cursor: Cursor =
-        from.map(|from| postcard::from_bytes(&from)).transpose().map_err(malformed)?.unwrap_or_default();
-    let index = state.snapshots.iter().position(|it| it.attempt == attempt && it.prefix.contains(root));
-    let index = index.ok_or_else(lost)?;
-    let extent = Extent::subtree(state.snapshots[index].prefix.clone());
-    let (subtree, mut chunk, mut room) = (state.map.subtree(root), Chunk::default(), CHUNK_BYTES);
-    // Pages can be listed only once they are committed. The reader comes again after this answer's commit.
-    let is_ready =
-        reads.status(attempt) == SnapshotStatus::Readable && state.log.committed >= state.snapshots[index].batch;
-    if is_ready && cursor.page.is_empty() {
-        chunk.parts.extend(expiry_part(&state.expiry, &state.floors, root));
-        (chunk.beyond, chunk.beyond_shards) =
-            subtree.holes.iter().map(|hole| (hole.prefix.clone(), hole.shard.0)).unzip();
+}
+
+impl From<Rejection> for ExportError {
+    fn from(rejection: Rejection) -> Self {
+        Self::Refused(rejection.code.to_string(), rejection.message)
     }
-    for _ in (0..PAGES_PER_CHUNK).filter(|_| is_ready) {
+}
+
+impl Export {
+    /// For the share that `shard` has of the subtree at `root`.
+    pub fn new(shard: ShardId, root: Path) -> Self {
+        Self { shard, extent: Extent::subtree(root), cursor: Cursor::default(), keys: VecDeque::new(), cells: None }
+    }
+
+    /// Reads about `bytes`, from the start or from an earlier [`Stretch::next`]. `pages` must be the same each time.
+    pub fn read(&mut self, pages: &dyn Committed, from: Option<&[u8]>, bytes: usize) -> Result<Stretch, ExportError> {
+        let cursor: Cursor = from.map(postcard::from_bytes).transpose().map_err(malformed)?.unwrap_or_default();
+        // After an error, nothing is left that the next read could rely on.
+        let mut export = std::mem::replace(self, Self::new(self.shard, self.extent.root.clone()));
+        if cursor != export.cursor {
+            (export.cursor, export.keys, export.cells) = (cursor, VecDeque::new(), None);
+        }
+        let (map, mut read) = (Map::of(self.shard, &read_map(pages)?), Gathered::default());
+        if from.is_none() {
+            export.begin(pages, &map, &mut read)?;
+        }
+        while export.read_part(pages, &map, &mut read)? {
+            if read.bytes >= bytes {
+                read.stretch.next = Some(layout::encode(&export.cursor).into_vec().into());
+                *self = export;
+                break;
+            }
+        }
+        Ok(read.stretch)
+    }
+
+    /// Checks that the root exists, and gives the expired dates of each subtree that the shard has.
+    fn begin(&self, pages: &dyn Committed, map: &Map, read: &mut Gathered) -> Result<(), ExportError> {
+        let root = &self.extent.root;
+        if map.owns(root) && !root.is_root() && read_table(pages, &page_key(root))?.get(EXISTS).is_none() {
+            return Err(Rejection::new("no_such_context", format!("there is no context {root}")).into());
+        }
+        let expiry = read_table(pages, SHARD_PAGE)?.get(EXPIRY).map(layout::decode).transpose()?.unwrap_or_default();
+        let floors = ShardFloors::load(pages)?;
+        let is_top = |path: &&Path| path.parent().is_some_and(|owner| !map.owns(&owner));
+        let tops = std::iter::once(root).chain(map.beneath(root).map(|route| &route.prefix).filter(is_top));
+        for part in tops.filter(|top| map.owns(top)).filter_map(|top| expiry_part(&expiry, &floors, top)) {
+            read.add(part);
+        }
+        Ok(())
+    }
+
+    /// Reads the next part, or passes over a page that has none. False at the end.
+    ///
+    /// A page is divided into parts without regard to the pages before it. So one that has not changed gives the same parts in
+    /// every backup.
+    fn read_part(&mut self, pages: &dyn Committed, map: &Map, read: &mut Gathered) -> Result<bool, ExportError> {
+        let Self { extent, cursor, keys, .. } = self;
         if cursor.unfinished.is_none() {
-            let Some(page) = page_after(state, index, root, &cursor.page) else {
-                state.snapshots[index].listings.remove(root);
-                return Ok(result(&chunk));
-            };
+            if keys.is_empty() {
+                let after = Some(&cursor.page[..]).filter(|page| !page.is_empty());
+                *keys = pages.keys(&page_key(&extent.root), after, KEYS_AT_ONCE)?.into();
+            }
+            let Some(page) = keys.pop_front() else { return Ok(false) };
             cursor.page = page;
         }
-        if let Some((part, version)) = read_page(state, index, &subtree, &extent, &mut cursor, &mut room)? {
-            if let Some((kind, _)) = part.context.last().filter(|_| part.exists) {
-                let least = chunk.least_versions.entry(kind.into()).or_insert(version);
-                *least = version.min(*least);
-            }
-            chunk.parts.push(part);
+        read.bytes += cursor.page.len();
+        let from = cursor.unfinished.take().unwrap_or_default();
+        // The shard also has pages of subtrees that are arriving, or have left.
+        let is_share = |path: &Path| extent.contains(path) && map.owns(path);
+        let page = parse_page_key(&cursor.page).filter(|(path, it)| it.is_none_or(is_record_page) && is_share(path));
+        let Some((path, number)) = page else { return Ok(true) };
+        let cells = self.cells.take().map_or_else(|| read_table(pages, &cursor.page), Ok)?;
+        if number.is_none() {
+            check_restored(&cells, &path, extent)?;
         }
-        if cursor.unfinished.is_some() {
-            break;
+        let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
+        cursor.unfinished = copy_cells(&cells, extent, from, &mut { CHUNK_BYTES }, &mut part);
+        if let Some((kind, _)) = part.context.last().filter(|_| part.exists) {
+            let version =
+                read_counter(cells.get(&VERSION_FIELD.prefix())).unwrap_or(0).clamp(1, u32::MAX.into()) as u32;
+            let least = read.stretch.least_versions.entry(kind.into()).or_insert(version);
+            *least = version.min(*least);
+        }
+        self.cells = cursor.unfinished.is_some().then_some(cells);
+        if !part.cells.is_empty() {
+            read.add(part);
+        }
+        Ok(true)
+    }
+}
+
+/// What one read has so far.
+#[derive(Default)]
+struct Gathered {
+    stretch: Stretch,
+    bytes: usize,
+    last_chunk_bytes: usize,
+}
+
+impl Gathered {
+    fn add(&mut self, part: Part) {
+        let bytes = part.cells.len() + part.context.as_str().len();
+        self.bytes += bytes;
+        self.last_chunk_bytes += bytes;
+        match self.stretch.chunks.last_mut() {
+            Some(chunk) if chunk.len() < PAGES_PER_CHUNK && self.last_chunk_bytes <= CHUNK_BYTES => chunk.push(part),
+            _ => {
+                self.stretch.chunks.push(vec![part]);
+                self.last_chunk_bytes = bytes;
+            }
         }
     }
-    Ok(result(&Chunk { next: Some(layout::encode(&cursor).into_vec().into()), ..chunk }))
 }
 
 /// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
@@ -111,59 +193,6 @@ pub(crate) fn expiry_part(expiry: &Expiry, floors: &ShardFloors, root: &Path) ->
 pub fn part_that_expires(root: &Path, unix_ms: u64) -> Part {
     let cells = layout::encode(&Fragment { key: EXPIRED_BEFORE, value: &layout::encode(&unix_ms), is_last: true });
     Part { context: root.clone(), exists: false, sleeps: false, cells: cells.into_vec().into() }
-}
-
-fn page_after(state: &mut State, snapshot: usize, root: &Path, after: &[u8]) -> Option<Vec<u8>> {
-    if let Some(next) = state.snapshots[snapshot].listings.get(root).and_then(|listing| listing.following(after)) {
-        return next.cloned();
-    }
-    let prefix = page_key(root).into_vec();
-    let keys = state.committed.some_keys(&prefix, Some(after).filter(|after| !after.is_empty()), KEYS_AT_ONCE);
-    let SomeKeys { mut keys, may_be_more } = state.checked(keys);
-    let last = keys.last().filter(|_| may_be_more).cloned();
-    // A page that has been erased since the cut is no longer listed, but it was copied first.
-    let Snapshot { before, records_before, listings, .. } = &mut state.snapshots[snapshot];
-    let copied = before.keys().filter(|path| root.contains(path)).map(|path| page_key(path).into_vec());
-    let copied = copied.chain(records_before.keys().filter(|key| key.starts_with(&prefix)).map(|key| key.to_vec()));
-    keys.extend(copied.filter(|key| after < key.as_slice() && last.as_ref().is_none_or(|last| key <= last)));
-    keys.sort();
-    keys.dedup();
-    let first = keys.first().cloned();
-    listings.insert(root.clone(), Listing { after: after.into(), keys, reaches_end: last.is_none() });
-    first
-}
-
-/// Also returns the version of the state in that page.
-fn read_page(
-    state: &mut State,
-    snapshot: usize,
-    subtree: &Subtree,
-    extent: &Extent,
-    cursor: &mut Cursor,
-    room: &mut usize,
-) -> Result<Option<(Part, u32)>, Rejection> {
-    let from = cursor.unfinished.take().unwrap_or_default();
-    let page = parse_page_key(&cursor.page)
-        .filter(|(path, number)| number.is_none_or(is_record_page) && subtree.covers(path.as_str()));
-    let Some((path, number)) = page else { return Ok(None) };
-    let was_used = match number {
-        Some(number) => state.was_record_page_used(&path, number),
-        None => state.was_used(&path),
-    };
-    let Some(home) = state.open(&path) else { return Ok(None) };
-    let slot = number.map_or(home, |number| state.open_record_page(home, number));
-    let attempt = state.snapshots[snapshot].attempt;
-    if number.is_none() {
-        check_restored(state.cells_at_cut(attempt, slot), &path, extent)?;
-    }
-    *room = room.saturating_sub(cursor.page.len());
-    let mut part = Part { context: path, exists: false, sleeps: false, cells: ByteBuf::new() };
-    let cells = state.cells_at_cut(attempt, slot);
-    let version = read_counter(cells.get(&VERSION_FIELD.prefix())).unwrap_or(0).clamp(1, u32::MAX.into()) as u32;
-    cursor.unfinished = copy_cells(cells, extent, from, room, &mut part);
-    // A backup must not push the pages that are in use out of memory.
-    state.end_look(slot, was_used, !was_used && cursor.unfinished.is_none());
-    Ok((!part.cells.is_empty()).then_some((part, version)))
 }
 
 /// A backup has no marks, so what a restore has only half loaded or not yet listed would come back open.

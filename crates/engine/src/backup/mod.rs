@@ -1,23 +1,24 @@
 //! Backups and restores, as [`loom_protocol::backup`] describes them.
 //!
-//! A backup is a snapshot read that stays open: the same cut makes its snapshot, and its job then stays parked, so that
-//! the shards which ask hear that the attempt is alive. It walks pages and not the tree, since a path where no context
-//! exists can still hold follow-ups, or the records that make them apply once. It takes every cell but outputs.
+//! A backup is cut as a snapshot read is. But in place of copying pages, each shard marks the cut in its log, and its replicas
+//! keep the pages as of that mark. An [`Export`] walks those pages and not the tree, since a path where no context exists
+//! can still hold follow-ups, or the records that make them apply once. It takes every cell but outputs.
 //!
 //! A restore is made of ordinary events, which are in `run::restore`.
 
 mod export;
+mod packing;
 
 use std::ops::Range;
-use std::time::Duration;
 
 use loom_pages::Cells;
-use loom_protocol::backup::{self, Extent, Part, Progress, SnapshotId};
+use loom_protocol::backup::{self, Extent, Part, Progress};
 use loom_protocol::{CallError, Caller, Encoding, ErrorCode, Path, Payload, Rejection, Role, is_name};
 use serde::{Deserialize, Serialize};
 
-pub use self::export::part_that_expires;
-pub(crate) use self::export::{CHUNK_BYTES, PAGES_PER_CHUNK, copy_cells, expiry_part, read_chunk};
+pub(crate) use self::export::{CHUNK_BYTES, PAGES_PER_CHUNK, copy_cells, expiry_part};
+pub use self::export::{Export, ExportError, part_that_expires};
+pub use self::packing::PackedStretch;
 use crate::message::{AdminOp, AttemptId, Purpose};
 use crate::state::layout::{
     self, CHILD, DEAD_LETTER, DEAD_LETTER_TALLY, DeadLetterTally, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP,
@@ -28,8 +29,6 @@ use crate::{limits, records};
 
 /// The version of [`Fragment`] and of the cells within. A release that raises it must still import the earlier ones.
 pub(crate) const LAYOUT: u32 = 5;
-
-pub(crate) const LEASE: Duration = Duration::from_millis(backup::LEASE_MS);
 
 /// A cell, or a stretch of one whose value is too long for a chunk. A part's `cells` are these, end to end.
 #[derive(Serialize, Deserialize)]
@@ -123,22 +122,14 @@ pub(crate) fn arguments<'a, T: Deserialize<'a>>(args: &'a Payload) -> Result<T, 
     args.to_value().map_err(malformed)
 }
 
-pub(crate) fn snapshot_id(attempt: AttemptId) -> SnapshotId {
-    SnapshotId(layout::encode(&attempt).into_vec().into())
+pub(crate) fn snapshot_name(AttemptId { shard, term, number }: AttemptId) -> String {
+    format!("{:x}-{:x}-{number:x}", shard.0, term.0)
 }
 
 pub(crate) fn result(value: &impl Serialize) -> Payload {
     Payload::from_value(Encoding::Binary, value).expect("the types of backups always encode")
 }
 
-pub(crate) fn attempt_of(snapshot: &SnapshotId) -> Result<AttemptId, Rejection> {
-    postcard::from_bytes(&snapshot.0).map_err(malformed)
-}
-
 pub(crate) fn malformed(why: impl std::fmt::Display) -> Rejection {
     Rejection::new("handler_failed", format!("malformed arguments: {why}"))
-}
-
-pub(crate) fn lost() -> Rejection {
-    Rejection::new(backup::SNAPSHOT_LOST, "the snapshot is gone: a shard changed leader, or it was not kept")
 }

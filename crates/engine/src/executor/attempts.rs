@@ -10,8 +10,8 @@ use crate::core::Core;
 use crate::job::{BranchOrigin, Breadth, DRY_RUN_PERIOD, Job, Origin, Round, RunTimes};
 use crate::lent::Lent;
 use crate::message::{
-    Answer, AttemptId, BarrierRaised, BetweenShards, JobId, Mode, Prepare, PrepareResult, RaiseBarrier, Resolution,
-    Response, Returned, Spent, Step,
+    AdminOp, Answer, AttemptId, BarrierRaised, BetweenShards, JobId, Mode, Prepare, PrepareResult, RaiseBarrier,
+    Resolution, Response, Returned, Spent, Step,
 };
 use crate::parts::Parts;
 use crate::run::handler_failed;
@@ -258,7 +258,8 @@ impl Executor {
             let deadline = core.now.moment + job.allowance(core).min(barrier_limit(core, timeouts));
             self.jobs.join_attempt(core.now.moment, &mut job, attempt, deadline);
             let step = if job.mode == Mode::DryRun { Step::DryRun } else { Step::Drain };
-            let request = RaiseBarrier { attempt, priority: job.priority, timeouts, prefix: job.to.clone(), step };
+            let (prefix, is_backup) = (job.to.clone(), job.admin_op() == Some(&AdminOp::Backup));
+            let request = RaiseBarrier { attempt, priority: job.priority, timeouts, prefix, step, is_backup };
             let cut = Cut::begin(core, request, job.home().clone());
             job.attempt.as_mut().expect("the job has just joined one").cut = Some(Box::new(cut));
         }
@@ -275,6 +276,14 @@ impl Executor {
             CutProgress::DryRunPassed => {
                 let job = self.jobs.take(id);
                 self.restart(parts, job, Mode::Locking);
+            }
+            CutProgress::Backup(stamp, shards) => {
+                let job = self.jobs.take(id);
+                self.finish_backup(parts, job, stamp, &shards);
+            }
+            CutProgress::Incomplete => {
+                let job = self.jobs.take(id);
+                self.lose(parts, job);
             }
             CutProgress::Cut(stamp) => {
                 let mut job = self.jobs.take(id);

@@ -1,19 +1,18 @@
 //! How jobs end. An event's stamp, its effects, its decision and its retry record all go into one batch.
 
 use loom_protocol::backup::{self, Opened};
-use loom_protocol::{Encoding, ErrorCode, Outcome, Payload, Rejection};
-use loom_units::Moment;
+use loom_protocol::{Encoding, ErrorCode, Outcome, Payload, Rejection, Stamp};
+use loom_units::{Moment, ShardId};
 use serde_bytes::ByteBuf;
 
 use super::{Executor, failed_timers};
-use crate::backup::{LAYOUT, LEASE, arguments, attempt_of, lost, read_chunk, result, snapshot_id};
+use crate::backup::{LAYOUT, result, snapshot_name};
 use crate::core::Core;
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{AdminOp, Failure, Mode, PrepareResult, Response, Returned};
 use crate::parts::Parts;
 use crate::state::Slot;
-use crate::state::layout::EXISTS;
 
 impl Executor {
     pub(super) fn finish_event(
@@ -167,46 +166,28 @@ impl Executor {
         self.retire(parts, job);
     }
 
-    /// Takes the place of a handler's run, for the events that read a backup.
-    pub(super) fn serve_backup(&mut self, parts: &mut Parts, job: Lent<Job>, slot: Slot) {
-        let answer = match job.method.as_str() {
-            backup::OPEN => return self.open_backup(parts, job, slot),
-            backup::READ => read_chunk(&mut parts.core.state, &parts.snapshot_reads, &job.to, &job.args),
-            backup::KEEP => self.keep_backup_until(&job.args, parts.core.now.moment + LEASE),
-            backup::CLOSE => self.keep_backup_until(&job.args, parts.core.now.moment),
-            _ => Err(Rejection::new("handler_failed", "there is no such event")),
-        };
-        answer_backup(parts, &job, answer);
+    /// Takes the place of a handler's run, for the event that cuts a backup.
+    pub(super) fn begin_backup(&mut self, parts: &mut Parts, job: Lent<Job>) {
+        if job.method == backup::OPEN {
+            return self.start_snapshot_read(parts, job);
+        }
+        let why = "these nodes need the `loom` command of their own release for a backup, which has no --without";
+        answer_backup(parts, &job, Err(Rejection::new("bad_request", why)));
         self.retire(parts, job);
     }
 
-    /// The job then stays parked, so that the shards which ask hear that its attempt is alive.
-    fn open_backup(&mut self, parts: &mut Parts, mut job: Lent<Job>, slot: Slot) {
-        let Mode::Snapshot(stamp) = job.mode else { return self.start_snapshot_read(parts, job) };
-        let attempt = job.attempt.as_mut().expect("a job reads a snapshot only within its attempt");
-        attempt.deadline = Moment::NEVER;
-        let attempt = attempt.id;
-        if !job.to.is_root() && parts.core.state.cells_at_cut(attempt, slot).get(EXISTS).is_none() {
-            answer_backup(
-                parts,
-                &job,
-                Err(Rejection::new("no_such_context", format!("there is no context {}", job.to))),
-            );
-            return self.retire(parts, job);
-        }
-        answer_backup(parts, &job, Ok(result(&Opened { snapshot: snapshot_id(attempt), stamp, layout: LAYOUT })));
-        job.expires = parts.core.now.moment + LEASE;
-        self.park(parts, job, None);
-    }
-
-    fn keep_backup_until(&mut self, args: &Payload, until: Moment) -> Result<Payload, Rejection> {
-        let opener = self.jobs.coordinator_of(attempt_of(&arguments(args)?)?).and_then(|id| self.jobs.get_mut(id));
-        opener.filter(|opener| opener.admin_op() == Some(&AdminOp::Backup)).ok_or_else(lost)?.expires = until;
-        Ok(result(&()))
+    /// The backup's shards have been told to cut.
+    pub(super) fn finish_backup(&mut self, parts: &mut Parts, mut job: Lent<Job>, stamp: Stamp, shards: &[ShardId]) {
+        let attempt = job.attempt.as_mut().expect("a cut is made within an attempt");
+        // They are not told of the attempt's end, since that news might overtake the cut.
+        attempt.cut = None;
+        let (snapshot, shards) = (snapshot_name(attempt.id), shards.iter().map(|shard| shard.0).collect());
+        answer_backup(parts, &job, Ok(result(&Opened { snapshot, stamp, layout: LAYOUT, shards })));
+        self.retire(parts, job);
     }
 }
 
-/// The commit proves that this engine still led its shard when it read.
+/// The commit proves that this engine still led its shard at the cut.
 fn answer_backup(parts: &mut Parts, job: &Job, answer: Result<Payload, Rejection>) {
     let stamp = parts.core.state.tick();
     let outcome = match answer {

@@ -59,7 +59,7 @@ impl Executor {
         self.jobs.park(parts.core.now.moment, job, blocker);
     }
 
-    /// None for a job that is parked only to be woken at once, or that keeps a backup open.
+    /// None for a job that is parked only to be woken at once.
     fn waited_for(&self, parts: &Parts, job: &Job, blocker: Option<Blocker>) -> Option<WaitedFor> {
         Some(match blocker {
             Some(Blocker::Intent(holder)) => WaitedFor::Lock(Some(holder)),
@@ -127,7 +127,7 @@ impl Executor {
 
     /// The `limit` jobs that have waited longest.
     pub(crate) fn waits(&self, now: Moment, limit: usize) -> Vec<Wait> {
-        let mut jobs: Vec<&Job> = self.jobs.iter().filter(|job| !job.is_open_backup()).collect();
+        let mut jobs: Vec<&Job> = self.jobs.iter().collect();
         jobs.sort_unstable_by_key(|job| (job.arrived, job.priority));
         jobs.into_iter().take(limit).map(|job| describe(now, job)).collect()
     }

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_protocol::backup::{self, Chunk, Import, Opened, Part, Read, Restore};
+use loom_protocol::backup::{self, Import, Opened, Part, Restore};
 use loom_protocol::{Call, CallError, Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role, Stamp};
 use loom_units::{LaneKey, Moment, NodeId, Now, Random, ShardId, Term};
 use serde::Serialize;
@@ -259,15 +259,19 @@ impl Shard {
 
     /// Takes a backup, and runs `meanwhile` after each chunk.
     fn back_up(&mut self, mut meanwhile: impl FnMut(&mut Self)) -> Vec<Import> {
-        let Opened { snapshot, stamp, .. } = self.operate(backup::OPEN, &()).to_value().unwrap();
-        let (mut read, mut imports) = (Read { snapshot, from: None }, Vec::new());
+        let Opened { stamp, .. } = self.operate(backup::OPEN, &()).to_value().unwrap();
+        let at_cut = Store { pages: Rc::new(RefCell::clone(&self.store.pages)), ..Store::default() };
+        let (mut export, mut from, mut imports) =
+            (crate::Export::new(SHARD, Path::root()), None::<Vec<u8>>, Vec::new());
         loop {
-            let Chunk { parts, next, .. } = self.operate(backup::READ, &read).to_value().unwrap();
-            imports.push(Import { stamp, parts, restore: Restore::default() });
-            if next.is_none() {
-                return imports;
-            }
-            read.from = next;
+            let stretch = export.read(&at_cut, from.as_deref(), 128 << 10).unwrap();
+            imports.extend(stretch.chunks.into_iter().map(|parts| Import {
+                stamp,
+                parts,
+                restore: Restore::default(),
+            }));
+            let Some(next) = stretch.next else { return imports };
+            from = Some(next.into_vec());
             meanwhile(self);
         }
     }

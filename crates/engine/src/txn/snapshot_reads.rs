@@ -8,15 +8,21 @@
 //! Finding the shards is only a guess. What makes the read right is that a branch is refused by any shard that did
 //! not cut, whose barrier lapsed first, or whose share of the subtree has changed since; and that its answer waits for
 //! a commit, like any other.
+//!
+//! A backup's shards copy nothing. Each marks its log where it stopped writes, and answers only once that mark has its place. So
+//! no shard's mark comes after any shard's cut. A second mark confirms that the barrier held until the cut. A backup asks
+//! no engine afterwards, so its coordinator checks that every path had an owner among the shards that answered.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use loom_pages::CutMark;
 use loom_protocol::{Path, Stamp};
 use loom_units::{Moment, ShardId};
 
 use super::IDLE_PATIENCE;
 use super::participant::Participant;
+use crate::backup::snapshot_name;
 use crate::core::Core;
 use crate::message::{AttemptId, BarrierRaised, BetweenShards, Priority, RaiseBarrier, Step};
 use crate::state::{Barrier, Stops, Subtree};
@@ -53,6 +59,10 @@ pub(crate) enum CutProgress {
     DryRunPassed,
     /// The shards have been told to cut at this stamp.
     Cut(Stamp),
+    /// The same for a backup, of which these shards have shares. The first has its root.
+    Backup(Stamp, Vec<ShardId>),
+    /// A subtree of a backup was between two shards.
+    Incomplete,
 }
 
 impl Cut {
@@ -113,6 +123,12 @@ impl Cut {
         if self.awaited().next().is_some() {
             return CutProgress::Waiting;
         }
+        // It is checked before the stop too, so that no writes are stopped in vain.
+        let owners = match self.request.is_backup && self.request.step != Step::DryRun {
+            true => self.owners(),
+            false => Some(Vec::new()),
+        };
+        let Some(owners) = owners else { return CutProgress::Incomplete };
         match self.request.step {
             Step::DryRun => CutProgress::DryRunPassed,
             Step::Drain => {
@@ -130,17 +146,34 @@ impl Cut {
                     assert!(reply.clock < stamp.clock, "a cut comes after all that its shards have run");
                     core.outbox.to_shard(shard, BetweenShards::Cut(self.request.attempt, reply.clock, stamp));
                 }
-                CutProgress::Cut(stamp)
+                if self.request.is_backup { CutProgress::Backup(stamp, owners) } else { CutProgress::Cut(stamp) }
             }
         }
+    }
+
+    /// The shards that own what was sought, with the root's first. Nothing if some lead has ended at no owner.
+    fn owners(&self) -> Option<Vec<ShardId>> {
+        let mut owners = BTreeMap::new();
+        for (&shard, Asked { sought, reply }) in &self.shards {
+            let reply = reply.as_ref().expect("no shard is awaited");
+            let owned = sought.iter().filter(|prefix| route_in(reply, prefix) == Some(shard));
+            owners.extend(owned.map(|prefix| (prefix, shard)));
+        }
+        let is_complete = self.shards.values().flat_map(|asked| &asked.sought).all(|it| owners.contains_key(it));
+        let first = *owners.get(&self.request.prefix).filter(|_| is_complete)?;
+        let others = BTreeSet::from_iter(owners.into_values().filter(|&shard| shard != first));
+        Some(std::iter::once(first).chain(others).collect())
     }
 }
 
 /// Where to look next for `prefix`, unless the `shard` that replied owns it.
 fn onward(reply: &BarrierRaised, shard: ShardId, prefix: &Path) -> Option<(ShardId, Path)> {
+    route_in(reply, prefix).filter(|&next| next != shard).map(|next| (next, prefix.clone()))
+}
+
+fn route_in(reply: &BarrierRaised, prefix: &Path) -> Option<ShardId> {
     // The routes are sorted, so the last that contains it is the longest.
-    let (route, _) = reply.routes.iter().rfind(|(route, _)| route.prefix.contains(prefix))?;
-    (route.shard != shard).then(|| (route.shard, prefix.clone()))
+    reply.routes.iter().rfind(|(route, _)| route.prefix.contains(prefix)).map(|(route, _)| route.shard)
 }
 
 /// This shard's side of the snapshot reads that it takes part in.
@@ -155,6 +188,9 @@ struct Read {
     since: Moment,
     limit: Duration,
     phase: Phase,
+    is_backup: bool,
+    /// The number of the mark that holds this shard's share of the backup.
+    hold: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -214,7 +250,7 @@ impl SnapshotReads {
     }
 
     pub(crate) fn handle_raise_barrier(&mut self, core: &mut Core, request: RaiseBarrier) {
-        let RaiseBarrier { attempt, priority, timeouts, prefix, step } = request;
+        let RaiseBarrier { attempt, priority, timeouts, prefix, step, is_backup } = request;
         if let Some(read) = self.reads.get_mut(&attempt) {
             if step == Step::Stop && matches!(read.phase, Phase::Waiting(Step::Drain) | Phase::Drained) {
                 read.phase = Phase::Waiting(step);
@@ -227,8 +263,8 @@ impl SnapshotReads {
             core.state.barriers.push(barrier);
         }
         let limit = barrier_limit(core, timeouts);
-        self.reads
-            .insert(attempt, Read { subtree, priority, since: core.now.moment, limit, phase: Phase::Waiting(step) });
+        let (since, phase) = (core.now.moment, Phase::Waiting(step));
+        self.reads.insert(attempt, Read { subtree, priority, since, limit, phase, is_backup, hold: None });
     }
 
     /// Answers the steps that no writer and no move stands in the way of any more.
@@ -241,7 +277,8 @@ impl SnapshotReads {
             let (map, prefix) = (&core.state.map, &read.subtree.prefix);
             let above = map.route(prefix).map(|route| (route.clone(), false));
             let beneath = map.beneath(prefix).map(|route| (route.clone(), map.is_boundary(route)));
-            let routes = above.into_iter().chain(beneath).collect();
+            let routes = Vec::from_iter(above.into_iter().chain(beneath));
+            let has_share = routes.iter().any(|(route, _)| route.shard == core.shard);
             let clock = core.state.tick().clock;
             let reply = BetweenShards::BarrierRaised(Box::new(BarrierRaised { attempt, step, clock, routes }));
             match step {
@@ -251,14 +288,19 @@ impl SnapshotReads {
                 }
                 Step::Drain => read.phase = Phase::Drained,
                 Step::Stop => {
-                    // Copying starts now and not at the cut, because background work goes on meanwhile. It might strike
+                    // The snapshot is of now and not of the cut, because background work goes on meanwhile. It might strike
                     // off a follow-up that a shard which was cut sooner has applied only after its cut.
-                    core.state.start_snapshot(attempt, read.subtree.prefix.clone());
+                    if !read.is_backup {
+                        core.state.start_snapshot(attempt, read.subtree.prefix.clone());
+                    } else if has_share {
+                        read.hold = Some(clock);
+                        core.outbox.mark_cut(CutMark::Held(clock));
+                    }
                     core.state.tighten_barrier(attempt, Stops::Writes);
                     read.phase = Phase::Stopped(clock);
                 }
             }
-            core.outbox.to_shard(attempt.shard, reply);
+            core.outbox.to_shard_after_marks(attempt.shard, reply);
             true
         });
     }
@@ -272,11 +314,20 @@ impl SnapshotReads {
         read.phase = Phase::Cut { query_at: core.now.moment + QUERY_AFTER };
         core.state.advance_clock(stamp.clock);
         core.lift_barrier(attempt);
+        if let Some(hold) = read.hold {
+            core.outbox.mark_cut(CutMark::Confirmed(hold, snapshot_name(attempt)));
+        }
+        if read.is_backup {
+            self.reads.remove(&attempt);
+        }
     }
 
     /// Drops the attempt's barrier or snapshot, if it has one here.
     pub(crate) fn end(&mut self, core: &mut Core, attempt: AttemptId) {
-        if self.reads.remove(&attempt).is_some() {
+        if let Some(read) = self.reads.remove(&attempt) {
+            if let Some(hold) = read.hold {
+                core.outbox.mark_cut(CutMark::Dropped(hold));
+            }
             core.state.snapshots.retain(|snapshot| snapshot.attempt != attempt);
             core.lift_barrier(attempt);
         }

@@ -73,6 +73,7 @@ impl ClusterQuery {
             Question::Top { limit } => json!({ "top": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
             Question::Waits { limit } => json!({ "waits": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
             Question::Gate(gate) => json!({ "restoring": gate.is_restoring }),
+            Question::KeepBackup(_) => json!({ "replicas": self.ranked(usize::MAX, names).collect::<Vec<_>>() }),
             Question::Moves => json!({ "moves": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::Failovers => json!({ "failovers": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
             Question::DeadLetters { limit, .. } => self.dead_letters(*limit),
@@ -175,7 +176,7 @@ impl Row {
             Self::Here { events_per_s, .. } | Self::Beneath { events_per_s, .. } => events_per_s.into(),
             Self::Wait { waited_ms, .. } => waited_ms.into(),
             Self::Move { at, .. } | Self::Failover { at, .. } => at as f64,
-            Self::DeadLetters { .. } | Self::ParkedTasks { .. } | Self::Why(_) => 0.0,
+            Self::DeadLetters { .. } | Self::ParkedTasks { .. } | Self::Why(_) | Self::Cut(_) => 0.0,
         }
     }
 
@@ -201,6 +202,7 @@ impl Row {
                 "why": if *was_handed_over { "handover" } else { "failure" },
             }),
             Self::DeadLetters { listing, .. } => listing.letters.iter().map(DeadLetter::to_json).collect(),
+            Self::Cut(shard) => json!([shard.0, node]),
             Self::ParkedTasks { .. } | Self::Why(_) => Value::Null,
         }
     }

@@ -198,6 +198,8 @@ impl Replica {
             Payload::Writes { public_run, .. } => self.store.public_page.apply_run(public_run)?,
             Payload::Members(members) => self.adopt_members(now, Members { version: entry.index, ..members }),
             Payload::Lineages(lineages) => self.lineages.add(position, &lineages),
+            Payload::Cut(_) if is_stored => {}
+            Payload::Cut(mark) => self.apply_cut(now, position, mark),
             Payload::Images(part) => {
                 if !is_stored {
                     self.store.add_images(part)?;
@@ -295,7 +297,8 @@ impl Replica {
             let mut snapshots = self.lead.iter().flat_map(|lead| &lead.peers).flat_map(|peer| &peer.snapshot);
             snapshots.any(|snapshot| snapshot.base.segments.iter().any(|file| file.id == id))
         };
-        let unused = self.store.dead.extract_if(.., |&mut (since, id)| since <= oldest_in_use && !is_being_sent(id));
+        let is_needed = |id| is_being_sent(id) || self.cuts.need_segment(id);
+        let unused = self.store.dead.extract_if(.., |&mut (since, id)| since <= oldest_in_use && !is_needed(id));
         let unused: Vec<_> = unused.map(|(_, id)| id).collect();
         if !unused.is_empty() {
             self.submit_pages(PageJob::Remove(unused), OpenPageJob::Removal);
@@ -326,6 +329,9 @@ impl Replica {
                             .map_or(allowed, |sent| allowed.saturating_add(sent).saturating_mul(SNAPSHOT_RETENTION))
             });
             if is_wanted || self.promotion.as_ref().is_some_and(|promotion| promotion.needs_entry(index)) {
+                break;
+            }
+            if self.cuts.need_entry(index) {
                 break;
             }
             store.untrimmed.pop_front();

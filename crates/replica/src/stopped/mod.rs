@@ -134,7 +134,7 @@ impl StoppedReplica {
                 Payload::Members(members) if index <= self.committed => self.memberships = vec![members],
                 Payload::Members(members) => self.memberships.push(members),
                 Payload::Lineages(lineages) => self.lineages.add(at, &lineages),
-                Payload::Writes { .. } | Payload::Images(_) | Payload::Manifest(_) => {}
+                Payload::Writes { .. } | Payload::Images(_) | Payload::Manifest(_) | Payload::Cut(_) => {}
             }
             self.last = at;
             if index <= self.committed {

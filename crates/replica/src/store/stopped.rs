@@ -1,4 +1,4 @@
-//! The pages of a replica that does not run: its segments, under the whole tail of its log.
+//! Pages that no longer change: those of a replica that does not run, or of a backup's cut.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -9,29 +9,47 @@ use super::segments::Segments;
 use super::tail::{Place, Tail};
 use crate::{DiskError, Reader};
 
-/// The pages of a [`StoppedReplica`](crate::StoppedReplica). It keeps the tail in memory, and reads the rest as it is needed.
+/// The pages of a [`StoppedReplica`](crate::StoppedReplica).
 pub struct StoppedPages {
     disk: Rc<dyn Reader>,
-    segments: RefCell<Segments>,
-    tail: Tail,
-    sorted: Vec<Place>,
+    pages: FrozenPages,
     /// The pages that are known to be damaged. They read as empty.
     pub(crate) skipped: BTreeSet<Vec<u8>>,
 }
 
 impl StoppedPages {
     pub(crate) fn new(disk: Rc<dyn Reader>, segments: Segments, tail: Tail) -> Self {
-        Self { disk, segments: RefCell::new(segments), sorted: tail.sorted(), tail, skipped: BTreeSet::new() }
+        Self { disk, pages: FrozenPages::new(segments, tail), skipped: BTreeSet::new() }
+    }
+
+    /// See [`FrozenPages::read_run`].
+    pub fn read_run(&self, key: &[u8]) -> Result<Vec<u8>, DiskError> {
+        if self.skipped.contains(key) { Ok(Vec::new()) } else { self.pages.read_run(&*self.disk, key) }
+    }
+
+    /// See [`FrozenPages::keys`].
+    pub fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, DiskError> {
+        self.pages.keys(&*self.disk, prefix, after, limit)
+    }
+}
+
+/// Segments, under a tail that has ended. It keeps the tail in memory, and reads the rest as it is needed.
+pub struct FrozenPages {
+    segments: RefCell<Segments>,
+    tail: Tail,
+    sorted: Vec<Place>,
+}
+
+impl FrozenPages {
+    pub(crate) fn new(segments: Segments, tail: Tail) -> Self {
+        Self { segments: RefCell::new(segments), sorted: tail.sorted(), tail }
     }
 
     /// A run that builds the page from nothing.
-    pub fn read_run(&self, key: &[u8]) -> Result<Vec<u8>, DiskError> {
+    pub fn read_run(&self, disk: &dyn Reader, key: &[u8]) -> Result<Vec<u8>, DiskError> {
         let mut run = Vec::new();
-        if self.skipped.contains(key) {
-            return Ok(run);
-        }
         if !self.tail.supersedes(key) {
-            (run, _) = self.segments.borrow_mut().read_page(&*self.disk, key)?;
+            (run, _) = self.segments.borrow_mut().read_page(disk, key)?;
         }
         if let Some(place) = self.tail.find(key) {
             self.tail.append_runs(place, &mut run);
@@ -40,7 +58,13 @@ impl StoppedPages {
     }
 
     /// In order, the first `limit` keys that start with `prefix` and are greater than `after`. Some of their pages may be empty.
-    pub fn keys(&self, prefix: &[u8], after: Option<&[u8]>, limit: usize) -> Result<Vec<Vec<u8>>, DiskError> {
+    pub fn keys(
+        &self,
+        disk: &dyn Reader,
+        prefix: &[u8],
+        after: Option<&[u8]>,
+        limit: usize,
+    ) -> Result<Vec<Vec<u8>>, DiskError> {
         let from = after.map(successor).unwrap_or_default();
         let mut listing = Listing::new(prefix, &from, limit);
         let first = self.sorted.partition_point(|&place| self.tail.key(place) < listing.from());
@@ -49,7 +73,7 @@ impl StoppedPages {
                 break;
             }
         }
-        self.segments.borrow_mut().list(&*self.disk, &mut listing)?;
+        self.segments.borrow_mut().list(disk, &mut listing)?;
         Ok(listing.into_keys().into_keys().collect())
     }
 }

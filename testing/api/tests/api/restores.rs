@@ -5,7 +5,7 @@ use std::time::Duration;
 use loom::prelude::*;
 use loom::testing::{Value as Json, json};
 use loom_engine::{Layout, Standalone, TaskRemedy, TryEnding, limits};
-use loom_protocol::backup::{self, Chunk, Opened, Part, Vet, Vetted};
+use loom_protocol::backup::{self, Part, Vet, Vetted};
 use loom_protocol::{Caller, Encoding, ErrorCode, Outcome, Path, Payload, Role, Stamp};
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
@@ -210,22 +210,7 @@ impl World {
     }
 
     fn back_up(&mut self, root: &str) -> Vec<Part> {
-        #[derive(Serialize)]
-        struct Read<'a> {
-            snapshot: &'a backup::SnapshotId,
-            from: Option<serde_bytes::ByteBuf>,
-        }
-        let Opened { snapshot, .. } = self.call(root, backup::OPEN, ()).unwrap();
-        let (mut parts, mut from) = (Vec::new(), None);
-        loop {
-            let chunk: Chunk = self.call(root, backup::READ, Read { snapshot: &snapshot, from }).unwrap();
-            parts.extend(chunk.parts);
-            from = chunk.next;
-            if from.is_none() {
-                self.run(root, backup::CLOSE, &snapshot);
-                return parts;
-            }
-        }
+        self.shards.back_up(&root.parse().unwrap()).unwrap().1.concat()
     }
 
     #[track_caller]

@@ -1,4 +1,4 @@
-//! A follow-up that is on its way while a backup's shards are held, each at a slightly different time.
+//! What happens while a backup is cut, and between its cut and its reads.
 
 use loom_sim::workloads::{Grove, GroveEvent, Step};
 use loom_sim::{Packet, Shape, Simulation, Violation};
@@ -59,4 +59,106 @@ fn one_that_is_acknowledged_after_its_senders_hold_does_not_block_its_line() -> 
                 && carries!(packet, BetweenShards::RaiseBarrier(barrier) if barrier.step == loom_engine::Step::Stop)
         },
     )
+}
+
+/// Trades in both rooms and between them, for long enough that every shard makes checkpoints and cleans.
+fn play(stage: &mut Stage) -> Verdict {
+    for _ in 0..30 {
+        for event in [trade(0, 6, 0), travel(12, 0, 1), trade(1, 7, 1), trade(6, 0, 0), travel(12, 1, 0), walk(7, 1)] {
+            stage.call(event)?;
+        }
+    }
+    stage.call(trade(0, 6, 0)).map(drop)
+}
+
+/// The backup that is cut before `meanwhile` must be read whole after it, and be of its stamp.
+fn outlasts(meanwhile: impl FnOnce(&mut Stage) -> Verdict) -> Verdict {
+    // A follower that is sent a snapshot gives up its segments, and its cuts with them.
+    let mut shape = Shape::of(7);
+    shape.tuning.replicas.retained_log_bytes = 1 << 20;
+    let mut stage = stage_in(&shape)?;
+    play(&mut stage)?;
+    stage.cut_backup()?;
+    meanwhile(&mut stage)?;
+    assert!(stage.read_backup()?, "the snapshot was lost");
+    stage.finish()?;
+    assert_eq!(stage.check_backups()?, 1);
+    Ok(())
+}
+
+#[test]
+fn a_backup_outlasts_checkpoints_and_keeps_no_log() -> Verdict {
+    outlasts(|stage| {
+        (0..3).try_for_each(|_| play(stage))?;
+        let shard = stage.shard_of(look(0))?;
+        let lanes = stage.cluster.kill_and_keep_lanes(FIRST);
+        let replica = lanes.iter().flat_map(|lane| lane.replicas()).find(|it| it.shard() == shard).unwrap();
+        assert!(replica.log_bytes() < 20_000, "the log has {} bytes", replica.log_bytes());
+        Ok(())
+    })
+}
+
+#[test]
+fn contexts_move_while_a_backup_is_open() -> Verdict {
+    outlasts(|stage| {
+        for (context, node) in [(room_path(0), SECOND), (room_path(1), SPARE), (path("/"), FIRST)] {
+            let began = stage.cluster.time();
+            stage.place(&context, node)?;
+            assert!(stage.cluster.time() - began < ms(1000));
+        }
+        play(stage)
+    })
+}
+
+#[test]
+fn a_backup_outlasts_the_restart_of_all_replicas_but_one() -> Verdict {
+    outlasts(|stage| {
+        let shard = stage.shard_of(look(0))?;
+        let followers = stage.cluster.voters(shard).into_iter().filter(|&node| node != FIRST);
+        for node in [FIRST].into_iter().chain(followers.skip(1)) {
+            play(stage)?;
+            stage.cluster.kill(node);
+            stage.cluster.start(node);
+            stage.run_for(ms(2000))?;
+        }
+        Ok(())
+    })
+}
+
+#[test]
+fn a_backup_outlasts_the_loss_of_two_leaders_machines() -> Verdict {
+    outlasts(|stage| {
+        stage.run_for(ms(100))?;
+        [FIRST, WORLD].into_iter().for_each(|node| stage.destroy(node));
+        play(stage)
+    })
+}
+
+/// That shard goes on with its old clock, so its later events may have stamps before the backup's.
+#[test]
+fn a_shard_that_never_hears_of_the_cut_gives_no_share() -> Verdict {
+    let mut stage = stage()?;
+    stage.cluster.hold(|packet| packet.to == FIRST && carries!(packet, BetweenShards::Cut(..)));
+    stage.cut_backup()?;
+    play(&mut stage)?;
+    stage.release_all();
+    assert!(!stage.read_backup()?);
+    stage.finish()
+}
+
+#[test]
+fn no_backup_is_cut_while_a_subtree_is_between_two_shards() -> Verdict {
+    let mut stage = stage()?;
+    stage.cluster.hold(|packet| {
+        packet.to == SPARE && carries!(packet, BetweenShards::Resolve(resolution) if resolution.stamp.is_some())
+    });
+    stage.ask(GATEWAY, "move", serde_json::json!({"context": room_path(0), "node": loom_sim::node_name(SPARE)}));
+    stage.await_held()?;
+    stage.start_backups(0);
+    stage.run_for(ms(1500))?;
+    stage.release_all();
+    stage.run_for(ms(3000))?;
+    stage.finish()?;
+    assert!(stage.check_backups()? > 0);
+    Ok(())
 }

@@ -142,3 +142,13 @@ fn the_last_outputs_of_a_quiet_context_last_for_their_time_and_then_leave_a_gap(
     assert!(matches!(first_message(&mut stage), Some(NodeMessage::Gap { .. })));
     stage.finish()
 }
+
+#[test]
+fn a_backup_that_is_never_read_keeps_nothing_erased_for_longer() -> Verdict {
+    let mut stage = forgetful_stage()?;
+    let [_, item] = erase_a_player(&mut stage, |stage| stage.cut_backup().unwrap())?;
+    stage.run_for(ms(ERASE_WITHIN_MS + 3 * RETRY_WINDOW_MS))?;
+    assert_eq!(holders(&stage, &item), NOWHERE);
+    assert!(!stage.read_backup()?);
+    stage.finish()
+}

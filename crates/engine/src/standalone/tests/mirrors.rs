@@ -1,6 +1,6 @@
 //! Views that are assembled while a subtree is being restored, or while commits are slow.
 
-use loom_protocol::backup::{self, Chunk, Import, Opened, Read};
+use loom_protocol::backup::{self, Import};
 
 use super::bench::*;
 use super::*;
@@ -12,9 +12,8 @@ fn a_view_that_was_copied_during_a_restore_shows_the_subtree_once_its_owner_list
     let (mut old, mut new) = (world_of(handler), world_of(handler));
     let child = Path::root().child("kind", "saved").unwrap();
     commit(&mut old, "create", 0);
-    let Opened { snapshot, stamp, .. } = operate(&mut old, &child, backup::OPEN, &()).to_value().unwrap();
-    let read = Read { snapshot, from: None };
-    let Chunk { parts, .. } = operate(&mut old, &child, backup::READ, &read).to_value().unwrap();
+    let (stamp, chunks) = old.back_up(&child).unwrap();
+    let parts = chunks.concat();
 
     operate(&mut new, &child, backup::IMPORT, &Import { stamp, parts, restore: Default::default() });
     let mut assembly = Assembly::new(new.now.moment, GATEWAY.0, Path::root(), new.application.views(), 1);

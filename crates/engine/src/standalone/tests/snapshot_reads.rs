@@ -1,9 +1,8 @@
 //! A snapshot read sees nothing that happened after its cut.
 
-use loom_protocol::backup::{self, Opened};
-
 use super::bench::*;
 use super::*;
+use crate::message::{AttemptId, RaiseBarrier, Step};
 
 #[test]
 fn a_missing_context_has_not_gone_where_it_went_after_the_cut() {
@@ -12,8 +11,13 @@ fn a_missing_context_has_not_gone_where_it_went_after_the_cut() {
         let parcel = scope.detach_child("kind", "passing", Some(&"/kind:later".parse().unwrap())).unwrap();
         scope.attach_child("kind", "later", &parcel);
     });
-    let Opened { stamp, .. } = operate(&mut world, &Path::root(), backup::OPEN, &()).to_value().unwrap();
-    let attempt = world.shards[0].engine.parts.core.state.snapshots[0].attempt;
+    let (attempt, prefix) = (AttemptId { shard: COORDINATOR, term: Term(1), number: 1 }, Path::root());
+    let stop =
+        RaiseBarrier { attempt, priority: Default::default(), timeouts: 0, prefix, step: Step::Stop, is_backup: false };
+    hand(&mut world, Incoming::Shard(COORDINATOR, BetweenShards::RaiseBarrier(Box::new(stop))));
+    let [Outgoing::Shard(_, BetweenShards::BarrierRaised(raised))] = &settle(&mut world)[..] else { panic!() };
+    let stamp = loom_protocol::Stamp { clock: raised.clock + 1, shard: COORDINATOR.0 };
+    hand(&mut world, Incoming::Shard(COORDINATOR, BetweenShards::Cut(attempt, raised.clock, stamp)));
     commit(&mut world, "pass_through", 0);
 
     let returned = branch(&mut world, (attempt, Mode::Snapshot(stamp)), &"/kind:passing".parse().unwrap(), "read", 0);

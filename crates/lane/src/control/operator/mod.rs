@@ -1,6 +1,7 @@
 //! Answers operators, on a node's first lane. A request that can't be answered at once becomes a task, which is
 //! looked at again whenever something arrives for it, and a few times a second.
 
+mod backup;
 mod bans;
 mod directive;
 mod drain;
@@ -14,7 +15,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_cluster::{Directive, Directory, InitError, Membership, NodeRecord, Overview, Place, Record, ShardState, Why};
-use loom_engine::AdminOp;
+use loom_engine::{AdminOp, ExportError, PackedStretch};
 use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
 use serde_json::{Value, json};
@@ -24,6 +25,7 @@ use super::query::ClusterQuery;
 use super::{Effect, name_of};
 use crate::control_message::{Message, Question, Row, Stance, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
+use backup::BackupRead;
 use directive::DirectiveChange;
 use drain::Drain;
 use error::ApiError;
@@ -75,6 +77,7 @@ enum Work {
     Lost(Declaration),
     Directive(DirectiveChange),
     Query(ClusterQuery),
+    Backup(BackupRead),
 }
 
 /// How far an admin operation has got.
@@ -136,6 +139,15 @@ impl OperatorApi {
                 self.next_review = now;
             }
         }
+    }
+
+    pub(super) fn handle_stretch(
+        &mut self,
+        task_id: TaskId,
+        stretch: Result<PackedStretch, ExportError>,
+        effects: &mut Vec<Effect>,
+    ) {
+        effects.extend(self.tasks.remove(&task_id).map(|task| backup::answer(task.request, stretch)));
     }
 
     pub(super) fn handle_staying(&mut self, task_id: TaskId, node: NodeId) {
@@ -247,6 +259,7 @@ impl OperatorApi {
                 let directive = bans::directive(subject, seconds, unix_ms, directory)?;
                 (Work::Directive(DirectiveChange::new(directive)), LOOKUP_LIMIT)
             }
+            Request::ReadBackup(read) => (Work::Backup(BackupRead::new(read)), LOOKUP_LIMIT),
             Request::Lost(names) => (Work::Lost(Declaration::new(now, &names, membership)?), LOOKUP_LIMIT),
             Request::Forget(name) => return forget::forget(now, &name, membership).map(Some),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
@@ -348,6 +361,7 @@ impl Task {
                     Directive::Ban { subject, until_ms } => bans::describe(subject, *until_ms),
                 })
             }
+            Work::Backup(read) => read.advance(now, task_id, directory, effects)?,
             Work::Query(_) => None,
         };
         if body.is_none() && is_late {

@@ -5,9 +5,11 @@ use std::time::Duration;
 use loom_cluster::Place;
 use loom_engine::limits::PATH_BYTES;
 use loom_engine::{DeadLetterId, Remedy, TaskKey, TaskRef, TaskRemedy};
+use loom_protocol::backup::Read;
 use loom_protocol::schema::Kind;
 use loom_protocol::{Path, is_name};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 
 use super::bans;
@@ -36,6 +38,7 @@ pub(super) enum Request {
     Drain(String),
     Lost(Vec<String>),
     Forget(String),
+    ReadBackup(Read),
     Rules,
     Bans,
     Ban { subject: String, seconds: u64 },
@@ -63,6 +66,8 @@ impl TryFrom<&OperatorRequest> for Request {
                 is_for_restore: !arguments.0["restoring"].is_null() && arguments.flag("restoring")?,
             },
             (true, "restoring") => Self::Restoring(arguments.flag("restoring")?),
+            (true, "backup/keep") => query(Question::KeepBackup(arguments.body()?)),
+            (true, "backup/read") => Self::ReadBackup(arguments.body()?),
             (true, "move") => Self::Move { context: arguments.path("context")?, node: arguments.text("node")?.into() },
             (true, "drain") => Self::Drain(arguments.text("node")?.into()),
             (true, "lost") => Self::Lost(arguments.node_names()?),
@@ -150,6 +155,10 @@ fn within_limit<P: AsRef<str>>(name: &str, path: P) -> Result<P, ApiError> {
 struct Arguments<'a>(&'a Value);
 
 impl Arguments<'_> {
+    fn body<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
+        T::deserialize(self.0).map_err(|error| ApiError::bad_request(error.to_string()))
+    }
+
     /// The names in `nodes`, or the one in `node`.
     fn node_names(&self) -> Result<Vec<String>, ApiError> {
         if self.0["nodes"].is_null() {

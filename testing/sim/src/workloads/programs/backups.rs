@@ -2,7 +2,7 @@
 
 use loom_engine::Standalone;
 use loom_protocol::Path;
-use loom_protocol::backup::{self, Chunk, Opened, Part, Read};
+use loom_protocol::backup;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
@@ -10,17 +10,8 @@ use crate::restoration::{import_of, send_to};
 
 /// Panics if any step fails.
 pub(super) fn copy(source: &mut Standalone, destination: &mut Standalone) {
-    let Opened { snapshot, stamp, .. } = send(source, &Path::root(), backup::OPEN, &());
-    let mut parts: Vec<Part> = Vec::new();
-    let mut reads = vec![(Path::root(), None)];
-    while let Some((subtree, from)) = reads.pop() {
-        let read = Read { snapshot: snapshot.clone(), from };
-        let chunk: Chunk = send(source, &subtree, backup::READ, &read);
-        parts.extend(chunk.parts);
-        reads.extend(chunk.beyond.into_iter().map(|beyond| (beyond, None)));
-        reads.extend(chunk.next.map(|next| (subtree, Some(next))));
-    }
-    send::<IgnoredAny>(source, &Path::root(), backup::CLOSE, &snapshot);
+    let (stamp, chunks) = source.back_up(&Path::root()).expect("a standalone world can be read");
+    let parts = chunks.concat();
 
     for part in &parts {
         send::<IgnoredAny>(destination, &part.context, backup::IMPORT, &import_of(stamp, vec![part.clone()]));

@@ -1,0 +1,246 @@
+//! What a replica keeps for backups, so that any replica can export the shard as it was at a cut.
+//!
+//! The pages as of an entry are the segments of the last manifest before it, under the writes since that manifest's cover. No
+//! image in those segments is from after the manifest. So a replica that applies a [`CutMark::Held`] only has to keep both.
+//! The log can be trimmed only from its start, so those writes are copied to memory once a later checkpoint covers them.
+//!
+//! Nothing of this is saved. A replica that restarts has a cut again only if it replays the cut's entries.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use loom_pages::CutMark;
+use loom_units::{LogIndex, Moment, ShardId, Term};
+
+use super::Replica;
+use crate::log::Position;
+use crate::payload::{self, Payload};
+use crate::saved::SegmentFile;
+use crate::side_job::{self, Pending};
+use crate::store::{FrozenPages, Segment, Segments, Tail};
+use crate::{DiskError, Fullness, Reader, SegmentId};
+
+/// How long a replica keeps a cut that nobody asks for.
+pub const CUT_LEASE: Duration = Duration::from_secs(20);
+/// Beyond so many, a cut makes way: first one that no backup has claimed.
+const MAX_CUTS: usize = 4;
+const READ_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Cuts(Vec<Cut>);
+
+struct Cut {
+    /// The term and the number of its marks.
+    hold: (Term, u64),
+    /// From when it is confirmed.
+    name: Option<String>,
+    manifest: Position,
+    segments: Vec<SegmentFile>,
+    /// The entries between the manifest's cover and the cut.
+    tail: Range<LogIndex>,
+    copying: Option<Pending<Result<Arc<[Bytes]>, DiskError>>>,
+    copied: Option<Arc<[Bytes]>>,
+    is_claimed: bool,
+    is_read: bool,
+    lease_end: Moment,
+    /// Since when it has kept what a later checkpoint would have freed.
+    outlived_since: Option<Moment>,
+}
+
+impl Cuts {
+    pub(super) fn need_segment(&self, id: SegmentId) -> bool {
+        self.0.iter().any(|cut| cut.segments.iter().any(|file| file.id == id))
+    }
+
+    /// Whether one has yet to copy this entry, or an earlier one.
+    pub(super) fn need_entry(&self, index: LogIndex) -> bool {
+        self.0.iter().any(|cut| cut.copied.is_none() && cut.tail.start <= index)
+    }
+
+    fn place_of(&self, name: &str) -> Option<usize> {
+        self.0.iter().position(|cut| cut.name.as_deref() == Some(name))
+    }
+}
+
+/// The pages of one cut, for side jobs. Reads may fail once the replica has let go of the cut.
+pub struct CutPages {
+    shard: ShardId,
+    segments: Vec<SegmentFile>,
+    tail: Arc<[Bytes]>,
+    pages: Option<FrozenPages>,
+}
+
+impl CutPages {
+    /// The first call loads the segments' indexes, and unpacks the tail.
+    pub fn load(&mut self, disk: &dyn Reader) -> Result<&FrozenPages, DiskError> {
+        if self.pages.is_none() {
+            let load = |&file| Segment::load(disk, self.shard, file).map(Arc::new);
+            let segments = self.segments.iter().map(load).collect::<Result<Vec<_>, _>>()?;
+            let mut tail = Tail::default();
+            for data in self.tail.iter() {
+                if let Payload::Writes { batch, .. } = payload::decode(data)? {
+                    tail.add_logged(batch.unpack()?)?;
+                }
+            }
+            self.pages = Some(FrozenPages::new(Segments::new(segments), tail));
+        }
+        Ok(self.pages.as_ref().expect("they have been loaded"))
+    }
+}
+
+impl Replica {
+    /// Appends a step of a cut, after the batch that has just been proposed.
+    pub fn propose_cut(&mut self, mark: &CutMark) {
+        assert!(self.serving_term().is_some() && !self.is_transferring(), "a cut's mark follows a batch");
+        self.consensus.append_own(payload::encode_cut(mark));
+    }
+
+    /// Whether it keeps the cut of the backup with this name.
+    pub fn has_cut(&self, name: &str) -> bool {
+        self.cuts.place_of(name).is_some()
+    }
+
+    /// Renews that cut's lease. False if it has no such cut.
+    pub fn keep_cut(&mut self, now: Moment, name: &str) -> bool {
+        let Some(place) = self.cuts.place_of(name) else { return false };
+        let cut = &mut self.cuts.0[place];
+        (cut.is_claimed, cut.lease_end) = (true, now + CUT_LEASE);
+        true
+    }
+
+    /// Lets go of that cut at the next poll.
+    pub fn release_cut(&mut self, name: &str) {
+        if let Some(place) = self.cuts.place_of(name) {
+            self.cuts.0[place].lease_end = Moment(0);
+        }
+    }
+
+    /// That cut's pages, once they can be read. Until then, ask again after each poll.
+    pub fn cut_pages(&mut self, name: &str) -> Option<CutPages> {
+        let place = self.cuts.place_of(name)?;
+        self.copy_tail(place);
+        let cut = &mut self.cuts.0[place];
+        cut.is_read = true;
+        let tail = cut.copied.clone().filter(|_| self.store.saved().entry >= cut.manifest)?;
+        Some(CutPages { shard: self.shard, segments: cut.segments.clone(), tail, pages: None })
+    }
+
+    /// Has `work` done away from the lane. A completion of the disk follows.
+    pub fn submit_side_job<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&dyn Reader) -> T + Send + 'static,
+    ) -> Pending<T> {
+        self.side_jobs.submit(&*self.host.disk, self.shard, |reader, _| work(reader))
+    }
+
+    /// Frees something large away from the lane.
+    pub fn discard(&self, value: impl Send + 'static) {
+        side_job::discard(&*self.host.disk, self.shard, value);
+    }
+
+    pub(super) fn apply_cut(&mut self, now: Moment, entry: Position, mark: CutMark) {
+        let cuts = &mut self.cuts.0;
+        match mark {
+            CutMark::Held(number) => {
+                if cuts.len() >= MAX_CUTS {
+                    let least_wanted = (0..cuts.len()).min_by_key(|&it| (cuts[it].is_claimed, cuts[it].lease_end));
+                    cuts.remove(least_wanted.expect("there are some"));
+                }
+                let manifest = self.store.latest();
+                cuts.push(Cut {
+                    hold: (entry.term, number),
+                    name: None,
+                    manifest: manifest.entry,
+                    segments: manifest.segments.clone(),
+                    tail: manifest.covers.index.next()..entry.index,
+                    copying: None,
+                    copied: None,
+                    is_claimed: false,
+                    is_read: false,
+                    lease_end: now + CUT_LEASE,
+                    outlived_since: None,
+                });
+            }
+            CutMark::Confirmed(number, name) => {
+                if let Some(cut) = cuts.iter_mut().find(|cut| cut.hold == (entry.term, number)) {
+                    cut.name = Some(name);
+                }
+            }
+            CutMark::Dropped(number) => cuts.retain(|cut| cut.hold != (entry.term, number)),
+        }
+    }
+
+    /// Lets go of the cuts that are not to be kept, and frees the log of the others. Returns when to call again.
+    pub(super) fn poll_cuts(&mut self, now: Moment) -> Moment {
+        let mut deadline = Moment::NEVER;
+        for place in (0..self.cuts.0.len()).rev() {
+            let cut = &mut self.cuts.0[place];
+            match Pending::take_from(&mut cut.copying) {
+                Some(Ok(tail)) => cut.copied = Some(tail),
+                Some(Err(error)) => {
+                    tracing::warn!(shard = ?self.shard, %error, "a backup can't be read from this replica");
+                    cut.lease_end = now;
+                }
+                None => {}
+            }
+            if self.store.saved().entry > cut.manifest {
+                cut.outlived_since.get_or_insert(now);
+                self.copy_tail(place);
+            }
+            let end = self.end_of_cut(&self.cuts.0[place]);
+            if now < end {
+                deadline = deadline.min(end);
+            } else if let Some(tail) = self.cuts.0.remove(place).copied {
+                self.discard(tail);
+            }
+        }
+        deadline
+    }
+
+    fn end_of_cut(&self, cut: &Cut) -> Moment {
+        let Some(since) = cut.outlived_since else { return cut.lease_end };
+        // Events need the room more than a backup does, which has other replicas to read from.
+        let lacks_room = self.host.budget.fullness() >= if cut.is_read { Fullness::Full } else { Fullness::Tight };
+        if lacks_room && cut.segments.iter().any(|file| !self.store.saved().segments.contains(file)) {
+            return since;
+        }
+        // What it keeps may have been erased since.
+        let settings = &self.host.settings;
+        cut.lease_end.min(since + settings.longest_holdover().max(4 * settings.election_timeout))
+    }
+
+    /// Begins to copy a cut's writes out of the log, unless that has begun.
+    fn copy_tail(&mut self, place: usize) {
+        let cut = &self.cuts.0[place];
+        if cut.copied.is_some() || cut.copying.is_some() {
+            return;
+        }
+        let (Range { mut start, end }, shard) = (cut.tail.clone(), self.shard);
+        let (first_cached, mut stored, mut cached) =
+            (self.log().first_cached().clamp(start, end), Vec::new(), Vec::new());
+        for image in self.store.image_entries_after(start.previous()).take_while(|&image| image < first_cached) {
+            stored.push(start..image);
+            start = image.next();
+        }
+        stored.push(start..first_cached);
+        if first_cached < end {
+            cached = self.log().read(first_cached, end.previous(), usize::MAX).expect("reading from memory can't fail");
+        }
+        self.cuts.0[place].copying = Some(self.submit_side_job(move |reader| {
+            let mut entries = Vec::new();
+            for mut range in stored {
+                while !range.is_empty() {
+                    let read = reader.read_entries(shard, range.clone(), READ_BYTES)?;
+                    range.start = range.start + read.len() as u64;
+                    entries.extend(read);
+                }
+            }
+            let data = entries.into_iter().chain(cached).map(|entry| entry.data);
+            // A cached entry is a part of a whole packet, which it would keep in memory.
+            let writes = data.filter(|data| !matches!(payload::decode(data), Ok(Payload::Images(_))));
+            Ok(writes.map(|data| Bytes::copy_from_slice(&data)).collect())
+        }));
+    }
+}
