@@ -28,7 +28,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Moving a room of 50 MB](decisions/moving-a-large-room.md): where the pause went, and what is left of it.
 - [Slow and lossy links](decisions/slow-and-lossy-links.md): timeouts that were too short and too long, TCP's own, and stale routes through a dead node.
 - [Bounding retry records](decisions/bounding-retry-records.md): a pile that froze every leader, small pages, and accounts that survive moves. *Replaced in part.*
-- [Backups](decisions/backups.md): a wide read that stays open.
+- [Backups](decisions/backups.md): a wide read that stays open. *Replaced in part.*
+- [A logged cut](decisions/a-logged-cut.md): backups that any replica exports, through failovers and moves.
 - [The parts of the engine](decisions/parts-of-the-engine.md): one cause for a cycle through 18 files, and a job's states.
 - [One backup, one stamp](decisions/one-backup-one-stamp.md)
 

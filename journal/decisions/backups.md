@@ -1,6 +1,6 @@
 # Backups: a wide read that stays open
 
-2027-01-01 · events · current
+2027-01-01 · events · replaced in part by [A logged cut](a-logged-cut.md)
 
 **Problem.** A backup must be one consistent cut of a subtree across all its shards, taken during play, and must load
 into a cluster of another shape. Copying each shard's checkpoint gives neither: the copies are of different moments,
