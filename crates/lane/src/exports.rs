@@ -12,6 +12,7 @@ use serde_bytes::ByteBuf;
 use crate::control_message::{Message, TaskId};
 use crate::outbox::Outbox;
 use crate::packet::{Envelope, Peer};
+use crate::polled_replica::PolledReplica;
 
 const _: () = assert!(CUT_LEASE.as_millis() == backup::LEASE_MS as u128);
 
@@ -86,7 +87,7 @@ impl Exports {
     }
 
     /// Sends what has been read, and begins the next reads, of about `bytes` each. Call it after each poll of the replica.
-    pub(crate) fn poll(&mut self, now: Moment, replica: &mut Replica, bytes: usize, outbox: &mut Outbox) {
+    pub(crate) fn poll(&mut self, now: Moment, replica: &mut PolledReplica, bytes: usize, outbox: &mut Outbox) {
         self.0.retain_mut(|exporter| {
             if let Some((work, stretch)) = Pending::take_from(&mut exporter.job) {
                 exporter.work = Some(work);

@@ -18,7 +18,7 @@ use super::Replica;
 use crate::log::Position;
 use crate::payload::{self, Payload};
 use crate::saved::SegmentFile;
-use crate::side_job::{self, Pending};
+use crate::side_job::Pending;
 use crate::store::{FrozenPages, Segment, Segments, Tail};
 use crate::{DiskError, Fullness, Reader, SegmentId};
 
@@ -26,7 +26,6 @@ use crate::{DiskError, Fullness, Reader, SegmentId};
 pub const CUT_LEASE: Duration = Duration::from_secs(20);
 /// Beyond so many, a cut makes way: first one that no backup has claimed.
 const MAX_CUTS: usize = 4;
-const READ_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub(super) struct Cuts(Vec<Cut>);
@@ -135,11 +134,6 @@ impl Replica {
         self.side_jobs.submit(&*self.host.disk, self.shard, |reader, _| work(reader))
     }
 
-    /// Frees something large away from the lane.
-    pub fn discard(&self, value: impl Send + 'static) {
-        side_job::discard(&*self.host.disk, self.shard, value);
-    }
-
     pub(super) fn apply_cut(&mut self, now: Moment, entry: Position, mark: CutMark) {
         let cuts = &mut self.cuts.0;
         match mark {
@@ -217,30 +211,17 @@ impl Replica {
         if cut.copied.is_some() || cut.copying.is_some() {
             return;
         }
-        let (Range { mut start, end }, shard) = (cut.tail.clone(), self.shard);
-        let (first_cached, mut stored, mut cached) =
-            (self.log().first_cached().clamp(start, end), Vec::new(), Vec::new());
-        for image in self.store.image_entries_after(start.previous()).take_while(|&image| image < first_cached) {
-            stored.push(start..image);
-            start = image.next();
-        }
-        stored.push(start..first_cached);
-        if first_cached < end {
-            cached = self.log().read(first_cached, end.previous(), usize::MAX).expect("reading from memory can't fail");
-        }
+        let stretch = self.stretch_between(cut.tail.start.previous(), cut.tail.end);
         self.cuts.0[place].copying = Some(self.submit_side_job(move |reader| {
-            let mut entries = Vec::new();
-            for mut range in stored {
-                while !range.is_empty() {
-                    let read = reader.read_entries(shard, range.clone(), READ_BYTES)?;
-                    range.start = range.start + read.len() as u64;
-                    entries.extend(read);
+            let mut writes = Vec::new();
+            stretch.visit(reader, &|| true, |entry| {
+                if let Payload::Writes { .. } = payload::decode(&entry.data)? {
+                    // A cached entry may be a part of a whole packet, which it would keep in memory.
+                    writes.push(Bytes::copy_from_slice(&entry.data));
                 }
-            }
-            let data = entries.into_iter().chain(cached).map(|entry| entry.data);
-            // A cached entry is a part of a whole packet, which it would keep in memory.
-            let writes = data.filter(|data| !matches!(payload::decode(data), Ok(Payload::Images(_))));
-            Ok(writes.map(|data| Bytes::copy_from_slice(&data)).collect())
+                Ok(())
+            })?;
+            Ok(writes.into())
         }));
     }
 }

@@ -1,4 +1,4 @@
-//! Some applied entries, as a replica that gets ready to lead reads them back.
+//! Some applied entries, as a replica reads them back to get ready to lead, or for a backup.
 
 use std::ops::Range;
 
@@ -27,14 +27,20 @@ impl Stretch {
         reader: &dyn Reader,
         is_wanted: &dyn Fn() -> bool,
     ) -> Result<(), DiskError> {
-        let mut add = |entries: &[LogEntry]| {
-            for entry in entries {
-                if let Payload::Writes { batch, .. } = payload::decode(&entry.data)? {
-                    standby.add(now, entry.index, batch.unpack()?)?;
-                }
+        self.visit(reader, is_wanted, |entry| {
+            if let Payload::Writes { batch, .. } = payload::decode(&entry.data)? {
+                standby.add(now, entry.index, batch.unpack()?)?;
             }
             Ok(())
-        };
+        })
+    }
+
+    pub(super) fn visit(
+        &self,
+        reader: &dyn Reader,
+        is_wanted: &dyn Fn() -> bool,
+        mut visit: impl FnMut(&LogEntry) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
         for mut range in self.stored.iter().cloned() {
             while !range.is_empty() {
                 if !is_wanted() {
@@ -42,17 +48,21 @@ impl Stretch {
                 }
                 let entries = reader.read_entries(self.shard, range.clone(), READ_BYTES)?;
                 range.start = range.start + entries.len() as u64;
-                add(&entries)?;
+                entries.iter().try_for_each(&mut visit)?;
             }
         }
-        add(&self.cached)
+        self.cached.iter().try_for_each(visit)
     }
 }
 
 impl Replica {
     /// The applied entries after `index`, but for most of those that hold images.
     pub(super) fn stretch_after(&self, index: LogIndex) -> Stretch {
-        let end = self.applied().next();
+        self.stretch_between(index, self.applied().next())
+    }
+
+    /// The same, as far as they are before `end`.
+    pub(super) fn stretch_between(&self, index: LogIndex, end: LogIndex) -> Stretch {
         let first_cached = self.log().first_cached().clamp(index.next(), end);
         let (mut stored, mut start) = (Vec::new(), index.next());
         for image in self.store.image_entries_after(index).take_while(|&image| image < first_cached) {
@@ -62,7 +72,7 @@ impl Replica {
         stored.extend((start < first_cached).then_some(start..first_cached));
         let mut cached = Vec::new();
         if first_cached < end {
-            cached = self.log().read(first_cached, self.applied(), usize::MAX).expect("reading from memory can't fail");
+            cached = self.log().read(first_cached, end.previous(), usize::MAX).expect("reading from memory can't fail");
         }
         Stretch { shard: self.shard, stored, cached }
     }
