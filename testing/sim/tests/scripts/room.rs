@@ -469,6 +469,10 @@ const SETTLED_LEAVES: usize = 160;
 fn orchard_that_owes(pages: usize, leaf_bytes: usize, resident_bytes: usize) -> Result<Orchard, Violation> {
     let mut shape = Shape::of(NODES);
     keep_every_page(&mut shape);
+    touched_orchard(shape, pages, leaf_bytes, resident_bytes)
+}
+
+fn touched_orchard(shape: Shape, pages: usize, leaf_bytes: usize, resident_bytes: usize) -> Result<Orchard, Violation> {
     let mut orchard = Orchard::plant_in(shape, resident_bytes, None, 0)?;
     for leaf in 0..SETTLED_LEAVES {
         orchard.run(grow_to(leaf, leaf_bytes))?;
@@ -490,6 +494,16 @@ fn disks_that_shrink_while_little_is_owed_serve_reads_and_deletions() -> Verdict
 fn disks_that_shrink_below_what_a_checkpoint_owes_serve_reads_and_deletions() -> Verdict {
     for percent in [200, 300, 100, 50, 25] {
         let orchard = orchard_that_owes(SETTLED_LEAVES, LEAF_BYTES, 1 << 30)?;
+        let held = orchard.most_held();
+        assert!(serves_with_only(orchard, held * percent / 100)?, "nothing is served with {percent}% as much free");
+    }
+    Ok(())
+}
+
+#[test]
+fn disks_that_shrink_while_deltas_are_owed_serve_reads_and_deletions() -> Verdict {
+    for percent in [200, 300, 100, 50, 25] {
+        let orchard = touched_orchard(Shape::of(NODES), SETTLED_LEAVES, LEAF_BYTES, 1 << 30)?;
         let held = orchard.most_held();
         assert!(serves_with_only(orchard, held * percent / 100)?, "nothing is served with {percent}% as much free");
     }
@@ -554,5 +568,25 @@ fn the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks() -> Verdict 
     leaders.dedup();
     assert_eq!(leaders, [Some(0), None, Some(0)]);
     orchard.run(vec![Step::Delete("1".into())])?;
+    orchard.grove.finish()
+}
+
+/// All that the leaves hold is in deltas, so the segment with their first images weighs next to nothing.
+#[test]
+fn a_renewal_fits_the_disks_when_contexts_have_grown_after_their_first_checkpoint() -> Verdict {
+    const LEAVES: usize = 130;
+    let mut shape = Shape::of(NODES);
+    shape.tuning.replicas.erase_within = ms(600_000);
+    let mut orchard = Orchard::plant_in(shape, 1 << 30, Some(DISK_BYTES), 0)?;
+    orchard.run((0..LEAVES).map(|leaf| Step::Create(leaf.to_string())).collect())?;
+    orchard.grove.run_for(ms(70_000))?;
+    for leaf in 0..LEAVES {
+        orchard.run(vec![Step::Call(leaf.to_string(), vec![Step::Noise(3 * LEAF_BYTES + leaf)])])?;
+    }
+    for _ in 0..200 {
+        orchard.grove.run_for(ms(1000))?;
+        orchard.assert_within_budget();
+    }
+    orchard.run(touch(0..1))?;
     orchard.grove.finish()
 }
