@@ -117,6 +117,9 @@ pub(crate) struct Manifest {
     pub(crate) lineages: Lineages,
     /// Manifests from before data format 6 end without it.
     pub(crate) renewal: Renewal,
+    /// For each segment, the weight of the images that no page needs. It is empty if that has yet to be counted: before data
+    /// format 8, or after a checkpoint that could not read.
+    pub(crate) garbage: Vec<u64>,
 }
 
 impl Manifest {
@@ -125,9 +128,14 @@ impl Manifest {
         Self::from_fields(record.strip_prefix(&[FORMAT_VERSION])?)
     }
 
+    /// The length of its segments.
+    pub(crate) fn bytes(&self) -> u64 {
+        self.segments.iter().map(|file| file.bytes).sum()
+    }
+
     pub(crate) fn from_fields(fields: &[u8]) -> Option<Self> {
         // The zeros are the defaults of the fields that an earlier format lacks, and are not read otherwise.
-        postcard::from_bytes(&[fields, &[0; 6]].concat()).ok()
+        postcard::from_bytes(&[fields, &[0; 7]].concat()).ok()
     }
 }
 

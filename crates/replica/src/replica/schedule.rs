@@ -13,7 +13,9 @@ const WRITES_PER_CONTEXT_BYTE: usize = 8;
 const SHORTEST_PERIOD_SHARE: usize = 4;
 /// Such a shard also waits only for this share of the usual age.
 const SHORT_OF_MEMORY_AGE_SHARE: u32 = 60;
-/// After so many passes of the survey, neither a chain nor a tombstone is left that would free anything.
+/// A checkpoint begins at a sixth of the room, so with at most this [leverage](Replica::leverage) its deltas fit even if they don't shrink at all.
+const MOST_LEVERAGE: usize = 5;
+/// After so many passes over all keys, neither a chain nor a tombstone is left that would free anything.
 const FRUITLESS_PASSES: usize = 3;
 
 impl Replica {
@@ -40,7 +42,7 @@ impl Replica {
         }
         // Kept pages have their own bound, and count only if the room has shrunk beneath them. A checkpoint that they began
         // would image them again the sooner.
-        if checkpoints.owed_bytes() > self.room().most_owed() / 8 * 7 {
+        if checkpoints.owed_bytes() > self.most_owed() / 8 * 7 {
             return Some((now, CheckpointReason::Disk));
         }
         let is_disk_full = self.fullness() >= Fullness::Full;
@@ -65,6 +67,19 @@ impl Replica {
         }
     }
 
+    /// How much this leader may owe to its next checkpoint, before compression.
+    pub(super) fn most_owed(&self) -> usize {
+        (self.room().most_owed() as f64 * self.leverage()) as usize
+    }
+
+    /// How many bytes may be owed for each that the disks have room for. Checkpoints are squashed and compressed, and the next is
+    /// expected to shrink as the last did. If it does not, it needs the room of the lane's other replicas, which bounds the bet.
+    pub(super) fn leverage(&self) -> f64 {
+        let Some(checkpoints) = self.checkpoints().filter(|_| self.fullness() < Fullness::Full) else { return 1.0 };
+        let room = self.room();
+        checkpoints.shrinkage.min((room.lane / room.share.max(1)).min(MOST_LEVERAGE) as f64).max(1.0)
+    }
+
     /// The period as things stand, and what sets it.
     fn present_period(&self, checkpoints: &Checkpoints, is_short_of_memory: bool) -> (usize, CheckpointReason) {
         let (settings, period) = (&self.host.settings, self.checkpoint_period(checkpoints));
@@ -80,17 +95,17 @@ impl Replica {
         } else {
             (period, CheckpointReason::Disk)
         };
-        usual.min((self.room().most_owed() / 2, CheckpointReason::Disk))
+        usual.min((self.most_owed() / 2, CheckpointReason::Disk))
     }
 
     /// How many bytes of writes there are to each checkpoint. A longer period saves only the images of contexts' pages,
     /// since the others grow with it. So it follows those, and a small shard has a short tail.
     pub(super) fn checkpoint_period(&self, checkpoints: &Checkpoints) -> usize {
-        let longest = self.host.budget.longest_period(&self.host.settings);
+        let longest = self.host.budget.longest_period(&self.host.settings, self.leverage());
         (WRITES_PER_CONTEXT_BYTE * checkpoints.context_bytes).clamp(longest.div_ceil(SHORTEST_PERIOD_SHARE), longest)
     }
 
     fn hurried_period(&self) -> usize {
-        self.host.budget.longest_period(&self.host.settings) / SHORTEST_PERIOD_SHARE / SHORTEST_PERIOD_SHARE
+        self.host.budget.longest_period(&self.host.settings, 1.0) / SHORTEST_PERIOD_SHARE / SHORTEST_PERIOD_SHARE
     }
 }

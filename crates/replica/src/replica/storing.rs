@@ -18,7 +18,7 @@ use crate::{DiskError, Host, LogEntry, LogJob, Members, PageJob, SegmentId, Segm
 /// One poll applies about this much, so that a long replay does not starve the lane's other shards.
 const APPLY_BYTES_PER_POLL: usize = 512 << 10;
 /// A follower that is sent a snapshot may hold back this many times the usual amount of log, and as many times what it
-/// was sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
+/// is sent. With a fixed bound, a large and busy shard would outrun every snapshot, and start the next for ever.
 const SNAPSHOT_RETENTION: u64 = 4;
 /// Images that are not written at once take at most this share of the credit.
 const GATHERED_CREDIT_SHARE: usize = 32;
@@ -319,14 +319,16 @@ impl Replica {
                 let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base.covers.index);
                 // Even a full disk waits for a follower that is only a moment behind.
                 let may_wait = self.host.budget.may_retain_log() || peer.matched >= keeping_up;
+                // A checkpoint may end just after a snapshot has begun.
+                let due = peer.snapshot.as_ref().map_or(0, |snapshot| snapshot.base.bytes());
                 holds < index
                     && may_wait
                     && (!is_overdue || peer.snapshot.is_some())
                     && !peer.needs_snapshot()
                     && retained
-                        <= peer
-                            .snapshot_bytes
-                            .map_or(allowed, |sent| allowed.saturating_add(sent).saturating_mul(SNAPSHOT_RETENTION))
+                        <= peer.snapshot_bytes.map_or(allowed, |sent| {
+                            allowed.saturating_add(sent.max(due)).saturating_mul(SNAPSHOT_RETENTION)
+                        })
             });
             if is_wanted || self.promotion.as_ref().is_some_and(|promotion| promotion.needs_entry(index)) {
                 break;

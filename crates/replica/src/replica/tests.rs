@@ -247,7 +247,7 @@ fn the_formats_stay_as_they_are() {
     let segments = vec![saved::SegmentFile { id, index_offset: 6, bytes: 7 }];
     let (entry, covers, public_page, lineages) = (at(8, 10), at(8, 9), "p".into(), Lineages::default());
     let mut manifest =
-        saved::Manifest { entry, covers, members, segments, public_page, lineages, renewal: Default::default() };
+        saved::Manifest { entry, covers, members, segments, public_page, lineages, ..Default::default() };
     // An earlier build's manifests have no lineages, and are still read: as records, and as entries.
     let fields = [8, 10, 8, 9, 1, 1, 2, 1, 3, 0, 1, 4, 5, 6, 7, 1, b'p'];
     let record = saved::Manifest::decode(&[&[1][..], &fields].concat()).unwrap();
@@ -264,6 +264,11 @@ fn the_formats_stay_as_they_are() {
     assert_eq!(saved::encode(&record), saved::encode(&manifest));
     manifest.renewal = crate::renewal::Renewal::NEEDLESS;
     let fields = [&fields[..], &[1, 0, 0, 0, 0]].concat();
+    // Nor have those of formats 6 and 7 any weights of garbage.
+    let record = saved::Manifest::decode(&[&[1][..], &fields].concat()).unwrap();
+    assert_eq!(saved::encode(&record), saved::encode(&manifest));
+    manifest.garbage = vec![14];
+    let fields = [&fields[..], &[1, 14]].concat();
     assert_eq!(saved::encode(&manifest), [&[1][..], &fields].concat());
     assert_eq!(payload::encode_manifest(&manifest), [&[6][..], &fields].concat());
     let part = crate::SegmentPart { segment: id, offset: 6, pages: 7, data: "d".into() };

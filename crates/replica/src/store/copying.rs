@@ -1,31 +1,31 @@
 //! Copies what a checkpoint keeps of older segments.
 //!
-//! Neighbours that are cleaned are merged into segments that take their place in the manifest. That reads no other segment,
-//! and writes no more than was live. Only a page that is *folded* is read from its whole chain. Its image comes after all
-//! the older segments.
-//!
+//! A page that is *folded* is read from its whole chain, and its image comes after all the older segments. That is done first.
 //! Later deltas may have made a page far larger than a stale segment shows. A step of a renewal whose room is used up keeps
 //! its stale segments, and the next one goes on with the pages that still need them.
+//!
+//! Neighbours that are cleaned are merged into segments that take their place in the manifest. That writes no more than was
+//! live. It is done last, when all that the checkpoint replaces is known, so no new segment has garbage.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use loom_pages::{Malformed, Write, fold, squash, writes};
 
 use super::builder::Builder;
 use super::cleaning::{Fate, StepRoom};
 use super::directory::Kind;
-use super::garbage::{Garbage, Merge};
+use super::garbage::Garbage;
+use super::ledger::Ledger;
+use super::merge::Merge;
 use super::segments::Segments;
-use super::tail::Tail;
 use crate::saved::SegmentFile;
 use crate::{DiskError, Reader};
 
 /// What a step of the copying works with.
 pub(super) struct Workspace<'a> {
     pub(super) reader: &'a dyn Reader,
-    pub(super) tail: &'a Tail,
-    pub(super) segments: &'a mut Segments,
-    pub(super) garbage: &'a [Garbage],
+    pub(super) ledger: &'a mut Ledger,
     pub(super) builder: &'a mut Builder,
 }
 
@@ -41,26 +41,31 @@ pub(super) struct Copying {
 }
 
 enum Stage {
-    Between,
-    /// Neighbours up to the place `end`, for which the builder's segments count from `first_file`.
-    Merging {
-        merge: Merge,
-        end: usize,
-        first_file: usize,
-    },
+    Planned,
     /// The pages of the stale segments, and those with long chains.
     Folding(Merge),
+    Between,
+    /// The neighbours at these places, for which the builder's segments count from `first_file`.
+    Merging {
+        merge: Merge,
+        places: Range<usize>,
+        first_file: usize,
+    },
     Done,
 }
 
 impl Copying {
     pub(super) fn new(fates: Vec<Fate>, long_chains: VecDeque<Vec<u8>>, step_room: StepRoom) -> Self {
-        Self { fates, successors: Vec::new(), long_chains, step_room, stage: Stage::Between, has_copied_keys: false }
+        Self { fates, successors: Vec::new(), long_chains, step_room, stage: Stage::Planned, has_copied_keys: false }
     }
 
     /// All segments stay, and nothing is read.
     pub(super) fn nothing(segments: &Segments) -> Self {
         Self::new(vec![Fate::Stays; segments.iter().len()], VecDeque::new(), StepRoom::default())
+    }
+
+    pub(super) fn is_folding(&self) -> bool {
+        matches!(self.stage, Stage::Planned | Stage::Folding(_))
     }
 
     pub(super) fn is_done(&self) -> bool {
@@ -72,77 +77,94 @@ impl Copying {
         self.successors.iter().map(Vec::len).collect()
     }
 
-    /// Those, and then the rest of what has been `built`.
-    pub(super) fn files(&self, built: &[SegmentFile]) -> Vec<SegmentFile> {
-        let mut files = self.successors.concat();
-        let placed = built.iter().take_while(|file| files.contains(file)).count();
-        files.extend_from_slice(&built[placed..]);
+    /// Those, and then the rest of what has been `built`, each with the weight of its garbage.
+    pub(super) fn files(&self, garbage: &[Garbage], built: &[SegmentFile]) -> Vec<(SegmentFile, u64)> {
+        let mut files = Vec::new();
+        for (place, successors) in self.successors.iter().enumerate() {
+            let weight = if self.fates[place] == Fate::Stays { garbage[place].weight } else { 0 };
+            files.extend(successors.iter().map(|&file| (file, weight)));
+        }
+        for &file in built {
+            if !files.contains(&(file, 0)) {
+                files.push((file, 0));
+            }
+        }
         files
     }
 
     pub(super) fn step(&mut self, mut with: Workspace<'_>) -> Result<(), DiskError> {
         match &mut self.stage {
-            Stage::Between => self.stage = self.next_stage(&with)?,
-            Stage::Merging { merge, end, first_file } => {
-                if merge.advance(with.reader, with.garbage)? {
-                    return with.merge_page(merge);
-                }
-                with.builder.close_segment();
-                self.successors.push(with.builder.files()[*first_file..].to_vec());
-                self.successors.resize(*end, Vec::new());
-                self.stage = Stage::Between;
+            Stage::Planned => {
+                let is_stale = |&place: &usize| is_stale(self.fates[place], &with.ledger.garbage[place]);
+                self.stage = Stage::Folding(with.merge((0..self.fates.len()).filter(is_stale))?);
             }
             Stage::Folding(stale) => {
                 let next = stale.next_key().into_iter().chain(self.long_chains.front().map(Vec::as_slice)).min();
                 let Some(key) = next.map(<[u8]>::to_vec) else {
                     with.builder.close_segment();
-                    self.stage = Stage::Done;
+                    self.stage = Stage::Between;
                     return Ok(());
                 };
                 if stale.next_key() == Some(&key) {
-                    stale.advance(with.reader, with.garbage)?;
+                    with.advance(stale)?;
                 }
                 let is_long = self.long_chains.pop_front_if(|long| *long == key).is_some();
                 self.fold_page(with, &key, is_long)?;
+            }
+            Stage::Between => self.stage = self.next_merge(&with)?,
+            Stage::Merging { merge, places, first_file } => {
+                if with.advance(merge)? {
+                    return with.merge_page(merge, &self.fates[..places.start]);
+                }
+                with.builder.close_segment();
+                self.successors.push(with.builder.files()[*first_file..].to_vec());
+                self.successors.resize(places.end, Vec::new());
+                self.stage = Stage::Between;
             }
             Stage::Done => unreachable!("all has been copied"),
         }
         Ok(())
     }
 
-    fn next_stage(&mut self, with: &Workspace<'_>) -> Result<Stage, DiskError> {
+    fn next_merge(&mut self, with: &Workspace<'_>) -> Result<Stage, DiskError> {
         for place in self.successors.len()..self.fates.len() {
             match self.fates[place] {
-                Fate::Stays => self.successors.push(vec![with.garbage[place].segment.file()]),
+                Fate::Stays => self.successors.push(vec![with.ledger.garbage[place].segment.file()]),
                 Fate::Dropped => self.successors.push(Vec::new()),
                 Fate::Merged => {
                     let end = place + self.fates[place..].iter().take_while(|&&fate| fate != Fate::Stays).count();
-                    let merge = Merge::new(with.reader, with.garbage, place..end, &[])?;
-                    return Ok(Stage::Merging { merge, end, first_file: with.builder.files().len() });
+                    let merge = with.merge((place..end).filter(|&place| self.fates[place] == Fate::Merged))?;
+                    return Ok(Stage::Merging { merge, places: place..end, first_file: with.builder.files().len() });
                 }
             }
         }
-        let dropped = (0..self.fates.len()).filter(|&place| self.fates[place] == Fate::Dropped);
-        Ok(Stage::Folding(Merge::new(with.reader, with.garbage, dropped, &[])?))
+        Ok(Stage::Done)
     }
 
-    /// Writes a page whole, if its chain `is_long` or reaches a segment that is dropped.
+    /// Writes a page whole, with its runs in the tail, if its chain `is_long` or reaches a segment that is dropped.
     fn fold_page(&mut self, with: Workspace<'_>, key: &[u8], is_long: bool) -> Result<(), DiskError> {
-        let Workspace { reader, tail, segments, garbage, builder } = with;
-        if tail.supersedes(key) {
+        let Workspace { reader, ledger, builder } = with;
+        if ledger.is_replaced(key) {
             return Ok(());
         }
-        let chain = segments.chain(reader, key)?;
+        let chain = ledger.segments.chain(reader, key)?;
         if !is_long && chain.iter().all(|&(place, _)| self.fates[place] != Fate::Dropped) {
             return Ok(());
         }
-        let page = folded(segments.read(reader, &chain)?)?;
+        let (mut run, in_tail) = (ledger.segments.read(reader, &chain)?, ledger.tail.find(key));
+        if let Some(place) = in_tail {
+            ledger.tail.append_runs(place, &mut run);
+        }
+        let page = folded(run)?;
         if !is_long && !self.step_room.take(page.len()) {
-            self.keep_stale_segments(garbage);
+            self.keep_stale_segments(&ledger.garbage);
             return Ok(());
         }
-        if !page.is_empty() || segments.any_holds(reader, key, |place| self.fates[place] != Fate::Dropped)? {
-            builder.add_marked(key, Kind::Whole, chain.first().is_some_and(|(_, newest)| newest.is_settled), &page);
+        if !page.is_empty() || ledger.segments.any_holds(reader, key, |place| self.fates[place] != Fate::Dropped)? {
+            let was_settled = chain.first().is_some_and(|(_, newest)| newest.is_settled);
+            let is_settled = in_tail.and_then(|place| ledger.tail.is_settled(place)).unwrap_or(was_settled);
+            ledger.replace_folded(reader, key)?;
+            builder.add_marked(key, Kind::Whole, is_settled, &page);
             self.has_copied_keys |= page.is_empty();
         }
         Ok(())
@@ -150,33 +172,58 @@ impl Copying {
 
     /// Ends the step of a renewal. The pages that it has folded are right with or without their older images.
     fn keep_stale_segments(&mut self, garbage: &[Garbage]) {
-        for (place, stale) in garbage.iter().enumerate() {
-            if self.fates[place] == Fate::Dropped && stale.live_weight() > 0 {
-                assert!(self.successors[place].is_empty(), "a stale segment is both dropped and merged");
-                (self.fates[place], self.successors[place]) = (Fate::Stays, vec![stale.segment.file()]);
+        for (fate, garbage) in std::iter::zip(&mut self.fates, garbage) {
+            if is_stale(*fate, garbage) {
+                *fate = Fate::Stays;
             }
         }
         self.stage = Stage::Folding(Merge::default());
     }
 }
 
+/// Whether a segment is to go though pages need it.
+fn is_stale(fate: Fate, garbage: &Garbage) -> bool {
+    fate == Fate::Dropped && garbage.live_weight() > 0
+}
+
 impl Workspace<'_> {
-    /// Writes one image in place of those that `merge` has come to.
-    fn merge_page(&mut self, merge: &Merge) -> Result<(), DiskError> {
-        if self.tail.supersedes(&merge.key) {
-            return Ok(());
+    /// Over the images of the segments at these places, but for those that are known to be garbage.
+    fn merge(&self, places: impl Iterator<Item = usize>) -> Result<Merge, DiskError> {
+        let segments = places.map(|place| (place, &self.ledger.garbage[place].segment));
+        Merge::new(self.reader, segments, &[], &|directory, place| self.ledger.chains.weed(directory, place))
+    }
+
+    fn advance(&self, merge: &mut Merge) -> Result<bool, DiskError> {
+        merge.advance(self.reader, &|directory, place| self.ledger.chains.weed(directory, place))
+    }
+
+    /// Writes one image in place of the live ones that `merge` has come to. The segments before it have the `older` fates.
+    fn merge_page(&mut self, merge: &mut Merge, older: &[Fate]) -> Result<(), DiskError> {
+        let Self { reader, ledger, builder } = self;
+        if merge.met.iter().any(|met| ledger.garbage[met.place].weight > 0) {
+            if ledger.is_replaced(&merge.key) {
+                return Ok(());
+            }
+            let needed = ledger.chains.places_of(*reader, &mut ledger.segments, &merge.key)?;
+            merge.met.retain(|met| needed.contains(&met.place));
         }
-        let (chain, mut run) = (merge.chain(), Vec::new());
+        let (Merge { key, met: chain, .. }, mut run) = (&*merge, Vec::new());
+        let Some(newest) = chain.first() else { return Ok(()) };
         for met in chain.chunk_by(|one, other| one.place == other.place).rev().flatten() {
-            self.segments.read_item(self.reader, met, &mut run)?;
+            ledger.segments.read_item(*reader, met, &mut run)?;
         }
         let kind = if chain.iter().any(|met| met.item.kind == Kind::Whole) { Kind::Whole } else { Kind::Delta };
-        if kind == Kind::Whole {
-            run = folded(run)?;
-        } else if chain.len() > 1 {
-            squash(&std::mem::take(&mut run), &mut run)?;
+        if chain.iter().any(|met| met.place != newest.place) {
+            match kind {
+                Kind::Whole => run = folded(run)?,
+                _ => squash(&std::mem::take(&mut run), &mut run)?,
+            }
         }
-        self.builder.add_marked(&merge.key, kind, chain[0].item.is_settled, &run);
+        // A tombstone is needed while an older segment has the page, though that image is garbage.
+        let stays = |place| older.get(place) == Some(&Fate::Stays);
+        if kind == Kind::Delta || !run.is_empty() || ledger.segments.any_holds(*reader, key, stays)? {
+            builder.add_marked(key, kind, newest.item.is_settled, &run);
+        }
         Ok(())
     }
 }

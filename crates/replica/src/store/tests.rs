@@ -9,21 +9,21 @@ use std::time::Duration;
 use loom_pages::{Batch, Write, fold};
 use loom_units::{LogIndex, Random, ShardId, Term};
 
-use super::{Rewriter, Segment, SegmentIds, Segments, Sizes, Spare, Survey, Tail};
+use super::{Notes, Older, Rewriter, Segment, SegmentIds, Segments, Sizes, Spare, Tail, count_garbage};
 use crate::renewal::Renewal;
 use crate::{DiskError, Fullness, LogEntry, Reader, SegmentId};
 
 const SIZES: Sizes = Sizes { block: 64, piece: 256, segment: 8 << 10 };
 const PERIOD: Duration = Duration::from_secs(1000);
 const ROOMY: Spare = Spare {
-    surveyed_images: 1 << 20,
+    chain_bytes: 1 << 20,
     cleaning: 1 << 20,
     stale_segments: 0,
     copying: 1 << 20,
     whole_pages: 1 << 20,
     small_pages: 1 << 20,
     largest_item: 1 << 20,
-    room_for_garbage: 1 << 20,
+    room_for_garbage: Some(1 << 20),
     delta_charge: 256,
     fullness: Fullness::Roomy,
 };
@@ -32,6 +32,7 @@ const ROOMY: Spare = Spare {
 struct Files {
     bytes: BTreeMap<SegmentId, Vec<u8>>,
     reads_until_failure: Cell<Option<u64>>,
+    read_bytes: Cell<u64>,
 }
 
 impl Reader for Files {
@@ -44,6 +45,7 @@ impl Reader for Files {
             Some(0) => return Err(DiskError::Unavailable("the disk does not answer".into())),
             left => self.reads_until_failure.set(left.map(|left| left - 1)),
         }
+        self.read_bytes.update(|bytes| bytes + range.end - range.start);
         Ok(self.bytes[&id][range.start as usize..range.end as usize].to_vec())
     }
 }
@@ -52,7 +54,10 @@ struct Shard {
     files: Files,
     segments: Vec<Arc<Segment>>,
     ids: SegmentIds,
-    survey: Survey,
+    garbage: Vec<u64>,
+    notes: Option<Notes>,
+    /// By checkpoints.
+    read_bytes: u64,
     renewal: Renewal,
     now_ms: u64,
     batch: Batch,
@@ -62,9 +67,9 @@ struct Shard {
 
 impl Shard {
     fn new() -> Self {
-        let (files, segments, survey, batch, expected) = Default::default();
+        let (files, segments, garbage, notes, batch, expected) = Default::default();
         let (ids, renewal) = (SegmentIds::new(Term(1)), Renewal::NEEDLESS);
-        Self { files, segments, ids, survey, renewal, now_ms: 0, batch, expected }
+        Self { files, segments, ids, garbage, notes, read_bytes: 0, renewal, now_ms: 0, batch, expected }
     }
 
     fn write(&mut self, page: &str, write: Write<'_>) {
@@ -79,18 +84,25 @@ impl Shard {
         let mut tail = Tail::default();
         tail.add_logged(self.batch.take()).unwrap();
         let stale_segments = self.renewal.begin_step(self.now_ms, PERIOD, self.segments.len());
-        let (spare, survey) = (Spare { stale_segments, ..spare }, std::mem::take(&mut self.survey));
-        let (segments, ids) = (Segments::new(self.segments.clone()), self.ids.clone());
-        let (mut rewriter, _) = Rewriter::plan(&self.files, tail.into(), segments, ids, SIZES, spare, survey);
+        let (segments, garbage) = (Segments::new(self.segments.clone()), self.garbage.clone());
+        let (spare, older) = (Spare { stale_segments, ..spare }, Older { segments, garbage, notes: self.notes.take() });
+        self.files.read_bytes.set(0);
+        let (mut rewriter, _) = Rewriter::plan(&self.files, tail.into(), older, self.ids.clone(), SIZES, spare);
         rewriter.advance(&self.files, usize::MAX);
-        assert!(matches!(rewriter.take_failure(), None | Some(DiskError::Unavailable(_))));
+        self.read_bytes += self.files.read_bytes.get();
+        let failure = rewriter.take_failure();
+        assert!(matches!(failure, None | Some(DiskError::Unavailable(_))));
         self.files.reads_until_failure.set(None);
         for built in rewriter.built().iter() {
             self.files.bytes.entry(built.part.segment).or_default().extend_from_slice(&built.part.data);
         }
         let load = |file| Arc::new(Segment::load(&self.files, ShardId(1), file).unwrap());
-        self.segments = rewriter.files().into_iter().map(load).collect();
-        (self.renewal, self.survey) = (rewriter.renew(self.renewal, self.now_ms), rewriter.take_survey());
+        let (files, garbage) = rewriter.files(&[]);
+        (self.segments, self.garbage) = (files.into_iter().map(load).collect(), garbage);
+        (self.renewal, self.notes) = (rewriter.renew(self.renewal, self.now_ms), rewriter.take_notes());
+        if failure.is_none() {
+            assert_eq!(count_garbage(&self.files, &Segments::new(self.segments.clone())).unwrap(), self.garbage);
+        }
 
         let mut pages = self.runs();
         for (key, expected) in &self.expected {
@@ -130,16 +142,16 @@ fn pages_outlast_cleaning_new_leaders_and_failed_reads_and_renewals_leave_nothin
                 let others = [Write::Remove(key), Write::Clear(key), Write::ERASE, Write::SETTLE];
                 shard.write(page, others.get(random.below(10) as usize).copied().unwrap_or(Write::Put(key, &value)));
             }
-            let [surveyed_images, cleaning, copying, whole_pages, largest_item, room_for_garbage] =
+            let [chain_bytes, cleaning, copying, whole_pages, largest_item, room_for_garbage] =
                 [(); 6].map(|()| [3, 500, 3000, 1 << 20][random.below(4) as usize]);
             let fullness = [Fullness::Roomy, Fullness::Roomy, Fullness::Full][random.below(3) as usize];
-            let spare = Spare { surveyed_images, cleaning, copying, whole_pages, largest_item, ..ROOMY };
+            let spare = Spare { chain_bytes, cleaning, copying, whole_pages, largest_item, ..ROOMY };
             if random.below(8) == 0 {
-                shard.survey = Survey::new(&Segments::new(shard.segments.clone()), spare, Random(random.next_u64()));
+                shard.notes = None;
             }
             shard.files.reads_until_failure.set((random.below(8) == 0).then(|| random.below(60)));
             shard.now_ms += random.below(100_000);
-            shard.checkpoint(Spare { room_for_garbage, fullness, ..spare });
+            shard.checkpoint(Spare { room_for_garbage: Some(room_for_garbage), fullness, ..spare });
         }
         shard.renew(ROOMY);
         shard.expected.retain(|_, page| !page.is_empty());
@@ -148,6 +160,40 @@ fn pages_outlast_cleaning_new_leaders_and_failed_reads_and_renewals_leave_nothin
                 assert_eq!(shard.expected.get(&key), Some(&image), "seed {seed}, page {}", key.escape_ascii());
             }
         }
+    }
+}
+
+/// Replaces each of a few busy pages at every few checkpoints, among many that nobody writes. Returns the most garbage that
+/// a manifest had, and how much was read.
+fn play_among_idle_pages(idle_pages: u64, term_length: u64) -> (u64, u64) {
+    let (mut shard, mut random) = (Shard::new(), Random(1));
+    for number in 0..idle_pages {
+        shard.write(&format!("/a:{number}/"), Write::Put(b"gold", &random.next_u64().to_le_bytes()));
+    }
+    let spare = Spare { room_for_garbage: Some(4000), ..ROOMY };
+    shard.checkpoint(spare);
+    shard.checkpoint(spare);
+    let (mut most_garbage, mut random) = (0, Random(2));
+    shard.read_bytes = 0;
+    for checkpoint in 1..=60 {
+        for _ in 0..20 {
+            let page = format!("/a:{}/busy:1/", random.below(60));
+            shard.write(&page, Write::ERASE);
+            shard.write(&page, Write::Put(b"gold", &random.next_u64().to_le_bytes()));
+        }
+        shard.notes.take_if(|_| checkpoint % term_length == 0);
+        shard.checkpoint(spare);
+        most_garbage = most_garbage.max(shard.garbage.iter().sum());
+    }
+    (most_garbage, shard.read_bytes)
+}
+
+#[test]
+fn garbage_keeps_to_its_room_and_idle_pages_are_not_read_for_it_however_short_the_terms_are() {
+    for term_length in [1, 1000] {
+        let [(_, read_alone), (garbage, read)] = [0, 3000].map(|idle| play_among_idle_pages(idle, term_length));
+        assert!(garbage < 8000, "{garbage} bytes of garbage");
+        assert!(read < read_alone * 3 / 2, "{read} bytes were read, and {read_alone} without the idle pages");
     }
 }
 

@@ -121,7 +121,8 @@ fn a_follower_that_has_had_a_snapshot_goes_on_with_the_log_though_another_would_
 #[test]
 fn an_idle_leader_cleans_full_disks_only_while_no_snapshot_advances() {
     let mut world = World::five();
-    world.write(200);
+    // The snapshot must have more chunks than are taken below.
+    world.write(800);
     world.loses = Box::new(|_, _, name| name == "chunk");
     world.restart_with(4, DataDirectory::default());
     world.run(8000);
