@@ -40,6 +40,7 @@ impl Timeouts {
             this.forgotten(),
         ]);
         assert_rising(&[silence, this.leader_silence(), this.client_patience(), this.gateway_wait()]);
+        assert_rising(&[this.latest_sending().saturating_add(this.queue_limit()), this.gateway_wait()]);
         // A call that a gateway gave up on is declined at its second try, within the promised longest wait.
         assert_rising(&[this.gateway_wait().saturating_add(this.gateway_wait()), this.forgotten()]);
         this
@@ -73,6 +74,12 @@ impl Timeouts {
     /// It also declines a queued call once it has in fact waited for this long since it reached its gateway.
     pub const fn longest_queued(self) -> Duration {
         per_mille(self.answer, 600)
+    }
+
+    /// A gateway sends an overloaded shard no call that has waited for longer than this, since the shard gives each call
+    /// [some time](Self::queue_limit) in its queue.
+    pub const fn latest_sending(self) -> Duration {
+        per_mille(self.answer, 550)
     }
 
     /// A gateway answers with a retryable error after this long.

@@ -1,10 +1,11 @@
 //! What the tests of the gateway's halves put in the place of a lane.
 
 use loom_cluster::{ClusterConfig, ClusterId, Directory, Record};
-use loom_units::{Moment, NodeId, ShardId};
+use loom_units::{Moment, NodeId, ShardId, Term};
 
 use super::Uplink;
 use crate::outbox::Outbox;
+use crate::packet::LeaderInfo;
 use crate::router::Router;
 use crate::timing::Timing;
 
@@ -27,6 +28,12 @@ impl FakeLane {
         let mut router = Router::new(NODE);
         router.set_root(Some(SHARD));
         Self { router, outbox: Outbox::new(NODE, 0, 1), directory, timing: Timing::new(Moment(0), NODE, None, None) }
+    }
+
+    /// Another node has begun to lead the shard in this term.
+    pub(super) fn elect(&mut self, term: u64) {
+        let info = LeaderInfo { shard: SHARD, term: Term(term), serving: true, members: Vec::new(), map: None };
+        self.router.handle_leader_info(Moment(0), NodeId(NODE.0 + term), info);
     }
 
     pub(super) fn uplink(&mut self, now: Moment) -> Uplink<'_> {

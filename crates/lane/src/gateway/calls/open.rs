@@ -322,7 +322,8 @@ impl OpenCall {
     /// Whatever `cause` the caller sees, a shard that has been silent for most of the wait has no leader in reach.
     pub(super) fn give_up_sending(&mut self, uplink: &Uplink<'_>, cause: Cause) {
         if let Some((shard, sent)) = self.sent.take() {
-            self.is_in_doubt = true;
+            // Of a call that is not in doubt yet, only a sending that was dropped for want of a leader has no number.
+            self.is_in_doubt |= self.request.number.is_some();
             let is_silent = uplink.silent_for(shard) >= (uplink.now() - sent) / 2;
             let cause = if is_silent { Cause::Election } else { cause };
             self.clock.note_unanswered(uplink.timing(), cause, shard, uplink.leader(shard));

@@ -272,6 +272,13 @@ impl ClientPipeline {
                 let its_home = before.request().home();
                 after = Some(Predecessor { seq: its_seq, home: (its_home != home).then(|| its_home.clone()) });
             }
+            // Its time here could run out while the shard has it. It would then be in doubt, and could never be given up.
+            if let Some(pause) = windows.pause_for_late_call(shard, home.as_str(), uplink.now() - call.arrived())
+                && call.is_untaken()
+                && call.request().purpose.is_event()
+            {
+                return self.note_declined(seq, uplink.now() + pause);
+            }
             open.send(uplink, slot, shard, after);
         }
     }

@@ -191,6 +191,7 @@ fn later_calls_are_declined_with_the_first_once_the_shard_has_turned_them_away()
 fn a_call_with_a_sending_that_is_unaccounted_for_is_never_declined() {
     for is_misnumbered in [false, true] {
         with_gateway(|bench| {
+            bench.lane.elect(1);
             for seq in 1..=2 {
                 bench.take(request(seq, "/"));
             }
@@ -681,6 +682,32 @@ fn unsent_calls_behind_one_in_doubt_are_declined() {
         fail_a_call_in_doubt(bench);
         assert_eq!(replies(bench), [(1, false), (2, true), (3, true)]);
     });
+}
+
+#[test]
+fn a_call_that_has_waited_long_behind_its_clients_others_is_declined_and_not_left_in_doubt() {
+    with_gateway(|bench| {
+        narrow(bench, Allowance::ONE, None);
+        (1..=3).for_each(|seq| bench.take(request(seq, "/")));
+        bench.now = at_ms(3500);
+        respond_to(bench, 1, Response::Done(Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))));
+        assert_eq!(replies(bench), [(1, false), (2, true), (3, true)]);
+    });
+}
+
+#[test]
+fn a_change_of_leader_puts_only_those_calls_in_doubt_that_had_left_for_the_old_one() {
+    for has_left in [false, true] {
+        with_gateway(|bench| {
+            if has_left {
+                bench.lane.elect(1);
+            }
+            bench.take(request(1, "/"));
+            bench.lane.elect(2);
+            bench.calls.handle_change(&mut bench.lane.uplink(bench.now), &mut bench.clients, SHARD, Change::Leader);
+            assert_eq!(bench.calls.open[0].request().number.is_none(), has_left);
+        });
+    }
 }
 
 #[test]
