@@ -13,20 +13,11 @@ use std::time::Duration;
 use loom_cluster::Directory;
 use loom_engine::{Route, Routes};
 use loom_protocol::Path;
-use loom_units::{HashMap, Moment, NodeId, ShardId, Term};
+use loom_units::{HEARTBEAT, HashMap, Liveness, Moment, NodeId, ShardId, Silence, Term};
 
 use crate::outbox::Outbox;
 use crate::packet::{Envelope, LeaderInfo, Peer, Signal};
 
-/// A shard that owes an answer may be silent this long before its replicas are asked, and they are asked this often.
-const SILENCE: Duration = loom_units::HEARTBEAT;
-/// Replicas that have not answered by the time that they are asked this often are out of reach. Rounds are counted, and
-/// not time, so that a pause of this process is not held against them.
-const ROUNDS_TO_ANSWER: u32 = 4;
-/// A busy shard is often silent for one round, and seldom for this many.
-const ROUNDS_TO_WORRY: u32 = 2;
-/// From this round on, a leader that has not answered is probed through other nodes.
-const ROUNDS_TO_PROBE: u32 = 5;
 /// A shard that nothing has been sent to for this long is no longer searched for.
 const INTEREST_LASTS: Duration = Duration::from_secs(2);
 /// A redirect has the shard's whole map fetched, at most this often, so that its other routes are known beforehand.
@@ -54,7 +45,7 @@ struct Contact {
     term: Term,
     leader: Option<NodeId>,
     members: Vec<NodeId>,
-    silence: Option<Silence>,
+    search: Option<Search>,
     ask_at: Moment,
     last_sent: Moment,
     /// When its leader may next be asked for its map, and when its replicas. The one must not put off the other: calls
@@ -63,20 +54,26 @@ struct Contact {
     replicas_map_at: Moment,
 }
 
-/// A time in which a shard has owed an answer without a sign of its engine.
-struct Silence {
-    since: Moment,
-    /// How often its replicas have been asked, and how many they were.
-    rounds: u32,
+/// A time in which a shard has owed an answer without a sign of its engine. Its replicas are asked after each [`HEARTBEAT`].
+struct Search {
+    engine: Liveness,
+    /// How many replicas were asked in the latest round, and how long the silence was by then.
     asked: usize,
+    silence: Duration,
     answered: Vec<NodeId>,
     /// The node that the latest round has probed, until its echo comes.
     probed: Option<NodeId>,
 }
 
-impl Silence {
+impl Search {
     fn since(since: Moment) -> Self {
-        Self { since, rounds: 0, asked: 0, answered: Vec::new(), probed: None }
+        Self {
+            engine: Liveness::heard_at(since),
+            asked: 0,
+            silence: Duration::ZERO,
+            answered: Vec::new(),
+            probed: None,
+        }
     }
 
     fn most_replicas_answer(&self) -> bool {
@@ -90,7 +87,7 @@ impl Silence {
         if nodes.is_empty() {
             nodes.extend(directory.nodes().map(|(node, _)| node).filter(is_between));
         }
-        nodes.get((self.rounds as usize).checked_rem(nodes.len())?).copied()
+        nodes.get(((self.silence.as_nanos() / HEARTBEAT.as_nanos()) as usize).checked_rem(nodes.len())?).copied()
     }
 }
 
@@ -151,9 +148,9 @@ impl Router {
             }
         });
         contact.last_sent = now;
-        if contact.silence.is_none() && (expects_answer || contact.leader.is_none()) {
-            contact.silence = Some(Silence::since(now));
-            contact.ask_at = if contact.leader.is_some() { now + SILENCE } else { now };
+        if contact.search.is_none() && (expects_answer || contact.leader.is_none()) {
+            contact.search = Some(Search::since(now));
+            contact.ask_at = if contact.leader.is_some() { now + HEARTBEAT } else { now };
             self.deadline = self.deadline.min(contact.ask_at);
         }
         contact.leader.map(|node| Peer(node, shard.lane()))
@@ -164,12 +161,12 @@ impl Router {
     pub(crate) fn hear(&mut self, now: Moment, shard: ShardId, node: NodeId) {
         let contact = self.shards.entry(shard).or_insert_with(|| Contact { leader: Some(node), ..Contact::default() });
         if contact.leader == Some(node) {
-            if contact.silence.take().is_some() {
+            if contact.search.take().is_some() {
                 self.routes.borrow_mut().end_silence(shard);
             }
-        } else if contact.silence.is_none() {
+        } else if contact.search.is_none() {
             // It may be the new leader or a deposed one.
-            contact.silence = Some(Silence::since(now));
+            contact.search = Some(Search::since(now));
             contact.last_sent = now;
             contact.ask_at = now;
             self.deadline = now;
@@ -177,13 +174,13 @@ impl Router {
     }
 
     pub(crate) fn silent_for(&self, now: Moment, shard: ShardId) -> Duration {
-        let silence = self.shards.get(&shard).and_then(|contact| contact.silence.as_ref());
-        silence.map_or(Duration::ZERO, |silence| now - silence.since)
+        let search = self.shards.get(&shard).and_then(|contact| contact.search.as_ref());
+        search.map_or(Duration::ZERO, |search| search.engine.silence(now))
     }
 
     pub(crate) fn longest_silence(&self, now: Moment) -> Duration {
-        let silences = self.shards.values().filter_map(|contact| contact.silence.as_ref());
-        silences.map(|silence| now - silence.since).max().unwrap_or_default()
+        let searches = self.shards.values().filter_map(|contact| contact.search.as_ref());
+        searches.map(|search| search.engine.silence(now)).max().unwrap_or_default()
     }
 
     /// The term in which the shard's leader is thought to lead.
@@ -194,8 +191,8 @@ impl Router {
 
     /// The silent shards of which this node can reach too few replicas for there to be a leader among them.
     pub(crate) fn out_of_reach(&self) -> Vec<ShardId> {
-        let is_out = |silence: &Silence| silence.rounds >= ROUNDS_TO_ANSWER && !silence.most_replicas_answer();
-        let out = self.shards.iter().filter(|(_, contact)| contact.silence.as_ref().is_some_and(is_out));
+        let is_out = |search: &Search| search.silence >= Silence::Late.after() && !search.most_replicas_answer();
+        let out = self.shards.iter().filter(|(_, contact)| contact.search.as_ref().is_some_and(is_out));
         out.map(|(&shard, _)| shard).collect()
     }
 
@@ -219,8 +216,8 @@ impl Router {
         if !info.members.is_empty() {
             contact.members = info.members;
         }
-        if let Some(silence) = contact.silence.as_mut().filter(|silence| !silence.answered.contains(&from)) {
-            silence.answered.push(from);
+        if let Some(search) = contact.search.as_mut().filter(|search| !search.answered.contains(&from)) {
+            search.answered.push(from);
         }
         if info.serving && info.term >= contact.term {
             let is_new = (contact.term, contact.leader) != (info.term, Some(from));
@@ -229,20 +226,20 @@ impl Router {
             }
             (contact.term, contact.leader) = (info.term, Some(from));
             // A leader on this node goes on answering for a while when both are cut off.
-            let is_over = |silence: &mut Silence| is_new || from != self.me || silence.most_replicas_answer();
-            if contact.silence.take_if(is_over).is_some() {
+            let is_over = |search: &mut Search| is_new || from != self.me || search.most_replicas_answer();
+            if contact.search.take_if(is_over).is_some() {
                 self.routes.borrow_mut().end_silence(shard);
             }
         } else if !info.serving && contact.leader == Some(from) {
             // Only a leader's own statement is taken for its term: a follower's may be stale, or that of a failed election.
             contact.leader = None;
             contact.ask_at = now;
-            contact.silence.get_or_insert(Silence::since(now));
+            contact.search.get_or_insert(Search::since(now));
             self.deadline = now;
         }
         if let Some(map) = info.map {
             let mut routes = self.routes.borrow_mut();
-            if contact.silence.is_some() {
+            if contact.search.is_some() {
                 routes.keep_silent_map(shard, &map);
                 self.changed.push((shard, Change::Routes));
             }
@@ -267,7 +264,7 @@ impl Router {
             contact.leader = None;
             contact.ask_at = now;
             self.deadline = now;
-            contact.silence.get_or_insert(Silence::since(now));
+            contact.search.get_or_insert(Search::since(now));
         }
     }
 
@@ -279,8 +276,8 @@ impl Router {
 
     /// Whether the echo of a probe from `node` is still awaited.
     pub(crate) fn take_echo(&mut self, shard: ShardId, node: NodeId) -> bool {
-        let silence = self.shards.get_mut(&shard).and_then(|contact| contact.silence.as_mut());
-        silence.is_some_and(|it| !it.answered.contains(&node) && it.probed.take_if(|probed| *probed == node).is_some())
+        let search = self.shards.get_mut(&shard).and_then(|contact| contact.search.as_mut());
+        search.is_some_and(|it| !it.answered.contains(&node) && it.probed.take_if(|probed| *probed == node).is_some())
     }
 
     /// Asks about the shards that are silent, and returns when to look again.
@@ -290,33 +287,35 @@ impl Router {
         }
         self.deadline = Moment::NEVER;
         for (&shard, contact) in &mut self.shards {
-            if contact.silence.take_if(|_| now - contact.last_sent > INTEREST_LASTS).is_some() {
+            if contact.search.take_if(|_| now - contact.last_sent > INTEREST_LASTS).is_some() {
                 self.routes.borrow_mut().end_silence(shard);
             }
-            let Some(silence) = &mut contact.silence else { continue };
+            let Some(search) = &mut contact.search else { continue };
             if now >= contact.ask_at {
-                contact.ask_at = now + SILENCE;
+                // A round is late only if this lane stood still, and that is not held against the shard.
+                search.engine.excuse_for(now, now - std::mem::replace(&mut contact.ask_at, now + HEARTBEAT));
+                let before = std::mem::replace(&mut search.silence, search.engine.silence(now));
                 let mut nodes: Vec<NodeId> = contact.members.iter().copied().chain(contact.leader).collect();
                 nodes.extend(directory.shard(shard).into_iter().flat_map(|record| record.members.iter().copied()));
                 nodes.sort_unstable();
                 nodes.dedup();
-                silence.rounds = silence.rounds.saturating_add(1);
-                silence.asked = nodes.len();
-                // A map that was fetched for a short silence a moment ago lacks what has moved since.
-                let with_map = now >= contact.replicas_map_at || silence.rounds == ROUNDS_TO_WORRY;
+                search.asked = nodes.len();
+                // A busy shard is often silent for one round. A map that was fetched for that lacks what has moved since.
+                let has_become_unusual = before < 2 * HEARTBEAT && search.silence >= 2 * HEARTBEAT;
+                let with_map = now >= contact.replicas_map_at || has_become_unusual;
                 if with_map {
                     contact.replicas_map_at = now + MAP_EVERY;
                 }
                 for node in nodes {
                     outbox.send(Peer(node, shard.lane()), Envelope::Lookup { shard, with_map });
                 }
-                if silence.rounds >= ROUNDS_TO_PROBE
+                if search.silence >= Silence::Suspect.after()
                     && let Some(leader) = contact.leader.or_else(|| Some(directory.shard(shard)?.leader))
                     && leader != self.me
-                    && !silence.answered.contains(&leader)
-                    && let Some(via) = silence.next_relay(self.me, leader, directory)
+                    && !search.answered.contains(&leader)
+                    && let Some(via) = search.next_relay(self.me, leader, directory)
                 {
-                    silence.probed = Some(leader);
+                    search.probed = Some(leader);
                     outbox.send_via(via, Peer(leader, shard.lane()), Signal::Probe(shard));
                 }
             }
