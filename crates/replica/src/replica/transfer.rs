@@ -16,6 +16,7 @@ pub(super) struct Transfer {
     to: NodeId,
     /// Whether proposals have stopped. Until then the transferee is getting ready.
     is_draining: bool,
+    is_passing_on: bool,
     /// When the present step has taken too long.
     deadline: Moment,
 }
@@ -95,6 +96,19 @@ impl Replica {
         Ok(())
     }
 
+    /// The same for a replica that has been elected, whether or not it serves yet.
+    pub fn pass_lead_on(&mut self, now: Moment, to: NodeId) -> Result<(), CommandError> {
+        self.lead.as_ref().ok_or(CommandError::NotServing)?;
+        self.begin_transfer(now, Some(to))?;
+        self.lead.iter_mut().flat_map(|lead| &mut lead.transfer).for_each(|transfer| transfer.is_passing_on = true);
+        Ok(())
+    }
+
+    /// Whether such a transfer is under way. An engine that started now would only leave the calls that it takes in doubt.
+    pub fn is_passing_lead_on(&self) -> bool {
+        self.lead.iter().flat_map(|lead| &lead.transfer).any(|transfer| transfer.is_passing_on)
+    }
+
     /// The same for any leader, since one whose disk is stuck may never come to serve.
     pub(super) fn begin_transfer(&mut self, now: Moment, to: Option<NodeId>) -> Result<(), CommandError> {
         let lead = self.lead.as_ref().expect("only a leader hands over");
@@ -112,7 +126,7 @@ impl Replica {
         let to = chosen.ok_or(CommandError::Unhealthy)?.node;
         let deadline = now + self.host.settings.election_timeout * TIMEOUTS_TO_GET_READY;
         let lead = self.lead.as_mut().expect("it was just found to lead");
-        lead.transfer = Some(Transfer { to, is_draining: false, deadline });
+        lead.transfer = Some(Transfer { to, is_draining: false, is_passing_on: false, deadline });
         lead.planned_transfer = None;
         let peer = lead.peer_mut(to).expect("it was just chosen");
         peer.is_ready_to_lead = false;
@@ -179,7 +193,7 @@ impl Replica {
     /// Runs before a poll applies anything, so the lane has seen the last entry applied while the term still served.
     pub(super) fn poll_transfer(&mut self, now: Moment) -> Moment {
         let Some(lead) = &self.lead else { return Moment::NEVER };
-        let Some(Transfer { to, is_draining, deadline }) = lead.transfer else { return Moment::NEVER };
+        let Some(Transfer { to, is_draining, is_passing_on, deadline }) = lead.transfer else { return Moment::NEVER };
         if self.is_drained() {
             let generations = lead.peers.iter().map(|peer| (peer.node, self.outbox.generation_of(peer.node))).collect();
             self.send(to, Body::TimeoutNow { generations });
@@ -210,7 +224,8 @@ impl Replica {
             return if is_late { Moment::NEVER } else { deadline };
         }
         let deadline = now + self.time_to_drain(peer);
-        self.lead.as_mut().expect("it leads").transfer = Some(Transfer { to, is_draining: true, deadline });
+        self.lead.as_mut().expect("it leads").transfer =
+            Some(Transfer { to, is_draining: true, is_passing_on, deadline });
         now
     }
 

@@ -79,6 +79,12 @@ impl Cluster {
         leader(self.groups().get(&shard)?).map(|(.., view)| view.applied.entries_since(view.checkpointed))
     }
 
+    /// How many engines the processes that are running have started.
+    pub fn engines_started(&self) -> u64 {
+        let lanes = self.machines.iter().flat_map(|machine| &machine.process).flat_map(|process| &process.lanes);
+        lanes.map(|core| core.lane.gauges().elections).sum()
+    }
+
     /// What the replica that leads the shard has counted since its node started.
     pub fn leader_counters(&self, shard: ShardId) -> Option<loom_replica::Counters> {
         leader(self.groups().get(&shard)?).map(|(.., view)| view.counters)

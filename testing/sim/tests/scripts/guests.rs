@@ -20,6 +20,8 @@ struct Service {
     given_up: usize,
     /// The nodes that led them 1.5 s after the kill.
     leaders: Vec<Option<usize>>,
+    /// How many engines had started for them by then.
+    engines: u64,
 }
 
 /// Five nodes each have a branch that keeps them so busy, and some are killed. Nothing moves. Returns how the survivors'
@@ -42,7 +44,9 @@ fn service_after_a_kill(busy_percent: u32, killed: &[usize]) -> Result<[Service;
     for step in 0..1300 {
         if step == 100 {
             killed.iter().for_each(|&node| grove.cluster.kill(node));
+            services[1].engines = grove.cluster.engines_started();
         } else if step == 250 {
+            services[1].engines = grove.cluster.engines_started() - services[1].engines;
             for (node, &shard) in shards.iter().enumerate() {
                 services[usize::from(killed.contains(&node))].leaders.push(grove.cluster.leader(shard));
             }
@@ -108,6 +112,56 @@ fn the_shards_of_two_busy_nodes_that_fail_together_go_to_different_lanes() -> Ve
         assert!(matches!(failed.leaders[..], [Some(one), Some(other)] if one != other), "{killed:?}: {failed:?}");
         assert!(bystanders.given_up == 0 && bystanders.longest_wait_ms < 200, "{killed:?}: {bystanders:?}");
         assert!(failed.longest_wait_ms < 10_000, "{killed:?}: {failed:?}");
+        assert_eq!(failed.engines, 2, "{killed:?}: a lane took calls for a shard that it then passed on");
     }
     Ok(())
+}
+
+/// The longest wait in ms, if five slow nodes each have a branch that keeps them so busy, and one of them is killed.
+/// A branch's calls go to so many `leaves` in turn, or with none to itself. It stops at the first that passes 10 s.
+fn longest_wait_after_a_kill(busy_percent: u64, leaves: usize) -> Result<u128, Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.stopwatch = Some(loom_sim::stopwatch);
+    shape.tuning.slow_call = ms(3_600_000);
+    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    for (node, branch) in BRANCHES.into_iter().enumerate() {
+        grove.place(&path(branch), node)?;
+        let create = |leaf: usize| Step::Create(leaf.to_string());
+        assert!(committed(&grove.call(GroveEvent::Run(path(branch), (0..leaves).map(create).collect()))?));
+    }
+    grove.cluster.slow_down("run", ms(busy_percent));
+    let (mut open, mut longest) = (Vec::new(), 0);
+    for step in 0..400 {
+        if step == 30 {
+            assert!(longest < 1000, "a call waited for {longest} ms before the kill");
+            grove.cluster.kill(4);
+        }
+        for (node, branch) in BRANCHES.into_iter().enumerate() {
+            let client = grove.add_client(Some(node % 4));
+            let to =
+                usize::checked_rem(step, leaves).map_or(path(branch), |leaf| path(&format!("{branch}/branch:{leaf}")));
+            open.push((grove.submit(client, GroveEvent::Run(to, vec![Step::Add(1)])), grove.cluster.time()));
+        }
+        grove.run_for(ms(100))?;
+        open.retain(|&(call, _)| grove.outcome(call).is_none());
+        longest = longest.max(open.first().map_or(0, |&(_, sent)| (grove.cluster.time() - sent).as_millis()));
+        if longest > 10_000 {
+            break;
+        }
+    }
+    Ok(longest)
+}
+
+#[test]
+fn no_wait_passes_10_s_when_a_node_with_time_to_spare_is_killed() {
+    let wait = longest_wait_after_a_kill(30, 0).unwrap();
+    assert!(wait <= 10_000, "{wait} ms");
+}
+
+/// No client gives up, and the four that are left have cores enough for all the work only if they share it.
+#[test]
+#[should_panic(expected = "promises-8")]
+fn no_wait_passes_10_s_when_a_busy_node_is_killed() {
+    let wait = longest_wait_after_a_kill(70, 14).unwrap();
+    assert!(wait <= 10_000, "promises-8: a call has waited for {wait} ms");
 }

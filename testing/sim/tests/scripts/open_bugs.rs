@@ -172,52 +172,6 @@ fn calls_to_a_child_on_another_shard_take_linear_work() {
     assert!(is_work_linear(FIRST).unwrap(), "calls-1: the caller runs again from its start for each answer");
 }
 
-/// The longest wait in ms, if five slow nodes each have a branch that keeps them so busy, and one of them is killed.
-/// It stops at the first that passes 10 s.
-fn longest_wait_after_a_kill(busy_percent: u64) -> Result<u128, Violation> {
-    let mut shape = Shape::of(5);
-    shape.tuning.stopwatch = Some(loom_sim::stopwatch);
-    shape.tuning.slow_call = ms(3_600_000);
-    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
-    let branches =
-        ["/branch:b", "/branch:a/branch:c", "/branch:a/branch:d", "/branch:b/branch:c", "/branch:b/branch:d"];
-    for (node, branch) in branches.into_iter().enumerate() {
-        grove.place(&path(branch), node)?;
-    }
-    grove.cluster.slow_down("run", ms(busy_percent));
-    let (mut open, mut longest) = (Vec::new(), 0);
-    for step in 0..400 {
-        if step == 30 {
-            assert!(longest < 1000, "a call waited for {longest} ms before the kill");
-            grove.cluster.kill(4);
-        }
-        for (node, branch) in branches.into_iter().enumerate() {
-            let client = grove.add_client(Some(node % 4));
-            open.push((grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Add(1)])), grove.cluster.time()));
-        }
-        grove.run_for(ms(100))?;
-        open.retain(|&(call, _)| grove.outcome(call).is_none());
-        longest = longest.max(open.first().map_or(0, |&(_, sent)| (grove.cluster.time() - sent).as_millis()));
-        if longest > 10_000 {
-            break;
-        }
-    }
-    Ok(longest)
-}
-
-#[test]
-fn no_wait_passes_10_s_when_a_node_with_time_to_spare_is_killed() {
-    let wait = longest_wait_after_a_kill(30).unwrap();
-    assert!(wait <= 10_000, "{wait} ms");
-}
-
-/// The four that are left have cores enough for all the work, but one of them gets all that the fifth had.
-#[test]
-#[should_panic(expected = "promises-8")]
-fn no_wait_passes_10_s_when_a_busy_node_is_killed() {
-    assert!(longest_wait_after_a_kill(70).unwrap() <= 10_000, "promises-8: a call has waited for over 10 s");
-}
-
 /// Whether an event commits that creates so many branches, each within the last. Each makes the path 68 bytes longer.
 fn creates_nested_branches(depth: usize) -> Result<bool, Violation> {
     let mut grove = Simulation::<Grove>::found(&Shape::of(7), 1)?;
