@@ -126,6 +126,11 @@ impl Socket {
         self.readable
     }
 
+    /// The last read was short, but may only have emptied a full buffer, behind which the sender has more.
+    pub(crate) fn expect_more(&mut self) {
+        self.readable = true;
+    }
+
     /// Whether the last [`Self::flush`] found the kernel's buffer full.
     pub(crate) fn is_blocked(&self) -> bool {
         !self.writable

@@ -165,9 +165,8 @@ fn calls_that_are_slow_to_read_are_answered_or_declined_within_10_s() {
     assert!(count == 300 && took < Duration::from_secs(10), "known-11: {count} replies after {took:?}");
 }
 
-/// The same calls, but so long that the node reads a few at a time. The others age unseen, in the socket.
+/// The same calls, but so long that the node reads a few at a time. The others age in the socket.
 #[test]
-#[should_panic(expected = "known-11")]
 fn long_calls_that_are_slow_to_read_are_answered_or_declined_within_10_s() {
     let fixture = Fixture::secure(1, &[]);
     let mut sockets = Vec::from_iter((0..10).map(|player| fixture.player(&format!("player{player}"))));
