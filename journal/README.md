@@ -294,6 +294,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Declined calls lost their age](bugs/flood-1-declined-calls-lost-their-age.md) (flood-1)
 - [Cut relays, and borrowed age](bugs/cut-relays-and-borrowed-age.md)
 - [Follow-ups kept a context's clients out](bugs/known-11-follow-ups-kept-clients-out.md) (known-11)
+- [Calls that could not be given up, and calls that aged unseen](bugs/calls-that-could-not-be-given-up.md) (P39, known-11, promises-8)
 - [Small faults in a newcomer's first steps](bugs/first-steps-with-the-command.md)
 - [The Python and C# bindings left out a null](bugs/bindings-left-out-a-null.md)
 - [The C# bindings could not read some untagged enums, and turned an unknown variant into `None`](bugs/bindings-of-untagged-enums.md) *Replaced.*

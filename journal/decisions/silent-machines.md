@@ -40,3 +40,7 @@ A stop may take 3 s longer for that. Loading one very large context still stops 
 ## What the shift in timing showed
 - When all disks filled together, a leader handed over to a follower that had not yet said that it was full. A task's result went with the term, and the task was parked at its deadline. The leader now waits three ticks.
 - Calls that came after an unacknowledged refusal went to their shard one for each commit. `good_calls_behind_a_thousand_with_bad_arguments_need_only_a_few_retries` failed, with 328 replies in its first second. They now go together.
+
+## The router
+The router has since come to use `Liveness` too. It counted rounds, so that its own pauses were not held against a shard, but each refused connection began a round at once and so counted as 100 ms of silence.
+Its three counts are now degrees of the one scale, and it excuses the time by which a round is late.
