@@ -38,6 +38,8 @@ These are single runs on 32 cores, 3f082dfc first. `silent-machine.toml` has six
 | wide, kill | 549; 2,822; 280 ms | 176; 1,207; 523 ms |
 | wide: µs of CPU an event in steady state; memory | 45.4; 5.7 GB | 48.3; 9.1 GB |
 
+`known_busy_leader_is_stopped`, the last check of outside-1, has a page of 40 MB. Its longest wait fell from 0.78 s to 0.03 or 0.04 s, in three runs.
+
 In the wide run each lane was three quarters busy, so a guest did not fit however warm it was, and about 1,700 moves followed.
 
 ## What failed
