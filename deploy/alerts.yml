@@ -74,6 +74,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "A handler failed, panicked or never returned at {{ $labels.instance }}."
+      - alert: LoomContextFilling
+        expr: loom_nearly_full_contexts > 0
+        for: 0m
+        labels: { severity: warning }
+        annotations:
+          summary: "A context at {{ $labels.instance }} is three quarters full."
       - alert: LoomDeadLetters
         expr: sum(loom_dead_letters) > 0
         for: 0m

@@ -120,6 +120,10 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A closed set of types](decisions/closed-set-of-types.md)
 - [Ranges and ranks](decisions/ranges-and-ranks.md): a second cell for each score, pages that count, and locks between two keys.
 - [Queries](decisions/queries.md): an ordinary call that leaves no record.
+- [Presence, and outputs for chosen players](decisions/presence.md): a timer that is held while a gateway vouches for it.
+- [Feeds of facts](decisions/feeds-of-facts.md): one follow-up for each batch, to a hidden context.
+- [Tables that every context can read](decisions/shared-tables.md): a copy in each shard, and a floor that travels like the clock.
+- [Calls by name, and some paper cuts](decisions/calls-by-name.md)
 
 ### Testing and measuring
 - [The folders, a quick check, and overflow checks](decisions/layout-and-overflow-checks.md): where tests live, cycles between modules, and 2% more instructions.

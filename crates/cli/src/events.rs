@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use console::style;
 use loom_client::{Committed, Encoding, Path, Update};
+use loom_protocol::is_name;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -15,8 +16,9 @@ use crate::screen::Screen;
 #[derive(Args)]
 #[command(after_help = "Example: loom call /region:7/room:12 say '{\"player\": \"99\", \"text\": \"hello\"}'")]
 pub(crate) struct CallArgs {
-    /// The target's path
-    context: Path,
+    /// The target's path, or KIND:NAME for one that is findable
+    #[arg(value_parser = parse_target)]
+    context: Target,
     /// The event's name
     event: String,
     /// The arguments as JSON, or - to read them from standard input
@@ -30,17 +32,31 @@ pub(crate) struct CallArgs {
     timeout: Duration,
 }
 
+#[derive(Clone)]
+enum Target {
+    At(Path),
+    Named(String, String),
+}
+
+fn parse_target(text: &str) -> Result<Target, loom_protocol::BadPath> {
+    match text.split_once(':').filter(|(kind, name)| is_name(kind) && is_name(name)) {
+        Some((kind, name)) => Ok(Target::Named(kind.into(), name.into())),
+        None => text.parse().map(Target::At),
+    }
+}
+
 pub(crate) async fn call(mut call: CallArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let text = if call.args == "-" { std::io::read_to_string(std::io::stdin())? } else { call.args };
     // PowerShell begins what it pipes with a byte order mark.
     let args: Value = serde_json::from_str(text.trim_start_matches('\u{feff}'))
         .context("the arguments must be JSON, in single quotes for the shell, as in '{\"x\": 1}'")?;
     let session = cluster.client(Encoding::Json).await?.session();
-    let spinner = screen.spinner(format!("Calling {}", call.context));
+    let spinner = screen.spinner(format!("Calling {}", call.event));
     let answer = async {
-        match call.follow {
-            true => session.call_following::<Value>(&mut call.context, &call.event, &args).await,
-            false => session.call(&call.context, &call.event, &args).await,
+        match &mut call.context {
+            Target::Named(kind, name) => session.call_named::<Value>((kind, name), &call.event, &args).await,
+            Target::At(path) if call.follow => session.call_following(path, &call.event, &args).await,
+            Target::At(path) => session.call(path, &call.event, &args).await,
         }
     };
     let Committed { stamp, value } = timeout(call.timeout, answer).await.map_err(|_| {

@@ -8,8 +8,27 @@ use serde_json::{Value, json};
 use crate::connection::Connection;
 use crate::screen::{Column, Form, Screen, fields, rows, table, text};
 
-pub(crate) async fn inspect(context: &Path, stored: bool, cluster: &Connection, screen: Screen) -> Result<()> {
-    let query = [("context", context.as_str()), ("stored", if stored { "true" } else { "false" })];
+#[derive(Args)]
+pub(crate) struct InspectArgs {
+    /// Its path, such as /region:7/room:12
+    context: Path,
+    /// Show only one entry of this map, as it is stored
+    #[arg(requires = "key")]
+    field: Option<String>,
+    /// That entry's key, such as ada, 7 or '["pelt",30]'
+    #[arg(allow_negative_numbers = true)]
+    key: Option<String>,
+    /// Show it as it is stored, and not as it would be after an upgrade that is due
+    #[arg(long)]
+    stored: bool,
+}
+
+pub(crate) async fn inspect(args: InspectArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    let context = &args.context;
+    let mut query = vec![("context", context.as_str()), ("stored", if args.stored { "true" } else { "false" })];
+    if let (Some(field), Some(key)) = (&args.field, &args.key) {
+        query.extend([("field", field.as_str()), ("key", key)]);
+    }
     screen.show(&cluster.operator()?.get("inspect", &query).await?, |answer| {
         let failure = Some(&answer["upgrade_error"])
             .filter(|why| why.is_string())

@@ -14,6 +14,7 @@ mod listing;
 mod look;
 mod new;
 mod screen;
+mod services;
 mod status;
 mod tasks;
 mod vendor;
@@ -57,6 +58,10 @@ enum Command {
     Call(events::CallArgs),
     /// Print a context's outputs as they come
     Watch(events::WatchArgs),
+    /// Print the records of a feed, as JSON lines
+    Feed(services::FeedArgs),
+    /// Attend a context, until you press Ctrl-C
+    Attend(services::AttendArgs),
     /// Find a context by its name, whoever owns it now
     Find {
         /// Its kind, which the application must have declared findable
@@ -73,13 +78,7 @@ enum Command {
         subject: String,
     },
     /// Show a context's state
-    Inspect {
-        /// Its path, such as /region:7/room:12
-        context: Path,
-        /// Show it as it is stored, and not as it would be after an upgrade that is due
-        #[arg(long)]
-        stored: bool,
-    },
+    Inspect(look::InspectArgs),
     /// Show where the contexts beneath one live, and their load
     Tree(look::TreeArgs),
     /// Show which node runs a context, and which have its replicas
@@ -179,9 +178,11 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Top(args) => status::top(args, cluster, screen).await,
         Command::Call(args) => events::call(args, cluster, screen).await,
         Command::Watch(args) => events::watch(args, cluster, screen).await,
+        Command::Feed(args) => services::feed(args, cluster, screen).await,
+        Command::Attend(args) => services::attend(args, cluster, screen).await,
         Command::Find { kind, name, timeout } => events::find(&kind, &name, timeout, cluster, screen).await,
         Command::Name { subject } => events::name(&subject, screen),
-        Command::Inspect { context, stored } => look::inspect(&context, stored, cluster, screen).await,
+        Command::Inspect(args) => look::inspect(args, cluster, screen).await,
         Command::Tree(args) => look::tree(args, cluster, screen).await,
         Command::Where { context } => look::locate(&context, cluster, screen).await,
         Command::Waits { limit } => look::waits(limit, cluster, screen).await,

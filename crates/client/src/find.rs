@@ -1,14 +1,16 @@
 //! Finding a context by its kind and name, whoever owns it now.
 
-use loom_protocol::Path;
-use serde::Deserialize;
-use serde::de::IgnoredAny;
+use loom_protocol::{CallError, ErrorCode, Path};
+use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::{Error, Session};
+use crate::{Committed, Error, Session};
 
 /// How often the directory is asked, while its hints lead to a context that keeps moving.
 const MAX_SEARCHES: usize = 4;
+/// With more paths than this, a session forgets them all.
+const MAX_PATHS: usize = 1024;
 
 #[derive(Deserialize)]
 struct Hints {
@@ -16,6 +18,35 @@ struct Hints {
 }
 
 impl Session {
+    /// Sends an event to the context `kind:name`, wherever it is now. Its type must be `findable`, and should be `unique`.
+    ///
+    /// The session remembers the path, so this usually takes one round trip. As with [`Self::call_following`], the event may take its
+    /// turn after whatever the session has sent meanwhile.
+    pub async fn call_named<R: DeserializeOwned>(
+        &self,
+        (kind, name): (&str, &str),
+        event: &str,
+        args: &(impl Serialize + ?Sized),
+    ) -> Result<Committed<R>, Error> {
+        let target = [kind, ":", name].concat();
+        let mut known = self.whereabouts().get(&target).cloned();
+        loop {
+            let is_fresh = known.is_none();
+            let found = if is_fresh { self.find(kind, name).await? } else { known.take() };
+            let nobody = || CallError::new(ErrorCode::NoSuchContext, format!("no {kind} has the name {name}"));
+            let mut path = found.ok_or_else(|| Error::Refused(nobody()))?;
+            let outcome = self.call_following(&mut path, event, args).await;
+            if is_fresh || !outcome.as_ref().is_err_and(|error| error.code() == Some("no_such_context")) {
+                let mut paths = self.whereabouts();
+                if paths.len() >= MAX_PATHS {
+                    paths.clear();
+                }
+                paths.insert(target, path);
+                return outcome;
+            }
+        }
+    }
+
     /// The present path of the context `kind:name`, whose type must be `findable`. If several have that name, any one.
     ///
     /// The context was at the returned path at some moment during this call. One that was created a moment ago may not

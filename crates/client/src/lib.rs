@@ -29,6 +29,7 @@
 
 mod client;
 mod clock;
+mod consumer;
 mod error;
 mod find;
 mod frame_pacer;
@@ -44,8 +45,10 @@ mod silence;
 mod subscription;
 mod token;
 mod transport;
+mod visit;
 
 pub use client::Client;
+pub use consumer::{Batch, Consumer, Fact};
 pub use error::Error;
 pub use frame_pacer::FramePacer;
 pub use hub::Update;
@@ -67,3 +70,4 @@ pub use outbox::{Outbox, Sending};
 pub use session::{Answer, Committed, MAX_OPEN_CALLS, Session};
 pub use settings::Settings;
 pub use subscription::Subscription;
+pub use visit::Visit;

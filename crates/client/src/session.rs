@@ -1,6 +1,7 @@
 //! One sender of events: what the protocol calls a `client`.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use loom_protocol::message_pack::{Token, Tokens};
@@ -44,6 +45,7 @@ struct Shared {
     encoding: Encoding,
     id: SessionId,
     places: Arc<Semaphore>,
+    whereabouts: Mutex<BTreeMap<String, Path>>,
 }
 
 /// The result of an event that committed.
@@ -68,7 +70,12 @@ pub struct Committed<R> {
 impl Session {
     pub(crate) fn new(hub: Handle, encoding: Encoding, id: SessionId) -> Self {
         let places = Arc::new(Semaphore::new(MAX_OPEN_CALLS));
-        Self { shared: Arc::new(Shared { hub, encoding, id, places }), deadline: None }
+        Self { shared: Arc::new(Shared { hub, encoding, id, places, whereabouts: Mutex::default() }), deadline: None }
+    }
+
+    /// Where it last found each `kind:name`.
+    pub(crate) fn whereabouts(&self) -> MutexGuard<'_, BTreeMap<String, Path>> {
+        self.shared.whereabouts.lock().expect("nothing panics while a path is looked up")
     }
 
     /// A clone whose calls fail with [`Error::GivenUp`] if no node has taken them so long after they were made.

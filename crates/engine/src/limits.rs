@@ -45,6 +45,8 @@ pub const ALL_DEAD_LETTER_BYTES: usize = 256 << 20;
 pub const TASKS: i128 = 100_000;
 /// A caller may have so many tasks at a context, for as long as that and its shard have any room for tasks.
 pub const LEAST_TASKS: u64 = 4;
+/// The bytes of one record of a feed.
+pub const FACT_BYTES: usize = 1 << 20;
 /// The bytes of a task's input, and of its result. A task with a longer result is parked.
 pub const TASK_BYTES: usize = 1 << 20;
 /// The bytes of the tasks that one event parks by deleting their contexts. They don't count as [`EVENT_BYTES`], so that a

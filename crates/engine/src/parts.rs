@@ -38,6 +38,14 @@ impl Parts {
         })
     }
 
+    /// Logs the facts that have gathered, if a move or a snapshot may be about to cut the shard's history.
+    #[inline]
+    pub(crate) fn prepare_for_cuts(&mut self) {
+        if !self.outgoing_moves.is_empty() || !self.snapshot_reads.is_empty() {
+            self.background.flush_facts(&mut self.core);
+        }
+    }
+
     /// Sends the feeds of views that are due, and returns when the next is.
     #[inline]
     pub(crate) fn feed_views(&mut self) -> Moment {

@@ -46,6 +46,18 @@ pub enum Bug {
     UnlockedCount,
     /// A query is answered without a commit, since it has nothing to log.
     HastyQuery,
+    /// A visit lapses as soon as no gateway vouches for it.
+    NoGrace,
+    /// The visits of a silent gateway never lapse.
+    EverlastingRoll,
+    /// Facts may be logged a batch after their events.
+    LateFacts,
+    /// Each part of an event reads the revision of its own shard.
+    MixedRevisions,
+    /// A search by name believes the directory, and follows no forwarding address.
+    ShortSearch,
+    /// A private output goes to every subscriber.
+    Eavesdropping,
 }
 
 thread_local! {
@@ -57,7 +69,8 @@ pub fn plant(bug: Option<Bug>) {
     PLANTED.set(bug);
 }
 
-pub(crate) fn is_planted(bug: Bug) -> bool {
+/// Whether this thread has the bug.
+pub fn is_planted(bug: Bug) -> bool {
     PLANTED.get() == Some(bug)
 }
 

@@ -6,6 +6,7 @@
 
 mod backups;
 mod follow_ups;
+mod services;
 mod shard;
 mod views;
 
@@ -66,6 +67,9 @@ pub struct Standalone {
     to_gateway: Vec<ToGateway>,
     /// The tries of tasks that the test has yet to end.
     tries: Vec<TaskTry>,
+    /// The latest revision of the shared tables.
+    revision: Rc<crate::state::shared::Revision>,
+    visits: crate::background::Keeping,
 }
 
 impl Standalone {
@@ -95,6 +99,8 @@ impl Standalone {
             follow_ups: FollowUps::default(),
             to_gateway: Vec::new(),
             tries: Vec::new(),
+            revision: Rc::default(),
+            visits: crate::background::Keeping::Always,
         };
         world.place_of(ROOT_SHARD);
         world
@@ -276,12 +282,13 @@ impl Standalone {
     fn settle(&mut self) -> Vec<ToGateway> {
         for _ in 0..MAX_EVENTS_AT_ONCE {
             self.finish_event();
+            self.share_tables();
             if let Some((entry, place)) =
                 self.timers.first().filter(|(entry, _)| entry.due() <= self.now.unix_ms).cloned()
             {
                 self.wake(place).engine.parts.background.timers.allow_next(&entry);
             } else if let Some((from, request)) = self.follow_ups.take_next() {
-                self.send_follow_up(from, request);
+                self.run_follow_up(from, request);
             } else {
                 return std::mem::take(&mut self.to_gateway);
             }
@@ -348,6 +355,7 @@ impl Standalone {
         let shard = &mut self.shards[place];
         shard.catch_up(self.now);
         shard.engine.parts.core.fixed_seed = Some(self.seed);
+        shard.provide(&self.revision, self.visits);
         shard
     }
 

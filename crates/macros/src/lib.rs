@@ -10,6 +10,7 @@ mod events;
 mod home;
 mod members;
 mod method;
+mod presence;
 mod rule;
 mod task;
 mod view;
@@ -58,12 +59,15 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `#[event]` | Clients, owners, follow-ups and timers may call it. |
 /// | `#[event(read_only)]` | It fails if it writes. |
 /// | `#[event(allow = RULE)]` | Players may send it if `RULE`, which sees `caller` and the arguments, is true. |
+/// | `#[event(guard = RULE)]` | Like `allow`, but `RULE` runs at the start of the event, and also sees `self`. |
 /// | `#[event(home = ARGUMENT)]` | It runs where that `Address` is, which may also be a member of the `#[args]` struct. It has no `self`, only what its context owns. |
 /// | `#[query]` | A read-only event that leaves no retry record, so a retry may get a newer answer. It may have `allow` and `home`. |
 /// | `#[internal]` | Owners, follow-ups and timers may call it, but no client. |
 /// | `#[on_rejected(Account::deposit)]` | Runs when such a follow-up of this context was rejected. |
 /// | `#[on_rejected]` | Runs for any other rejected follow-up. |
 /// | `#[on_finished(charge)]` | Takes the result of that [task](macro@task), or its input and then its result. |
+/// | `#[on_join(allow = RULE, grace = "10s")]` | Admits or refuses a visit. It may take the `&Visit`, and arguments from the client. |
+/// | `#[on_leave]` | Runs when a visit has ended. It may take `visit: Visit` and `why: Left`. |
 /// | `#[upgrade]` | Brings state of an older `version`, which is its argument, up to date. |
 /// | `#[upgrade(converts = ["silver"])]` | The same, where it takes out or rewrites fields that have been dropped or retyped. |
 ///
@@ -116,6 +120,7 @@ pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
 /// Makes an enum the reasons for which events are rejected.
 ///
 /// A variant's name in snake case is its code, and its doc comment is its message, which may mention `{fields}`.
+/// Clients also get its named fields as they are.
 #[proc_macro_attribute]
 pub fn refusal(options: TokenStream, item: TokenStream) -> TokenStream {
     syn::parse_macro_input!(options as syn::parse::Nothing);

@@ -28,3 +28,26 @@ fn find_self(code: TokenStream) -> Option<TokenTree> {
     }
     None
 }
+
+/// Reads a `guard`, which is worked out at the context. Its `self` becomes `__self`.
+pub(crate) fn parse_guard(input: ParseStream) -> syn::Result<TokenStream> {
+    Ok(rename_self(input.parse::<Expr>()?.into_token_stream()))
+}
+
+fn rename_self(code: TokenStream) -> TokenStream {
+    let mut tokens = code.into_iter().peekable();
+    let next = || {
+        let token = tokens.next()?;
+        let starts_path = matches!(tokens.peek(), Some(TokenTree::Punct(next)) if next.as_char() == ':');
+        Some(match token {
+            TokenTree::Ident(ident) if ident == "self" && !starts_path => quote::format_ident!("__self").into(),
+            TokenTree::Group(group) => {
+                let mut renamed = proc_macro2::Group::new(group.delimiter(), rename_self(group.stream()));
+                renamed.set_span(group.span());
+                renamed.into()
+            }
+            other => other,
+        })
+    };
+    std::iter::from_fn(next).collect()
+}

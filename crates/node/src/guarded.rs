@@ -154,4 +154,8 @@ impl Application for Guarded {
     fn inspect_upgraded(&self, scope: Scope) -> String {
         self.inner.inspect_upgraded(scope)
     }
+
+    fn inspect_entry(&self, scope: Scope, field: &str, key: &str) -> Result<String, Failure> {
+        self.inner.inspect_entry(scope, field, key)
+    }
 }

@@ -116,6 +116,13 @@ pub enum NodeMessage {
         /// The number of the first output that will follow.
         next: u64,
     },
+    /// Some outputs were for other players. On the wire this is a gap with a mark.
+    Withheld {
+        /// Whose outputs.
+        context: Path,
+        /// The number of the first output that may follow.
+        next: u64,
+    },
     /// A confirmed subscription has ended. Unlike an [`Error`](Self::Error), this answers no request.
     Ended {
         /// Whose outputs.
@@ -237,7 +244,7 @@ pub enum Outcome {
 /// assert_eq!(rejection.code, "too_poor");
 /// assert_eq!(rejection.moved_to, None);
 /// ```
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Rejection {
     /// The application's code, or `no_such_context` or `handler_failed`.
     pub code: CompactString,
@@ -245,12 +252,14 @@ pub struct Rejection {
     pub message: String,
     /// With `no_such_context`: where the context went, if it changed owner lately.
     pub moved_to: Option<Path>,
+    /// The named fields of the application's refusal, as an object, if it has any.
+    pub fields: Option<Box<serde_json::Value>>,
 }
 
 impl Rejection {
     /// A rejection with this code and message.
     pub fn new(code: &str, message: impl Into<String>) -> Self {
-        Self { code: code.into(), message: message.into(), moved_to: None }
+        Self { code: code.into(), message: message.into(), moved_to: None, fields: None }
     }
 }
 

@@ -97,8 +97,9 @@ fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {
 }
 
 fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
-    let rejection = (".*", ".*", option::of(path()))
-        .prop_map(|(code, message, moved_to)| Box::new(Rejection { code: code.into(), message, moved_to }));
+    let rejection = (".*", ".*", option::of(path())).prop_map(|(code, message, moved_to)| {
+        Box::new(Rejection { code: code.into(), message, moved_to, fields: None })
+    });
     let outcome = prop_oneof![
         (stamp(), payload(encoding)).prop_map(|(stamp, result)| Outcome::Ok(stamp, result)),
         (stamp(), rejection).prop_map(|(stamp, rejection)| Outcome::Rejected(stamp, rejection)),
@@ -137,6 +138,7 @@ fn node_message(encoding: Encoding) -> impl Strategy<Value = NodeMessage> {
         1 => (path(), any::<[u64; 2]>(), any::<Option<u64>>()).prop_map(|(context, [next, incarnation], cluster)| {
             NodeMessage::Subscribed { context, next, incarnation, cluster }
         }),
+        1 => (path(), any::<u64>()).prop_map(|(context, next)| NodeMessage::Withheld { context, next }),
         1 => (path(), any::<u64>()).prop_map(|(context, next)| NodeMessage::Gap { context, next }),
         1 => (path(), subscription_error()).prop_map(|(context, error)| NodeMessage::Ended { context, error }),
         1 => (option::of(path()), subscription_error())

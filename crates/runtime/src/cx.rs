@@ -29,7 +29,7 @@ use crate::{
 /// assert!((1..=6).contains(&die));
 /// ```
 pub struct Cx<C = ()> {
-    scope: Scope,
+    pub(crate) scope: Scope,
     /// Whether the context has an `#[on_rejected]` method for a follow-up to this address and method.
     handles_rejection: fn(&Path, &str) -> bool,
     context: PhantomData<fn() -> C>,

@@ -17,6 +17,7 @@
 //! A [unique](crate::unique) name also has an *alias*: an address beneath its bucket, which forwards follow-ups to one of
 //! the entry's paths. If the context has left that path, they go after it from there, as any follow-up does.
 
+pub(crate) mod leads;
 pub(crate) mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::time::Duration;
 
 use loom_engine::Scope;
-use loom_protocol::{Encoding, Path, Payload};
+use loom_protocol::Path;
 
 use crate::data::Exact;
 use crate::{Context, Data};
@@ -180,18 +180,8 @@ impl Post for Alarm<'_> {
     type Answer<R> = ();
 
     fn post<R: Exact>(self, method: &'static str, args: Vec<u8>) {
-        let args = Payload { encoding: Encoding::Binary, bytes: args };
-        self.scope.check_sent_copy(&self.scope.path(), method, &args.bytes);
-        let timer = loom_engine::Timer {
-            due: 0,
-            every: None,
-            method: method.into(),
-            args,
-            by_later_clock: None,
-            never_skips: false,
-            failed_periods: 0,
-            most_told: None,
-        };
+        self.scope.check_sent_copy(&self.scope.path(), method, &args);
+        let timer = loom_engine::Timer::once(0, method, args);
         match self.when {
             When::At(due) => self.scope.set_timer(self.name, &loom_engine::Timer { due, ..timer }),
             When::After(delay) => self.scope.set_timer_after(self.name, delay, timer),

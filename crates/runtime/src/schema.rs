@@ -32,7 +32,14 @@ fn describe_context<C: Context>(generator: &mut SchemaGenerator, contexts: &mut 
     let mut events = EventSchemas { generator, events: Map::new() };
     C::describe_events(&mut events);
     let events = events.events;
-    let mut fields = FieldSchemas { generator, contexts, shapes: Map::new(), children: Map::new(), outputs: None };
+    let mut fields = FieldSchemas {
+        generator,
+        contexts,
+        shapes: Map::new(),
+        children: Map::new(),
+        feeds: Map::new(),
+        outputs: None,
+    };
     C::each_field(&mut fields);
     let context = json!({
         "description": C::DESCRIPTION,
@@ -44,6 +51,7 @@ fn describe_context<C: Context>(generator: &mut SchemaGenerator, contexts: &mut 
         "children": fields.children,
         "events": events,
         "outputs": fields.outputs,
+        "feeds": fields.feeds,
         "view": ViewBuilder::new(C::VERSION, C::describe_view).describe(fields.generator),
     });
     contexts.insert(C::KIND.to_owned(), context);
@@ -55,6 +63,8 @@ struct FieldSchemas<'a> {
     shapes: Map<String, Value>,
     /// The kind in each field of children.
     children: Map<String, Value>,
+    /// The schema of the records of each feed to which it adds.
+    feeds: Map<String, Value>,
     outputs: Option<Schema>,
 }
 
@@ -67,6 +77,11 @@ impl<C> FieldVisitor<C> for FieldSchemas<'_> {
         self.shapes.insert(name.to_owned(), "children".into());
         self.children.insert(name.to_owned(), T::KIND.into());
         describe_context::<T>(self.generator, self.contexts);
+    }
+
+    fn feed<T: crate::Fact>(&mut self, name: &'static str) {
+        self.shapes.insert(name.to_owned(), "feed".into());
+        self.feeds.insert(T::FEED.to_owned(), self.generator.subschema_for::<T::Schema>().into());
     }
 
     fn outputs<T: Data>(&mut self, name: &'static str) {

@@ -1,7 +1,9 @@
 //! Runs an application's events in a plain `#[test]`: the real engine, in memory, with a fake clock and no cluster.
 
+mod facts;
 mod tasks;
 mod views;
+mod visits;
 
 use std::cell::RefCell;
 use std::marker::PhantomData;
@@ -17,6 +19,7 @@ use serde::de::DeserializeOwned;
 pub use serde_json::{Value, json};
 
 pub use self::tasks::OpenTask;
+pub use self::visits::OpenVisit;
 use crate::data::Exact;
 use crate::encoding::decode;
 use crate::invocation::Mode;
@@ -65,6 +68,8 @@ pub struct Declined {
     pub message: String,
     /// Where the context went, if it changed owner.
     pub moved_to: Option<Path>,
+    /// The named fields of the refusal, or else null.
+    pub fields: Box<Value>,
 }
 
 impl<R: Root> Sandbox<R> {
@@ -131,7 +136,7 @@ impl<R: Root> Sandbox<R> {
     /// What `context` has emitted, oldest first.
     #[track_caller]
     pub fn outputs(&self, context: &str) -> Vec<Value> {
-        self.engine.borrow_mut().outputs(&parse(context), 1).iter().map(|output| read(&output.data)).collect()
+        self.outputs_for(None, context)
     }
 
     /// The fields of `context`, as `loom inspect` shows them: as an event would find them, after any upgrade that is due.
@@ -347,10 +352,15 @@ fn read<T: DeserializeOwned>(payload: &Payload) -> T {
 fn settle<T: DeserializeOwned>(outcome: Outcome) -> Result<T, Declined> {
     match outcome {
         Outcome::Ok(_, result) => Ok(read(&result)),
-        Outcome::Rejected(_, it) => Err(Declined { code: it.code.into(), message: it.message, moved_to: it.moved_to }),
+        Outcome::Rejected(_, it) => Err(Declined {
+            code: it.code.into(),
+            message: it.message,
+            moved_to: it.moved_to,
+            fields: it.fields.unwrap_or_default(),
+        }),
         Outcome::Error(error) => {
             let code = json!(error.code).as_str().unwrap_or_default().to_owned();
-            Err(Declined { code, message: error.message, moved_to: None })
+            Err(Declined { code, message: error.message, moved_to: None, fields: Box::default() })
         }
     }
 }

@@ -8,6 +8,7 @@ pub mod archive;
 pub mod attic;
 pub mod caravan;
 pub mod cellar;
+pub mod fair;
 pub mod guild;
 pub mod harbor;
 pub mod ladders;

@@ -34,9 +34,10 @@ struct Arguments {
     #[arg(long, value_name = "FILTER", num_args = 0..=1, default_missing_value = "debug")]
     trace: Option<String>,
     /// Plant each deliberate bug in turn, and tell which check catches it and how soon.
+    /// Given a text, only those whose names have it.
     #[cfg(feature = "planted")]
-    #[arg(long)]
-    planted: bool,
+    #[arg(long, num_args = 0..=1, require_equals = true, default_missing_value = "")]
+    planted: Option<String>,
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, std::num::ParseIntError> {
@@ -52,8 +53,8 @@ fn main() -> ExitCode {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = if arguments.trace.is_some() { 1 } else { arguments.threads.unwrap_or(cores) };
     #[cfg(feature = "planted")]
-    if arguments.planted {
-        return hunt_planted_bugs(arguments.seeds, threads);
+    if let Some(text) = &arguments.planted {
+        return hunt_planted_bugs(text, arguments.seeds, threads);
     }
     if arguments.layouts {
         return run_layouts(arguments.seeds, threads, arguments.failures);
@@ -152,12 +153,12 @@ fn run_layouts(seeds: Range<u64>, threads: usize, most_failures: u64) -> ExitCod
 }
 
 #[cfg(feature = "planted")]
-fn hunt_planted_bugs(seeds: Range<u64>, threads: usize) -> ExitCode {
+fn hunt_planted_bugs(text: &str, seeds: Range<u64>, threads: usize) -> ExitCode {
     println!(
         "| bug | first seed | check | at simulated time | seeds that caught it |\n| --- | --- | --- | --- | --- |"
     );
     let mut code = ExitCode::SUCCESS;
-    for bug in loom_sim::planted::BUGS {
+    for bug in loom_sim::planted::BUGS.iter().filter(|bug| bug.name.contains(text)) {
         let failures = bug.hunt(seeds.clone(), threads);
         let mut checks = BTreeMap::<&str, u64>::new();
         failures.iter().for_each(|failure| *checks.entry(&failure.violation.check).or_default() += 1);

@@ -5,7 +5,7 @@ use std::ops::{ControlFlow, Range};
 use loom_engine::planted as engine;
 use loom_replica::planted as replica;
 
-use crate::{Failure, MIRROR_SEEDS, RANGE_SEEDS, TASK_SEEDS, for_each_seed, run_seed};
+use crate::{FAIR_SEEDS, Failure, MIRROR_SEEDS, RANGE_SEEDS, TASK_SEEDS, for_each_seed, run_seed};
 
 /// A deliberate bug.
 pub struct Bug {
@@ -22,11 +22,13 @@ enum Site {
     Mirrors(engine::Bug),
     /// The same for the seeds that read ranges.
     Ranges(engine::Bug),
+    /// The same for the seeds of the fair.
+    Fair(engine::Bug),
     Replica(replica::Bug),
 }
 
 /// All of them.
-pub const BUGS: [Bug; 21] = [
+pub const BUGS: [Bug; 27] = [
     Bug { name: "a reply before commit", site: Site::Engine(engine::Bug::EarlyReply) },
     Bug { name: "commit on two replicas", site: Site::Replica(replica::Bug::CommitOnTwo) },
     Bug { name: "a skipped flush", site: Site::Replica(replica::Bug::SkippedFlush) },
@@ -45,6 +47,12 @@ pub const BUGS: [Bug; 21] = [
     Bug { name: "a hidden entry's change sent to all", site: Site::Mirrors(engine::Bug::UnguardedUpdate) },
     Bug { name: "a range that locks only what it finds", site: Site::Ranges(engine::Bug::UnlockedGap) },
     Bug { name: "a rank that locks nothing", site: Site::Ranges(engine::Bug::UnlockedCount) },
+    Bug { name: "a visit without a grace", site: Site::Fair(engine::Bug::NoGrace) },
+    Bug { name: "visits that outlive their dead node", site: Site::Fair(engine::Bug::EverlastingRoll) },
+    Bug { name: "facts logged after their events", site: Site::Fair(engine::Bug::LateFacts) },
+    Bug { name: "an event that reads two revisions", site: Site::Fair(engine::Bug::MixedRevisions) },
+    Bug { name: "a search by name that stops short", site: Site::Fair(engine::Bug::ShortSearch) },
+    Bug { name: "a private output sent to all", site: Site::Fair(engine::Bug::Eavesdropping) },
     Bug { name: "an image with writes that are not in the log yet", site: Site::Replica(replica::Bug::EarlyImage) },
     Bug { name: "a manifest that drops a live segment", site: Site::Replica(replica::Bug::DroppedSegment) },
     Bug { name: "trimming before the manifest is saved", site: Site::Replica(replica::Bug::EarlyTrim) },
@@ -57,7 +65,7 @@ impl Bug {
         let run = |seed| {
             // These threads end with the hunt, and their switches with them.
             match self.site {
-                Site::Engine(bug) | Site::Tasks(bug) | Site::Mirrors(bug) | Site::Ranges(bug) => {
+                Site::Engine(bug) | Site::Tasks(bug) | Site::Mirrors(bug) | Site::Ranges(bug) | Site::Fair(bug) => {
                     engine::plant(Some(bug))
                 }
                 Site::Replica(bug) => replica::plant(Some(bug)),
@@ -66,6 +74,7 @@ impl Bug {
                 Site::Tasks(_) => TASK_SEEDS.start,
                 Site::Mirrors(_) => MIRROR_SEEDS.start,
                 Site::Ranges(_) => RANGE_SEEDS.start,
+                Site::Fair(_) => FAIR_SEEDS.start,
                 Site::Engine(_) | Site::Replica(_) => 0,
             };
             run_seed(first + seed).err()

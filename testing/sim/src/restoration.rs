@@ -15,9 +15,6 @@ use crate::outside::{Backup, Exchange};
 use crate::violation::{Violation, demand};
 use crate::workloads::Workload;
 
-/// Longer than any workload's timers.
-const SETTLING: Duration = Duration::from_secs(2);
-
 /// All of `exchanges` must have a stamp, and have ended before `now`.
 pub(crate) fn check<W: Workload>(
     workload: &W,
@@ -34,6 +31,7 @@ pub(crate) fn check<W: Workload>(
     exchanges.iter_mut().for_each(|exchange| exchange.later_answers.clear());
 
     let mut world = Standalone::new(W::application(), EPOCH_MS + now.0 / 1_000_000);
+    world.let_visits_lapse();
     let parts = backup.chunks.iter().flatten();
     for parts in &backup.chunks {
         send::<IgnoredAny>(&mut world, backup::IMPORT, &import_of(stamp, parts.clone()))?;
@@ -41,7 +39,7 @@ pub(crate) fn check<W: Workload>(
     for sleeper in parts.filter(|part| part.sleeps) {
         send::<IgnoredAny>(&mut world, backup::WAKE, &[&sleeper.context])?;
     }
-    world.advance(SETTLING);
+    world.advance(W::SETTLING);
     check_nothing_is_pending(&mut world)?;
     demand("backups", world.tries().is_empty(), || "a task was tried after a restore".into())?;
 

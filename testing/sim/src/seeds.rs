@@ -16,7 +16,7 @@ use crate::simulation::Simulation;
 use crate::trace::trace;
 use crate::violation::Violation;
 use crate::workloads::{
-    Arcade, Caravan, Emberfall, Grove, Guild, Harbor, Ladders, Orchard, Programs, Realm, Skirmish, Workload,
+    Arcade, Caravan, Emberfall, Fair, Grove, Guild, Harbor, Ladders, Orchard, Programs, Realm, Skirmish, Workload,
 };
 
 /// What a run did.
@@ -91,6 +91,9 @@ pub const MIRROR_SEEDS: Range<u64> = 6_700_000_000..6_800_000_000;
 /// These seeds play the ladders (ranges and ranks).
 pub const RANGE_SEEDS: Range<u64> = 6_300_000_000..6_400_000_000;
 
+/// These seeds play the fair (visits, outputs for groups, a feed, a shared table, and calls by name).
+pub const FAIR_SEEDS: Range<u64> = 6_400_000_000..6_500_000_000;
+
 /// In these seeds handlers and reads take time, links have a rate, disks have a size, and nodes differ in their settings.
 /// They play every workload in turn.
 pub const STRAINED_SEEDS: Range<u64> = 9_000_000_000..10_000_000_000;
@@ -113,6 +116,7 @@ fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
         _ if REALM_SEEDS.contains(&seed) => run::<Realm>(seed, backups),
         _ if RANGE_SEEDS.contains(&seed) => run::<Ladders>(seed, backups),
+        _ if FAIR_SEEDS.contains(&seed) => run::<Fair>(seed, backups),
         _ if MIRROR_SEEDS.contains(&seed) => run::<Skirmish>(seed, backups),
         _ if TASK_SEEDS.contains(&seed) => run::<Arcade>(seed, backups),
         _ if TIMER_SEEDS.contains(&seed) => run::<Grove>(seed, backups),

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, Notice, node_name};
 use crate::dice::{Dice, ms};
-use crate::outside::{BackupTaker, Client, Exchange, Mirrorer, Operator, Subscriber};
+use crate::outside::{BackupTaker, Client, Exchange, Mirrorer, Operator, Subscriber, Visitor};
 use crate::plan::Shape;
 use crate::restoration;
 use crate::violation::{Violation, demand};
@@ -45,6 +45,7 @@ pub struct Simulation<W: Workload> {
     pub(crate) exchanges: Vec<Exchange>,
     subscribers: Vec<Subscriber>,
     mirrorers: Vec<Mirrorer>,
+    visitors: Vec<Visitor>,
     /// The connections that a script opened to subscribe, and what came on each.
     listeners: BTreeMap<u64, Vec<NodeMessage>>,
     /// The shortest that any node has.
@@ -82,6 +83,7 @@ impl<W: Workload> Simulation<W> {
             exchanges: Vec::new(),
             subscribers: Vec::new(),
             mirrorers: Vec::new(),
+            visitors: Vec::new(),
             listeners: BTreeMap::new(),
             retry_window,
             clocks_right_since: Moment(0),
@@ -102,6 +104,9 @@ impl<W: Workload> Simulation<W> {
         simulation.subscribers = watched.map(|context| Subscriber::new(context, simulation.random.fork())).collect();
         for (context, viewer) in simulation.workload.mirrored() {
             simulation.mirrorers.push(Mirrorer::new(context, viewer, simulation.random.fork()));
+        }
+        for (context, number) in simulation.workload.attended().into_iter().zip(0..) {
+            simulation.visitors.push(Visitor::new(context, number, simulation.random.fork()));
         }
         Ok(simulation)
     }
@@ -324,6 +329,9 @@ impl<W: Workload> Simulation<W> {
             let sights: Vec<_> = self.mirrorers.iter().map(|mirrorer| &mirrorer.sights).collect();
             self.workload.check_mirrors(&self.events, &self.exchanges, &sights, false)?;
             let verdict = self.workload.check(&self.events, &self.exchanges, &feeds, true);
+            let hearings: Vec<_> = self.visitors.iter().map(|visitor| &visitor.hearing).collect();
+            self.workload.check_hearings(&hearings, &feeds, false)?;
+            let verdict = verdict.and_then(|()| self.workload.check_hearings(&hearings, &feeds, true));
             let verdict =
                 verdict.and_then(|()| self.workload.check_mirrors(&self.events, &self.exchanges, &sights, true));
             match verdict.and_then(|()| self.check_dead_letters()).and_then(|()| self.check_tasks()) {
@@ -481,6 +489,7 @@ impl<W: Workload> Simulation<W> {
             client.poll(&mut self.cluster, &mut self.exchanges)?;
         }
         self.subscribers.iter_mut().for_each(|subscriber| subscriber.poll(&mut self.cluster, self.has_faults));
+        self.visitors.iter_mut().for_each(|visitor| visitor.poll(&mut self.cluster, self.has_faults));
         Mirrorer::leave_crowded_nodes(&mut self.mirrorers, &mut self.cluster);
         for mirrorer in &mut self.mirrorers {
             mirrorer.poll(&mut self.cluster, self.has_faults);
@@ -496,6 +505,11 @@ impl<W: Workload> Simulation<W> {
                     None => self.operator.handle_answer(id, response)?,
                 },
                 Notice::Held => break,
+                Notice::Message(connection, message)
+                    if let Some(visitor) = self.visitors.iter_mut().find(|it| it.uses(connection)) =>
+                {
+                    visitor.handle_message(&mut self.cluster, message)?;
+                }
                 Notice::Message(connection, NodeMessage::Reply(reply)) => {
                     if let Some(backup_taker) =
                         self.backup_taker.as_mut().filter(|backup_taker| backup_taker.uses(connection))

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use loom_sim::{
-    FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, MIRROR_SEEDS, OVERLOAD_SEEDS, RANGE_SEEDS, REALM_SEEDS, STRAINED_SEEDS,
-    TASK_SEEDS, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
+    FAIR_SEEDS, FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, MIRROR_SEEDS, OVERLOAD_SEEDS, RANGE_SEEDS, REALM_SEEDS,
+    STRAINED_SEEDS, TASK_SEEDS, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
 };
 
 #[global_allocator]
@@ -87,6 +87,16 @@ fn names_stay_unique_and_lead_follow_ups_to_their_contexts_through_any_faults() 
 fn ranges_and_ranks_are_serializable_and_restored_through_any_faults() {
     let mut failures = Vec::new();
     for_each_seed(RANGE_SEEDS.start..RANGE_SEEDS.start + 60, cores(), run_seed_with_backups, |result| {
+        failures.extend(result.err().map(|failure| failure.to_string()));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn visits_feeds_and_shared_tables_hold_and_are_restored_through_any_faults() {
+    let mut failures = Vec::new();
+    for_each_seed(FAIR_SEEDS.start..FAIR_SEEDS.start + 60, cores(), run_seed_with_backups, |result| {
         failures.extend(result.err().map(|failure| failure.to_string()));
         ControlFlow::Continue(())
     });

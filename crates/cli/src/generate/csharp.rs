@@ -133,7 +133,7 @@ impl<'a> Writer<'a> {
             "public Session Session { get; }\npublic string Path { get; }".into(),
         ];
         for event in &context.events {
-            let name = pascal_case(&event.name);
+            let name = pascal_case(event.title());
             members.push(self.method(&scope.take(&name), event, &format!("{prefix}{name}")));
         }
         for kind in &context.child_kinds {
@@ -142,6 +142,17 @@ impl<'a> Writer<'a> {
                 "public {child} {}(string name) =>\n    new {child}(Session, Names.ChildPath(Path, {}, name));",
                 scope.take(&pascal_case(kind)),
                 quoted(kind),
+            ));
+        }
+        for (name, data) in self.application.feeds.iter().filter(|_| context.is_root) {
+            let data = self.codec(data, &format!("{}Fact", pascal_case(name)));
+            members.push(format!(
+                "public global::Loom.Consumer<{}> {}(Client client, string consumer) =>\n    \
+                 client.Feed({}, consumer, _json => {});",
+                data.name,
+                scope.take(&format!("{}Feed", pascal_case(name))),
+                quoted(name),
+                data.reading("_json"),
             ));
         }
         if context.output != Type::NEVER {
@@ -164,9 +175,9 @@ impl<'a> Writer<'a> {
     }
 
     fn method(&mut self, name: &str, event: &Event, hint: &str) -> String {
-        let mut parameters = Vec::new();
+        let mut scope = Scope::new(KEYWORDS);
+        let mut parameters = Vec::from_iter(event.is_attend().then(|| format!("Client {}", scope.take("client"))));
         let args = if let Type::Object(fields) = self.application.resolve(&event.args) {
-            let mut scope = Scope::new(KEYWORDS);
             let mut members = Vec::new();
             for field in &fields {
                 let (codec, mut parameter) = (self.field_codec(field, hint), pascal_case(&field.name));
@@ -194,10 +205,16 @@ impl<'a> Writer<'a> {
             parameters.push(format!("{} args", codec.name));
             codec.writing("args")
         };
+        let about = comment(format!("{}\nRejections: {}.", event.about, event.rejections.join(", ")).trim());
+        if event.is_attend() {
+            let parameters = parameters.join(", ");
+            return format!(
+                "{about}public Task<global::Loom.Visit> {name}({parameters}) =>\n    client.Attend(Path, {args});"
+            );
+        }
         let result = self.codec(&event.result, &format!("{hint}Result"));
         format!(
-            "{}public Task<Committed<{}>> {name}({}) =>\n    Session.Call(Path, {}, {args}, _json => {});",
-            comment(format!("{}\nRejections: {}.", event.about, event.rejections.join(", ")).trim()),
+            "{about}public Task<Committed<{}>> {name}({}) =>\n    Session.Call(Path, {}, {args}, _json => {});",
             result.name,
             parameters.join(", "),
             quoted(&event.name),

@@ -12,6 +12,8 @@ const MAX_DEPTH: usize = 32;
 
 pub(super) struct Application {
     pub(super) contexts: Vec<Context>,
+    /// The type of each feed's records.
+    pub(super) feeds: BTreeMap<String, Type>,
     pub(super) definitions: BTreeMap<String, Definition>,
 }
 
@@ -80,7 +82,9 @@ impl Application {
         let contexts = fields(&schema["contexts"]).map(|(kind, context)| Context::read(kind, kind == root, context));
         let define = |schema| Definition { about: about(schema), content: Type::read(schema) };
         let definitions = fields(&schema["$defs"]).map(|(name, schema)| (name.clone(), define(schema)));
-        Ok(Self { contexts: contexts.collect(), definitions: definitions.collect() })
+        let feeds = fields(&schema["contexts"]).flat_map(|(_, context)| fields(&context["feeds"]));
+        let feeds = feeds.map(|(name, schema)| (name.clone(), Type::read(schema))).collect();
+        Ok(Self { contexts: contexts.collect(), feeds, definitions: definitions.collect() })
     }
 
     /// What a type stands for, in a language without intersections. At its top it has neither those nor a definition's name.
@@ -168,6 +172,16 @@ impl Context {
 }
 
 impl Event {
+    /// Whether it begins a visit, which the client must then keep.
+    pub(super) fn is_attend(&self) -> bool {
+        self.name == loom_protocol::visit::ATTEND
+    }
+
+    /// What its method is named after.
+    pub(super) fn title(&self) -> &str {
+        if self.is_attend() { "attend" } else { &self.name }
+    }
+
     fn read(name: &str, schema: &Value) -> Self {
         let mut rejections: Vec<_> = rows(&schema["rejections"]).iter().map(text).collect();
         rejections.extend(["no_such_context", "handler_failed"].map(String::from));

@@ -63,7 +63,11 @@ impl<'a> Writer<'a> {
              self.session = session\n    self.path = path"
         )];
         for event in &context.events {
-            members.push(self.method(&scope.take(&event.name), event, &(prefix.clone() + &pascal_case(&event.name))));
+            members.push(self.method(
+                &scope.take(event.title()),
+                event,
+                &(prefix.clone() + &pascal_case(event.title())),
+            ));
         }
         for kind in &context.child_kinds {
             let Some(child) = self.classes.get(kind) else { continue };
@@ -72,6 +76,15 @@ impl<'a> Writer<'a> {
                  return {child}(self.session, loom_client.child_path(self.path, {}, name))",
                 scope.take(kind),
                 quoted(kind),
+            ));
+        }
+        for (name, data) in self.application.feeds.iter().filter(|_| context.is_root) {
+            members.push(format!(
+                "def {}(self, client: loom_client.Client, consumer: str) -> loom_client.Batches[{}]:\n    \
+                 return client.feed({}, consumer)",
+                scope.take(&format!("{name}_feed")),
+                self.type_of(data, &format!("{}Fact", pascal_case(name))),
+                quoted(name),
             ));
         }
         if context.output != Type::NEVER {
@@ -94,9 +107,9 @@ impl<'a> Writer<'a> {
 
     fn method(&mut self, name: &str, event: &Event, hint: &str) -> String {
         let mut parameters = vec!["self".to_owned()];
-        let mut members = Vec::new();
+        let (mut members, mut scope) = (Vec::new(), Scope::new(RESERVED));
+        parameters.extend(event.is_attend().then(|| format!("{}: loom_client.Client", scope.take("client"))));
         let args = if let Type::Object(fields) = self.application.resolve(&event.args) {
-            let mut scope = Scope::new(RESERVED);
             if !fields.is_empty() {
                 parameters.push("*".into());
             }
@@ -122,6 +135,11 @@ impl<'a> Writer<'a> {
             "args".into()
         };
         let about = format!("{}\n\nRejections: {}.", event.about, event.rejections.join(", "));
+        if event.is_attend() {
+            let body =
+                indented(&format!("{}return await client.attend(self.path, {args})", docstring(about.trim())), "    ");
+            return format!("async def {name}({}) -> loom_client.Visit:\n{body}", parameters.join(", "));
+        }
         let call = format!("return self.session.call(self.path, {}, {args})", quoted(&event.name));
         format!(
             "def {name}({}) -> asyncio.Future[loom_client.Committed[{}]]:\n{}",

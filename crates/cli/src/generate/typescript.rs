@@ -11,7 +11,7 @@ pub(super) fn write(application: &Application, name: &str) -> Result<String> {
     ensure!(is_free, "the application has a type called {name}; choose another name for the interface");
     let root = application.contexts.iter().find(|context| context.is_root).map(|root| root.kind.as_str());
     let writer = Writer { name, root };
-    let contexts = application.contexts.iter().map(|context| writer.context(context));
+    let contexts = application.contexts.iter().map(|context| writer.context(application, context));
     let mut parts = vec![format!("export interface {name} {}", block(contexts.collect()))];
     for (name, definition) in &application.definitions {
         let content = writer.type_of(&application.without_circle(name));
@@ -27,12 +27,16 @@ struct Writer<'a> {
 }
 
 impl Writer<'_> {
-    fn context(&self, context: &Context) -> String {
-        let members = vec![
+    fn context(&self, application: &Application, context: &Context) -> String {
+        let mut members = vec![
             format!("events: {};", block(context.events.iter().map(|event| self.event(event)).collect())),
             format!("output: {};", self.type_of(&context.output)),
             format!("view: {};", block(self.members(&context.view))),
         ];
+        if context.is_root && !application.feeds.is_empty() {
+            let feeds = application.feeds.iter().map(|(name, data)| format!("{}: {};", key(name), self.type_of(data)));
+            members.push(format!("feeds: {};", block(feeds.collect())));
+        }
         let kind = if context.is_root { "/" } else { &context.kind };
         format!("{}{}: {};", comment(&context.about), key(kind), block(members))
     }

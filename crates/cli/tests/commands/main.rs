@@ -15,6 +15,7 @@ mod old_backup;
 mod paused;
 mod rescues;
 mod restored_names;
+mod services;
 mod shell;
 mod subtrees;
 mod tasks;
@@ -48,6 +49,7 @@ fn main() -> ExitCode {
             Ok("cellar") => loom::main::<loom_test_apps::cellar::Cellar>(),
             Ok("bank") => loom::main::<rescues::bank::Bank>(),
             Ok("caravan") => loom::main::<loom_test_apps::caravan::Caravan>(),
+            Ok("fair") => loom::main::<loom_test_apps::fair::Fair>(),
             Ok("guild-added") => loom::main::<guild::added::Guild>(),
             Ok("guild-botched") => loom::main::<guild::botched::Guild>(),
             Ok("guild-first") => loom::main::<guild::first::Guild>(),
@@ -89,6 +91,8 @@ fn main() -> ExitCode {
         everyday::failures_say_what_to_do_next,
         founding::a_restore_founds_a_cluster_that_serves_nobody_until_it_ends,
         founding::a_restore_closes_a_cluster_that_init_has_founded_unless_it_is_refused,
+        services::a_restored_world_has_its_feed_and_its_tables_and_its_visits_lapse,
+        services::one_entry_of_a_map_can_be_inspected,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
         subtrees::regions_are_taken_out_of_a_world,
         nested_pieces::long_values_that_were_read_side_by_side_come_back_whole,

@@ -108,6 +108,7 @@ impl Watches {
         let context = match &message {
             NodeMessage::Output(output) => &output.context,
             NodeMessage::Subscribed { context, .. } | NodeMessage::Gap { context, .. } => context,
+            NodeMessage::Withheld { context, .. } => context,
             NodeMessage::Error { context: Some(context), .. } | NodeMessage::Ended { context, .. } => context,
             NodeMessage::Error { error, .. } => return tracing::warn!(%error, "a node refused a frame"),
             NodeMessage::Hello { .. } | NodeMessage::Reply(_) | NodeMessage::Window(_) => return,
@@ -136,6 +137,9 @@ impl Watches {
                 watch.subscriber.confirmed.take().map(|confirmed| confirmed.send(first));
             }
             (&NodeMessage::Gap { next, .. }, State::Flowing { .. }) => watch.skip_to(next, context, nodes),
+            (&NodeMessage::Withheld { next, .. }, State::Flowing { .. }) => {
+                watch.subscriber.next = watch.subscriber.next.max(Some(next));
+            }
             (NodeMessage::Output(output), State::Flowing { .. }) => match watch.subscriber.next {
                 Some(next) if output.n == next => {
                     watch.deliver(Update::Output(output.clone()), next.saturating_add(1), context, nodes)

@@ -209,6 +209,7 @@ impl DeadLetters {
         let dead = DeadLetterTally::from_cell(core.state.pages[slot].cells.get(DEAD_LETTER_TALLY)).bytes;
         let most = if dead < limits::DEAD_LETTER_BYTES { LISTED_BYTES } else { BRIEF_BYTES };
         rejection.message.truncate(rejection.message.floor_char_boundary(most));
+        rejection.fields = None;
         let why = why[..why.floor_char_boundary(most)].to_owned();
         let caller = pending.caller;
         let stored = encode(&(Stored { pending, rejection, why, at_ms: core.now.unix_ms }, caller));

@@ -11,6 +11,8 @@
 //! The cell also holds the call's date, which changes only when the receiver has logged it as expired. So a duplicate,
 //! however late, has either an expired date or the one with which it was applied, just as a client's has.
 
+mod pacing;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
@@ -55,6 +57,7 @@ pub(crate) struct FollowUps {
     in_flight: InFlight<QueueId>,
     /// A whole queue waits, since its follow-ups keep their order.
     postponed: Postponed<QueueId>,
+    pacing: pacing::Pacing,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -211,6 +214,7 @@ impl FollowUps {
     /// For a standalone world, where the order of follow-ups must not depend on which shards they go to.
     pub(crate) fn lift_bounds(&mut self) {
         self.in_flight.lift_bounds();
+        self.pacing.is_off = true;
     }
 
     pub(super) fn postponed(&self) -> &Postponed<QueueId> {
@@ -284,6 +288,7 @@ impl FollowUps {
         dead_letters: &mut DeadLetters,
         reports: &mut Vec<Report>,
     ) -> bool {
+        self.release_paced(core.now.moment);
         if self.examining.is_empty() {
             self.examining.extend(self.unexamined.drain(..));
         }
@@ -461,7 +466,8 @@ impl FollowUps {
         let sent_through = not_overdue.checked_sub(1).map(|last| queue.sent[last].seq);
         let (mut unsendable, mut settled) = (None, ack);
         let cells = core.state.pages[slot].cells.scan(&id.key).take(queue.window.size());
-        let cells = cells.map(|(key, cell)| (split_key(key).1, cell));
+        let limit = self.pacing.limit_of(id);
+        let cells = cells.map(|(key, cell)| (split_key(key).1, cell)).take_while(|&(seq, _)| seq <= limit);
         for (place, (seq, cell)) in (not_overdue..).zip(cells.filter(|&(seq, _)| Some(seq) > sent_through)) {
             let Ok(pending) = Pending::decode(cell) else {
                 unsendable = Some((id.cell(seq), Undelivered::unreadable(sender, cell)));

@@ -9,7 +9,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use loom_pages::{Cells, Write};
-use loom_protocol::{Path, Payload};
+use loom_protocol::{Encoding, Path, Payload};
 use loom_units::Moment;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -65,6 +65,20 @@ fn has_begun(wait: &Range<u64>, ms: u64) -> bool {
 }
 
 impl Timer {
+    /// A timer that runs `method` once, with these arguments in MessagePack.
+    pub fn once(due: u64, method: &str, args: Vec<u8>) -> Self {
+        Self {
+            due,
+            every: None,
+            method: method.into(),
+            args: Payload { encoding: Encoding::Binary, bytes: args },
+            by_later_clock: None,
+            never_skips: false,
+            failed_periods: 0,
+            most_told: None,
+        }
+    }
+
     /// Makes it due `wait_ms` after the event, whichever clock is right.
     pub(crate) fn wait(&mut self, event: &EventFacts, wait_ms: u64) {
         let later = event.time_ms.saturating_add(event.maybe_later_ms);
@@ -229,6 +243,8 @@ impl Work for TimerEntry {
 /// What an entry of the index stands for.
 pub(crate) enum Due {
     Timer(TimerEntry),
+    /// The timer of a visit, which is not to fire yet.
+    Held,
     /// This sender may have follow-ups to deliver.
     FollowUps(Path),
 }

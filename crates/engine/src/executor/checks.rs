@@ -28,6 +28,9 @@ pub(super) enum Stop {
 /// The page of the job's home, if the job may run now.
 #[inline]
 pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Result<Slot, Stop> {
+    if job.facts.revision != parts.core.state.shared.floor() && !super::revisions::align(&mut parts.core, job) {
+        return Err(Stop::Lost);
+    }
     let earliest_ms = parts.core.earliest_ms();
     let has_room_on_disks = parts.core.has_room_on_disks();
     let state = &mut parts.core.state;

@@ -208,6 +208,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 upgrades: false,
                 missed_periods: 0,
                 ends_task: false,
+                revision: 0,
             },
             to: Path::root(),
             method: "store".into(),
@@ -231,6 +232,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 attempt,
                 stamp: Some(Stamp { clock: number + 1, shard: coordinator.0 }),
                 apply: vec![IntentId(number)],
+                revision: 0,
             };
             world.shards[0]
                 .engine

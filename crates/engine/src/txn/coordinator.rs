@@ -32,7 +32,7 @@ pub(crate) struct Decision {
 impl Decision {
     fn send(&self, core: &mut Core, attempt: AttemptId, to: ShardId) {
         let apply = self.unconfirmed.get(&to).cloned().unwrap_or_default();
-        let resolution = Resolution { attempt, stamp: Some(self.stamp), apply };
+        let resolution = Resolution { attempt, stamp: Some(self.stamp), apply, revision: core.state.shared.floor() };
         core.outbox.to_shard_after_commit(to, BetweenShards::Resolve(Box::new(resolution)));
     }
 
@@ -76,7 +76,7 @@ impl Coordinator {
         }
         // This is not an abort, which a shard would pass on to others that may be participants.
         for &shard in involved.iter().filter(|shard| !participants.contains_key(shard)) {
-            let resolution = Resolution { attempt, stamp: Some(stamp), apply: Vec::new() };
+            let resolution = Resolution { attempt, stamp: Some(stamp), apply: Vec::new(), revision: 0 };
             core.outbox.to_shard_after_commit(shard, BetweenShards::Resolve(Box::new(resolution)));
         }
         if !participants.is_empty() {

@@ -32,6 +32,11 @@ impl Group {
         Self(std::iter::once(UNUSED_MARKER).chain(name.as_ref().bytes()).collect())
     }
 
+    /// The name, if this is a [group of one](Self::named).
+    pub fn name(&self) -> Option<&str> {
+        str::from_utf8(self.0.strip_prefix(&[UNUSED_MARKER])?).ok()
+    }
+
     /// The group of all who have a seat in the viewers' map of the context at this `place` in a view.
     pub(super) fn seated_at(place: &[CompactString]) -> Self {
         let keys = place.iter().flat_map(|key| key.bytes().chain(*b"/"));

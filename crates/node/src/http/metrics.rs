@@ -30,6 +30,9 @@ const GAUGES: &[(&str, &str, Part)] = &[
     ("loom_dead_letters", "Rejected follow-ups that those shards keep.", |lane| lane.gauges.dead_letters),
     ("loom_open_tasks", "Tasks that are under way in those shards.", |lane| lane.gauges.open_tasks),
     ("loom_parked_tasks", "Tasks that wait there for an operator.", |lane| lane.gauges.parked_tasks),
+    ("loom_nearly_full_contexts", "Contexts in use that have grown past 96 MiB.", |lane| {
+        lane.gauges.nearly_full_contexts
+    }),
     ("loom_resident_bytes", "Memory taken by resident contexts.", |lane| lane.gauges.resident_bytes),
     ("loom_open_calls", "Calls of the node's clients that await an answer.", |lane| lane.gauges.open_calls),
     (

@@ -30,7 +30,7 @@ macro_rules! fields {
     };
 }
 
-fields!(op client seq at ack to event args stamp ok rejected error via lane stages context from next n data token node time incarnation cluster ended window calls id changes synced identity);
+fields!(op client seq at ack to event args stamp ok rejected error via lane stages context from next n data token node time incarnation cluster ended window calls id changes synced identity withheld);
 
 impl<'a> Fields<'a> {
     /// Takes any JSON value, so that a stray one does not end the frame.

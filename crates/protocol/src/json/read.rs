@@ -107,6 +107,9 @@ impl Fields<'_> {
                 cluster: optional("cluster", self.cluster, number)?,
             },
             "via" => NodeMessage::Via { context: context()?, via: optional("via", self.via, string)?.map(Into::into) },
+            "gap" if self.withheld == Some("true") => {
+                NodeMessage::Withheld { context: context()?, next: number("next", self.next)? }
+            }
             "gap" => NodeMessage::Gap { context: context()?, next: number("next", self.next)? },
             "update" => NodeMessage::Update(MirrorUpdate {
                 id: self.id()?,
@@ -126,8 +129,8 @@ impl Fields<'_> {
         let outcome = match (self.ok, self.rejected) {
             (Some(result), _) => Outcome::Ok(self.stamp()?, payload(result)),
             (None, Some(_)) => {
-                let Reason { code, message, moved_to, .. } = reason("rejected", self.rejected)?;
-                Outcome::Rejected(self.stamp()?, Box::new(Rejection { code, message, moved_to }))
+                let Reason { code, message, moved_to, fields, .. } = reason("rejected", self.rejected)?;
+                Outcome::Rejected(self.stamp()?, Box::new(Rejection { code, message, moved_to, fields }))
             }
             (None, None) => self.error()?.into(),
         };
@@ -147,7 +150,7 @@ impl Fields<'_> {
     }
 
     fn error(&self) -> Result<CallError, Fault> {
-        let Reason { code, message, retry, after_ms, moved_to, taken, early } = reason("error", self.error)?;
+        let Reason { code, message, retry, after_ms, moved_to, taken, early, .. } = reason("error", self.error)?;
         let known = ErrorCode::ALL.into_iter().find(|known| known.as_str() == code);
         Ok(CallError {
             code: known.unwrap_or(ErrorCode::unknown(retry)),
@@ -173,6 +176,7 @@ struct Reason {
     moved_to: Option<Path>,
     taken: Option<bool>,
     early: Option<bool>,
+    fields: Option<Box<serde_json::Value>>,
 }
 
 fn reason(name: &str, raw: Option<&str>) -> Result<Reason, Fault> {

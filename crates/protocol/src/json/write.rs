@@ -91,9 +91,12 @@ pub(crate) fn write_node_message(message: &NodeMessage, out: &mut Vec<u8>) {
                 text.string(r#","via":"#, via);
             }
         }
-        NodeMessage::Gap { context, next } => {
+        NodeMessage::Gap { context, next } | NodeMessage::Withheld { context, next } => {
             text.path(r#"{"op":"gap","context":"#, context);
             text.number(r#","next":"#, *next);
+            if matches!(message, NodeMessage::Withheld { .. }) {
+                text.literal(r#","withheld":true"#);
+            }
         }
         NodeMessage::Update(update) => text.update(&[], update),
         NodeMessage::MirrorError { id, error } => {
@@ -131,6 +134,9 @@ pub(crate) fn write_reply(reply: &Reply, out: &mut Vec<u8>) {
             text.string(r#","message":"#, &rejection.message);
             if let Some(path) = &rejection.moved_to {
                 text.path(r#","moved_to":"#, path);
+            }
+            if let Some(fields) = &rejection.fields {
+                text.0.extend_from_slice(format!(r#","fields":{fields}"#).as_bytes());
             }
             text.literal("}");
         }

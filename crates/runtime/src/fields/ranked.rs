@@ -200,6 +200,7 @@ impl<C, K: MapKey + Data, S: MapKey + Data> Field<C> for Ranked<K, S> {
             best.extend((more > 0).then(|| json!(format!("… and {more} more"))));
             best.into()
         });
+        visitor.has_keys(name, super::map::inspect_entry::<K, S>);
         visitor.reads(name, |key, score| K::from_stored(key).is_some() && is_whole::<S>(score));
         visitor.orders(name, |scope, id| <Self as Field<C>>::bind(scope, id).is_in_order());
     }

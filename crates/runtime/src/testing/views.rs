@@ -27,6 +27,7 @@ impl<R: Root> Sandbox<R> {
             code: error.code.as_str().to_owned(),
             message: error.message,
             moved_to: error.moved_to.map(|path| *path),
+            fields: Box::default(),
         })
     }
 }

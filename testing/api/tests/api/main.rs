@@ -7,9 +7,11 @@ mod counters;
 mod destructors;
 mod determinism;
 mod evolution;
+mod facts;
 mod failing_timers;
 mod fields;
 mod forwarding;
+mod guards;
 mod handlers;
 mod identity;
 mod kept_to_viewers;
@@ -29,6 +31,7 @@ mod renamed_members;
 mod restores;
 mod rollouts;
 mod round_trips;
+mod shared_tables;
 mod stored_schema;
 mod tasks;
 mod ticks;
@@ -36,6 +39,7 @@ mod tree;
 mod unread_parts;
 mod values;
 mod views;
+mod visits;
 
 fn name(text: &str) -> loom::Name {
     text.parse().unwrap()

@@ -224,6 +224,17 @@ impl Core {
                         let caller = Caller::new(call.client.clone(), caller.role);
                         lane.handle_call(now, connection, &caller, &mut call, usize::MAX)
                     }
+                    ClientMessage::Subscribe { context, from, incarnation, cluster: Some(number @ AS_VISITOR..) } => {
+                        let role = loom_protocol::visit::ticket_at(&context).map_or(Role::Player, |_| caller.role);
+                        let caller = Caller::new(visitor_name(number - AS_VISITOR), role);
+                        lane.handle_subscribe(
+                            now,
+                            connection,
+                            &caller,
+                            context,
+                            Start { from, incarnation, cluster: None },
+                        )
+                    }
                     ClientMessage::Subscribe { context, from, incarnation, cluster } => {
                         lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation, cluster })
                     }
@@ -295,4 +306,12 @@ impl Driver for Recorder<'_> {
     fn halt(&mut self, reason: String) {
         self.0.push(Effect::Halt(reason));
     }
+}
+
+/// Connections have no tokens here. A `subscribe` is a visitor's if its `cluster` is this plus the visitor's number. To outputs it then
+/// subscribes as a player, and to a visit as the operator that every caller is.
+pub const AS_VISITOR: u64 = 1 << 60;
+
+pub(crate) fn visitor_name(number: u64) -> String {
+    format!("visitor{number}")
 }

@@ -5,6 +5,7 @@ mod client;
 mod mirrorer;
 mod operator;
 mod subscriber;
+mod visitor;
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ pub use self::mirrorer::Sights;
 pub(crate) use self::mirrorer::{Mirrorer, Sight};
 pub(crate) use self::operator::Operator;
 pub(crate) use self::subscriber::Subscriber;
+pub use self::visitor::Hearing;
+pub(crate) use self::visitor::Visitor;
 use crate::cluster::Cluster;
 use crate::dice::{Dice, ms};
 

@@ -85,7 +85,10 @@ impl Subscriber {
                 true
             }
             NodeMessage::Hello { .. } | NodeMessage::Reply(_) | NodeMessage::Window(_) => false,
-            NodeMessage::Update(_) | NodeMessage::MirrorError { .. } | NodeMessage::Via { .. } => false,
+            NodeMessage::Update(_)
+            | NodeMessage::MirrorError { .. }
+            | NodeMessage::Via { .. }
+            | NodeMessage::Withheld { .. } => false,
         };
         demand("outputs", is_in_turn, || format!("a subscriber awaited output {awaited}, and got {message:?}"))
     }

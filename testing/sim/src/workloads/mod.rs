@@ -3,6 +3,7 @@
 mod arcade;
 mod caravan;
 mod emberfall;
+mod fair;
 mod grove;
 mod guild;
 mod harbor;
@@ -22,6 +23,7 @@ use serde_json::Value;
 pub use self::arcade::{Arcade, ArcadeEvent, Gamer};
 pub use self::caravan::{Caravan, CaravanEvent, Seat};
 pub use self::emberfall::Emberfall;
+pub use self::fair::{Fair, FairEvent};
 pub(crate) use self::grove::DENSE_ORCHARD_BYTES;
 pub use self::grove::{Grove, GroveEvent, Orchard, Step};
 pub use self::guild::{Guild, GuildEvent};
@@ -31,7 +33,7 @@ pub use self::programs::{Compared, Method, Op, ProgramEvent, Programs, Target, c
 pub use self::realm::{Realm, RealmEvent};
 pub use self::skirmish::{Skirmish, SkirmishEvent};
 pub use crate::cluster::{OutsideCall, Provider, UnaskedRun};
-pub use crate::outside::{Exchange, Feed, Request, Sights};
+pub use crate::outside::{Exchange, Feed, Hearing, Request, Sights};
 use crate::violation::Violation;
 
 /// An application, what to ask of it, and how to judge its answers.
@@ -45,6 +47,8 @@ pub trait Workload {
     const HAS_TASKS: bool = false;
     /// The names of its queries, whose retries may get other answers. [`Self::check`] must judge each of those.
     const QUERIES: &[&str] = &[];
+    /// Longer than any of its timers.
+    const SETTLING: Duration = Duration::from_secs(2);
 
     /// A workload that draws from `random`.
     fn new(random: Random) -> Self;
@@ -58,6 +62,10 @@ pub trait Workload {
     fn watched(&mut self) -> Vec<Path>;
     /// The contexts that get a mirror, each with the number of its player, or 0 for an operator.
     fn mirrored(&mut self) -> Vec<(Path, u32)> {
+        Vec::new()
+    }
+    /// The context of each player who keeps attending one. Those contexts must have the fair's event `cry`.
+    fn attended(&mut self) -> Vec<Path> {
         Vec::new()
     }
     /// An event that is likely, but not sure, to make sense.
@@ -92,6 +100,10 @@ pub trait Workload {
         _sights: &[&Sights],
         _complete: bool,
     ) -> Result<(), Violation> {
+        Ok(())
+    }
+    /// Holds the outputs that those players got against all that there were.
+    fn check_hearings(&self, _hearings: &[&Hearing], _feeds: &[&Feed], _complete: bool) -> Result<(), Violation> {
         Ok(())
     }
     /// With [`Self::HAS_DEAD_LETTERS`], holds those that are `kept` in the end against the closing reads. With

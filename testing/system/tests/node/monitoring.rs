@@ -58,6 +58,7 @@ const CAUSES: &[(&str, &[Course])] = &[
     ("LoomHandlerFailing", &[("loom_handler_failures_total", STILL, RISING)]),
     ("LoomHandlerFailing", &[("loom_handler_panics_total", STILL, RISING)]),
     ("LoomHandlerFailing", &[("loom_hung_calls", "0x40", "1x40")]),
+    ("LoomContextFilling", &[("loom_nearly_full_contexts", "0x40", "1x40")]),
     ("LoomDeadLetters", &[("loom_dead_letters", "0x40", "1x40")]),
     ("LoomTasksParked", &[("loom_parked_tasks", "0x40", "1x40")]),
     ("LoomTimersRejected", &[("loom_timers_rejected_total", STILL, RISING)]),

@@ -32,7 +32,8 @@ fn race(world: &mut Standalone, first: (&str, u64), second: (&str, u64)) -> Outc
     let mut sent = settle(world);
 
     let stamp = Some(Stamp { clock: returned.clock + 1, shard: COORDINATOR.0 });
-    let resolution = Resolution { attempt, stamp, apply: returned.intents.iter().map(|intent| intent.id).collect() };
+    let resolution =
+        Resolution { attempt, stamp, revision: 0, apply: returned.intents.iter().map(|intent| intent.id).collect() };
     hand(world, Incoming::Shard(COORDINATOR, BetweenShards::Resolve(Box::new(resolution))));
     sent.extend(settle(world));
     let outcome = sent.into_iter().find_map(|message| match message {
@@ -60,4 +61,13 @@ fn the_bytes_that_an_open_intent_stores_or_removes_count() {
     (0..3).for_each(|key| commit(&mut world, "store", key));
     assert!(has_passed(&race(&mut world, ("store", 3), ("store", 4)), "STATE_BYTES, which is 128 MiB: / would have 1"));
     assert!(matches!(race(&mut world, ("remove", 0), ("store", 5)), Outcome::Ok(..)));
+}
+
+#[test]
+fn a_context_counts_as_nearly_full_until_it_shrinks() {
+    let mut world = world_of(handler);
+    for (method, key, count) in [("store", 0, 0), ("store", 1, 0), ("store", 2, 0), ("store", 3, 1), ("remove", 0, 0)] {
+        commit(&mut world, method, key);
+        assert_eq!(world.shards[0].engine.nearly_full_contexts(), count);
+    }
 }

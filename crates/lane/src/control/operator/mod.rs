@@ -267,6 +267,9 @@ impl OperatorApi {
                 let op = if as_stored { AdminOp::InspectStored } else { AdminOp::Inspect };
                 (Work::Inspect(context, op, None, OpState::ToSend), LOOKUP_LIMIT)
             }
+            Request::InspectEntry { context, field, key } => {
+                (Work::Inspect(context, AdminOp::InspectEntry { field, key }, None, OpState::ToSend), LOOKUP_LIMIT)
+            }
             Request::Move { context, node } => (Work::Move(context, node, OpState::ToSend), MOVE_LIMIT),
             Request::DeadLetters { sender, numbers, remedy } => {
                 (Work::Remedy(sender, AdminOp::DeadLetters { numbers, remedy }, OpState::ToSend), MOVE_LIMIT)

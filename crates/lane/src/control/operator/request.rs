@@ -34,6 +34,7 @@ pub(super) enum Request {
     Status,
     Where(Path),
     Inspect { context: Path, as_stored: bool },
+    InspectEntry { context: Path, field: String, key: String },
     Move { context: Path, node: String },
     Drain(String),
     Lost(Vec<String>),
@@ -103,6 +104,11 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "rules") => Self::Rules,
             (false, "status") => Self::Status,
             (false, "where") => Self::Where(arguments.path("context")?),
+            (false, "inspect") if arguments.text("field").or(arguments.text("key")).is_ok() => Self::InspectEntry {
+                context: arguments.path("context")?,
+                field: arguments.text("field")?.into(),
+                key: arguments.text("key")?.into(),
+            },
             (false, "inspect") => Self::Inspect {
                 context: arguments.path("context")?,
                 as_stored: matches!(arguments.text("stored"), Ok("true" | "1")),

@@ -55,10 +55,14 @@ impl Topic {
         now < self.shuns_relays_until
     }
 
-    /// Moves on the subscribers whose next outputs are no longer kept, by this answer.
+    /// Moves on the subscribers whose next outputs are no longer kept, by this answer. Those who have only been passed over
+    /// since the last answer are told how far, so that they would not resume from outputs that are gone.
     pub(super) fn skip_gaps(&mut self, clients: &mut ClientOutbox, feed: &Feed, congested: &HashSet<ConnectionId>) {
         let oldest = feed.incarnation.end.as_ref().map_or(feed.oldest, |end| end.next.min(feed.oldest));
-        for Subscriber { connection, cursor } in &mut self.subscribers {
+        for Subscriber { connection, cursor, addressee } in &mut self.subscribers {
+            if !congested.contains(connection) {
+                addressee.tell_of_withheld(clients, *connection, &feed.context);
+            }
             if let Cursor::At { n, incarnation } = cursor
                 && *n < oldest
                 && *incarnation == feed.incarnation.number
@@ -96,7 +100,7 @@ impl Topic {
             self.live.seal();
             self.last_round = now;
         }
-        while let Some(Subscriber { connection, cursor }) = self.subscribers.get_mut(*visited) {
+        while let Some(Subscriber { connection, cursor, addressee }) = self.subscribers.get_mut(*visited) {
             if clients.for_outputs.is_spent() {
                 return false;
             }
@@ -107,7 +111,7 @@ impl Topic {
             {
                 for stretch in [&self.fetched, &self.live] {
                     if stretch.has(*incarnation, *n) {
-                        bytes += stretch.give(clients, *connection, n, limit.saturating_sub(bytes));
+                        bytes += stretch.give(clients, (*connection, addressee), n, limit.saturating_sub(bytes));
                     }
                 }
             }
@@ -125,7 +129,7 @@ impl Topic {
     /// subscribers come, go and change places meanwhile.
     fn end_round(&mut self, now: Moment, congested: &HashSet<ConnectionId>) {
         let (mut wanted, mut kept_bytes, mut needs_fetched) = (u64::MAX, self.kept_bytes(), false);
-        for Subscriber { connection, cursor } in &self.subscribers {
+        for Subscriber { connection, cursor, .. } in &self.subscribers {
             let &Cursor::At { n, incarnation } = cursor else { continue };
             wanted = wanted.min(n);
             if (n >= self.next && incarnation == self.current) || congested.contains(connection) {

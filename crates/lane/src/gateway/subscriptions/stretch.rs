@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use loom_engine::Feed;
 use loom_protocol::delivery::{Delivery, SharedOutputs};
+use loom_protocol::receivers::Receivers;
 use loom_protocol::{Encoding, NodeMessage, Output, Payload};
 
+use super::addressee::Addressee;
 use crate::ConnectionId;
 use crate::gateway::client_outbox::ClientOutbox;
 
@@ -26,11 +28,14 @@ pub(super) struct Stretch {
     /// The outputs after those, and their size.
     open: Vec<Arc<Output>>,
     open_bytes: usize,
+    open_receivers: Receivers,
     sealed_bytes: usize,
 }
 
 struct Batch {
     outputs: Arc<SharedOutputs>,
+    /// The same for all its outputs.
+    receivers: Receivers,
     end: u64,
     bytes: usize,
 }
@@ -51,11 +56,13 @@ impl Stretch {
                 Self { incarnation: feed.incarnation.number, first: feed.first, end: feed.first, ..Self::default() };
         }
         for (stamp, data) in feed.outputs.into_iter().skip((self.end - feed.first) as usize) {
-            let data = Payload { encoding: Encoding::Binary, bytes: data.into_vec() };
+            let (receivers, bytes) = Receivers::split(data.into_vec());
+            let data = Payload { encoding: Encoding::Binary, bytes };
             let output = Output { context: feed.context.clone(), n: self.end, stamp, data };
-            if self.open_bytes + size(&output) > BATCH_BYTES {
+            if self.open_bytes + size(&output) > BATCH_BYTES || receivers != self.open_receivers {
                 self.seal();
             }
+            self.open_receivers = receivers;
             self.open_bytes += size(&output);
             self.open.push(Arc::new(output));
             self.end += 1;
@@ -66,19 +73,32 @@ impl Stretch {
     pub(super) fn seal(&mut self) {
         if !self.open.is_empty() {
             let (outputs, bytes) = (std::mem::take(&mut self.open), std::mem::take(&mut self.open_bytes));
-            self.batches.push_back(Batch { outputs: Arc::new(SharedOutputs::new(outputs)), end: self.end, bytes });
-            self.sealed_bytes += bytes;
+            let (outputs, receivers) =
+                (Arc::new(SharedOutputs::new(outputs)), std::mem::take(&mut self.open_receivers));
+            self.sealed_bytes += bytes + receivers.bytes();
+            self.batches.push_back(Batch { outputs, receivers, end: self.end, bytes });
         }
     }
 
     /// Gives a connection the sealed outputs from `n` on, until it has had `limit` bytes. Returns how many bytes those are.
-    pub(super) fn give(&self, clients: &mut ClientOutbox, to: ConnectionId, n: &mut u64, limit: usize) -> usize {
+    pub(super) fn give(
+        &self,
+        clients: &mut ClientOutbox,
+        (to, addressee): (ConnectionId, &mut Addressee),
+        n: &mut u64,
+        limit: usize,
+    ) -> usize {
         let mut bytes = 0;
         for batch in self.batches.range(self.batches.partition_point(|batch| batch.end <= *n)..) {
             if bytes >= limit {
                 break;
             }
+            if addressee.passes_over(&batch.receivers, batch.end) {
+                *n = batch.end;
+                continue;
+            }
             let outputs = batch.outputs.outputs();
+            addressee.tell_of_withheld(clients, to, &outputs[0].context);
             let lacking = &outputs[outputs.len() - (batch.end - *n) as usize..];
             if lacking.len() == outputs.len() {
                 clients.deliver(to, Delivery::Outputs(batch.outputs.clone()));
@@ -97,7 +117,7 @@ impl Stretch {
     /// Drops the batches that end by `wanted`, and the oldest of the others as far as they exceed `most_bytes`.
     pub(super) fn trim(&mut self, wanted: u64, most_bytes: usize) {
         while let Some(batch) = self.batches.pop_front_if(|it| it.end <= wanted || self.sealed_bytes > most_bytes) {
-            self.sealed_bytes -= batch.bytes;
+            self.sealed_bytes -= batch.bytes + batch.receivers.bytes();
             self.first = batch.end;
         }
     }

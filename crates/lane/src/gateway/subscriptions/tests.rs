@@ -38,7 +38,7 @@ impl Bench {
         self.awaited.insert(connection, from);
         self.subscriptions.subscribe(
             Moment(0),
-            connection,
+            (connection, Default::default()),
             Path::root(),
             Start { from: Some(from), ..Start::default() },
         );
@@ -139,7 +139,7 @@ fn a_subscription_that_is_made_again_as_its_refusal_leaves_is_counted_and_can_be
     let connection = bench.resume(NEXT);
     assert_eq!(bench.round_trip(), 1);
     bench.existence = Existence::Exists;
-    bench.subscriptions.subscribe(Moment(0), connection, Path::root(), Start::default());
+    bench.subscriptions.subscribe(Moment(0), (connection, Default::default()), Path::root(), Start::default());
     bench.round_trip();
     assert_eq!(bench.subscriptions.of(connection).map(HashSet::len), Some(1));
 
@@ -160,7 +160,12 @@ fn one_far_behind_on_many_contexts_gets_all_outputs_and_few_in_any_turn() {
     for name in 0..CONTEXTS {
         let context: Path = format!("/hall:{name}").parse().unwrap();
         awaited.insert(context.clone(), 1);
-        subscriptions.subscribe(Moment(0), ConnectionId(1), context, Start { from: Some(1), ..Start::default() });
+        subscriptions.subscribe(
+            Moment(0),
+            (ConnectionId(1), Default::default()),
+            context,
+            Start { from: Some(1), ..Start::default() },
+        );
     }
     let mut read = 0;
     for _ in 0..100 {
@@ -197,7 +202,12 @@ fn large_outputs_of_many_contexts_are_not_read_again_and_again() {
     let Bench { mut subscriptions, mut lane, .. } = Bench::new();
     for name in 0..CONTEXTS {
         let context = format!("/hall:{name}").parse().unwrap();
-        subscriptions.subscribe(Moment(0), ConnectionId(1), context, Start { from: Some(1), ..Start::default() });
+        subscriptions.subscribe(
+            Moment(0),
+            (ConnectionId(1), Default::default()),
+            context,
+            Start { from: Some(1), ..Start::default() },
+        );
     }
     let (mut read, mut delivered) = (0, 0);
     for round in 0..100 {

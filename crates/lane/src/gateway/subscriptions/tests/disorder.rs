@@ -60,7 +60,12 @@ fn each_subscriber_gets_all_its_outputs_once_and_then_its_end_and_nothing_stays_
             match if step < WILD_STEPS { random.below(12) } else { u64::MAX } {
                 0..2 => {
                     let from = (random.below(2) == 0).then(|| 1 + random.below(emitter.next));
-                    subscriptions.subscribe(now, connection, Path::root(), Start { from, ..Start::default() });
+                    subscriptions.subscribe(
+                        now,
+                        (connection, Default::default()),
+                        Path::root(),
+                        Start { from, ..Start::default() },
+                    );
                     cursors.insert(connection, None);
                 }
                 2 => {

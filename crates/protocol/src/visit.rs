@@ -1,0 +1,61 @@
+//! How a client's visit to a context is named. Stored visits rely on these forms never changing.
+//!
+//! A visit's *ticket* is a name that tells its age, its caller and its grace. So a gateway can tell who may keep the visit, and a
+//! shard how long to wait for it, without reading any state.
+
+use std::time::Duration;
+
+use sha2::{Digest, Sha256};
+
+use crate::{Caller, Path};
+
+/// The kind of the last segment of a visit's address. That segment is also the name of the visit's timer.
+pub const KIND: &str = "loom.visit";
+/// The event that begins a visit.
+pub const ATTEND: &str = "loom.attend";
+/// The event that ends one for its client.
+pub const LEAVE: &str = "loom.leave";
+/// The query that tells whether one has ended, and why.
+pub const STATE: &str = "loom.visit";
+/// The longest grace that a ticket can hold.
+pub const LONGEST_GRACE: Duration = Duration::from_secs(3600);
+
+const CALLER_DIGITS: std::ops::Range<usize> = 28..44;
+
+/// The ticket of a visit that begins at `now_ms`. Tickets sort by their times.
+pub fn new_ticket(now_ms: u64, random: u64, caller: &Caller, grace: Duration) -> String {
+    format!("{:012x}{random:016x}{}{:06x}", now_ms % (1 << 48), digest_of(caller), grace.min(LONGEST_GRACE).as_millis())
+}
+
+/// Whether the ticket was made for this caller.
+pub fn is_held_by(ticket: &str, caller: &Caller) -> bool {
+    ticket.get(CALLER_DIGITS) == Some(&digest_of(caller))
+}
+
+/// How long the visit outlasts its last connection.
+pub fn grace_of(ticket: &str) -> Duration {
+    let ms = ticket.get(CALLER_DIGITS.end..).and_then(|digits| u32::from_str_radix(digits, 16).ok());
+    Duration::from_millis(ms.unwrap_or(0).into())
+}
+
+/// The ticket, if `path` is the address of a visit.
+#[inline]
+pub fn ticket_at(path: &Path) -> Option<&str> {
+    path.last().filter(|(kind, _)| *kind == KIND).map(|(_, ticket)| ticket)
+}
+
+/// The name of the timer that ends the visit once its client is gone.
+pub fn timer_name(ticket: &str) -> String {
+    [KIND, ":", ticket].concat()
+}
+
+/// The ticket, if this is the name of such a timer.
+#[inline]
+pub fn ticket_of_timer(name: &[u8]) -> Option<&str> {
+    str::from_utf8(name.strip_prefix(KIND.as_bytes())?.strip_prefix(b":")?).ok()
+}
+
+fn digest_of(caller: &Caller) -> String {
+    let hash = Sha256::new().chain_update([caller.role as u8]).chain_update(&caller.subject).finalize();
+    format!("{:016x}", u64::from_be_bytes(*hash.first_chunk().expect("a hash has 32 bytes")))
+}

@@ -1,0 +1,176 @@
+//! Tables that the root publishes, and that every context reads.
+//!
+//! A table has two sides, which are two fields of the root. One is published, and the other holds the draft. Publishing swaps them, so
+//! it takes the same short time however large the table is. The engine copies the published sides to every shard.
+
+use std::marker::PhantomData;
+
+use loom_engine::{FieldId, Scope};
+
+use crate::cell::unreadable;
+use crate::context::FieldVisitor;
+use crate::data::{Reading, read_stored};
+use crate::{Cx, Data, Field, Map, MapKey, Root};
+
+/// The type of the rows of a [`Shared`] table.
+///
+/// ```
+/// #[loom::data]
+/// struct Monster {
+///     speed: u32,
+/// }
+///
+/// impl loom::Row for Monster {
+///     type Key = loom::Name;
+///     const TABLE: &str = "monsters";
+/// }
+/// ```
+#[diagnostic::on_unimplemented(
+    message = "`{Self}` is not the type of a shared table's rows",
+    note = "write `impl loom::Row for {Self} {{ type Key = Name; const TABLE: &str = \"FIELD\"; }}`"
+)]
+pub trait Row: Data {
+    /// What a row is found by.
+    type Key: MapKey + Data;
+    /// The name of the root's field that holds the table.
+    const TABLE: &str;
+}
+
+/// A field of the root: a table that any handler reads with [`Cx::shared`], wherever its context lives.
+///
+/// Rows are [staged](Self::stage) by any number of events, and then [published](Self::publish) together, in place of all the former ones.
+///
+/// ```
+/// # use loom::{prelude::*, testing::Sandbox};
+/// # #[loom::data] struct Monster { speed: u32 }
+/// # impl loom::Row for Monster { type Key = Name; const TABLE: &str = "monsters"; }
+/// #[loom::context]
+/// struct World {
+///     monsters: Shared<Monster>,
+/// }
+///
+/// #[loom::events]
+/// impl World {
+///     #[event]
+///     fn tune(&self, speed: u32) {
+///         self.monsters.stage(&loom::name!("wolf"), Monster { speed });
+///         self.monsters.publish();
+///     }
+///
+///     #[query]
+///     fn speed_of(&self, cx: &Cx, monster: Name) -> Option<u32> {
+///         Some(cx.shared::<Monster>().get(&monster)?.speed)
+///     }
+/// }
+///
+/// let world = Sandbox::<World>::new();
+/// world.root().tune(7);
+/// assert_eq!(world.root().speed_of(loom::name!("wolf")), Some(7));
+/// ```
+pub struct Shared<T> {
+    scope: Scope,
+    rows: PhantomData<fn(T) -> T>,
+}
+
+/// A [`Shared`] table in the revision that the running event sees. Reading it takes no lock, and decodes only the rows that are read.
+///
+/// ```
+/// # #[loom::data] struct Monster { speed: u32 }
+/// # impl loom::Row for Monster { type Key = loom::Name; const TABLE: &str = "monsters"; }
+/// fn top_speed(monsters: &loom::Table<Monster>) -> Option<u32> {
+///     monsters.entries().iter().map(|(_, monster)| monster.speed).max()
+/// }
+/// ```
+pub struct Table<'a, T> {
+    scope: &'a Scope,
+    rows: PhantomData<fn() -> T>,
+}
+
+const fn sides<T: Row>() -> [FieldId; 2] {
+    const { [FieldId::of(T::TABLE), FieldId::of(T::TABLE).twin()] }
+}
+
+impl<T: Row> Shared<T> {
+    /// Puts a row into the draft of the next revision. No handler sees it yet.
+    pub fn stage(&self, key: &T::Key, row: T) {
+        self.side(self.draft_and_published()[0]).insert(key, row);
+    }
+
+    /// Empties the draft. An upload in several events begins with this, since an earlier one may have broken off.
+    pub fn discard_draft(&self) {
+        self.scope.clear(self.draft_and_published()[0]);
+    }
+
+    /// Replaces the whole table with the draft, and leaves the draft empty. In a cluster, events see the new revision once every
+    /// shard has a copy, which takes about a second.
+    pub fn publish(&self) {
+        let [draft, published] = self.draft_and_published();
+        self.scope.clear(published);
+        self.scope.publish(draft, published);
+    }
+
+    fn draft_and_published(&self) -> [FieldId; 2] {
+        let [one, other] = sides::<T>();
+        if self.scope.is_published(one) { [other, one] } else { [one, other] }
+    }
+
+    fn side(&self, id: FieldId) -> Map<T::Key, T> {
+        Field::<()>::bind(&self.scope, id)
+    }
+}
+
+impl<C: Root, T: Row> Field<C> for Shared<T> {
+    #[inline]
+    fn bind(scope: &Scope, _: FieldId) -> Self {
+        Self { scope: scope.clone(), rows: PhantomData }
+    }
+
+    fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
+        assert!(name == T::TABLE, "the field `{name}` of `{}` has rows whose `TABLE` is `{}`", C::KIND, T::TABLE);
+        visitor.data::<T::Key, T>(name, "shared", |scope, _| {
+            let table = Self { scope: scope.clone(), rows: PhantomData };
+            let [staged, published] = table.draft_and_published().map(|side| table.side(side).len());
+            serde_json::json!({ "published_rows": published, "staged_rows": staged })
+        });
+    }
+}
+
+impl<C> Cx<C> {
+    /// One of the root's [`Shared`] tables. The event sees one revision of all of them, in every context that it calls, and no context
+    /// goes back to an older one. A table is empty until it is first published.
+    pub fn shared<T: Row>(&self) -> Table<'_, T> {
+        Table { scope: &self.scope, rows: PhantomData }
+    }
+}
+
+impl<T: Row> Table<'_, T> {
+    /// The row at `key`.
+    pub fn get(&self, key: &T::Key) -> Option<T> {
+        let (wanted, mut found) = (key.stored(), None);
+        for side in sides::<T>() {
+            self.scope.scan_shared(side, wanted.as_ref(), |key, row| {
+                found = (key == wanted.as_ref()).then(|| read_stored(row));
+                false
+            });
+        }
+        found.map(|reading| self.accept(reading))
+    }
+
+    /// Every row, by key.
+    pub fn entries(&self) -> Vec<(T::Key, T)> {
+        let mut rows = Vec::new();
+        for side in sides::<T>() {
+            self.scope.scan_shared(side, &[], |key, row| {
+                rows.push((T::Key::from_stored(key), read_stored(row)));
+                true
+            });
+        }
+        let known = |key: Option<T::Key>| key.unwrap_or_else(|| unreadable(self.scope, "a key is of another type"));
+        rows.into_iter().map(|(key, reading)| (known(key), self.accept(reading))).collect()
+    }
+
+    /// A member that a later build has added is passed over, since no row is ever written back.
+    fn accept(&self, reading: Result<Reading<T>, String>) -> T {
+        reading.unwrap_or_else(|error| unreadable(self.scope, format_args!("a row of `{}`: {error}", T::TABLE))).value
+    }
+}

@@ -1,0 +1,128 @@
+//! Visits, feeds and shared tables, at the moments that seeds seldom reach.
+
+use loom_engine::{Sharing, SharingAnswer};
+use loom_lane::{ConnectionId, Start};
+use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Path, Payload, visit};
+use loom_sim::workloads::{Fair, FairEvent};
+use loom_sim::{AS_VISITOR, Shape, Simulation, Violation};
+use serde_json::{Value, json};
+
+use crate::stage::*;
+
+type Ground = Simulation<Fair>;
+
+/// The root is at `WORLD`, and the first two tents at `FIRST` and `SECOND`. Edition 1 is in effect.
+fn ground() -> Result<Ground, Violation> {
+    let mut fair = Ground::found(&Shape::of(7), 1)?;
+    fair.call(FairEvent::Reprice(0))?;
+    fair.run_for(ms(3000))?;
+    for (context, node) in [("/", WORLD), ("/tent:0", FIRST), ("/tent:1", SECOND)] {
+        fair.place(&path(context), node)?;
+    }
+    Ok(fair)
+}
+
+fn result(outcome: &Outcome) -> Value {
+    let Outcome::Ok(_, result) = outcome else { panic!("{outcome:?}") };
+    result.to_json().unwrap()
+}
+
+/// Begins a visit to the first tent, and returns its address.
+fn attend(fair: &mut Ground) -> Result<Path, Violation> {
+    let (at, to, args) = (fair.cluster.unix_ms(), path("/tent:0"), Payload::empty_object(Encoding::Json));
+    let call = Call { client: "visitor9".into(), seq: 1, at, ack: 0, to, event: visit::ATTEND.into(), args };
+    let connection = fair.send_once(GATEWAY, ClientMessage::Call(call));
+    fair.run_for(ms(200))?;
+    let [NodeMessage::Reply(reply)] = fair.received(connection) else { panic!("{:?}", fair.received(connection)) };
+    Ok(path("/tent:0").child(visit::KIND, result(&reply.outcome)["visit"].as_str().unwrap()).unwrap())
+}
+
+fn keep(fair: &mut Ground, node: usize, address: &Path, player: u64) -> ConnectionId {
+    fair.subscribe(node, address, Start { cluster: Some(AS_VISITOR + player), ..Start::default() })
+}
+
+fn leaves(fair: &mut Ground) -> Result<Value, Violation> {
+    Ok(result(&fair.call(FairEvent::Books(0))?)[1][0][1]["leaves"].take())
+}
+
+#[test]
+fn a_visit_outlasts_a_move_and_failovers_and_lapses_once_its_node_is_dead() -> Verdict {
+    let mut fair = ground()?;
+    let address = attend(&mut fair)?;
+    keep(&mut fair, GATEWAY, &address, 9);
+    fair.place(&path("/tent:0"), SPARE)?;
+    fair.run_for(ms(9000))?;
+    fair.cluster.power_off(SPARE);
+    fair.run_for(ms(9000))?;
+    fair.cluster.power_off(GATEWAY);
+    fair.run_for(ms(5500))?;
+    assert_eq!(leaves(&mut fair)?, json!([]));
+    fair.run_for(ms(2000))?;
+    assert_eq!(leaves(&mut fair)?, json!(["lapsed"]));
+
+    let late = keep(&mut fair, REGION, &address, 9);
+    fair.run_for(ms(1000))?;
+    assert!(matches!(fair.received(late), [NodeMessage::Subscribed { .. }, NodeMessage::Ended { .. }]));
+    fair.finish()
+}
+
+#[test]
+fn no_other_player_can_keep_a_visit() -> Verdict {
+    let mut fair = ground()?;
+    let address = attend(&mut fair)?;
+    let stranger = keep(&mut fair, GATEWAY, &address, 8);
+    fair.run_for(ms(7500))?;
+    assert!(
+        matches!(fair.received(stranger), [NodeMessage::Error { error, .. }] if error.code == ErrorCode::Forbidden)
+    );
+    assert_eq!(leaves(&mut fair)?, json!(["lapsed"]));
+    fair.finish()
+}
+
+#[test]
+fn a_visit_that_goes_on_is_not_named_again() -> Verdict {
+    let mut fair = ground()?;
+    let address = attend(&mut fair)?;
+    keep(&mut fair, GATEWAY, &address, 9);
+    fair.run_for(ms(1000))?;
+    fair.cluster.record(|packet| carries!(packet, FromGateway::Roll(_)));
+    fair.run_for(ms(20_000))?;
+    let packets = fair.cluster.take_recorded();
+    assert_eq!(packets.len(), 20);
+    assert!(packets.iter().all(|packet| carries!(packet, FromGateway::Roll(call) if call.changes.is_empty())));
+    assert_eq!(leaves(&mut fair)?, json!([]));
+    fair.cluster.kill(GATEWAY);
+    fair.finish()
+}
+
+#[test]
+fn a_context_that_moves_to_a_shard_without_its_revision_waits_for_that() -> Verdict {
+    let mut fair = ground()?;
+    let is_piece = |sharing: &Sharing| matches!(sharing, Sharing::Answer(_, SharingAnswer::Piece { .. }));
+    fair.cluster.hold(move |packet| packet.to == SPARE && carries!(packet, BetweenShards::Sharing(it) if is_piece(it)));
+    fair.call(FairEvent::Reprice(20_000))?;
+    fair.run_for(ms(5000))?;
+    assert_eq!(result(&fair.call(FairEvent::Sell(1, [0, 1]))?), json!([1, 1]), "a shard that asks is waited for");
+
+    fair.cluster.hold(|packet| packet.from == SPARE && carries!(packet, BetweenShards::Sharing(_)));
+    fair.run_for(ms(5000))?;
+    assert_eq!(result(&fair.call(FairEvent::Sell(2, [0, 1]))?), json!([2, 2]), "a silent one is not");
+    fair.place(&path("/tent:0"), SPARE)?;
+    let sale = fair.send(FairEvent::Sell(3, [0, 0]));
+    fair.run_for(ms(500))?;
+    assert!(fair.outcome(sale).is_none());
+    fair.release_all();
+    assert_eq!(result(&fair.reply(sale)?), json!([2, 2]));
+    fair.finish()
+}
+
+#[test]
+fn a_new_leader_reads_and_records_without_any_other_shard() -> Verdict {
+    let mut fair = ground()?;
+    fair.cluster.hold(is_between_shards);
+    fair.call(FairEvent::Sell(1, [0, 0]))?;
+    fair.cluster.kill(FIRST);
+    assert_eq!(result(&fair.call(FairEvent::Sell(2, [0, 0]))?), json!([1, 1]));
+    fair.cluster.stop_holding();
+    fair.finish()
+}
