@@ -18,6 +18,7 @@ namespace Loom
         readonly Dictionary<string, Watch> watches = new Dictionary<string, Watch>();
         readonly Feeds feeds = new Feeds();
         readonly List<string> finished = new List<string>();
+        readonly Dictionary<TaskCompletionSource<bool>, double> alarms = new Dictionary<TaskCompletionSource<bool>, double>();
         TaskCompletionSource<bool> connecting = new TaskCompletionSource<bool>();
         LoomException closed;
 
@@ -56,7 +57,7 @@ namespace Loom
         }
 
         /// <summary>A new sender of events, with an order of its own. It costs no message, and needs no closing.</summary>
-        public Session Session() => new Session(this, new Outbox(pool, callbacks), double.PositiveInfinity);
+        public Session Session() => new Session(this, new Outbox(pool, callbacks), double.PositiveInfinity, new Whereabouts());
 
         /// <summary>Subscribes to a context's outputs, from the one numbered <paramref name="from"/>, or else from now on.</summary>
         public Subscription Subscribe(string context, Action<Output<Json>> listener, long? from = null) =>
@@ -90,6 +91,16 @@ namespace Loom
             return new Mirror<TView>(feed, callbacks, read);
         }
 
+        /// <summary>Begins a visit to a context. The arguments are those of its <c>#[on_join]</c> method, which may refuse.</summary>
+        public async Task<Visit> Attend(string context, Json args = null) =>
+            new Visit(this, await Session().Call(context, "loom.attend", args));
+
+        /// <summary>Reads a feed from where <paramref name="consumer"/> last acknowledged. That takes a server's or an operator's token.</summary>
+        public Consumer<Json> Feed(string name, string consumer) => Feed(name, consumer, data => data);
+
+        /// <summary>The same, with each record read as a type.</summary>
+        public Consumer<T> Feed<T>(string name, string consumer, Func<Json, T> read) => new Consumer<T>(this, name, consumer, read);
+
         /// <summary>Ends all connections. Whatever is unanswered fails with <c>closed</c>; the calls may yet take effect.</summary>
         public void Dispose()
         {
@@ -109,6 +120,21 @@ namespace Loom
             CheckOpen();
             busy[outbox.Name] = outbox;
             outbox.Push(call);
+        }
+
+        /// <summary>Completes within a poll, and so on the game's thread. It does so early if the client is closed.</summary>
+        internal Task Delay(double seconds)
+        {
+            CheckOpen();
+            var alarm = new TaskCompletionSource<bool>();
+            alarms.Add(alarm, Clock.Now + seconds);
+            return alarm.Task;
+        }
+
+        void RingAlarms()
+        {
+            foreach (var alarm in new List<TaskCompletionSource<bool>>(alarms.Keys))
+                if ((closed != null || alarms[alarm] <= Clock.Now) && alarms.Remove(alarm)) callbacks.Add(() => alarm.SetResult(true));
         }
 
         void CheckOpen()
@@ -157,6 +183,7 @@ namespace Loom
         void Review()
         {
             if (pool.IsLockedOut) RefuseAll();
+            if (alarms.Count > 0) RingAlarms();
             foreach (var outbox in busy.Values)
             {
                 outbox.Review();

@@ -32,7 +32,13 @@ namespace Loom
     /// <summary>The event took its place in the order and changed nothing.</summary>
     public sealed class RejectedException : LoomException
     {
-        internal RejectedException(Json rejection, string stamp) : base(rejection, stamp) { }
+        internal RejectedException(Json rejection, string stamp) : base(rejection, stamp)
+        {
+            Fields = rejection["fields"];
+        }
+
+        /// <summary>The named fields of the application's refusal, or else <see cref="Json.Null"/>.</summary>
+        public Json Fields { get; }
     }
 
     /// <summary>

@@ -40,12 +40,14 @@ namespace Loom
         readonly Client client;
         readonly Outbox outbox;
         readonly double deadline;
+        readonly Whereabouts whereabouts;
 
-        internal Session(Client client, Outbox outbox, double deadline)
+        internal Session(Client client, Outbox outbox, double deadline, Whereabouts whereabouts)
         {
             this.client = client;
             this.outbox = outbox;
             this.deadline = deadline;
+            this.whereabouts = whereabouts;
         }
 
         /// <summary>The same session, but a call fails with <c>given_up</c> if no node has taken it so long after it was made.</summary>
@@ -54,18 +56,23 @@ namespace Loom
         /// sooner if they drop those that have lost their point: a step after a second, say, but not a purchase. A call that a
         /// node may have taken is never given up, so this does not bound the wait for an outcome.
         /// </remarks>
-        public Session WithDeadline(TimeSpan deadline) => new Session(client, outbox, deadline.TotalSeconds);
+        public Session WithDeadline(TimeSpan deadline) => new Session(client, outbox, deadline.TotalSeconds, whereabouts);
 
         /// <summary>
         /// Sends an event. The task fails with <see cref="RejectedException"/> if it changed nothing, and with
         /// <see cref="RefusedException"/> for a final error.
         /// </summary>
+        /// <remarks>
+        /// The target is a path, or <c>kind:name</c> for a findable context wherever it is now. Calls to a name keep their order among
+        /// themselves, but may take effect after the session's later calls to other targets.
+        /// </remarks>
         public Task<Committed<Json>> Call(string to, string name, Json args = null) => Call(to, name, args, result => result);
 
         /// <summary>Sends an event, and reads its result.</summary>
         public Task<Committed<T>> Call<T>(string to, string name, Json args, Func<Json, T> read)
         {
             var call = new TypedCall<T> { To = to, Deadline = Clock.Now + deadline, Read = read };
+            if (Whereabouts.IsNamed(to)) return call.Await(whereabouts.Call(this, to, name, args));
             try
             {
                 call.Fields = Encode(to, name, args ?? NoArguments);
@@ -159,6 +166,14 @@ namespace Loom
             }
 
             public override void Fail(LoomException error) => Outcome.SetException(error);
+
+            public async Task<Committed<T>> Await(Task<Committed<Json>> untyped)
+            {
+                var committed = await untyped;
+                To = committed.Path;
+                Commit(committed.Value, committed.Stamp);
+                return await Outcome.Task;
+            }
 
             void Commit(Json result, string stamp)
             {

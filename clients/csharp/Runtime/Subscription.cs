@@ -72,11 +72,11 @@ namespace Loom
             SkipTo(next);
         }
 
-        internal void SkipTo(long next)
+        internal void SkipTo(long next, bool isForOthers = false)
         {
             if (next <= Wanted) return;
             Wanted = next;
-            Tell(() => Gap?.Invoke(next));
+            if (!isForOthers) Tell(() => Gap?.Invoke(next));
         }
 
         internal void Deliver(Json output)
@@ -172,7 +172,7 @@ namespace Loom
             }
             else if (op == "gap" && state == State.Flowing)
             {
-                Subscription.SkipTo(message["next"].IntegerOrZero);
+                Subscription.SkipTo(message["next"].IntegerOrZero, message["withheld"].IsTrue);
             }
             else if (op == "output" && state == State.Flowing)
             {

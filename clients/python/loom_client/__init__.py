@@ -9,16 +9,21 @@ subscriptions and mirrors, so a failing node costs its user time and nothing els
 """
 
 from ._client import Client
+from ._consumer import Batch, Batches, Fact
 from ._errors import Ended, LoomError, Refused, Rejected
 from ._mirror import Mirror
 from ._names import child_path, name_of_subject
 from ._session import Committed, Session
 from ._subscription import Gap, Output, Subscription
+from ._visit import Visit
 
 __all__ = [
+    "Batch",
+    "Batches",
     "Client",
     "Committed",
     "Ended",
+    "Fact",
     "Gap",
     "LoomError",
     "Mirror",
@@ -27,6 +32,7 @@ __all__ = [
     "Rejected",
     "Session",
     "Subscription",
+    "Visit",
     "child_path",
     "name_of_subject",
 ]

@@ -6,6 +6,7 @@ from collections.abc import Callable, Sequence
 from typing import Any, Self, TypedDict, Unpack
 
 from ._address import Address
+from ._consumer import Batches, consume
 from ._credentials import TokenSource
 from ._errors import Ended, LoomError, Refused
 from ._link import Link, Message, log
@@ -15,6 +16,7 @@ from ._outbox import Call, Outbox
 from ._pool import Pool
 from ._session import Session
 from ._subscription import Reader, Subscription, Watch
+from ._visit import Visit
 
 
 class Options(TypedDict, total=False):
@@ -138,6 +140,19 @@ class Client:
             mirror.close()
             raise
         return mirror
+
+    async def attend(self, context: str, args: object = None) -> Visit:
+        """Begins a visit to a context. `args` are those of its `#[on_join]` method, which may refuse."""
+        session = self.session()
+        joined = await session.call(context, "loom.attend", args)
+        return Visit(joined.value["visit"], joined.path, session, self.subscribe)
+
+    def feed(self, name: str, consumer: str) -> Batches[Any]:
+        """Reads a feed from where `consumer` last acknowledged, and gets each record at least once.
+
+        That takes the token of a server or an operator.
+        """
+        return consume(self.session(), name, consumer)
 
     def time(self) -> int:
         """The cluster's time, in Unix ms."""

@@ -1,5 +1,7 @@
 """Everything that the client can't put right by itself."""
 
+from typing import Any
+
 
 class LoomError(Exception):
     """A failure, with a `code` for programs.
@@ -15,11 +17,14 @@ class LoomError(Exception):
 
 
 class Rejected(LoomError):
-    """The event took its place in the order, at `stamp`, and changed nothing."""
+    """The event took its place in the order, at `stamp`, and changed nothing. `fields` are those of its refusal."""
 
-    def __init__(self, code: str, message: str, moved_to: str | None, stamp: str) -> None:
+    def __init__(
+        self, code: str, message: str, moved_to: str | None, stamp: str, fields: dict[str, Any] | None = None
+    ) -> None:
         super().__init__(code, message, moved_to)
         self.stamp = stamp
+        self.fields = fields or {}
 
 
 class Refused(LoomError):

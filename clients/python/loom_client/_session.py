@@ -4,12 +4,15 @@ import asyncio
 import json
 import math
 from collections.abc import Callable
+from copy import deepcopy
 from dataclasses import dataclass
+from functools import partial
 from time import monotonic
 from typing import Any, Generic, TypeVar
 
 from ._errors import LoomError, Refused, Rejected
 from ._link import Message
+from ._named import Whereabouts, is_named
 from ._names import check_path
 from ._outbox import Call
 
@@ -38,10 +41,11 @@ class Session:
     event: it is repeated until it has an outcome, so that later ones never pass it.
     """
 
-    def __init__(self, push: Callable[[Call], None], deadline: float = math.inf) -> None:
+    def __init__(self, push: Callable[[Call], None], deadline: float = math.inf, whereabouts: Whereabouts | None = None) -> None:
         """Use `Client.session`."""
         self._push = push
         self._deadline = deadline
+        self._whereabouts = whereabouts or Whereabouts()
 
     def with_deadline(self, seconds: float) -> "Session":
         """The same session, but a call fails with `given_up` if no node has taken it so long after it was made.
@@ -50,14 +54,16 @@ class Session:
         recovers sooner if they drop those that have lost their point. A call that a node may have taken is never given
         up, so this does not bound the wait for an outcome.
         """
-        return Session(self._push, seconds)
+        return Session(self._push, seconds, self._whereabouts)
 
     def call(self, to: str, event: str, args: object = None) -> asyncio.Future[Committed[Any]]:
         """Sends an event. The future raises `Rejected` if it changed nothing, and `Refused` for a final error.
 
-        What can't be sent at all raises at once.
+        What can't be sent at all raises at once. `to` is a path, or `kind:name` for a findable context wherever it is
+        now. Calls to a name keep their order among themselves, but may take effect after later calls to other targets.
         """
-        check_path(to)
+        if not (by_name := is_named(to)):
+            check_path(to)
         # A node may close the connection over a bad frame, and then the call would be repeated for ever.
         try:
             members = {"event": event, "args": {} if args is None else args}
@@ -67,6 +73,10 @@ class Session:
             raise Refused("bad_request", f"the arguments can't be encoded: {fault}") from fault
         if size > MAX_CALL_BYTES:
             raise Refused("too_large", "the call is over 1 MiB")
+        if by_name:
+            # The event is sent later, and its caller may have changed the arguments by then.
+            send = partial(self.call_following, event=event, args=deepcopy(args))
+            return asyncio.shield(self._whereabouts.call(to, self.find, send))
         future: asyncio.Future[Committed[Any]] = asyncio.get_running_loop().create_future()
 
         def settle(reply: Message | LoomError) -> None:
@@ -77,7 +87,8 @@ class Session:
             elif error := reply.get("error"):
                 future.set_exception(Refused(error["code"], error["message"]))
             elif why := reply.get("rejected"):
-                future.set_exception(Rejected(why["code"], why["message"], why.get("moved_to"), reply["stamp"]))
+                details = why.get("moved_to"), reply["stamp"], why.get("fields")
+                future.set_exception(Rejected(why["code"], why["message"], *details))
             else:
                 future.set_result(Committed(reply.get("ok"), reply["stamp"], to))
 

@@ -164,6 +164,8 @@ class Watch:
             reader.first = reader.first or reader.wanted
             reader.wake()
             self._skip_to(message["next"])
+        elif op == "gap" and self._state == "flowing" and message.get("withheld"):
+            reader.wanted = max(reader.wanted or 0, message["next"])
         elif op == "gap" and self._state == "flowing":
             self._skip_to(message["next"])
         elif op == "output" and self._state == "flowing":

@@ -1,3 +1,4 @@
+import { type Batch, consume } from "./consumer.js";
 import { Ended, LoomError, Refused } from "./errors.js";
 import type { Link } from "./link.js";
 import { type Mirror, Mirrors } from "./mirror.js";
@@ -5,9 +6,10 @@ import type { Options } from "./options.js";
 import { Outbox } from "./outbox.js";
 import { Pool } from "./pool.js";
 import { type NodeMessage, isPath } from "./protocol.js";
-import type { AnyApplication, Application, OutputOf, ViewOf } from "./schema.js";
+import type { AnyApplication, Application, ArgsOf, FeedsOf, OutputOf, ViewOf } from "./schema.js";
 import { Session } from "./session.js";
 import { Reader, type Subscription, Watch } from "./subscription.js";
+import { Visit } from "./visit.js";
 
 /**
  * Connections to a cluster, shared by any number of sessions and subscriptions. It reconnects, sends unanswered calls
@@ -56,6 +58,25 @@ export class Client<A extends Application<A> = AnyApplication> {
 
   /** A new sender of events, with an order of its own. It costs no message, and needs no closing. */
   session(): Session<A> {
+    return this.sessionOf<A>();
+  }
+
+  /** Begins a visit to a context. `args` are those of its `#[on_join]` method, which may refuse. */
+  async attend<Path extends string>(context: Path, args: ArgsOf<A, Path, "loom.attend">): Promise<Visit> {
+    const session = this.sessionOf<AnyApplication>();
+    const { value, path } = await session.callFollowing<string, string>(context, "loom.attend", args);
+    return new Visit((value as { visit: string }).visit, path, session, (address) => this.subscribe(address));
+  }
+
+  /**
+   * Reads a feed from where `consumer` last acknowledged, and gets each record at least once. That takes the token of a
+   * server or an operator.
+   */
+  feed<Name extends keyof FeedsOf<A> & string>(name: Name, consumer: string): AsyncGenerator<Batch<FeedsOf<A>[Name]>, never> {
+    return consume(this.sessionOf(), name, consumer);
+  }
+
+  private sessionOf<Events>(): Session<Events> {
     const outbox = new Outbox(this.pool, this.busy);
     return new Session((...call) => (this.closed ? Promise.reject(this.closed) : outbox.push(...call)));
   }

@@ -25,6 +25,8 @@ export class Rejected extends LoomError {
     readonly stamp: string,
     /** With `no_such_context`: where the context went, if it changed owner lately. */
     readonly movedTo?: string,
+    /** The named fields of the application's refusal. */
+    readonly fields: Record<string, unknown> = {},
   ) {
     super(code, message);
   }

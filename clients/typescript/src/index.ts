@@ -1,4 +1,5 @@
 export { Client } from "./client.js";
+export type { Batch, Fact } from "./consumer.js";
 export { Ended, LoomError, Refused, Rejected } from "./errors.js";
 export type { MemberAt, Mirror } from "./mirror.js";
 export type { Options } from "./options.js";
@@ -7,6 +8,7 @@ export type {
   Application,
   ArgsOf,
   EventName,
+  FeedsOf,
   OutputOf,
   RejectionOf,
   ResultOf,
@@ -15,3 +17,4 @@ export type {
 export type { Committed, Session } from "./session.js";
 export { nameOfSubject } from "./subject.js";
 export type { Subscription, Update } from "./subscription.js";
+export type { Visit } from "./visit.js";

@@ -20,7 +20,7 @@ export interface Reply {
   seq: number;
   stamp?: string;
   ok?: unknown;
-  rejected?: { code: string; message: string; moved_to?: string };
+  rejected?: { code: string; message: string; moved_to?: string; fields?: Record<string, unknown> };
   error?: CallError;
   via?: string;
   window?: number;
@@ -28,7 +28,7 @@ export interface Reply {
 
 export type SubscriptionMessage =
   | { op: "subscribed"; context: string; next: number; incarnation?: number; cluster?: number }
-  | { op: "gap"; context: string; next: number }
+  | { op: "gap"; context: string; next: number; withheld?: boolean }
   | { op: "output"; context: string; n: number; stamp: string; data: unknown }
   | { op: "error"; context?: string; error: CallError; ended?: boolean };
 

@@ -37,3 +37,5 @@ export type ResultOf<A, Path, Name> = PartOf<ContextAt<A, Path>, Name, "result">
 export type RejectionOf<A, Path, Name> = PartOf<ContextAt<A, Path>, Name, "rejection">;
 export type OutputOf<A, Path> = ContextAt<A, Path> extends { output: infer Output } ? Output : never;
 export type ViewOf<A, Path> = ContextAt<A, Path> extends { view: infer View } ? View : unknown;
+/** The type of each feed's records. */
+export type FeedsOf<A> = ContextAt<A, "/"> extends { feeds: infer Feeds } ? Feeds : Record<string, unknown>;

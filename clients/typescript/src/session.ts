@@ -1,5 +1,6 @@
 import { Refused, Rejected } from "./errors.js";
 import { stringify } from "./json.js";
+import { Whereabouts, isNamed } from "./named.js";
 import { MAX_CALL_BYTES, type Reply, isPath } from "./protocol.js";
 import type { AnyApplication, ArgsOf, EventName, ResultOf } from "./schema.js";
 
@@ -24,7 +25,7 @@ export interface Committed<Result> {
  */
 export class Session<A> {
   /** @internal */
-  constructor(private readonly push: (to: string, fields: string, deadlineMs?: number) => Promise<Reply>) {}
+  constructor(private readonly push: (to: string, fields: string, deadlineMs?: number) => Promise<Reply>, private readonly whereabouts: Whereabouts = new Whereabouts()) {}
 
   /**
    * The same session, but a call fails with `given_up` if no node has taken it so long after it was made. Such an event
@@ -35,10 +36,15 @@ export class Session<A> {
    * up, so this does not bound the wait for an outcome.
    */
   withDeadline(ms: number): Session<A> {
-    return new Session((to, fields, deadlineMs = ms) => this.push(to, fields, deadlineMs));
+    return new Session((to, fields, deadlineMs = ms) => this.push(to, fields, deadlineMs), this.whereabouts);
   }
 
-  /** Sends an event. Throws `Rejected` if it changed nothing, and `Refused` for a final error. */
+  /**
+   * Sends an event. Throws `Rejected` if it changed nothing, and `Refused` for a final error.
+   *
+   * `to` is a path, or `kind:name` for a findable context wherever it is now. Calls to a name keep their order among
+   * themselves, but may take effect after the session's later calls to other targets.
+   */
   async call<Path extends string, Name extends EventName<A, Path>>(
     to: Path,
     event: Name,
@@ -50,6 +56,11 @@ export class Session<A> {
     } catch (fault) {
       throw new Refused("bad_request", `the arguments can't be encoded: ${fault}`);
     }
+    if (isNamed(to)) {
+      // The event is sent later, and its caller may have changed the arguments by then.
+      const copy = new Session<A>((path, _, deadlineMs) => this.push(path, fields, deadlineMs));
+      return this.whereabouts.call(to, this.find.bind(this), (path) => copy.callFollowing(path as Path, event, args));
+    }
     if (!isPath(to)) throw new Refused("bad_request", `${JSON.stringify(to)} is not a path`);
     // A node may close the connection over a huge frame, and then the call would be repeated for ever.
     if (fields.length * 3 > MAX_CALL_BYTES && new TextEncoder().encode(fields).length > MAX_CALL_BYTES) {
@@ -57,7 +68,7 @@ export class Session<A> {
     }
     const { stamp, ok, rejected, error } = await this.push(to, fields);
     if (error) throw new Refused(error.code, error.message);
-    if (rejected) throw new Rejected(rejected.code, rejected.message, stamp!, rejected.moved_to);
+    if (rejected) throw new Rejected(rejected.code, rejected.message, stamp!, rejected.moved_to, rejected.fields);
     return { value: ok as ResultOf<A, Path, Name>, stamp: stamp! };
   }
 
@@ -72,7 +83,7 @@ export class Session<A> {
   ): Promise<Committed<ResultOf<A, Path, Name>> & { path: string }> {
     for (let hops = 0; ; hops++) {
       try {
-        return { ...(await this.call(to, event, args)), path: to };
+        return { path: to, ...(await this.call(to, event, args)) };
       } catch (error) {
         if (!(error instanceof Rejected) || !error.movedTo || hops === MAX_HOPS) throw error;
         // A context keeps its kind, which is all that the type of a path is used for.

@@ -140,7 +140,8 @@ export class Watch {
       reader.confirm();
       this.skipTo(message.next);
     } else if (message.op === "gap" && state === "flowing") {
-      this.skipTo(message.next);
+      if (message.withheld) reader.wanted = Math.max(reader.wanted!, message.next);
+      else this.skipTo(message.next);
     } else if (message.op === "output" && state === "flowing") {
       const { op, n, stamp, data } = message;
       if (n === reader.wanted) this.deliver({ op, n, stamp, data }, n + 1);

@@ -1,0 +1,67 @@
+using System.Threading.Tasks;
+
+namespace Loom
+{
+    /// <summary>A stay at a context. It outlasts reconnections, moves and failovers, and follows its context to a new owner.</summary>
+    /// <remarks>It is begun and ended by events, and kept in between by a subscription to its address.</remarks>
+    public sealed class Visit
+    {
+        /// <summary>The wait before a subscription is asked for again, if it has ended though its visit goes on.</summary>
+        const double Pause = 0.05;
+
+        readonly Session session;
+        readonly Json ticket;
+        string context;
+        bool isLeaving;
+
+        internal Visit(Client client, Committed<Json> joined)
+        {
+            session = client.Session();
+            ticket = joined.Value;
+            context = joined.Path;
+            Ended = Keep(client);
+        }
+
+        /// <summary>The id that handlers see.</summary>
+        public string Id => ticket["visit"].AsString();
+
+        /// <summary>Gives why it is over: <c>left</c>, <c>lapsed</c>, the reason of a dismissal, or an error's code.</summary>
+        public Task<string> Ended { get; }
+
+        /// <summary>Ends it at once. If the client is just disposed of, the visit ends only after its grace.</summary>
+        public async Task Leave()
+        {
+            isLeaving = true;
+            try
+            {
+                await session.CallFollowing(context, "loom.leave", ticket);
+            }
+            catch (RejectedException rejection) when (rejection.Code == "no_such_context")
+            {
+                // The visit has ended with its context.
+            }
+        }
+
+        async Task<string> Keep(Client client)
+        {
+            try
+            {
+                while (true)
+                {
+                    // Whatever ends the subscription, the query tells what that means for the visit.
+                    var end = new TaskCompletionSource<LoomException>();
+                    client.Subscribe(Names.ChildPath(context, "loom.visit", Id), output => { }).Ended += end.SetResult;
+                    await end.Task;
+                    var state = await session.CallFollowing(context, "loom.visit", ticket);
+                    if (!state.Value["ended"].IsNull) return isLeaving ? "left" : state.Value["ended"].AsString();
+                    context = state.Path;
+                    await client.Delay(Pause);
+                }
+            }
+            catch (LoomException error)
+            {
+                return isLeaving ? "left" : error.Code;
+            }
+        }
+    }
+}

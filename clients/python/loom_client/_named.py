@@ -1,0 +1,65 @@
+"""Calls to a context that is given as `kind:name`, wherever it is now."""
+
+import asyncio
+import re
+from collections.abc import Awaitable, Callable
+from typing import Protocol, TypeVar
+
+from ._errors import Refused, Rejected
+
+# With more paths than this, a session forgets them all.
+MAX_PATHS = 1024
+
+
+class Arrived(Protocol):
+    @property
+    def path(self) -> str: ...
+
+
+Outcome = TypeVar("Outcome", bound=Arrived)
+Find = Callable[[str, str], Awaitable[str | None]]
+
+
+def is_named(target: str) -> bool:
+    return re.fullmatch(r"[\w.-]{1,64}:[\w.-]{1,64}", target, re.ASCII) is not None
+
+
+class Whereabouts:
+    """Where one session last found each name. Its calls to a name go one at a time, since any may be sent on."""
+
+    def __init__(self) -> None:
+        self._paths: dict[str, str] = {}
+        self._last_calls: dict[str, asyncio.Task[Arrived]] = {}
+
+    def call(self, target: str, find: Find, send: Callable[[str], Awaitable[Outcome]]) -> asyncio.Task[Outcome]:
+        earlier = self._last_calls.get(target)
+
+        async def in_turn() -> Outcome:
+            try:
+                if earlier:
+                    await asyncio.wait([earlier])
+                outcome = await self._reach(target, find, send)
+                if len(self._paths) >= MAX_PATHS:
+                    self._paths.clear()
+                self._paths[target] = outcome.path
+                return outcome
+            finally:
+                if self._last_calls.get(target) is call:
+                    del self._last_calls[target]
+
+        call = asyncio.create_task(in_turn())
+        self._last_calls[target] = call
+        return call
+
+    async def _reach(self, target: str, find: Find, send: Callable[[str], Awaitable[Outcome]]) -> Outcome:
+        try:
+            if known := self._paths.get(target):
+                return await send(known)
+        except Rejected as rejection:
+            if rejection.code != "no_such_context":
+                raise
+            self._paths.pop(target, None)
+        kind, name = target.split(":")
+        if path := await find(kind, name):
+            return await send(path)
+        raise Refused("no_such_context", f"no {kind} has the name {name}")

@@ -1,0 +1,49 @@
+// Reading a feed of committed facts.
+
+import type { AnyApplication } from "./schema.js";
+import type { Session } from "./session.js";
+
+/** How often a feed is asked that has nothing new. Shards send it their records about as often. */
+const POLL_MS = 100;
+
+/** One record of a feed. */
+export interface Fact<Data> {
+  /** The same each time that this record is delivered, and no other record's. */
+  id: string;
+  /** That of the event which recorded it. */
+  stamp: string;
+  /** The event's time, in Unix ms. */
+  time: number;
+  /** The context that recorded it. */
+  context: string;
+  /** The subject of the event's caller. */
+  caller: string;
+  data: Data;
+}
+
+/** The next records of a feed, in the order in which they reached it. */
+export interface Batch<Data> {
+  records: Fact<Data>[];
+  /** How many records since the last batch are no longer kept. */
+  missed: number;
+  /** How many later records the feed had. */
+  behind: number;
+  /** Has the cluster remember that the consumer is done with this batch, and with all before it. */
+  ack(): Promise<void>;
+}
+
+export async function* consume<Data>(
+  session: Session<AnyApplication>,
+  name: string,
+  consumer: string,
+): AsyncGenerator<Batch<Data>, never> {
+  const feed = `/loom.feed:${name}`;
+  for (let last: string | undefined; ;) {
+    const { value } = await session.call(feed, "loom.feed.read", { consumer, cursor: last });
+    const { cursor, ...batch } = value as Omit<Batch<Data>, "ack"> & { cursor: string };
+    const ack = async (): Promise<void> => void (await session.call(feed, "loom.feed.ack", { consumer, cursor }));
+    last = cursor;
+    if (batch.records.length > 0 || batch.missed > 0) yield { ...batch, ack };
+    else await new Promise((wake) => setTimeout(wake, POLL_MS));
+  }
+}

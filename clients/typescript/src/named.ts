@@ -1,0 +1,51 @@
+// Calls to a context that is given as `kind:name`, wherever it is now.
+
+import { Refused, Rejected } from "./errors.js";
+
+/** With more paths than this, a session forgets them all. */
+const MAX_PATHS = 1024;
+
+type Find = (kind: string, name: string) => Promise<string | undefined>;
+
+export function isNamed(target: string): boolean {
+  return /^[\w.-]{1,64}:[\w.-]{1,64}$/.test(target);
+}
+
+/** Where one session last found each name. Its calls to a name go one at a time, since any may have to be sent on. */
+export class Whereabouts {
+  private readonly paths = new Map<string, string>();
+  private readonly lastCalls = new Map<string, Promise<unknown>>();
+
+  async call<T extends { path: string }>(target: string, find: Find, send: (path: string) => Promise<T>): Promise<T> {
+    const call = Promise.allSettled([this.lastCalls.get(target)]).then(() => this.reach(target, find, send));
+    this.lastCalls.set(target, call);
+    try {
+      return await call;
+    } finally {
+      if (this.lastCalls.get(target) === call) this.lastCalls.delete(target);
+    }
+  }
+
+  private async reach<T extends { path: string }>(
+    target: string,
+    find: Find,
+    send: (path: string) => Promise<T>,
+  ): Promise<T> {
+    const [kind, name] = target.split(":") as [string, string];
+    const sendTo = async (path: string | undefined): Promise<T> => {
+      if (path === undefined) throw new Refused("no_such_context", `no ${kind} has the name ${name}`);
+      const committed = await send(path);
+      if (this.paths.size >= MAX_PATHS) this.paths.clear();
+      this.paths.set(target, committed.path);
+      return committed;
+    };
+    const known = this.paths.get(target);
+    try {
+      if (known !== undefined) return await sendTo(known);
+    } catch (error) {
+      if (!(error instanceof Rejected && error.code === "no_such_context")) throw error;
+      this.paths.delete(target);
+    }
+    return sendTo(await find(kind, name));
+  }
+}

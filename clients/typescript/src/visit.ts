@@ -1,0 +1,57 @@
+// Attending a context. A visit is begun and ended by events, and kept in between by a subscription to its address.
+
+import { LoomError } from "./errors.js";
+import type { AnyApplication } from "./schema.js";
+import type { Session } from "./session.js";
+import type { Subscription } from "./subscription.js";
+
+/** The wait before a subscription is asked for again, if it has ended though its visit goes on. */
+const PAUSE_MS = 50;
+
+type Subscribe = (address: string) => Promise<Subscription<unknown>>;
+
+/** A stay at a context. It outlasts reconnections, moves and failovers, and follows its context to a new owner. */
+export class Visit {
+  /** Why it is over: `left`, `lapsed`, the reason of a dismissal, or an error's code such as `no_such_context`. */
+  readonly ended: Promise<string>;
+  private isLeaving = false;
+
+  /** @internal */
+  constructor(
+    /** The id that handlers see. */
+    readonly id: string,
+    private context: string,
+    private readonly session: Session<AnyApplication>,
+    subscribe: Subscribe,
+  ) {
+    this.ended = this.keep(subscribe).catch((error: unknown) => {
+      if (error instanceof LoomError) return error.code;
+      throw error;
+    });
+  }
+
+  /** Ends it at once. If the client is just closed, the visit ends only after its grace. */
+  async leave(): Promise<void> {
+    this.isLeaving = true;
+    await this.session.callFollowing(this.context, "loom.leave", { visit: this.id }).catch((error: unknown) => {
+      if (!(error instanceof LoomError && error.code === "no_such_context")) throw error;
+    });
+  }
+
+  private async keep(subscribe: Subscribe): Promise<string> {
+    for (;;) {
+      // Whatever ends the subscription, the query tells what that means for the visit.
+      await Promise.allSettled([subscribe(this.address()).then((subscription) => subscription.next())]);
+      if (this.isLeaving) return "left";
+      const { value, path } = await this.session.callFollowing(this.context, "loom.visit", { visit: this.id });
+      const { ended } = value as { ended: string | null };
+      if (ended !== null) return this.isLeaving ? "left" : ended;
+      this.context = path;
+      await new Promise((wake) => setTimeout(wake, PAUSE_MS));
+    }
+  }
+
+  private address(): string {
+    return `${this.context === "/" ? "" : this.context}/loom.visit:${this.id}`;
+  }
+}
