@@ -91,7 +91,10 @@ def csharp(files: list[Path], fix: bool) -> Iterator[Command]:
         for exempt in set(Path("clients/csharp/Runtime").glob("*.cs")).difference(files):
             shutil.copy(exempt, Path(folder, f"{exempt.stem}.g.cs"))
         project = Path(folder, "Lint.csproj")
-        items = "".join(f'<Compile Include="{file.resolve()}" />' for file in files)
+        # These compile only with bindings that a running node generates, so only their layout is checked.
+        typed = [file for file in files if "typed" in file.parts]
+        yield ["dotnet", "format", "whitespace", "--folder", *["--verify-no-changes"] * (not fix), "--include", *typed]
+        items = "".join(f'<Compile Include="{file.resolve()}" />' for file in files if file not in typed)
         project.write_text((HERE / "csharp.xml").read_text().replace("<!-- sources -->", items))
         # The SDK has all that the project needs, so the empty folder stands in for NuGet.
         yield ["dotnet", "build", project, "--source", folder, "-warnaserror", "--disable-build-servers"]

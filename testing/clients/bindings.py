@@ -71,3 +71,22 @@ async def for_emberfall(languages, address):
                 await run(
                     "mono", await compile_csharp("Play.exe", folder / "Emberfall.cs", HERE / "typed/Play.cs"), address
                 )
+
+
+async def for_realm(languages, address):
+    """The TypeScript client has such tests of its own, which also drive the Rust one through `loom`."""
+    monsters = {"adder": {"loot": "skin", "fame": 9}, "boar": {"loot": "tusk", "fame": 9}}
+    tuning = json.dumps({"part": 1, "parts": 1, "monsters": monsters})
+    await run(LOOM, "call", "/", "tune", tuning, "--address", address)
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        generate = [LOOM, "generate", "--address", address, "--name", "Realm"]
+        async with asyncio.timeout(120):
+            if "python" in languages:
+                await run(*generate, "python", "--out", folder / "realm.py")
+                shutil.copy(HERE / "typed/realm_tour.py", folder)
+                await check_and_run_python(folder, "realm_tour.py", address)
+            if "csharp" in languages:
+                await run(*generate, "csharp", "--out", folder / "Realm.cs")
+                tour = await compile_csharp("RealmTour.exe", folder / "Realm.cs", HERE / "typed/RealmTour.cs")
+                await run("mono", tour, address)

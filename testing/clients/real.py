@@ -21,9 +21,9 @@ TURNS = 300
 
 
 @contextlib.asynccontextmanager
-async def cluster():
+async def cluster(application=EMBERFALL):
     """Starts five nodes, and gives each one's process id by its address."""
-    dev = await asyncio.create_subprocess_exec(EMBERFALL, "dev", "--port", "0", stdout=asyncio.subprocess.PIPE)
+    dev = await asyncio.create_subprocess_exec(application, "dev", "--port", "0", stdout=asyncio.subprocess.PIPE)
     try:
         nodes = {}
         while "is ready" not in (line := (await dev.stdout.readline()).decode()):
@@ -179,3 +179,8 @@ async def check_access(language, options):
             player.do("call", "say", to=room, args={"player": speaker, "text": ""})
             report = await player.report("say")
             expect(report.get("code") == code, f"{language}, speaking as {speaker}, got {report}")
+
+
+async def in_the_realm(languages):
+    async with cluster(BINARIES / "realm") as nodes:
+        await bindings.for_realm(languages, next(iter(nodes)))

@@ -4,7 +4,7 @@ import { execFileSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { format } from "prettier";
 import { expect, onTestFinished, test } from "vitest";
-import { play } from "../../../examples/realm/client/play.js";
+import { play, tune } from "../../../examples/realm/client/play.js";
 import type { Offer, Realm } from "../../../examples/realm/client/realm.js";
 import { Client } from "../dist/node.js";
 import { build, startCluster } from "./cluster.js";
@@ -31,6 +31,8 @@ test("the realm's gold, pelts and ranks add up, though the market's node is kill
   const types = await format(`${execFileSync(build("loom"), generate)}`, { parser: "typescript", printWidth: 120 });
   expect(readFileSync("../../examples/realm/client/realm.ts", "utf8")).toBe(types);
 
+  const operator = await connect();
+  await tune(operator);
   let isKilled = false;
   const goOn = (round: number) => {
     if (round === ROUNDS / 2 && !isKilled) {
@@ -46,7 +48,6 @@ test("the realm's gold, pelts and ranks add up, though the market's node is kill
   const bought = sum(tales.map((tale) => tale.bought));
   expect([isKilled, bought > 0]).toEqual([true, true]);
 
-  const operator = await connect();
   const session = operator.session();
   const offers: Offer[] = [];
   for (;;) {
@@ -60,7 +61,9 @@ test("the realm's gold, pelts and ranks add up, though the market's node is kill
   expect(new Set(offers.map((offer) => offer.key[2])).size).toBe(offers.length);
 
   // Sellers are paid, and fame is counted, by follow-ups.
-  const heroes = await Promise.all(tales.map((tale) => operator.mirror(tale.hero)));
+  const heroes = await Promise.all(
+    names.map(async (name) => operator.mirror((await session.find("hero", name)) as `${string}/hero:${string}`)),
+  );
   expect(heroes.map((hero) => hero.view.bag.pelt ?? 0)).toEqual(tales.map((tale) => tale.bought));
   await expect.poll(() => sum(heroes.map((hero) => hero.view.gold)), PATIENT).toBe(100 * PLAYERS);
   const byFame = names.map((key, number) => ({ key, score: tales[number]!.fame })).sort((a, b) => b.score - a.score);
@@ -69,11 +72,21 @@ test("the realm's gold, pelts and ranks add up, though the market's node is kill
   await expect.poll(async () => [...(await page(1)), ...(await page(21))], PATIENT).toEqual(lines);
   expect((await session.call(HALL, "around", { hero: lines[9]!.key })).value).toEqual(lines.slice(7, 12));
 
+  // No visit has lapsed, though some clients have lost their node.
+  const partings = [];
+  for await (const update of await operator.subscribe("/tavern:main", 1)) {
+    if (update.op === "output" && "went" in update.data) partings.push(update.data.went);
+    if (partings.length === PLAYERS) break;
+  }
+  expect(partings.sort((a, b) => a.who.localeCompare(b.who))).toEqual(names.map((who) => ({ who, why: "left" })));
+
   expect((await session.call(HALL, "end_season", {})).value).toEqual(lines.slice(0, 3));
   expect(await page(1)).toEqual([]);
 
-  // @ts-expect-error A hero's address is not a market's.
-  await expect(session.call("/", "sell", { market: tales[0]!.hero, item: "pelt", price: 1 })).rejects.toThrow();
+  await expect(
+    // @ts-expect-error A hero's address is not a market's.
+    session.call("/", "sell", { market: "/region:meadow/hero:p10", item: "pelt", price: 1 }),
+  ).rejects.toThrow();
   // @ts-expect-error A hero has no such event.
-  await expect(session.call(tales[0]!.hero, "page", { from: 1 })).rejects.toThrow();
+  await expect(session.call("/region:meadow/hero:p10", "page", { from: 1 })).rejects.toThrow();
 });

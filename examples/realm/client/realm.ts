@@ -33,11 +33,24 @@ export interface Realm {
   /** A hero, which has its player's name. Only that player sees its purse and its bag. */
   hero: {
     events: {
-      /** Slays a wolf for its pelt. Returns the fame that this brings. */
+      /** Slays a monster for its loot. Returns the fame that this brings. */
       hunt: {
-        args: { [key: string]: never };
+        args: {
+          monster: string;
+        };
         result: number;
-        rejection: "no_such_context" | "handler_failed";
+        rejection:
+          | "has_hero"
+          | "no_hero"
+          | "no_market"
+          | "no_region"
+          | "no_monster"
+          | "not_here"
+          | "not_in_bag"
+          | "too_poor"
+          | "sold"
+          | "no_such_context"
+          | "handler_failed";
       };
     };
     output: never;
@@ -64,6 +77,50 @@ export interface Realm {
     output: never;
     view: {};
   };
+  /** A part of the world. */
+  region: {
+    events: {};
+    output: never;
+    view: {};
+  };
+  /** Players attend the tavern for as long as they play, each at a table. */
+  tavern: {
+    events: {
+      /** Sits down. A player who comes on a second device leaves on the first. */
+      "loom.attend": {
+        args: {
+          table: number;
+        };
+        result: Ticket;
+        rejection: "no_such_context" | "handler_failed";
+      };
+      /** Speaks to the caller's table. */
+      say: {
+        args: {
+          text: string;
+        };
+        result: { [key: string]: never };
+        rejection:
+          | "has_hero"
+          | "no_hero"
+          | "no_market"
+          | "no_region"
+          | "no_monster"
+          | "not_here"
+          | "not_in_bag"
+          | "too_poor"
+          | "sold"
+          | "no_such_context"
+          | "handler_failed";
+      };
+    };
+    output: News;
+    view: {
+      tables: {
+        [key: string]: number;
+      };
+    };
+  };
   /** The whole game. */
   "/": {
     events: {
@@ -79,6 +136,9 @@ export interface Realm {
           | "has_hero"
           | "no_hero"
           | "no_market"
+          | "no_region"
+          | "no_monster"
+          | "not_here"
           | "not_in_bag"
           | "too_poor"
           | "sold"
@@ -98,6 +158,9 @@ export interface Realm {
           | "has_hero"
           | "no_hero"
           | "no_market"
+          | "no_region"
+          | "no_monster"
+          | "not_here"
           | "not_in_bag"
           | "too_poor"
           | "sold"
@@ -112,17 +175,97 @@ export interface Realm {
           | "has_hero"
           | "no_hero"
           | "no_market"
+          | "no_region"
+          | "no_monster"
+          | "not_here"
           | "not_in_bag"
           | "too_poor"
           | "sold"
           | "no_such_context"
           | "handler_failed";
       };
+      /** Takes the caller's hero to a region. */
+      travel: {
+        args: {
+          /** The path of a context of kind `region`. */
+          to: `${string}/region:${string}`;
+        };
+        result: { [key: string]: never };
+        rejection:
+          | "has_hero"
+          | "no_hero"
+          | "no_market"
+          | "no_region"
+          | "no_monster"
+          | "not_here"
+          | "not_in_bag"
+          | "too_poor"
+          | "sold"
+          | "no_such_context"
+          | "handler_failed";
+      };
+      /** Takes one part of a new bestiary, counted from 1. The last part replaces the old bestiary. Only a server may send it. */
+      tune: {
+        args: {
+          part: number;
+          parts: number;
+          monsters: {
+            [key: string]: Monster;
+          };
+        };
+        result: { [key: string]: never };
+        rejection: "no_such_context" | "handler_failed";
+      };
     };
     output: never;
     view: {};
+    feeds: {
+      trades: Trade;
+    };
   };
 }
+
+/** Why a visit has ended.
+ *
+ * ```
+ * fn may_come_back(why: &loom::Left) -> bool {
+ *     *why == loom::Left::Lapsed
+ * }
+ * ``` */
+export type Left =
+  | "left"
+  | "lapsed"
+  | {
+      dismissed: string;
+    };
+
+/** What a hero can hunt. */
+export type Monster = {
+  /** The item that it leaves. */
+  loot: string;
+  /** The most fame that slaying it brings. */
+  fame: number;
+};
+
+/** What is heard in the tavern. */
+export type News =
+  | {
+      came: {
+        who: string;
+      };
+    }
+  | {
+      went: {
+        who: string;
+        why: Left;
+      };
+    }
+  | {
+      said: {
+        who: string;
+        text: string;
+      };
+    };
 
 /** One item that is for sale. */
 export type Offer = {
@@ -133,8 +276,9 @@ export type Offer = {
 
 /** Where a player's client finds everything. */
 export type Places = {
-  /** The path of a context of kind `hero`. */
-  hero: `${string}/hero:${string}`;
+  regions: `${string}/region:${string}`[];
+  /** The path of a context of kind `tavern`. */
+  tavern: `${string}/tavern:${string}`;
   /** The path of a context of kind `market`. */
   market: `${string}/market:${string}`;
   /** The path of a context of kind `hall`. */
@@ -149,4 +293,18 @@ export type Standing = {
   key: string;
   /** What it is ranked by. */
   score: number;
+};
+
+/** What the client of a new visit gets. */
+export type Ticket = {
+  /** The visit's id. */
+  visit: string;
+};
+
+/** One item that has changed hands. */
+export type Trade = {
+  item: string;
+  price: number;
+  seller: string;
+  buyer: string;
 };

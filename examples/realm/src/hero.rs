@@ -3,11 +3,13 @@
 use loom::prelude::*;
 
 use crate::Refusal;
+use crate::bestiary::Monster;
 use crate::hall::Hall;
+use crate::region::Region;
 use crate::world::World;
 
 /// A hero, which has its player's name. Only that player sees its purse and its bag.
-#[loom::context(owner = World, mirror = caller.is_target())]
+#[loom::context(owner = Region, unique, findable = caller.is_target(), mirror = caller.is_target())]
 pub(crate) struct Hero {
     #[visible]
     gold: Value<u64>,
@@ -17,14 +19,15 @@ pub(crate) struct Hero {
 
 #[loom::events]
 impl Hero {
-    /// Slays a wolf for its pelt. Returns the fame that this brings.
+    /// Slays a monster for its loot. Returns the fame that this brings.
     #[event(allow = caller.is_target())]
-    pub(crate) fn hunt(&self, cx: &Cx<Self>) -> u64 {
-        let fame = 1 + cx.random_below(100);
-        self.bag.update(&loom::name!("pelt"), |count| *count += 1);
+    pub(crate) fn hunt(&self, cx: &Cx<Self>, monster: Name) -> Result<u64, Refusal> {
+        let prey = cx.shared::<Monster>().get(&monster).ok_or(Refusal::NoMonster { monster })?;
+        let fame = 1 + cx.random_below(prey.fame.into());
+        self.bag.update(&prey.loot, |count| *count += 1);
         let hall = Address::<World>::root().child::<Hall>(&loom::name!("main"));
         cx.send(&hall).honour(cx.address().to_name(), fame);
-        fame
+        Ok(fame)
     }
 
     #[internal]

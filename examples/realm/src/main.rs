@@ -1,8 +1,12 @@
-//! The backend of a small role-playing game. Heroes hunt, sell their loot at a market, and are ranked by their fame.
+//! The backend of a small role-playing game. Heroes travel, hunt, sell their loot at a market, meet in a tavern, and are ranked
+//! by their fame.
 
+mod bestiary;
 mod hall;
 mod hero;
 mod market;
+mod region;
+mod tavern;
 #[cfg(test)]
 mod tests;
 mod trade;
@@ -19,6 +23,12 @@ enum Refusal {
     NoHero,
     /// There is no such market.
     NoMarket,
+    /// There is no such region.
+    NoRegion,
+    /// The bestiary has no {monster}.
+    NoMonster { monster: Name },
+    /// Only a guest of the tavern may speak there.
+    NotHere,
     /// The hero has no {item}.
     NotInBag { item: Name },
     /// The hero has {gold} gold, and needs {needed}.

@@ -4,6 +4,7 @@ use loom::prelude::*;
 
 use crate::Refusal;
 use crate::hero::Hero;
+use crate::trade::Trade;
 use crate::world::World;
 
 const PAGE: usize = 20;
@@ -15,6 +16,7 @@ pub(crate) type OfferKey = (Name, u32, Name);
 #[loom::context(owner = World, placement = Apart)]
 pub(crate) struct Market {
     sellers: Map<OfferKey, Name>,
+    trades: Feed<Trade>,
 }
 
 /// One item that is for sale.
@@ -44,7 +46,9 @@ impl Market {
     #[internal]
     pub(crate) fn settle(&self, cx: &Cx, offer: &OfferKey) -> Result<(), Refusal> {
         let seller = self.sellers.remove(offer).ok_or(Refusal::Sold)?;
-        cx.send(&Address::<World>::root().child::<Hero>(&seller)).earn(offer.1.into());
+        let (item, price, _) = offer.clone();
+        cx.send_named::<Hero>(&seller).earn(price.into());
+        self.trades.push(Trade { item, price, seller, buyer: cx.caller_name() });
         Ok(())
     }
 }

@@ -7,6 +7,19 @@ use crate::hero::Hero;
 use crate::market::{Market, OfferKey};
 use crate::world::World;
 
+/// One item that has changed hands.
+#[loom::data]
+pub(crate) struct Trade {
+    pub(crate) item: Name,
+    pub(crate) price: u32,
+    pub(crate) seller: Name,
+    pub(crate) buyer: Name,
+}
+
+impl loom::Fact for Trade {
+    const FEED: &str = "trades";
+}
+
 #[loom::events]
 impl crate::world::World {
     /// Takes an item out of the caller's bag, and offers it.
@@ -26,5 +39,5 @@ impl crate::world::World {
 }
 
 fn callers_hero(cx: &Cx<World>) -> Result<Ref<Hero>, Refusal> {
-    cx.owned(&cx.address().child::<Hero>(&cx.caller_name())).ok_or(Refusal::NoHero)
+    cx.named::<Hero>(&cx.caller_name()).ok_or(Refusal::NoHero)
 }
