@@ -140,4 +140,5 @@ test("the warehouse gets each trade once, though it, its database and two nodes 
   const printed = loom("feed", "trades", "--consumer", "audit").trim().split("\n");
   expect(printed.map((line) => JSON.parse(line).stamp).sort()).toEqual(stamps);
   expect(loom("feed", "trades", "--consumer", "audit")).toBe("");
+  expect(JSON.parse(loom("call", "hero:ada", "hunt", '{"monster": "wolf"}', "--json")).ok).toBeGreaterThan(0);
 });
