@@ -81,7 +81,7 @@ struct Arguments {
 // Clippy sees this workspace with all features at once, and some of its programs set an allocator themselves.
 #[cfg(all(feature = "mimalloc", not(clippy)))]
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: crate::Allocator = crate::Allocator;
 
 /// The whole `main` of the application whose root is an `R`.
 pub fn main<R: Root>() -> ExitCode {

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: loom::Allocator = loom::Allocator;
 
 /// Emberfall, Loom's reference game. Without a command, it runs a demo on five local nodes.
 #[derive(Parser)]
