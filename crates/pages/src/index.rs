@@ -6,6 +6,8 @@
 
 use loom_units::table_hash;
 
+use crate::prefetch::prefetch;
+
 /// A hash table of places in a list of pages that its owner keeps.
 #[derive(Debug, Default)]
 pub struct Index {
@@ -47,7 +49,13 @@ impl Index {
     /// Starts to fetch what [`Self::places`] will read.
     #[inline]
     pub fn prefetch(&self, hash: KeyHash) {
-        self.entries.get(self.start(hash.0)).into_iter().for_each(prefetch);
+        self.first_entry(hash).into_iter().for_each(prefetch);
+    }
+
+    /// What [`Self::places`] reads first, for a caller that prefetches it itself.
+    #[inline]
+    pub fn first_entry(&self, hash: KeyHash) -> Option<&impl Sized> {
+        self.entries.get(self.start(hash.0))
     }
 
     /// The places of the pages with this hash: nearly always just the one sought, if it is there.
@@ -108,22 +116,4 @@ impl Index {
 
 fn entry(hash: KeyHash, place: usize) -> u64 {
     u64::from(hash.0) << 32 | u64::from(u32::try_from(place + 1).expect("fewer than four billion pages"))
-}
-
-/// Starts to bring a value into the cache, without waiting for it.
-#[inline(always)]
-pub fn prefetch<T: ?Sized>(value: &T) {
-    const LINE: usize = 64;
-    let start = std::ptr::from_ref(value).cast::<i8>();
-    let end = start.addr().wrapping_add(size_of_val(value));
-    let mut line = start.wrapping_sub(start.addr() % LINE);
-    while line.addr() < end {
-        #[cfg(target_arch = "x86_64")]
-        #[expect(unsafe_code, reason = "stable Rust has no safe prefetch")]
-        // SAFETY: a prefetch reads nothing and never faults, and every x86-64 processor has it.
-        unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(line);
-        }
-        line = line.wrapping_add(LINE);
-    }
 }

@@ -10,7 +10,8 @@ pub(crate) fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
         }
         (a, b) = (rest_a, rest_b);
     }
-    a.iter().zip(b).find(|(x, y)| x != y).map_or(a.len().cmp(&b.len()), |(x, y)| x.cmp(y))
+    // One of them ends within this word. Where the words are equal, that one is the start of the other.
+    word(a).cmp(&word(b)).then(a.len().cmp(&b.len()))
 }
 
 /// Whether two keys are equal.

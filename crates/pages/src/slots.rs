@@ -4,7 +4,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use crate::index::prefetch;
+use crate::prefetch::prefetch;
 
 /// A vacant slot is fetched so many insertions before its turn.
 const LOOKAHEAD: usize = 4;

@@ -55,6 +55,11 @@ fn a_page_counts_finds_cuts_and_copies_its_cells_at_any_size() {
                 model.insert(key, value);
             }
         }
+        // This cell then lies outside the leaves.
+        let (joined, series) = (draw_key(&mut random), vec![1; 3]);
+        cells.apply(Write::Remove(&joined));
+        (0..5).for_each(|_| cells.apply(Write::Join(&joined, &series)));
+        model.insert(joined, series);
         times_large += u32::from(cells.is_large());
         let prefix = &draw_key(&mut random)[..[0, 2, 2, 2, 3, 3, 3, 3, 4, 4][random.below(10) as usize]];
         let removed: Model = model.extract_if(.., |key, _| key.starts_with(prefix)).collect();

@@ -28,6 +28,21 @@ fn random_run(random: &mut Random, model: &mut Model) -> Vec<u8> {
                 Write::Remove(&key).encode(&mut run);
                 model.remove(&key);
             }
+            // Enough joins in a row move a cell into the page itself, and another out of it.
+            20..24 => {
+                for number in 1..=random.below(7) {
+                    let (mut series, mut joined) = (Vec::new(), Vec::new());
+                    Series::new(number - 1, 0, 0).encode(&mut series);
+                    SeriesItem { number, time: number, bytes: &value }.encode(&mut series);
+                    if number == 1 {
+                        Write::Remove(&key).encode(&mut run);
+                        model.remove(&key);
+                    }
+                    Write::Join(&key, &series).encode(&mut run);
+                    Series::join_cells(model.get(&key).map(Vec::as_slice), &series, &mut joined);
+                    model.insert(key.clone(), joined);
+                }
+            }
             _ => {
                 Write::Put(&key, &value).encode(&mut run);
                 model.insert(key, value);
@@ -58,6 +73,47 @@ fn every_way_of_applying_writes_gives_the_same_page() {
 }
 
 #[test]
+fn a_page_is_encoded_in_any_parts_and_its_run_applies_over_any_other() {
+    for seed in 0..300 {
+        let (mut random, mut model, mut other) = (Random(seed), Model::new(), Model::new());
+        let cells = Cells::from_run(&random_run(&mut random, &mut model)).unwrap();
+        let puts = |prefix: &[u8]| {
+            let mut run = Vec::new();
+            let cells = model.iter().filter(|(key, _)| key.starts_with(prefix));
+            cells.for_each(|(key, value)| Write::Put(key, value).encode(&mut run));
+            run
+        };
+        for prefix in [&[][..], &[1], &[2], &[2; 6], &[2; 15]] {
+            let mut run = Vec::new();
+            cells.encode(prefix, &mut run);
+            assert_eq!(run, puts(prefix), "seed {seed}");
+        }
+        let (mut run, mut from, bytes) = (Vec::new(), Some(&[][..]), 1 + random.below(6000) as usize);
+        while let Some(start) = from {
+            let before = run.len();
+            from = cells.encode_from(start, bytes, &mut run);
+            let last = writes(&run[before..]).flatten().last().map_or(0, Write::encoded_len);
+            assert!(run.len() - before - last < bytes && (from.is_none() || run.len() - before >= bytes));
+        }
+        assert_eq!(run, puts(&[]), "seed {seed}");
+
+        let mut mixed = Cells::from_run(&random_run(&mut random, &mut other)).unwrap();
+        mixed.apply_run(&run).unwrap();
+        other.extend(model);
+        assert_eq!((mixed.scan(&[]).count(), model_of(&mixed)), (other.len(), other), "seed {seed}");
+    }
+}
+
+#[test]
+fn sorted_puts_replace_a_cell_that_was_joined_to() {
+    let (mut cells, mut run) = (Cells::default(), Vec::new());
+    cells.apply(Write::Join(b"key 20", &[1, 1, 1]));
+    (10..40).for_each(|number| Write::Put(format!("key {number}").as_bytes(), b"new").encode(&mut run));
+    cells.apply_run(&run).unwrap();
+    assert_eq!((cells.scan(&[]).count(), cells.get(b"key 20")), (30, Some(&b"new"[..])));
+}
+
+#[test]
 fn a_guess_from_any_page_never_changes_what_is_found() {
     let mut guesses = vec![Position::default()];
     for seed in 0..100 {
@@ -74,7 +130,7 @@ fn a_guess_from_any_page_never_changes_what_is_found() {
                 let value = model.get(key).map(Vec::as_slice);
                 assert_eq!(cells.find_near(guess, key).map(|found| cells.value_at(found)), value);
                 assert!(!cells.is_joined_at(guess, first, rest) || Some(cells.value_at(guess)) == value);
-                cells.prefetch_cell(guess, first, rest);
+                cells.fetch_cell(guess, first, rest, true, &mut Default::default());
             }
         }
     }

@@ -216,7 +216,11 @@ mod tests {
             let mut twins = if held.is_empty() || random.below(10) < [7, 2][step / 5000 % 2] {
                 match random.below(2) {
                     0 => Twins { block: unsafe { Allocator.alloc(layout) }, layout, plain: Vec::new() },
-                    _ => Twins { block: unsafe { Allocator.alloc_zeroed(layout) }, layout, plain: vec![0; layout.size()] },
+                    _ => Twins {
+                        block: unsafe { Allocator.alloc_zeroed(layout) },
+                        layout,
+                        plain: vec![0; layout.size()],
+                    },
                 }
             } else {
                 let mut twins = held.swap_remove(random.below(held.len() as u64) as usize);

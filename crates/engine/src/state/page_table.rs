@@ -4,7 +4,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use loom_pages::prefetch;
+use loom_pages::Burst;
 
 use super::{Page, Slot};
 
@@ -30,10 +30,10 @@ impl PageTable {
         self.slots.get_mut(slot)?.as_mut()
     }
 
-    /// Starts to fetch a page into the cache, without its leaves.
+    /// Fetches a page into the cache, without its leaves.
     #[inline(always)]
-    pub(super) fn prefetch(&self, slot: Slot) {
-        self.slots.get(slot).into_iter().for_each(prefetch);
+    pub(super) fn fetch(&self, slot: Slot, burst: &mut Burst) {
+        self.slots.get(slot).inspect(|page| burst.add(*page));
     }
 
     pub(super) fn insert(&mut self, page: Page) -> Slot {

@@ -13,9 +13,9 @@ impl Cells {
         if start >= end {
             return 0;
         }
-        let short = self.places.iter().filter(|(key, _)| (start..end).contains(&key.bytes())).count();
-        let Some(((first, from), (last, to))) = self.seek(start).zip(self.seek(end)) else { return short };
-        short + self.leaves.sum_between(first, last).cells + to - from
+        let others = self.outside_leaves().filter(|(key, _)| (start..end).contains(key)).count();
+        let Some(((first, from), (last, to))) = self.seek(start).zip(self.seek(end)) else { return others };
+        others + self.leaves.sum_between(first, last).cells + to - from
     }
 
     /// The last cell whose key sorts before `end`.
@@ -24,14 +24,13 @@ impl Cells {
             0 => self.leaves.before(id).map(|id| self.leaves[id].cell(self.leaves[id].len() - 1)),
             _ => Some(self.leaves[id].cell(at - 1)),
         });
-        let short = self.places.iter().map(|(key, value)| (key.bytes(), value.bytes()));
-        short.filter(|(key, _)| *key < end).chain(in_leaves).max_by(|a, b| key::compare(a.0, b.0))
+        self.outside_leaves().filter(|(key, _)| *key < end).chain(in_leaves).max_by(|a, b| key::compare(a.0, b.0))
     }
 
     /// The key of the cell that `scan_from(start).nth(n)` would give.
     pub fn nth_from(&self, start: &[u8], n: usize) -> Option<&[u8]> {
-        // The short cells may lie anywhere between the others, so the last few steps are taken one by one.
-        let leap = n.saturating_sub(self.places.iter().count());
+        // The cells outside the leaves may belong anywhere, so the last few steps are taken one by one.
+        let leap = n.saturating_sub(self.outside_leaves().count());
         if leap == 0 {
             return self.scan_from(start).nth(n).map(|(key, _)| key);
         }
@@ -48,6 +47,9 @@ impl Cells {
 
     /// Removes and returns the cells whose keys start with `prefix`.
     pub fn take(&mut self, prefix: &[u8]) -> Self {
+        if self.front_starts_with(prefix) {
+            self.move_front_to_leaves();
+        }
         let mut leaves = self.leaves.split_off(prefix);
         if let Some(end) = key::after_all_with(prefix) {
             self.leaves.append(leaves.split_off(&end));

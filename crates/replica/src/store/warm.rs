@@ -6,7 +6,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use loom_pages::{Cells, Index, Item, Keeper, KeyHash, Malformed, Position, Write, items, prefetch, same_key, writes};
+use loom_pages::{
+    Burst, Cells, Index, Item, Keeper, KeyHash, Malformed, Position, Write, items, prefetch, same_key, writes,
+};
 use loom_units::Moment;
 
 /// A page that has not been written for this long is dropped.
@@ -116,18 +118,24 @@ impl WarmSet {
 
     /// Each pass fetches what the next one reads.
     fn apply_group(&mut self, group: &mut Vec<(usize, Write<'_>)>) -> Result<(), Malformed> {
-        let long_keys = || {
-            let with_cells = group.iter().filter_map(|(place, write)| Some((self.pages[*place].cells()?, write.key())));
-            with_cells.filter_map(|(cells, key)| Some((cells, key.split_first_chunk().filter(|it| !it.1.is_empty())?)))
-        };
-        let mut positions = [Position::default(); GROUP];
-        long_keys().for_each(|(cells, _)| cells.prefetch());
-        for (position, (cells, (&first, rest))) in positions.iter_mut().zip(long_keys()) {
-            *position = cells.prefetch_leaf(first, rest);
+        let with_cells = group.iter().filter_map(|(place, write)| Some((self.pages[*place].cells()?, write.key())));
+        let (mut wanted, mut burst) = (Vec::with_capacity(GROUP), Burst::default());
+        for (cells, key) in with_cells {
+            if let Some((&first, rest @ [_, ..])) = key.split_first_chunk()
+                && cells.fetch_start(first, rest, &mut burst)
+            {
+                wanted.push((cells, first, rest, Position::default()));
+            }
         }
-        for (position, (cells, (&first, rest))) in positions.into_iter().zip(long_keys()) {
-            cells.prefetch_cell(position, first, rest);
+        burst.issue();
+        for (cells, first, rest, position) in &mut wanted {
+            *position = cells.fetch_leaf(*first, rest, &mut burst);
         }
+        burst.issue();
+        for (cells, first, rest, position) in wanted {
+            cells.fetch_cell(position, first, rest, true, &mut burst);
+        }
+        burst.issue();
         for (place, write) in group.drain(..) {
             let State::Built(WarmPage { cells, .. }) = &mut self.pages[place].state else { continue };
             if write.key().len() > Cells::MAX_KEY {

@@ -1,0 +1,87 @@
+//! Fetches cells into the processor's cache in three steps. Each reads what the one before has fetched, and the first reads
+//! the [`Cells`] themselves.
+
+use super::leaf::{Leaf, Sought};
+use super::leaves::Leaves;
+use super::{Cells, Position};
+use crate::prefetch::{Burst, prefetch};
+
+/// A page's only leaf is fetched whole up to this size.
+const SMALL_LEAF_BYTES: usize = 448;
+/// The list of a page's leaves is fetched up to this length. A search reads little of a longer one.
+const MOST_LISTED_LEAVES: usize = 24;
+/// So much is fetched of a value that may be long.
+const START_OF_VALUE_BYTES: usize = 128;
+
+impl Leaf {
+    #[inline(always)]
+    fn is_small(&self) -> bool {
+        self.memory().len() <= SMALL_LEAF_BYTES
+    }
+
+    /// What the first step fetches of a page's only leaf.
+    #[inline(always)]
+    fn first_fetched(&self) -> &[u8] {
+        if self.is_small() { self.memory() } else { self.slots().as_flattened() }
+    }
+}
+
+impl Cells {
+    /// The first step for a page by itself.
+    #[inline]
+    pub fn prefetch(&self) {
+        match &self.leaves {
+            Leaves::One(only) => prefetch(only.first_fetched()),
+            Leaves::Few(leaves) if leaves.len() <= MOST_LISTED_LEAVES => prefetch(&leaves[..]),
+            _ => {}
+        }
+    }
+
+    /// The first step, for the key that is these two parts joined. Returns whether the others are needed.
+    #[inline(always)]
+    pub fn fetch_start(&self, first: [u8; 4], rest: &[u8], burst: &mut Burst) -> bool {
+        if self.front.has(Sought::joined(first, rest)) {
+            self.front.long_value().inspect(|value| burst.add(&value[..value.len().min(START_OF_VALUE_BYTES)]));
+            return false;
+        }
+        match &self.leaves {
+            Leaves::One(only) => burst.add(only.first_fetched()),
+            Leaves::Few(leaves) if (1..=MOST_LISTED_LEAVES).contains(&leaves.len()) => burst.add(&leaves[..]),
+            _ => {}
+        }
+        !matches!(&self.leaves, Leaves::One(only) if only.is_small())
+    }
+
+    /// The second step. Returns where the third is to look.
+    #[inline]
+    pub fn fetch_leaf(&self, first: [u8; 4], rest: &[u8], burst: &mut Burst) -> Position {
+        if !matches!(self.leaves, Leaves::One(_))
+            && let Some((id, leaf)) = self.leaves.likely_leaf_for(Sought::joined(first, rest))
+        {
+            burst.add(leaf.slots());
+            return Position { leaf: id, at: 0 };
+        }
+        Position::default()
+    }
+
+    /// The third step. If there is no such cell and it `may_be_added`, this fetches what adding it will read.
+    #[inline]
+    pub fn fetch_cell(&self, near: Position, first: [u8; 4], rest: &[u8], may_be_added: bool, burst: &mut Burst) {
+        let Some(leaf) = self.leaves.get(near.leaf) else { return };
+        match leaf.likely_cell_onward(Sought::joined(first, rest)) {
+            Some(onward) => {
+                let has_small_cells = leaf.live() < START_OF_VALUE_BYTES / 6 * leaf.len();
+                let bytes = if has_small_cells { START_OF_VALUE_BYTES / 4 } else { START_OF_VALUE_BYTES };
+                burst.add(&onward[..onward.len().min(bytes)]);
+            }
+            None if may_be_added => burst.add(leaf.memory()),
+            None => {}
+        }
+    }
+
+    /// The third step for a scan.
+    #[inline]
+    pub fn fetch_whole_leaf(&self, near: Position, burst: &mut Burst) {
+        self.leaves.get(near.leaf).inspect(|leaf| burst.add(leaf.memory()));
+    }
+}
