@@ -12,6 +12,7 @@ const SMALL_LEAF_BYTES: usize = 448;
 const MOST_LISTED_LEAVES: usize = 24;
 /// So much is fetched of a value that may be long.
 const START_OF_VALUE_BYTES: usize = 128;
+const MOST_CELL_BYTES: usize = 1024;
 
 impl Leaf {
     #[inline(always)]
@@ -64,14 +65,21 @@ impl Cells {
         Position::default()
     }
 
+    /// The second step for a cell whose position is known from earlier. No first is needed.
+    #[inline]
+    pub fn fetch_leaf_at(&self, position: Position, burst: &mut Burst) {
+        self.leaves.get(position.leaf).inspect(|leaf| burst.add(leaf.slots()));
+    }
+
     /// The third step. If there is no such cell and it `may_be_added`, this fetches what adding it will read.
     #[inline]
     pub fn fetch_cell(&self, near: Position, first: [u8; 4], rest: &[u8], may_be_added: bool, burst: &mut Burst) {
         let Some(leaf) = self.leaves.get(near.leaf) else { return };
         match leaf.likely_cell_onward(Sought::joined(first, rest)) {
             Some(onward) => {
-                let has_small_cells = leaf.live() < START_OF_VALUE_BYTES / 6 * leaf.len();
-                let bytes = if has_small_cells { START_OF_VALUE_BYTES / 4 } else { START_OF_VALUE_BYTES };
+                // The cell's own length is in its header, which has yet to come.
+                let mean = leaf.live() / leaf.len();
+                let bytes = (mean + mean / 4 + 16).min(MOST_CELL_BYTES);
                 burst.add(&onward[..onward.len().min(bytes)]);
             }
             None if may_be_added => burst.add(leaf.memory()),
