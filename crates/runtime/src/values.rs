@@ -1,14 +1,16 @@
 //! Argument types that check themselves, so that a handler never sees a malformed value: the caller gets `bad_request`.
 
 use std::borrow::{Borrow, Cow};
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 use std::ops::Deref;
 use std::str::FromStr;
 
 use compact_str::CompactString;
 use loom_protocol::schema::Type;
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::data::{Exact, KeyForm, Omissible, Types, plain, text};
 
@@ -24,7 +26,7 @@ const NAME_PATTERN: &str = "^[A-Za-z0-9_.-]{1,64}$";
 /// assert!("ada lovelace".parse::<Name>().is_err());
 /// # Ok::<(), loom::OutOfRange>(())
 /// ```
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Eq, Deserialize)]
 #[serde(try_from = "CompactString")]
 pub struct Name(CompactString);
 
@@ -91,6 +93,62 @@ impl<const MAX: usize> TryFrom<CompactString> for Text<MAX> {
     }
 }
 
+impl FromStr for Name {
+    type Err = OutOfRange;
+
+    /// The text is checked where it is, since a read of a fresh copy waits until the copy has been written.
+    #[inline(always)]
+    fn from_str(text: &str) -> Result<Self, OutOfRange> {
+        if loom_protocol::is_name(text) { Ok(Self(CompactString::new(text))) } else { Err(OutOfRange::Name) }
+    }
+}
+
+impl<const MAX: usize> FromStr for Text<MAX> {
+    type Err = OutOfRange;
+
+    #[inline]
+    fn from_str(text: &str) -> Result<Self, OutOfRange> {
+        CompactString::new(text).try_into()
+    }
+}
+
+// Names compare as text does. They are so short that a call to `memcmp` would cost several times the comparison.
+impl Ord for Name {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.bytes().cmp(other.bytes())
+    }
+}
+
+impl PartialOrd for Name {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Name {
+    /// Like names differ near their ends.
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.len() == other.len() && self.as_bytes().iter().zip(other.as_bytes()).rev().all(|(one, other)| one == other)
+    }
+}
+
+impl Hash for Name {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.0.hash(hasher);
+    }
+}
+
+impl Serialize for Name {
+    #[inline(always)]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self)
+    }
+}
+
 impl<const MIN: i64, const MAX: i64> TryFrom<i64> for Bounded<MIN, MAX> {
     type Error = OutOfRange;
 
@@ -121,15 +179,6 @@ impl From<u64> for Name {
 
 macro_rules! behaves_like_str {
     ([$($generics:tt)*] $ty:ty) => {
-        impl<$($generics)*> FromStr for $ty {
-            type Err = OutOfRange;
-
-            #[inline]
-            fn from_str(text: &str) -> Result<Self, OutOfRange> {
-                CompactString::new(text).try_into()
-            }
-        }
-
         impl<$($generics)*> Deref for $ty {
             type Target = str;
 
