@@ -74,8 +74,8 @@ impl Cells {
             self.bytes += sum.live + sum.cells * CELL_OVERHEAD;
             self.short_keys_in_leaves |= taken.short_keys_in_leaves;
         }
-        for (&key, value) in taken.places.iter() {
-            self.put_short(key, value.bytes());
+        for (key, value) in taken.places.iter() {
+            self.put(key, value, |_| {});
         }
     }
 
