@@ -66,6 +66,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A longer period for a busy lane](decisions/a-longer-period-for-a-busy-lane.md) *Replaced.*
 - [Fewer turns, packets and flushes](decisions/fewer-turns.md): why calls were not direct, and what a busy lane waits for.
 - [One search for each of a call's needs](decisions/one-search-for-each-call.md): five trims of the engine, and why they gain only 15%.
+- [Few lines of the cache for an event](decisions/few-lines-for-an-event.md): one allocation for a page, and why the engine alone can't give a factor.
+- [Warm blocks](decisions/warm-blocks.md): a cache before the allocator, and where a node's memory goes.
 ### Nodes and the cluster
 - [Membership without a registry](decisions/no-registry.md): gossip along fixed rings, placing copies, and founding.
 - [Malformed gossip](decisions/malformed-gossip.md): checking a record once, where it enters the directory.
