@@ -27,10 +27,13 @@ They were taken [as those of presence were](presence.md#figures). The event chan
 
 | events a second | three pairs of 3 s | added |
 | --- | --- | --- |
-| 1,000 | 1,223 and 1,107; 1,141 and 1,352; 1,410 and 1,539 | 6%, within the noise |
-| 20,000 | 74.0 and 87.6; 69.3 and 81.8; 75.4 and 89.8 | 18 to 19% |
+| 1,000 | 1,900 and 1,927; 1,480 and 1,950; 1,773 and 1,933 | 1 to 32%, and 13% in all |
+| 20,000 | 114 and 126; 119 and 131; 123 and 128 | 4 to 11% |
+| 47,000 to 59,000, of 60,000 offered | 34.4 and 41.5; 36.7 and 41.7; 35.1 and 42.6 | 14 to 21%, and 18% in all |
 
-That is barely within the mark, and leaves out the reading: a consumer took 189,000 records in 2.0 s, at 9 µs of the nodes' CPU each. A lone record reached its consumer after 109 ms, and after 214 at worst.
+A first measurement gave 18 to 19% at 20,000. It summed the threads' times, and so lacked the threads that had ended.
+
+That is barely within the mark. It leaves out the reading: a consumer took 729,000 records in 6.6 s, at 9 µs of the nodes' CPU each. A lone record reached its consumer after 110 ms, and after 215 at worst.
 
 ## What it does not do
 
