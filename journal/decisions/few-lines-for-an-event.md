@@ -60,6 +60,16 @@ accounts and the tail are prefetched, and names are compared in line.
 | five real nodes, one room offered too much: trades/s | 93,000 to 118,000 | 89,000 to 128,000 |
 | one real lane of 83,000 players on a busy machine, without LTO, SSE2 or the tail's change: the engine | 10.1 | 8.7 |
 
+The loss on trades is not explained. Their instructions went from 28,600 to 28,200. That world nearly fits the last cache, which the new build had to share with more others.
+Four pairs of runs on a busy machine gave 3.9 to 6.6 µs before and 3.3 to 6.2 after, which settles nothing.
+
+## Tried and dropped
+
+| | result |
+| --- | --- |
+| The program's code on huge pages, remapped as it starts | One real lane took 21.9 and 23.5 µs, against 23.2 and 22.8 beside it |
+| Summarizing each prefetched key once, a smaller message for each reply, and one look-up for a quiet read (the branch `engine-trims`) | A trade's instructions fell by 1% |
+
 ## The choices
 
 - **No open heads.** A queue beside a stale cell has to be minded by every split, image, move and snapshot. The cell in the page is never stale, and only `Cells` knows of it.
@@ -73,10 +83,13 @@ accounts and the tail are prefetched, and names are compared in line.
 
 ## Wrong guesses
 
-- That memory is most of it. A trade in one room, which fits the cache, still takes 3.6 µs for over 20,000 instructions. No function has a tenth of them.
+- That memory is most of it. A trade in one room, which fits the cache, still takes 3.6 µs for 27,000 instructions. No function has a tenth of them.
 - That the compiler had turned the comparison of eight words into vector instructions, as a comment said. It made thirty instructions, most of them scalar.
 
 ## What is left
 
 Calls in sequence to one remote child still take quadratic time. The caller runs again for each answer, and the callee replays each earlier intent. A cure needs a handler's stack
 to outlive its turn.
+
+A client with 64 open calls at one address still pays about 1.6 times what one with 8 does, since its records spill into cells of their own. A longer head would need appends and
+searches that don't read it whole, in the standby and in `squash` too.

@@ -28,7 +28,7 @@ The game with 300,000 players had gone from 7.8 KB a player to 10.3. An allocato
 | all else that was allocated | 250 |
 
 **The tails are most likely what grew.** With deltas the store keeps every run of nearly every page until the next checkpoint, where it used to drop those of the pages that the engine kept.
-The earlier release was not sampled. Half of the resident memory was not allocated at all: five empty nodes take 500 MB, and what a tail frees stays resident.
+The earlier release was not sampled. Half of the resident memory was not allocated at all. 540 MB of that were there after three seconds, and the rest was not attributed.
 
 mimalloc's options did little, in one run each of one lane with 83,000 players:
 
@@ -41,5 +41,5 @@ mimalloc's options did little, in one run each of one lane with 83,000 players:
 | both | 470 |
 | no huge pages, and purging at once | 388 |
 
-The last costs time, so none was taken. Warm heirs have since added a second copy of the pages and of the tail. To get under 6 KB, both would have to shrink:
-a page's keys are half of its leaves, and a tail keeps runs that later ones undo.
+The last was the slowest, so none was taken. Warm heirs have since added a second copy of the pages and of the tail. To get under 6 KB, both would have to shrink:
+a page's keys are half of its leaves, and a tail keeps runs that later ones undo. A period of 64 MiB, held twice, is 4.5 KB a player at 30,000 players a shard.
