@@ -6,6 +6,7 @@ use std::time::Duration;
 use loom_protocol::timing::{Cause, Span, Stage};
 use loom_units::{LogIndex, Moment};
 
+use super::ledger::TIMER_SLACK;
 use super::{Receipt, Stages, Timing, micros_between};
 
 /// A follower whose disk is stuck remembers no more appends than this.
@@ -83,8 +84,9 @@ pub(super) fn explain_flush(timing: &Timing, stages: &mut Stages, took: Moment, 
     {
         stages.push(Span::new(Stage::Replicating, cause, timing.me, micros));
     }
-    // A lane that is asleep when the flush ends has yet to be woken.
+    // A lane that is asleep when the flush ends has yet to be woken, or to end its rest.
     for (activity, micros) in timing.ledger.between(ended, until).parts() {
-        stages.push(Span::new(Stage::Replicating, activity.cause().unwrap_or(Cause::Paused), timing.me, micros));
+        let asleep = if Duration::from_micros(micros) < TIMER_SLACK { Cause::Pacing } else { Cause::Paused };
+        stages.push(Span::new(Stage::Replicating, activity.cause().unwrap_or(asleep), timing.me, micros));
     }
 }
