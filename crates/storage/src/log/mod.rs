@@ -154,6 +154,12 @@ impl Log {
         })
     }
 
+    /// By how much the files have grown with a batch of so many bytes. It is asked once after each [`Self::write`].
+    pub(crate) fn take_growth(&self, bytes: u64) -> u64 {
+        let opened = self.opened.read().unwrap_or_else(PoisonError::into_inner);
+        opened.as_ref().map_or(bytes, |opened| opened.files.take_growth(bytes))
+    }
+
     /// Makes it durable that these jobs, which have been written, were flushed, if they are the only copy of their entries.
     /// Until a later batch says so, nothing else tells damage to them from a torn write.
     pub(crate) fn vouch_for(&self, jobs: &[Job]) -> Result<(), DiskError> {
@@ -441,6 +447,19 @@ mod race_tests;
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Else a busy log would seem to pass a quarter of its disk, and lose its spare files for that.
+    #[test]
+    fn writing_over_a_spare_file_takes_no_new_room() {
+        let directory = tempfile::tempdir().unwrap();
+        let set_aside = SetAsideDirectory::open(directory.path().join("set-aside")).unwrap();
+        let log = Log::open(&directory.path().join("log"), 100_000, 8, 1, &set_aside).unwrap();
+        let job = || Job::Metadata { lane: 0, name: "a".to_owned(), value: vec![1; 20_000] };
+        let write = |serial| log.take_growth(log.write(&[job()], serial).unwrap() as u64);
+        assert!((1..=50).map(write).sum::<u64>() > 1_000_000);
+        log.purge().unwrap();
+        assert!((51..=75).map(write).sum::<u64>() < 130_000);
+    }
 
     #[test]
     fn a_log_closed_by_a_failed_flush_recovers_and_tells_which_batch_survived() {

@@ -53,6 +53,8 @@ struct State {
     failure: OnceLock<String>,
     /// After a failed read, the engine's belief that a batch is broken means nothing.
     has_failed_read: AtomicBool,
+    /// How much is left to be written over, if the last file of the append queue was a spare.
+    reused_bytes: AtomicU64,
 }
 
 /// The calls that change the log's files.
@@ -91,6 +93,7 @@ impl LogFiles {
             extent: Mutex::new(extent),
             failure: OnceLock::new(),
             has_failed_read: AtomicBool::new(false),
+            reused_bytes: AtomicU64::new(0),
         }));
         (0..QUEUES.len()).try_for_each(|queue| files.remove_unused_end(queue, &listing))?;
         // Such a file must not come back once the record is of the new format.
@@ -188,6 +191,12 @@ impl LogFiles {
         self.held().is_in_place(&self.0.directory.join(name))
     }
 
+    /// How many of the bytes that have just been appended took new room on the disk.
+    pub(crate) fn take_growth(&self, bytes: u64) -> u64 {
+        let reused = self.0.reused_bytes.fetch_update(SeqCst, SeqCst, |left| Some(left.saturating_sub(bytes)));
+        bytes.saturating_sub(reused.unwrap_or_default())
+    }
+
     pub(crate) fn held(&self) -> &HeldFiles {
         &self.0.held
     }
@@ -265,7 +274,11 @@ impl FileSystem for LogFiles {
                 // A new file will do too.
                 let _ = rename(&spare, path);
             }
-            self.wrap(path, create(path)?)
+            let file = self.wrap(path, create(path)?)?;
+            if file.queue == APPEND {
+                self.0.reused_bytes.store(file.file_size().map_or(0, |bytes| bytes as u64), SeqCst);
+            }
+            Ok(file)
         })
     }
 
