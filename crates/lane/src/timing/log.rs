@@ -6,11 +6,12 @@ use std::time::Duration;
 use loom_protocol::timing::{Cause, Span, Stage};
 use loom_units::{LogIndex, Moment};
 
-use super::ledger::TIMER_SLACK;
 use super::{Receipt, Stages, Timing, micros_between};
 
 /// A follower whose disk is stuck remembers no more appends than this.
 const MAX_UNFLUSHED: usize = 1024;
+/// No busy lane lets its input gather for longer.
+const LONGEST_REST: Duration = Duration::from_micros(2500);
 
 /// One write and flush of a node's log, as the log's thread saw it.
 #[derive(Clone, Copy, Debug)]
@@ -86,7 +87,7 @@ pub(super) fn explain_flush(timing: &Timing, stages: &mut Stages, took: Moment, 
     }
     // A lane that is asleep when the flush ends has yet to be woken, or to end its rest.
     for (activity, micros) in timing.ledger.between(ended, until).parts() {
-        let asleep = if Duration::from_micros(micros) < TIMER_SLACK { Cause::Pacing } else { Cause::Paused };
+        let asleep = if Duration::from_micros(micros) <= LONGEST_REST { Cause::Pacing } else { Cause::Paused };
         stages.push(Span::new(Stage::Replicating, activity.cause().unwrap_or(asleep), timing.me, micros));
     }
 }
