@@ -84,7 +84,7 @@ impl Connection {
                 tokio::select! {
                     Some(Ok(frame)) = socket.next() => if let Message::Text(text) = frame {
                         let messages: Vec<Value> = serde_json::from_str(&text).unwrap();
-                        for message in messages.into_iter().filter(|message| message["op"] != "ping") {
+                        for message in messages.into_iter().filter(|message| message["op"] != "ping" && message["op"] != "guide") {
                             drop(received.send(message));
                         }
                     },
