@@ -42,7 +42,7 @@ namespace Loom
 
         public KnownNode Node { get; }
         /// <summary>It was dialled to be the primary, and is not open yet.</summary>
-        public bool IsCandidate { get; private set; }
+        public bool IsCandidate { get; set; }
         public bool IsOpen { get; private set; }
         public bool IsClosed { get; private set; }
         public double DialledAt { get; private set; }

@@ -278,6 +278,13 @@ namespace Loom
             var followsSilence = link.IsCandidate && link.OpenedAt - lastSilenceAt < StrainLasts;
             if (followsSilence && link.OpenedAt - link.DialledAt > Silence) NoteStrain();
             ChoosePrimary();
+            // Their nodes may have a crowd to greet, and spend nothing on a dial that has been given up.
+            if (IfSound(Primary) == null) return;
+            foreach (var rival in links.Where(it => it.IsCandidate && !it.IsOpen && !it.IsClosed).ToList())
+            {
+                rival.IsCandidate = false;
+                rival.Close("another node answered first");
+            }
         }
 
         public void HandleSilence(Link link)

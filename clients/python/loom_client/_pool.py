@@ -235,6 +235,9 @@ class Pool:
             if follows_silence and link.opened_at - link.dialled_at > self.silence:
                 self._note_strain()
         self._choose_primary()
+        # Their nodes may have a crowd to greet, and spend nothing on a dial that has been given up.
+        while self._candidates and self.if_sound(self.primary):
+            self._candidates.pop().close("another node answered first")
         self._tick_soon()
 
     def handle_message(self, link: Link, message: Message) -> None:

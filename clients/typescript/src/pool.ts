@@ -244,6 +244,10 @@ export class Pool implements LinkOwner {
     }
     this.leaveSilentNodes();
     this.chooseHome();
+    // Their nodes may have a crowd to greet, and spend nothing on a dial that has been given up.
+    for (const rival of this.ifSound(this.home) ? this.links() : []) {
+      if (this.candidates.delete(rival)) rival.close("another node answered first");
+    }
     this.user.review();
   }
 

@@ -98,20 +98,25 @@ impl Link {
         Self { node, address, wakings, lane, transport, hub, vigil: Mutex::default(), presented: Mutex::default() }
     }
 
-    pub(crate) async fn run(self) {
+    /// Until it has opened, it ends when the sender of `given_up` is dropped.
+    pub(crate) async fn run(self, given_up: oneshot::Receiver<Infallible>) {
         let Err(fault) = tokio::select! {
-            ended = self.serve() => ended,
+            ended = self.serve(given_up) => ended,
             () = self.hub.closed() => return,
         };
         tracing::debug!(address = %self.address, %fault, "a connection ended");
         let _ = self.tell(News::Closed(fault.to_string())).await;
     }
 
-    async fn serve(&self) -> Result<Infallible, Fault> {
+    async fn serve(&self, given_up: oneshot::Receiver<Infallible>) -> Result<Infallible, Fault> {
         let token = self.transport.token().await?;
         *self.presented() = token.clone().unwrap_or_default();
         let open = |stream, _| self.open(stream, token.as_deref());
-        let socket = self.transport.dial(&self.address, OPENING_TIMEOUT, open).await?;
+        let socket = tokio::select! {
+            biased;
+            _ = given_up => return Err("another node answered first".into()),
+            socket = self.transport.dial(&self.address, OPENING_TIMEOUT, open) => socket?,
+        };
         let (sink, stream) = socket.split();
         let (handle, queued_frames, left) = Handle::new();
         let (urgent, queued_urgent) = mpsc::channel(2);

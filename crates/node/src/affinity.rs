@@ -42,3 +42,10 @@ pub(crate) fn pin_lane(_index: usize, _lanes: usize) {}
 
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn unpin() {}
+
+/// Has this thread take all of a processor that is idle, but only a quarter of one whose lane is busy.
+pub(crate) fn give_way_to_lanes() {
+    // Elsewhere it would slow the whole process.
+    #[cfg(target_os = "linux")]
+    let _stays_as_it_is = rustix::process::nice(5);
+}

@@ -13,6 +13,7 @@
 mod feeds;
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -22,7 +23,7 @@ use loom_net::Address;
 use loom_protocol::{Call, CallError, ClientMessage, ErrorCode, FrameStart, Path};
 use loom_units::Moment;
 use rand::seq::SliceRandom;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::link::{Frame, Handle, Link, News, NodeIndex};
 use crate::transport::Transport;
@@ -111,6 +112,8 @@ struct Node {
     /// The entries for its lanes.
     lanes: Vec<(u8, NodeIndex)>,
     state: State,
+    /// Dropping it ends a dial that is under way.
+    keeps_dialling: Option<oneshot::Sender<Infallible>>,
     /// The subject and role of the token that its connection presented last.
     caller: Option<Arc<str>>,
     /// Whether its present connection has been the primary.
@@ -406,6 +409,12 @@ impl Nodes {
         self.nodes[node].state = State::Open { link, since: now, silences: 0 };
         self.nodes[node].used_at = now;
         self.choose_primary(now);
+        // Their nodes may have a crowd to greet, and spend nothing on a dial that has been given up.
+        if self.has_sound_primary(now) {
+            for rival in self.nodes.iter_mut().filter(|node| matches!(node.state, State::Candidate { .. })) {
+                (rival.state, rival.keeps_dialling) = (State::Changing, None);
+            }
+        }
     }
 
     pub(super) fn handle_silence(&mut self, now: Moment, node: NodeIndex, times: u32) {
@@ -706,7 +715,9 @@ impl Nodes {
         self.nodes[node].wakings = self.wakings;
         let address = self.nodes[node].address.clone();
         let lane = self.nodes[node].lane.as_ref().map(|lane| lane.number);
-        tokio::spawn(Link::new(node, address, lane, self.transport.clone(), self.news.clone()).run());
+        let (keeps_dialling, given_up) = oneshot::channel();
+        self.nodes[node].keeps_dialling = Some(keeps_dialling);
+        tokio::spawn(Link::new(node, address, lane, self.transport.clone(), self.news.clone()).run(given_up));
     }
 }
 
