@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use emberfall_check::{Digest, Glimpse, Room, RoomView, Time};
-use loom_protocol::{ClientMessage, Stamp};
+use loom_protocol::{ClientMessage, Path, Stamp};
 use loom_units::HashMap;
 
 use super::decoder::Update;
@@ -27,6 +27,8 @@ pub(super) struct Mirrors {
     by_player: HashMap<u32, Mirror>,
     /// Whose each open request is.
     players: HashMap<(LinkId, u32), u32>,
+    /// What each own link mirrors.
+    rooms: HashMap<LinkId, Room>,
     /// The players who have no open request.
     stranded: Vec<u32>,
     /// When the replies for mirrored rooms came.
@@ -84,15 +86,22 @@ impl Mirrors {
         let (copy, unfinished) = Default::default();
         self.by_player
             .insert(player, Mirror { room, own_link, request: None, asked: None, stamp: None, copy, unfinished });
+        self.rooms.extend(own_link.map(|link| (link, room)));
         self.replies.entry(room).or_default();
         self.stranded.push(player);
     }
 
     pub(super) fn remove(&mut self, player: u32, network: &mut Network) {
-        if let Some((link, id)) = self.by_player.remove(&player).and_then(|mirror| mirror.request) {
+        let Some(mirror) = self.by_player.remove(&player) else { return };
+        mirror.own_link.and_then(|link| self.rooms.remove(&link));
+        if let Some((link, id)) = mirror.request {
             self.players.remove(&(link, id));
             network.tell(link, &ClientMessage::Unmirror(id));
         }
+    }
+
+    pub(super) fn has(&self, own_link: LinkId, context: &Path) -> bool {
+        self.rooms.get(&own_link).is_some_and(|&room| Room::of(context) == Some(room))
     }
 
     pub(super) fn unconfirmed(&self) -> usize {

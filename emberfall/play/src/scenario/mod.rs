@@ -91,6 +91,9 @@ pub(crate) struct Clients {
     ignore_window: Option<Spanned<f64>>,
     give_up: Option<Spanned<f64>>,
     mirror: Option<Spanned<f64>>,
+    /// A player who mirrors its room does not subscribe to it as well.
+    #[serde(default)]
+    pub mirror_only: bool,
     deadline_ms: Option<u32>,
 }
 

@@ -288,12 +288,15 @@ impl Worker {
     }
 
     fn welcome(&mut self, player: u32, progress: Progress, room: RoomId, carried: Option<Carried>) {
+        let mirrors = Shares::of(&self.plan.scenario.clients).habits_of(player).mirrors_its_room;
         let own_link = self.plan.scenario.watch.socket_per_player.then(|| {
             let link = carried.and_then(|it| self.network.take_in(it)).unwrap_or_else(|| self.network.open_own(None));
-            self.watch(room, Some(link));
+            if !(mirrors && self.plan.scenario.clients.mirror_only) {
+                self.watch(room, Some(link));
+            }
             link
         });
-        if Shares::of(&self.plan.scenario.clients).habits_of(player).mirrors_its_room {
+        if mirrors {
             self.mirrors.add(player, self.plan.name_of(room), own_link);
         }
         self.calls.admit(player, progress, own_link);

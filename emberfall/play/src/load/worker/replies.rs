@@ -35,7 +35,7 @@ impl Worker {
             NodeMessage::Reply(reply) => self.handle_reply(link, reply, now),
             // The player has left that room.
             NodeMessage::Via { context, .. } | NodeMessage::Error { context: Some(context), .. }
-                if !self.watchers.has(link, context) => {}
+                if !self.watchers.has(link, context) && !self.mirrors.has(link, context) => {}
             NodeMessage::Via { via: Some(address), .. } => {
                 let node = self.network.node_at(address);
                 self.network.move_own(link, node);
