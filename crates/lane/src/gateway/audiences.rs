@@ -1,6 +1,6 @@
 //! Counts the watchers of the contexts that this lane leads, and decides which nodes are to serve them.
 //!
-//! A small audience belongs at its context's node. A *crowd* would take the time that the context's events need, so most of it
+//! A small audience belongs at its context's node. A *crowd* would take the time that the context's events need, so it
 //! belongs at other *hosts*. Those are the nodes that have a fair part of it already, and as few more as it needs.
 
 use std::collections::BTreeMap;
@@ -50,18 +50,18 @@ impl Audiences {
         audience.counts.insert(lane, Count { watchers: watchers.into(), wants_plan, at: now });
     }
 
-    /// Gives `send` a plan for each lane that wants one, or has part of a crowd. This lane is at the node `home`.
+    /// Gives `send` a plan for each lane that wants one, or has part of a crowd. This lane is `leader`.
     pub(super) fn plan(
         &mut self,
         now: Moment,
-        home: NodeId,
+        leader: Peer,
         directory: &Directory,
         mut send: impl FnMut(Peer, &Path, Plan),
     ) {
         self.0.retain(|context, audience| {
             audience.counts.retain(|_, count| now - count.at < COUNT_LASTS);
             if now - audience.since >= COMPLETE_AFTER {
-                audience.plan(home, directory, |lane, plan| send(lane, context, plan));
+                audience.plan(leader, directory, |lane, plan| send(lane, context, plan));
             }
             !audience.counts.is_empty()
         });
@@ -69,7 +69,7 @@ impl Audiences {
 }
 
 impl Audience {
-    fn plan(&mut self, home: NodeId, directory: &Directory, mut send: impl FnMut(Peer, Plan)) {
+    fn plan(&mut self, leader: Peer, directory: &Directory, mut send: impl FnMut(Peer, Plan)) {
         self.size = self.counts.values().map(|count| count.watchers).sum::<u64>().max(self.size * 15 / 16);
         let is_crowd = self.size > WATCHERS_PER_LANE;
         if !is_crowd && !self.counts.values().any(|count| count.wants_plan) {
@@ -79,9 +79,11 @@ impl Audience {
         self.counts.iter().for_each(|(lane, count)| *at_node.entry(lane.0).or_default() += count.watchers);
         let watchers_at = |node| at_node.get(&node).copied().unwrap_or(0);
 
+        // The larger a crowd is, the fewer of it the leading lane keeps.
+        let (home, kept) = (leader.0, (2 * WATCHERS_PER_LANE).saturating_sub(self.size).min(WATCHERS_PER_LANE));
         // Each host with its lanes, apart from the one that leads.
         let mut hosts = vec![(home, directory.node(home).map_or(0, |node| node.lanes.saturating_sub(1) as u64))];
-        let (overflow, mut lanes) = (self.size.saturating_sub(WATCHERS_PER_LANE), hosts[0].1);
+        let (overflow, mut lanes) = (self.size.saturating_sub(kept), hosts[0].1);
         if is_crowd {
             let takes_work =
                 directory.nodes().filter(|&(id, node)| id != home && directory.is_up(id) && !node.draining);
@@ -97,21 +99,15 @@ impl Audience {
         // The slack keeps a few arrivals from moving anybody.
         let quota = (overflow.div_ceil(lanes.max(1)) * 9 / 8).max(WATCHERS_PER_LANE);
         let room = |&(id, lanes): &(NodeId, u64)| {
-            let capacity = lanes * quota + if id == home { WATCHERS_PER_LANE } else { 0 };
+            let capacity = lanes * quota + if id == home { kept } else { 0 };
             Some((id, capacity.saturating_sub(watchers_at(id)))).filter(|&(_, room)| room > 0)
         };
         let with_room = Vec::from_iter(hosts.iter().filter_map(room));
         let mut named = with_room.iter().copied().cycle();
         for (&lane, _) in self.counts.iter().filter(|(_, count)| is_crowd || count.wants_plan) {
             let keep = if hosts.iter().any(|&(id, _)| id == lane.0) { quota } else { 0 };
+            let keep = if lane == leader { kept } else { keep };
             send(lane, Plan { is_crowd, keep, hosts: named.by_ref().take(with_room.len().min(NAMED_HOSTS)).collect() });
         }
-    }
-}
-
-impl Plan {
-    /// The plan for the lane that leads the context.
-    pub(super) fn for_leader(self) -> Self {
-        Self { keep: WATCHERS_PER_LANE, ..self }
     }
 }

@@ -92,7 +92,6 @@ impl Guide {
             }
             // The count that it answers went by a route that has since been corrected.
             Census::Plan(_) if uplink.leading_lane(&context).is_none_or(|leader| leader.0 != from.0) => return,
-            Census::Plan(plan) if uplink.is_me(from) => plan.for_leader(),
             Census::Plan(plan) => plan,
         };
         let Some(topic) = self.topics.get_mut(&context) else { return };
@@ -152,7 +151,7 @@ impl Guide {
                 .lures
                 .extend(self.topics[context].watchers.keys().map(|&connection| (connection, Rc::downgrade(lure))));
         }
-        self.audiences.plan(now, uplink.node(), uplink.directory(), |lane, context, plan| {
+        self.audiences.plan(now, uplink.me(), uplink.directory(), |lane, context, plan| {
             uplink.send_census(lane, context, Census::Plan(plan));
         });
     }

@@ -120,6 +120,23 @@ fn a_feed_reaches_each_node_once_through_relays_and_outlasts_them() -> Verdict {
     stage.finish()
 }
 
+#[test]
+fn a_crowd_of_mirrors_stays_in_step_though_its_last_one_leaves() -> Verdict {
+    let mut stage = stage()?;
+    let mut crowd = Vec::from_iter((0..400).map(|_| stage.send_once(GATEWAY, mirror_of_room())));
+    stage.run_for(ms(500))?;
+    for _ in 0..20 {
+        trade_to_and_fro(&mut stage, 2)?;
+        stage.cluster.send(crowd.pop().unwrap(), ClientMessage::Unmirror(8));
+    }
+    stage.run_for(ms(200))?;
+    let copies = Vec::from_iter(crowd.iter().map(|&mirror| copy(&stage, mirror)));
+    let fresh = stage.send_once(FIRST, mirror_of_room());
+    stage.run_for(ms(500))?;
+    assert!(copies.iter().all(|it| it.is_object() && *it == copy(&stage, fresh)));
+    stage.finish()
+}
+
 /// Subscribers that go where they are told, each with its node.
 struct Followers(Vec<(usize, ConnectionId)>);
 
@@ -176,7 +193,8 @@ fn a_crowd_spreads_over_a_few_nodes_and_stays_when_its_room_moves() -> Verdict {
     assert_eq!(followers.follow(&mut stage)?, 0);
     let counts = Vec::from_iter((0..7).map(|node| followers.at(node)).filter(|&count| count > 0));
     assert!(counts.len() == 4 && counts.iter().all(|&count| count <= 256), "{counts:?}");
-    let empty = (0..7).find(|&node| followers.at(node) == 0).unwrap();
+    assert_eq!(followers.at(FIRST), 0);
+    let empty = (0..7).find(|&node| node != FIRST && followers.at(node) == 0).unwrap();
     stage.place(&room_path(0), empty)?;
     assert_eq!(followers.follow(&mut stage)?, 0);
     stage.finish()
