@@ -43,6 +43,11 @@ impl Topic {
             self.fetched = Stretch::default();
             self.fetched.extend(feed);
             self.fetched.seal();
+            // All whom it serves have had their turns. Else one who is behind a lagging crowd would wait for a turn of each.
+            self.subscribers.sort_by_key(|it| {
+                matches!(it.cursor, Cursor::At { n, incarnation } if self.fetched.has(incarnation, n))
+                    && Some(it.connection) != self.turn
+            });
             self.round_at = now;
         }
     }

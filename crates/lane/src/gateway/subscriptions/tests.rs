@@ -107,6 +107,15 @@ fn one_just_behind_is_not_starved_by_others_who_keep_starting_over() {
 }
 
 #[test]
+fn one_who_is_behind_a_lagging_crowd_has_every_second_turn() {
+    let mut bench = Bench::new();
+    (0..3).for_each(|_| _ = bench.resume(OUTPUTS_PER_FEED / 2));
+    let straggler = bench.resume(1);
+    (0..2).for_each(|_| _ = bench.round_trip());
+    assert_eq!(bench.awaited[&straggler], 1 + OUTPUTS_PER_FEED);
+}
+
+#[test]
 fn whoever_has_the_turn_is_served_before_the_crowd() {
     let mut bench = Bench::new();
     let first = bench.resume(NEXT - OUTPUTS_PER_FEED);
