@@ -27,10 +27,14 @@ use crate::state::{Damaged, Scan, Slot, State, read_table};
 const MIN_PAGES: u64 = 32;
 /// How often a busy shard logs the sweep's progress.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A pass waits for a large page to be built for at most this share of the retry window.
+const LOAD_WAIT_SHARE: u32 = 16;
 
 pub(crate) struct Sweep {
     progress: Progress,
     pass: Option<Scan>,
+    /// The pass's next page, if its context is being loaded, and since when.
+    loading: Option<(Vec<u8>, Moment)>,
     /// How many more pages the pass should have looked at by now.
     pages_due: u64,
     /// What is older than this Unix ms is forgotten.
@@ -75,7 +79,7 @@ impl Sweep {
         let saved = read_table(&*state.committed, SWEEP_PAGE)?;
         let progress: Progress = saved.get(&[]).map(decode).transpose()?.unwrap_or_default();
         let pass = progress.place.clone().map(|place| Scan::new(state, page_key(&Path::root())).after(place));
-        Ok(Self { progress, pass, pages_due: 0, cutoff: 0, swept_at: now, saved_at: now })
+        Ok(Self { progress, pass, loading: None, pages_due: 0, cutoff: 0, swept_at: now, saved_at: now })
     }
 
     /// Whether a call that was first sent at this Unix ms is older than the window, both by the wall clock and by the
@@ -111,7 +115,7 @@ impl Sweep {
             self.saved_at = now.moment;
             core.state.log.write_table(SWEEP_PAGE, Write::Put(&[], &encode(&self.progress)));
         }
-        self.pages_due > 0
+        self.pages_due > 0 && self.loading.is_none()
     }
 
     /// Lets more pages fall due, and returns whether a pass is under way. One starts every half window, until the
@@ -147,7 +151,8 @@ impl Sweep {
         mut effort: Effort,
     ) {
         while self.pages_due > 0 && !effort.is_spent() {
-            let Some(key) = self.pass.as_mut().and_then(|pass| pass.next(&mut core.state)) else {
+            let next = || Some((self.pass.as_mut()?.next(&mut core.state)?, core.now.moment));
+            let Some((key, since)) = self.loading.take().or_else(next) else {
                 let state = &mut *core.state;
                 state.floors.forget(self.cutoff, &mut state.expiry, &mut state.log);
                 self.pass = None;
@@ -156,7 +161,21 @@ impl Sweep {
                 break;
             };
             effort.spend(Effort::PAGE);
-            sweep_page(core, outputs, reclaimer, &key, self.cutoff, &mut effort);
+            if let Some((path, chunk)) = parse_page_key(&key) {
+                let state = &mut *core.state;
+                let is_on_disk = !state.is_in_memory(&path) && state.map.owns(&path);
+                if !is_on_disk || chunk.is_some() || is_settled(state, &key) != Some(true) {
+                    let may_wait = is_on_disk && core.now.moment - since < core.retry_window / LOAD_WAIT_SHARE;
+                    if may_wait
+                        && state.frozen_by(path.as_str()).is_none()
+                        && state.committed.load_if_large(&page_key(&path))
+                    {
+                        self.loading = Some((key, since));
+                        break;
+                    }
+                    sweep_page(core, outputs, reclaimer, (&key, path, chunk), self.cutoff, &mut effort);
+                }
+            }
             self.pages_due -= 1;
             self.progress.met.1 += 1;
             self.progress.place = Some(key);
@@ -168,16 +187,10 @@ fn sweep_page(
     core: &mut Core,
     outputs: &mut Outputs,
     reclaimer: &mut Reclaimer,
-    key: &[u8],
+    (key, path, chunk): (&[u8], Path, Option<u64>),
     cutoff: u64,
     effort: &mut Effort,
 ) {
-    let Some((path, chunk)) = parse_page_key(key) else { return };
-    let was_in_memory = core.state.is_in_memory(&path);
-    if chunk.is_none() && !was_in_memory && core.state.map.owns(&path) && is_settled(&mut core.state, key) == Some(true)
-    {
-        return;
-    }
     let was_used = core.state.was_used(&path);
     let Some(slot) = core.state.open_unless_frozen(&path) else { return core.state.erase_if_stray(&path, key) };
     if let Some(number) = chunk.filter(|&number| is_record_page(number)) {
