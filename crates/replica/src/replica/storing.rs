@@ -317,18 +317,17 @@ impl Replica {
             let is_overdue = now - *store.retained_since.get_or_insert(now) > self.host.settings.longest_holdover();
             let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
                 let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base.covers.index);
-                // Even a full disk waits for a follower that is only a moment behind.
-                let may_wait = self.host.budget.may_retain_log() || peer.matched >= keeping_up;
                 // A checkpoint may end just after a snapshot has begun.
                 let due = peer.snapshot.as_ref().map_or(0, |snapshot| snapshot.base.bytes());
+                let with_snapshot =
+                    |sent: u64| allowed.saturating_add(sent.max(due)).saturating_mul(SNAPSHOT_RETENTION);
+                let has_room =
+                    self.host.budget.may_retain_log() && retained <= peer.snapshot_bytes.map_or(allowed, with_snapshot);
+                // Even without room it waits for a follower that is only a moment behind.
                 holds < index
-                    && may_wait
+                    && (has_room || peer.matched >= keeping_up)
                     && (!is_overdue || peer.snapshot.is_some())
                     && !peer.needs_snapshot()
-                    && retained
-                        <= peer.snapshot_bytes.map_or(allowed, |sent| {
-                            allowed.saturating_add(sent.max(due)).saturating_mul(SNAPSHOT_RETENTION)
-                        })
             });
             if is_wanted || self.promotion.as_ref().is_some_and(|promotion| promotion.needs_entry(index)) {
                 break;

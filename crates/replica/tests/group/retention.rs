@@ -51,6 +51,21 @@ fn a_leader_keeps_no_log_for_an_absent_follower_once_the_log_has_its_share_of_th
     assert!(kept_entries(11 << 20) < 500);
 }
 
+#[test]
+fn a_follower_that_keeps_up_needs_no_snapshot_however_little_log_is_kept() {
+    // A whole checkpoint passes while entries are held back from the lazy followers.
+    let mut world = World::five_with(Settings {
+        retained_log_bytes: 0,
+        message_bytes: 64_000,
+        memory_bytes: 16 << 20,
+        ..small_settings()
+    });
+    let installed = |world: &World| (0..5).map(|node| snapshots_installed(world, node)).sum::<u64>();
+    let before = installed(&world);
+    world.write(1500);
+    assert_eq!(installed(&world), before);
+}
+
 /// A leader keeps old entries and segments for a follower for ten seconds.
 fn five_that_erase_soon() -> World {
     let erase_within = Duration::from_secs(320);
