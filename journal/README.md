@@ -49,7 +49,9 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [`raft` decides; Loom sends](decisions/raft-as-arbiter.md): which part of the library is used, and times for failover.
 - [Two eager followers, two lazy ones](decisions/lazy-replication.md): five copies for about half the messages.
 - [Followers that leave entries in the log](decisions/cold-followers.md): built twice, and dropped for its slower failover. *Replaced.*
-- [Checkpoints that are bounded by the log](decisions/checkpoints-bounded-by-the-log.md): deltas, a survey in place of samples, cleaning in place, and Zstandard.
+- [Garbage that is counted](decisions/counted-garbage.md): exact sums in the manifest, a room for garbage, and periods that count on compression.
+- [Large pages are built aside](decisions/large-pages-built-aside.md): a side job builds them, and they are still loaded whole.
+- [Checkpoints that are bounded by the log](decisions/checkpoints-bounded-by-the-log.md): deltas, a survey in place of samples, cleaning in place, and Zstandard. *The survey is replaced.*
 - [Page images in the log](decisions/page-images.md): checkpoints that are written once, what they save, and the bytes that they cost.
 - [One shard for each core](decisions/shards-per-core.md): four were built and measured, and cost more than they gave.
 - [Trusting a disk after a restart](decisions/rejoining.md): old and empty disks, and the arguments that lost writes in tests.

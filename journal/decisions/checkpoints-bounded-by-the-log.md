@@ -2,7 +2,7 @@
 
 2027-01-08 · storage · current
 
-This replaces the rules of [page images](page-images.md) for when a checkpoint begins, which pages it writes whole, and how it cleans.
+This replaces the rules of [page images](page-images.md) for when a checkpoint begins, which pages it writes whole, and how it cleans. [Counted garbage](counted-garbage.md) has since replaced the survey.
 
 ## The problem
 A write of 100 bytes made the engine keep its page, and so owe 1.6 KB. What was owed began the checkpoint, so a shard with many players on a lane of 2,100 MiB made one every second, and each event paid for its own whole images.
