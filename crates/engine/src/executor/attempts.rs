@@ -189,10 +189,12 @@ impl Executor {
 
     /// Ends this shard's part in an attempt, be that an event's, a snapshot read's or a move's.
     pub(crate) fn handle_resolution(&mut self, parts: &mut Parts, resolution: &Resolution) {
-        if parts.participant.put_off_if_batch_is_full(&parts.core, resolution) {
+        if parts.participant.put_off_if_batch_is_full(&parts.core, resolution)
+            || parts.incoming_moves.put_off_if_log_is_full(&parts.core, resolution)
+        {
             return;
         }
-        let Resolution { attempt, stamp, .. } = *resolution;
+        let attempt = resolution.attempt;
         self.answers.forget(attempt);
         let mut called = Vec::new();
         let branches = self.jobs.of_attempt(attempt).filter(|job| job.is_branch());
@@ -204,7 +206,7 @@ impl Executor {
         let Parts { core, background, participant, snapshot_reads, incoming_moves, .. } = parts;
         called.extend(participant.resolve(core, background, resolution));
         snapshot_reads.end(core, attempt);
-        incoming_moves.resolve(core, background, snapshot_reads, attempt, stamp);
+        incoming_moves.resolve(core, background, snapshot_reads, resolution);
         participant.confirm(core, resolution, called);
     }
 

@@ -1,4 +1,5 @@
 mod leftovers;
+mod pace;
 mod source;
 mod target;
 

@@ -6,15 +6,18 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_pages::{Cells, Write, runs, writes};
-use loom_protocol::{Path, Stamp};
+use loom_protocol::Path;
 use loom_units::{HashMap, Moment};
 
 use super::ERASE_BUDGET;
+use super::pace::{Pace, Side};
 use crate::background::{Background, index_sender};
 use crate::core::{Core, Growth, LogLimits};
-use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Seal};
+use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Resolution, Seal};
 use crate::routes::Route;
-use crate::state::layout::{DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, page_key, parse_page_key};
+use crate::state::layout::{
+    DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, is_record_page, page_key, parse_page_key,
+};
 use crate::state::{Barrier, Damaged, Scan, Stops, Subtree, read_table};
 use crate::txn::SnapshotReads;
 
@@ -27,7 +30,9 @@ const STARTS_FROM_ONE_SOURCE: usize = 8;
 /// Bounds the pages that are built for one move, and so the turn that makes them resident.
 const MAX_BUILT_PAGES: usize = 4096;
 const MAX_BUILT_BYTES: usize = 8 << 20;
-const MAX_EARLY_CHUNKS: usize = 64;
+const MAX_EARLY_CHUNKS: usize = 512;
+/// Beyond this many, a move's chunks no longer wait for the lane to have time.
+const MAX_WAITING_CHUNKS: usize = MAX_EARLY_CHUNKS / 2;
 const QUERY_EVERY: Duration = Duration::from_millis(100);
 
 /// The moves to this shard.
@@ -35,11 +40,14 @@ pub(crate) struct IncomingMoves {
     moves: BTreeMap<AttemptId, IncomingMove>,
     /// Goes over the pages of the moves that have failed while the disks were short of space. The sweep would take minutes.
     litter: Vec<Scan>,
+    pace: Pace,
 }
 
 struct IncomingMove {
     subtree: Subtree,
     phase: Phase,
+    /// The latest. It is logged, so that a later leader waits for the decision too.
+    seal: Option<Seal>,
     built: Built,
     query_at: Moment,
 }
@@ -77,8 +85,8 @@ enum Phase {
         next: u64,
         early: BTreeMap<u64, Chunk>,
     },
-    /// Logged, so that a later leader waits for the decision too.
-    Sealed(Seal),
+    /// An earlier leader has logged a seal.
+    Inherited,
 }
 
 /// Calls that the source sends on may get here before its decision does.
@@ -88,11 +96,11 @@ fn barrier(owner: AttemptId, subtree: &Subtree) -> Barrier {
 
 impl IncomingMoves {
     pub(crate) fn load(core: &mut Core) -> Result<Self, Damaged> {
-        let mut moves = Self { moves: BTreeMap::new(), litter: Vec::new() };
+        let mut moves = Self { moves: BTreeMap::new(), litter: Vec::new(), pace: Pace::default() };
         for (key, value) in read_table(&*core.state.committed, INCOMING_MOVES_PAGE)?.scan(&[]) {
             let (attempt, (subtree, seal)): (AttemptId, (Subtree, Seal)) = (decode(key)?, decode(value)?);
             core.state.barriers.push(barrier(attempt, &subtree));
-            moves.add(core, attempt, subtree, Phase::Sealed(seal), core.now.moment);
+            moves.add(core, attempt, subtree, Phase::Inherited, core.now.moment).seal = Some(seal);
         }
         Ok(moves)
     }
@@ -101,16 +109,32 @@ impl IncomingMoves {
         self.moves.is_empty() && self.litter.is_empty()
     }
 
-    fn add(&mut self, core: &mut Core, attempt: AttemptId, subtree: Subtree, phase: Phase, query_at: Moment) {
+    fn add(
+        &mut self,
+        core: &mut Core,
+        attempt: AttemptId,
+        subtree: Subtree,
+        phase: Phase,
+        query_at: Moment,
+    ) -> &mut IncomingMove {
         core.state.arriving.insert(attempt, subtree.clone());
-        self.moves.insert(attempt, IncomingMove { subtree, phase, built: Built::default(), query_at });
+        self.moves.entry(attempt).or_insert(IncomingMove {
+            subtree,
+            phase,
+            seal: None,
+            built: Built::default(),
+            query_at,
+        })
     }
 
-    /// Ends a move here, with its barrier.
+    /// Ends a move here, with its barrier and its seal.
     fn remove(&mut self, core: &mut Core, attempt: AttemptId) -> Option<IncomingMove> {
         let incoming = self.moves.remove(&attempt)?;
         core.state.arriving.remove(&attempt);
         core.lift_barrier(attempt);
+        if incoming.seal.is_some() {
+            core.state.log.write_table(INCOMING_MOVES_PAGE, Write::Remove(&encode(&attempt)));
+        }
         Some(incoming)
     }
 
@@ -133,8 +157,26 @@ impl IncomingMoves {
         self.add(core, offer.attempt, subtree, phase, core.now.moment + QUERY_EVERY);
     }
 
+    /// Returns whether there is more to do at once.
+    pub(crate) fn advance(&mut self, core: &mut Core, background: &mut Background, do_calls_wait: bool) -> bool {
+        if self.is_empty() {
+            self.pace = Pace::default();
+            return false;
+        }
+        let more = self.accept_offers(core);
+        let Some(slice) = self.pace.begin_turn(core, Side::Target, do_calls_wait) else { return more };
+        for attempt in self.moves.keys().copied().collect::<Vec<_>>() {
+            while self.store_next_chunk(core, background, attempt) {
+                if slice.is_over() {
+                    return true;
+                }
+            }
+        }
+        more
+    }
+
     /// Returns whether there is more to clear at once.
-    pub(crate) fn advance(&mut self, core: &mut Core) -> bool {
+    fn accept_offers(&mut self, core: &mut Core) -> bool {
         let (now, mut more) = (core.now.moment, self.erase_litter(core));
         let is_new = |it: &&IncomingMove| matches!(it.phase, Phase::Receiving { since, .. } if now - since < STARTS.1);
         let mut starting = self.moves.values().filter(is_new).count();
@@ -185,84 +227,68 @@ impl IncomingMoves {
             && chunk.acceptance == *acceptance
             && chunk.number >= *next
         {
+            // Events wait for a seal.
+            let is_pressing = chunk.seal.is_some() || early.len() >= MAX_WAITING_CHUNKS;
             early.insert(chunk.number, chunk);
             while early.len() > MAX_EARLY_CHUNKS {
                 early.pop_last();
             }
-            self.store_chunks(core, background, attempt);
+            while is_pressing && self.store_next_chunk(core, background, attempt) {}
         }
     }
 
-    /// Logs the chunks that have waited for room on the disks.
-    pub(crate) fn store_held_chunks(&mut self, core: &mut Core, background: &mut Background) {
-        let is_held =
-            |it: &IncomingMove| matches!(&it.phase, Phase::Receiving { next, early, .. } if early.contains_key(next));
-        let held: Vec<_> = self.moves.iter().filter(|(_, it)| is_held(it)).map(|(&attempt, _)| attempt).collect();
-        for attempt in held {
-            self.store_chunks(core, background, attempt);
-        }
-    }
-
-    /// Logs a move's chunks in order, as far as the disks have room. A source that hears nothing for long calls the move off.
-    fn store_chunks(&mut self, core: &mut Core, background: &mut Background, attempt: AttemptId) {
+    /// Logs a move's next chunk, if that has come and the disks have room, and returns whether it did. A source that hears nothing
+    /// for long calls the move off.
+    fn store_next_chunk(&mut self, core: &mut Core, background: &mut Background, attempt: AttemptId) -> bool {
         let incoming = self.moves.get_mut(&attempt).expect("only a move that is open has chunks");
-        let Phase::Receiving { next, early, .. } = &mut incoming.phase else { unreachable!("it is being received") };
-        let is_held = |core: &Core, chunk: &Chunk| {
-            let LogLimits { growth, event_bytes, .. } = core.log_limits;
-            !core.has_room_on_disks() || growth < Growth::Any || chunk.batch.len() > event_bytes
+        let Phase::Receiving { next, early, .. } = &mut incoming.phase else { return false };
+        let LogLimits { growth, event_bytes, .. } = core.log_limits;
+        let has_room =
+            |chunk: &Chunk| core.has_room_on_disks() && growth == Growth::Any && chunk.batch.len() <= event_bytes;
+        let Some(first) = early.first_entry().filter(|first| first.key() == next && has_room(first.get())) else {
+            return false;
         };
-        if early.get(next).is_some_and(|chunk| is_held(core, chunk)) {
-            return;
+        *next += 1;
+        let chunk = first.remove();
+        if log_chunk(core, background, &incoming.subtree, &mut incoming.built, &chunk).is_none() {
+            self.remove(core, attempt);
+            return false;
         }
-        let mut seal = None;
-        while early.get(next).is_some_and(|chunk| !is_held(core, chunk))
-            && let Some(chunk) = early.remove(next)
-        {
-            if log_chunk(core, background, &incoming.subtree, &mut incoming.built, &chunk.batch).is_none() {
-                self.remove(core, attempt);
-                return;
-            }
-            // These are true whether or not the move commits.
-            let state = &mut *core.state;
-            chunk.floors.iter().for_each(|(client, floor)| state.floors.raise(client, *floor, &mut state.log));
-            if let Some(last) = chunk.last_old_call {
-                core.kinds.note_old_calls(last, &mut state.log);
-            }
-            if let Some(seal) = chunk.seal.as_ref().filter(|_| !chunk.floors.is_empty()) {
-                // They may be forgotten before the decision comes, and the dates of their calls must be known by then.
-                state.expiry.merge(seal.expiry.clone());
-            }
-            *next += 1;
-            seal = chunk.seal;
-        }
-        core.outbox.to_shard_after_commit(attempt.shard, BetweenShards::Stored(attempt, *next));
-        if let Some(seal) = seal {
+        core.outbox.to_shard_after_commit(attempt.shard, BetweenShards::Stored(attempt, chunk.number + 1));
+        if let Some(seal) = chunk.seal {
             let record = encode(&(&incoming.subtree, &seal));
             core.state.log.write_table(INCOMING_MOVES_PAGE, Write::Put(&encode(&attempt), &record));
-            core.state.barriers.push(barrier(attempt, &incoming.subtree));
-            incoming.phase = Phase::Sealed(seal);
+            if incoming.seal.replace(seal).is_none() {
+                core.state.barriers.push(barrier(attempt, &incoming.subtree));
+            }
         }
+        true
     }
 
-    /// Takes the subtree over if the move has a `stamp`, and otherwise forgets the move. The attempt need be no move.
+    /// Whether a resolution must wait, since the log has no room for its remainder. The source is then asked for it again.
+    pub(crate) fn put_off_if_log_is_full(&mut self, core: &Core, resolution: &Resolution) -> bool {
+        let lacks_room = resolution.remainder.is_some() && (core.state.log.is_full() || !core.has_room_on_disks());
+        let Some(incoming) = self.moves.get_mut(&resolution.attempt).filter(|_| lacks_room) else { return false };
+        incoming.query_at = core.now.moment;
+        true
+    }
+
+    /// Takes the subtree over if the move is decided, and otherwise forgets the move. The attempt need be no move.
     pub(crate) fn resolve(
         &mut self,
         core: &mut Core,
         background: &mut Background,
         snapshot_reads: &mut SnapshotReads,
-        attempt: AttemptId,
-        stamp: Option<Stamp>,
+        &Resolution { attempt, stamp, ref remainder, .. }: &Resolution,
     ) {
-        let Some(IncomingMove { subtree, phase, built, .. }) = self.remove(core, attempt) else { return };
+        let Some(IncomingMove { subtree, phase, seal, built, .. }) = self.remove(core, attempt) else { return };
         core.note_activity();
         let was_held = matches!(&phase, Phase::Receiving { next, early, .. } if early.contains_key(next));
         if stamp.is_none() && (was_held || core.log_limits.growth < Growth::Any) {
             self.litter.push(Scan::new(&core.state, page_key(&subtree.prefix)));
         }
-        let Phase::Sealed(seal) = phase else { return };
+        let (Some(mut seal), Some(stamp)) = (seal, stamp) else { return };
         let state = &mut *core.state;
-        state.log.write_table(INCOMING_MOVES_PAGE, Write::Remove(&encode(&attempt)));
-        let Some(stamp) = stamp else { return };
         let givers = state.map.take_from(attempt.shard, &subtree, stamp.clock, &mut state.log);
         state.last_takeover = state.totals.clock;
         for (path, cells) in built.pages {
@@ -270,6 +296,11 @@ impl IncomingMoves {
                 state.admit(&path, cells);
             }
         }
+        if let Some(remainder) = remainder {
+            let applied = apply_remainder(core, background, remainder);
+            seal = core.state.checked(applied.and(remainder.seal.clone()).ok_or(Damaged));
+        }
+        let state = &mut *core.state;
         state.expiry.merge(seal.expiry);
         state.totals.contexts += seal.contexts;
         background.dead_letters.change(0, seal.dead_letters, &mut state.log);
@@ -307,28 +338,77 @@ fn log_chunk(
     background: &mut Background,
     subtree: &Subtree,
     built: &mut Built,
-    batch: &[u8],
+    chunk: &Chunk,
 ) -> Option<()> {
-    for run in runs(batch) {
+    for run in runs(&chunk.batch) {
         let (key, run) = run.ok()?;
-        let (path, chunk) = parse_page_key(key)?;
+        let (path, number) = parse_page_key(key)?;
         if !subtree.covers(path.as_str()) || core.state.map.owns(&path) {
             return None;
         }
-        for write in writes(run) {
-            if let (Write::Put(cell, value), None) = (write.ok()?, chunk) {
-                background.note_moved_in(&path, cell, value, &mut core.state.log);
-                if cell == DEAD_LETTER_TALLY {
-                    index_sender(&path, &mut core.state.log);
-                }
-            }
-        }
-        if chunk.is_none() {
+        note_cells(core, background, &path, number, run)?;
+        if number.is_none() {
             built.apply(&path, path == subtree.prefix, run)?;
         }
         core.state.write_unowned(&path, key, run);
     }
+    learn_from_source(core, chunk);
     Some(())
+}
+
+/// The shard owns the subtree by now, and serves it before these writes have committed. So they go through resident pages, like
+/// those of an event. None if they are malformed.
+fn apply_remainder(core: &mut Core, background: &mut Background, remainder: &Chunk) -> Option<()> {
+    for run in runs(&remainder.batch) {
+        let (key, run) = run.ok()?;
+        let (path, number) = parse_page_key(key)?;
+        note_cells(core, background, &path, number, run)?;
+        let own_page = core.state.open(&path)?;
+        let slot = match number {
+            None => own_page,
+            Some(number) if is_record_page(number) => core.state.open_record_page(own_page, number),
+            Some(_) => {
+                writes(run).flatten().for_each(|write| core.state.log.write_output(path.as_str(), key, write));
+                continue;
+            }
+        };
+        writes(run).flatten().for_each(|write| core.state.write(slot, write));
+    }
+    core.state.log.last_remainder = core.state.log.open();
+    learn_from_source(core, remainder);
+    Some(())
+}
+
+/// Enters a page's timers, follow-ups, tasks and dead letters in the shard's indexes. None if the run is malformed.
+fn note_cells(
+    core: &mut Core,
+    background: &mut Background,
+    path: &Path,
+    number: Option<u64>,
+    run: &[u8],
+) -> Option<()> {
+    for write in writes(run) {
+        if let (Write::Put(cell, value), None) = (write.ok()?, number) {
+            background.note_moved_in(path, cell, value, &mut core.state.log);
+            if cell == DEAD_LETTER_TALLY {
+                index_sender(path, &mut core.state.log);
+            }
+        }
+    }
+    Some(())
+}
+
+/// Takes in what a chunk says of all the source's addresses, which is true whether or not the move commits.
+fn learn_from_source(core: &mut Core, chunk: &Chunk) {
+    let state = &mut *core.state;
+    chunk.floors.iter().for_each(|(client, floor)| state.floors.raise(client, *floor, &mut state.log));
+    if let Some(last) = chunk.last_old_call {
+        core.kinds.note_old_calls(last, &mut state.log);
+    }
+    if let Some(seal) = chunk.seal.as_ref().filter(|_| !chunk.floors.is_empty()) {
+        // They may be forgotten before the decision comes, and the dates of their calls must be known by then.
+        state.expiry.merge(seal.expiry.clone());
+    }
 }
 
 #[cfg(test)]

@@ -515,7 +515,16 @@ fn a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move() {
     send(&mut shard, BetweenShards::Chunk(Box::new(chunk)));
     shard.wait(3 * WINDOW);
     let stamp = Some(Stamp { clock: 2, shard: source.0 });
-    send(&mut shard, BetweenShards::Resolve(Box::new(Resolution { attempt, stamp, apply: Vec::new(), revision: 0 })));
+    send(
+        &mut shard,
+        BetweenShards::Resolve(Box::new(Resolution {
+            attempt,
+            stamp,
+            apply: Vec::new(),
+            remainder: None,
+            revision: 0,
+        })),
+    );
     shard.settle();
 
     shard.now.unix_ms = floor.at;

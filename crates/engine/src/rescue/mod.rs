@@ -7,6 +7,7 @@
 //! | step | in |
 //! | --- | --- |
 //! | each path gets one shard | `owners` |
+//! | decided moves get their last writes | `moves` |
 //! | events across shards are finished or dropped | `intents` |
 //! | each context is listed by its owner, and is in one place | `tree` |
 //! | the pages are cut into chunks | `chunks` |
@@ -17,6 +18,7 @@
 mod chunks;
 mod finding;
 mod intents;
+mod moves;
 mod owners;
 mod tables;
 mod tree;
@@ -83,6 +85,7 @@ impl<'a> Rescue<'a> {
         let kinds: Vec<Kind> = kinds.into_values().collect();
         let mut findings = Vec::new();
         let mut world = World::new(open, Owners::settle(&tables, &mut findings));
+        moves::finish(&tables, &mut world)?;
         world.edit(&Path::root(), Effect::Clear, &join(&[CHILD, DIRECTORY_KIND.as_bytes(), b":"]), &[]);
         let mut clock = tables.values().map(|tables| tables.clock).max().unwrap_or(0);
         intents::resolve(&tables, &mut world, &mut clock, &mut findings);

@@ -6,7 +6,7 @@ use loom_units::ShardId;
 
 use crate::expiry::Expiry;
 use crate::message::{AttemptId, Seal};
-use crate::state::layout::{DECISIONS_PAGE, EXPIRY, INCOMING_MOVES_PAGE, INTENTS_PAGE, SHARD_PAGE, decode};
+use crate::state::layout::{EXPIRY, INCOMING_MOVES_PAGE, INTENTS_PAGE, SHARD_PAGE, decode};
 use crate::state::{Committed, Damaged, Map, ShardFloors, Subtree, Totals, read_map, read_table};
 use crate::txn::{Decision, Intent};
 
@@ -34,15 +34,14 @@ impl Tables {
             expiry.merge(seal.expiry);
             arrivals.push((decode(key)?, subtree));
         }
-        let (intents, decisions) = (read_table(pages, INTENTS_PAGE)?, read_table(pages, DECISIONS_PAGE)?);
-        let decisions = decisions.scan(&[]).map(|(key, value)| Ok((decode(key)?, decode(value)?)));
+        let intents = read_table(pages, INTENTS_PAGE)?;
         Ok(Self {
             is_intact,
             clock: totals.clock,
             map: Map::of(shard, &read_map(pages)?),
             arrivals,
             intents: intents.scan(&[]).map(|(_, intent)| decode(intent)).collect::<Result<_, _>>()?,
-            decisions: decisions.collect::<Result<_, Damaged>>()?,
+            decisions: Decision::load_all(pages)?,
             expiry,
             floors: ShardFloors::load(pages)?,
         })

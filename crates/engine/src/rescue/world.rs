@@ -20,11 +20,24 @@ pub(super) struct World<'a> {
     open: OpenShard<'a>,
     pub(super) owners: Owners,
     edits: BTreeMap<Path, Vec<(Kind, Key, Vec<u8>)>>,
+    /// Writes to further pages of retry records, by their addresses and numbers.
+    record_edits: BTreeMap<(Path, u64), Vec<u8>>,
 }
 
 impl<'a> World<'a> {
     pub(super) fn new(open: OpenShard<'a>, owners: Owners) -> Self {
-        Self { open, owners, edits: BTreeMap::new() }
+        Self { open, owners, edits: BTreeMap::new(), record_edits: BTreeMap::new() }
+    }
+
+    /// Applies a run of writes to a page, if that is taken from `shard`.
+    pub(super) fn write(&mut self, shard: ShardId, page: &[u8], run: &[u8]) {
+        match parse_page_key(page).filter(|(path, _)| self.owners.shard_of(path) == Some(shard)) {
+            Some((path, None)) => self.edit(&path, Kind::Fill, &[], run),
+            Some((path, Some(number))) if is_record_page(number) && !is_in_directory(&path) => {
+                self.record_edits.entry((path, number)).or_default().extend(run);
+            }
+            _ => {}
+        }
     }
 
     /// Makes an effect on the page of `path`, after all earlier ones. Outputs and their ends are not rescued.
@@ -41,6 +54,7 @@ impl<'a> World<'a> {
         mut visit: impl FnMut(&Path, Cells) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut unstored: BTreeSet<&Path> = self.edits.keys().collect();
+        let mut record_edits = if with_records { self.record_edits.clone() } else { BTreeMap::new() };
         for shard in self.owners.shards() {
             let (pages, mut after) = ((self.open)(shard)?, None);
             while let keys = pages.keys(b"/", after.as_deref(), KEYS_AT_ONCE)?
@@ -56,7 +70,10 @@ impl<'a> World<'a> {
                             visit(&path, self.edited(&path, read_table(&*pages, key)?)?)?;
                         }
                         Some(number) if with_records && is_record_page(number) => {
-                            visit(&path, read_table(&*pages, key)?)?;
+                            let mut cells = read_table(&*pages, key)?;
+                            let run = record_edits.remove(&(path.clone(), number)).unwrap_or_default();
+                            cells.apply_run(&run).map_err(|_| Damaged)?;
+                            visit(&path, cells)?;
                         }
                         Some(_) => {}
                     }
@@ -64,7 +81,8 @@ impl<'a> World<'a> {
                 after = keys.last().cloned();
             }
         }
-        unstored.into_iter().try_for_each(|path| visit(path, self.edited(path, Cells::default())?))
+        unstored.into_iter().try_for_each(|path| visit(path, self.edited(path, Cells::default())?))?;
+        record_edits.iter().try_for_each(|((path, _), run)| visit(path, Cells::from_run(run).map_err(|_| Damaged)?))
     }
 
     fn edited(&self, path: &Path, mut cells: Cells) -> Result<Cells, Damaged> {

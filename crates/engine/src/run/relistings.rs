@@ -46,6 +46,9 @@ impl Run {
             }
             now
         };
+        if self.state.log.last_remainder > self.state.log.committed {
+            return Ok(Relistings::Sent(sent_by));
+        }
         for sender in TimerEntry::senders(&*self.state.committed)?.iter().filter(|it| piece.covers(it.as_str())) {
             let slot = self.enter(sender).ok();
             if slot.is_none_or(|slot| has_relisting_by(&self.state.pages[slot].cells, sent_by)) {

@@ -229,6 +229,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
     for _ in 0..3 {
         for (attempt, &number) in attempts.clone().zip(&numbers) {
             let resolution = Resolution {
+                remainder: None,
                 attempt,
                 stamp: Some(Stamp { clock: number + 1, shard: coordinator.0 }),
                 apply: vec![IntentId(number)],

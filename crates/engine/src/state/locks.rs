@@ -254,6 +254,8 @@ pub(crate) struct Barrier {
 pub(crate) enum Stops {
     /// Younger attempts that have no intent on this shard yet.
     NewIntents,
+    /// All intents and snapshot reads, so that only this shard's own events use the subtree.
+    OtherShards,
     Writes,
     Everything,
 }

@@ -1,6 +1,7 @@
 //! The coordinator's decisions: the one record that commits an event across shards, or a move.
 
 use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 
 use loom_pages::Write;
@@ -9,9 +10,9 @@ use loom_units::{Moment, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::core::Core;
-use crate::message::{AttemptId, BetweenShards, IntentId, IntentRef, Resolution};
-use crate::state::layout::{DECISIONS_PAGE, decode, encode};
-use crate::state::{Damaged, read_table};
+use crate::message::{AttemptId, BetweenShards, Chunk, IntentId, IntentRef, Resolution};
+use crate::state::layout::{DECISIONS_PAGE, REMAINDERS_PAGE, decode, encode};
+use crate::state::{Committed, Damaged, read_table};
 
 const RESEND_AFTER: Duration = Duration::from_millis(250);
 
@@ -25,14 +26,32 @@ pub(crate) struct Decision {
     pub(crate) stamp: Stamp,
     /// Each participant that has not confirmed, with the intents that it is to apply.
     pub(crate) unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
+    /// That of a move. It is stored in a table of its own.
+    #[serde(skip)]
+    pub(crate) remainder: Option<Rc<Chunk>>,
     #[serde(skip)]
     resend_at: Moment,
 }
 
 impl Decision {
+    pub(crate) fn load_all(pages: &dyn Committed) -> Result<BTreeMap<AttemptId, Self>, Damaged> {
+        let (decisions, remainders) = (read_table(pages, DECISIONS_PAGE)?, read_table(pages, REMAINDERS_PAGE)?);
+        let load = |(key, value)| {
+            let remainder = remainders.get(key).map(decode).transpose()?;
+            Ok((decode(key)?, Self { remainder, ..decode(value)? }))
+        };
+        decisions.scan(&[]).map(load).collect()
+    }
+
     fn send(&self, core: &mut Core, attempt: AttemptId, to: ShardId) {
         let apply = self.unconfirmed.get(&to).cloned().unwrap_or_default();
-        let resolution = Resolution { attempt, stamp: Some(self.stamp), apply, revision: core.state.shared.floor() };
+        let resolution = Resolution {
+            attempt,
+            stamp: Some(self.stamp),
+            apply,
+            remainder: self.remainder.clone(),
+            revision: core.state.shared.floor(),
+        };
         core.outbox.to_shard_after_commit(to, BetweenShards::Resolve(Box::new(resolution)));
     }
 
@@ -46,11 +65,7 @@ impl Decision {
 
 impl Coordinator {
     pub(crate) fn load(core: &Core) -> Result<Self, Damaged> {
-        let mut decisions = BTreeMap::new();
-        for (key, value) in read_table(&*core.state.committed, DECISIONS_PAGE)?.scan(&[]) {
-            decisions.insert(decode(key)?, decode(value)?);
-        }
-        Ok(Self { decisions })
+        Ok(Self { decisions: Decision::load_all(&*core.state.committed)? })
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -76,17 +91,25 @@ impl Coordinator {
         }
         // This is not an abort, which a shard would pass on to others that may be participants.
         for &shard in involved.iter().filter(|shard| !participants.contains_key(shard)) {
-            let resolution = Resolution { attempt, stamp: Some(stamp), apply: Vec::new(), revision: 0 };
+            let resolution =
+                Resolution { attempt, stamp: Some(stamp), apply: Vec::new(), remainder: None, revision: 0 };
             core.outbox.to_shard_after_commit(shard, BetweenShards::Resolve(Box::new(resolution)));
         }
         if !participants.is_empty() {
-            self.log_decision(core, attempt, stamp, participants);
+            self.log_decision(core, attempt, stamp, participants, None);
         }
     }
 
     /// Commits a move to the shard `target`.
-    pub(crate) fn commit_move(&mut self, core: &mut Core, attempt: AttemptId, stamp: Stamp, target: ShardId) {
-        self.log_decision(core, attempt, stamp, BTreeMap::from([(target, Vec::new())]));
+    pub(crate) fn commit_move(
+        &mut self,
+        core: &mut Core,
+        attempt: AttemptId,
+        stamp: Stamp,
+        target: ShardId,
+        remainder: Option<Chunk>,
+    ) {
+        self.log_decision(core, attempt, stamp, BTreeMap::from([(target, Vec::new())]), remainder.map(Rc::new));
     }
 
     fn log_decision(
@@ -95,9 +118,13 @@ impl Coordinator {
         attempt: AttemptId,
         stamp: Stamp,
         unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
+        remainder: Option<Rc<Chunk>>,
     ) {
         assert!((attempt.shard, attempt.term) == (core.shard, core.term), "only its own leader decides an attempt");
-        let mut decision = Decision { stamp, unconfirmed, resend_at: Moment::NEVER };
+        if let Some(remainder) = &remainder {
+            core.state.log.write_table(REMAINDERS_PAGE, Write::Put(&encode(&attempt), &encode(remainder)));
+        }
+        let mut decision = Decision { stamp, unconfirmed, remainder, resend_at: Moment::NEVER };
         core.state.log.write_table(DECISIONS_PAGE, Write::Put(&encode(&attempt), &encode(&decision)));
         decision.send_to_unconfirmed(core, attempt);
         let earlier = self.decisions.insert(attempt, decision);
@@ -111,6 +138,9 @@ impl Coordinator {
         decision.unconfirmed.remove(&from);
         if !decision.unconfirmed.is_empty() {
             return false;
+        }
+        if decision.remainder.is_some() {
+            core.state.log.write_table(REMAINDERS_PAGE, Write::Remove(&encode(&attempt)));
         }
         self.decisions.remove(&attempt);
         core.state.log.write_table(DECISIONS_PAGE, Write::Remove(&encode(&attempt)));

@@ -385,7 +385,9 @@ fn is_clear(core: &mut Core, participant: &mut Participant, read: &Read, step: S
             participant.wound(core, writer, read.priority);
         }
     }
-    let is_frozen =
-        |barrier: &Barrier| barrier.stops == Stops::Everything && barrier.subtree.overlaps(&read.subtree.prefix);
+    let is_frozen = |barrier: &Barrier| {
+        matches!(barrier.stops, Stops::OtherShards | Stops::Everything)
+            && barrier.subtree.overlaps(&read.subtree.prefix)
+    };
     writers.is_empty() && !core.state.barriers.iter().any(is_frozen)
 }

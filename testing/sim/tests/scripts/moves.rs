@@ -1,7 +1,7 @@
 //! Moves against intents, failovers and stale messages; routes; and outputs through all of them.
 
 use emberfall_check::{Event, Room};
-use loom_sim::{Harm, Shape, node_name};
+use loom_sim::{Harm, Shape, Violation, node_name};
 use loom_units::ShardId;
 use serde_json::json;
 
@@ -149,6 +149,58 @@ fn a_context_is_not_frozen_for_a_destination_that_is_slow_to_commit() -> Verdict
     stage.release_all();
     stage.run_until("the move", |stage| stage.answer(request).is_some())?;
     assert_eq!(stage.answer(request).map(|answer| answer.status), Some(200));
+    stage.finish()
+}
+
+/// Begins to move the first room, and keeps back the word that its seal is stored.
+fn stage_with_a_seal() -> Result<Stage, Violation> {
+    let (mut stage, mut is_sealed) = (stage()?, false);
+    stage.cluster.hold(move |packet| {
+        is_sealed |= carries!(packet, BetweenShards::Chunk(chunk) if chunk.is_last());
+        is_sealed && carries!(packet, BetweenShards::Stored(..))
+    });
+    ask_to_move(&mut stage, FIRST, 0, SPARE);
+    stage.await_held()?;
+    Ok(stage)
+}
+
+#[test]
+fn a_room_runs_until_the_decision_and_its_last_writes_outlive_both_leaders() -> Verdict {
+    for lost in [&[][..], &[FIRST], &[SPARE], &[FIRST, SPARE]] {
+        let mut stage = stage_with_a_seal()?;
+        let say = Event::Say { room: room(0), player: name(6), text: "late".into() };
+        let calls = [trade(0, 6, 0), walk(12, 0), say].map(|event| stage.send(event));
+        let arrival = stage.send(travel(1, 1, 0));
+        stage.run_for(ms(50))?;
+        let source = ShardId(calls.map(|call| stamp(stage.outcome(call).expect("the room was paused")))[0].shard);
+        assert!(stage.outcome(arrival).is_none());
+        stage.release_all();
+        hold_all!(stage, BetweenShards::Resolve(it) if it.stamp.is_some());
+        stage.await_held()?;
+        lost.iter().for_each(|&node| stage.cluster.harm(node, Harm::Wipe));
+        stage.cluster.stop_holding();
+        lost.iter().for_each(|&node| stage.cluster.start(node));
+        let outcome = stage.reply(arrival)?;
+        assert!(committed(&outcome), "{outcome:?} without {lost:?}");
+        assert_ne!(stage.shard_of(walk(12, 0))?, source);
+        stage.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_remainder_that_is_too_large_for_the_decision_is_stored_first() -> Verdict {
+    let mut stage = stage_with_a_seal()?;
+    let source = stage.shard_of(look(0))?;
+    stage.cluster.stop_holding();
+    hold_all!(stage, BetweenShards::Chunk(chunk) if chunk.is_last());
+    let client = stage.add_client(Some(FIRST));
+    for _ in 0..3000 {
+        stage.submit(client, Event::Say { room: room(0), player: name(6), text: "x".repeat(200).into() });
+    }
+    stage.await_held()?;
+    stage.release_all();
+    assert_ne!(stage.shard_of(look(0))?, source);
     stage.finish()
 }
 

@@ -439,6 +439,25 @@ fn a_move_that_is_decided_and_has_not_arrived_is_finished() -> Verdict {
 }
 
 #[test]
+fn such_a_move_keeps_what_was_written_after_its_seal() -> Verdict {
+    let (mut scene, mut is_sealed) = (Scene::new()?, false);
+    scene.town.cluster.hold(move |packet| {
+        is_sealed |= carries!(packet, BetweenShards::Chunk(chunk) if chunk.is_last());
+        is_sealed && carries!(packet, BetweenShards::Stored(..))
+    });
+    scene.town.ask(scene.safe, "move", json!({"context": FLOOR, "node": node_name(scene.frail)}));
+    scene.town.await_held()?;
+    mark(&mut scene.town, ADA, 2)?;
+    scene.town.release_all();
+    hold_all!(scene.town, BetweenShards::Resolve(it) if it.stamp.is_some());
+    scene.town.await_held()?;
+    let restored = Restored::of(&mut scene.town);
+    assert!(restored.is_whole());
+    assert_eq!(restored.marks(ADA), Some(&[1, 2][..]));
+    Ok(())
+}
+
+#[test]
 fn an_event_that_is_decided_and_has_not_reached_its_participant_is_finished() -> Verdict {
     let mut scene = Scene::with(&[BOB], &[])?;
     scene.town.run_for(ms(500))?;

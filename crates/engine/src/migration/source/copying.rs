@@ -8,16 +8,17 @@ use crate::core::Core;
 use crate::message::AttemptId;
 use crate::state::layout::{CLIENT, Key, is_record_page, page_key, parse_page_key, puts};
 use crate::state::{Damaged, State};
+use crate::time_slice::TimeSlice;
 
 /// Bounds a turn in which few pages have anything to copy.
 const PAGES_PER_TURN: usize = 512;
 
 impl OutgoingMove {
-    /// Copies about a chunk's worth of pages, and returns whether any are left.
+    /// Copies at most about a chunk's worth of pages, and returns whether any are left.
     ///
     /// A page's copy needs no care for the writes to it that went before: it includes them all, or, for a page of
     /// outputs that is read from the committed store, it holds only cells that are never written again.
-    pub(super) fn copy_some(&mut self, core: &mut Core) -> bool {
+    pub(super) fn copy_some(&mut self, core: &mut Core, slice: TimeSlice) -> bool {
         let first = self.made;
         for _ in 0..PAGES_PER_TURN {
             let Phase::Copying(scan, unfinished) = &mut self.phase else { return false };
@@ -52,9 +53,8 @@ impl OutgoingMove {
                 }
                 Some(slot) => core.state.pages[slot].cells.encode(&[], &mut run),
                 None => {
-                    let read = core.state.committed.read(&key);
-                    let folded = read.and_then(|run| loom_pages::fold(&[&run]).map_err(|_| Damaged));
-                    run = core.state.checked(folded);
+                    let read = core.state.committed.read(&key).and_then(into_sorted_puts);
+                    run = core.state.checked(read);
                     if chunk.is_none_or(is_record_page) {
                         core.state.log.capture_of(self.attempt).share.include(&path, &key, puts(&run));
                     }
@@ -72,6 +72,10 @@ impl OutgoingMove {
                 }
             }
             self.send_full_chunk(core);
+            if slice.is_over() && self.made == first {
+                // The target then needs no longer for it than this lane did.
+                self.send_chunk(core, None);
+            }
         }
         true
     }
@@ -81,6 +85,13 @@ impl OutgoingMove {
             self.send_chunk(core, None);
         }
     }
+}
+
+/// Most pages that are read for a move are of outputs, and are in that form as they are.
+fn into_sorted_puts(run: Vec<u8>) -> Result<Vec<u8>, Damaged> {
+    let mut last = None;
+    let is_next = |write| matches!(write, Ok(Write::Put(key, _)) if last.replace(key) < Some(key));
+    if writes(&run).all(is_next) { Ok(run) } else { loom_pages::fold(&[&run]).map_err(|_| Damaged) }
 }
 
 /// Copies a context's cells until the chunk is full, and returns the key to go on from. Each is copied as it is by

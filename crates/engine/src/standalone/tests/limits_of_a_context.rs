@@ -32,8 +32,13 @@ fn race(world: &mut Standalone, first: (&str, u64), second: (&str, u64)) -> Outc
     let mut sent = settle(world);
 
     let stamp = Some(Stamp { clock: returned.clock + 1, shard: COORDINATOR.0 });
-    let resolution =
-        Resolution { attempt, stamp, revision: 0, apply: returned.intents.iter().map(|intent| intent.id).collect() };
+    let resolution = Resolution {
+        attempt,
+        stamp,
+        remainder: None,
+        revision: 0,
+        apply: returned.intents.iter().map(|intent| intent.id).collect(),
+    };
     hand(world, Incoming::Shard(COORDINATOR, BetweenShards::Resolve(Box::new(resolution))));
     sent.extend(settle(world));
     let outcome = sent.into_iter().find_map(|message| match message {
