@@ -27,6 +27,8 @@ pub struct Heat {
     pub subtree: f32,
     /// The share of the shard's work that the latter take.
     pub share: f32,
+    /// Their share of its calls.
+    pub share_of_calls: f32,
 }
 
 /// The last few samples, kept raw: adding them up the tree is work that only a hot shard or an operator asks for.
@@ -52,13 +54,17 @@ impl HeatLog {
         self.samples.iter().flat_map(|(_, calls)| calls)
     }
 
+    fn count(&self) -> f32 {
+        self.calls().map(|calls| calls.count).sum::<f32>().max(1.0)
+    }
+
     fn seconds_of_work(&self) -> f32 {
         self.calls().map(|calls| calls.seconds).sum::<f32>().max(f32::MIN_POSITIVE)
     }
 
     /// The seconds that the average call has taken.
     pub(super) fn cost_of_a_call(&self) -> f32 {
-        self.seconds_of_work() / self.calls().map(|calls| calls.count).sum::<f32>().max(1.0)
+        self.seconds_of_work() / self.count()
     }
 
     /// Forgets the calls whose home has moved away, and returns their share of the work.
@@ -71,13 +77,14 @@ impl HeatLog {
     /// Every context with a call at or beneath it. Calls count up to the nearest owner that `is_root`.
     pub(super) fn tree(&self, is_root: impl Fn(&str) -> bool) -> BTreeMap<&str, Heat> {
         let seconds = self.samples.iter().map(|(elapsed, _)| elapsed.as_secs_f32()).sum::<f32>().max(1e-3);
-        let work = self.seconds_of_work();
+        let (work, count) = (self.seconds_of_work(), self.count());
         let mut tree = loom_units::HashMap::<&str, Heat>::default();
         for calls in self.calls() {
             let rate = calls.count / seconds;
             for (height, path) in calls.home.lineage().enumerate() {
                 let heat = tree.entry(path).or_default();
                 heat.share += calls.seconds / work;
+                heat.share_of_calls += calls.count / count;
                 heat.subtree += rate;
                 heat.own += if height == 0 { rate } else { 0.0 };
                 if is_root(path) {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use loom_units::{Moment, ShardId};
 
+use super::measure::smooth;
 use super::offer::Weight;
 use super::settings::SETTINGS;
 
@@ -18,10 +19,20 @@ pub(super) struct Loans {
     /// borrowers' figures add up to more than the owner would need.
     event_cost: f32,
     fits_since: Option<Moment>,
+    history: Option<History>,
     /// Until then, all that is offered is taken.
     recalled_until: Moment,
     took_back: Option<Moment>,
     relapses: u32,
+}
+
+/// How the events of an owner and of all its loans have lately gone.
+#[derive(Debug)]
+struct History {
+    usual_rate: f32,
+    seen: Moment,
+    /// When they last fell, or the owner shed.
+    changed: Moment,
 }
 
 /// An owner's figures, in cores.
@@ -31,6 +42,8 @@ pub(super) struct Owner {
     pub(super) is_hot: bool,
     /// The most work that leaves its lane clear of shedding.
     pub(super) bearable: f32,
+    /// The margin of loads, as work.
+    pub(super) margin: f32,
     /// The most that leaves its lane clearly cooler than shedding would. Up to that it takes back even a part.
     pub(super) slight: f32,
 }
@@ -54,7 +67,7 @@ impl Loans {
             let is_relapse = now - then < SETTINGS.relapse_within;
             self.relapses = if is_relapse { (self.relapses + 1).min(SETTINGS.max_relapses) } else { 0 };
         }
-        (self.fits_since, self.recalled_until) = (None, now);
+        (self.fits_since, self.history, self.recalled_until) = (None, None, now);
     }
 
     /// Decides whether to take back a `piece` of a `loan`. If so, returns the work that the piece will bring.
@@ -68,9 +81,11 @@ impl Loans {
     ) -> Option<f32> {
         self.by_borrower.retain(|_, &mut (_, told)| now - told < SETTINGS.calm);
         self.fits_since.take_if(|_| self.by_borrower.is_empty());
+        self.history.take_if(|_| self.by_borrower.is_empty());
         self.by_borrower.insert(borrower, (loan, now));
         let whole = self.by_borrower.values().map(|&(loan, _)| loan).chain([owner.own]).sum();
-        let all_fits = !owner.is_hot && self.work_at_home(whole) <= owner.bearable;
+        let leeway = self.leeway(now, whole) * owner.margin;
+        let all_fits = !owner.is_hot && self.work_at_home(whole) <= owner.bearable + leeway;
         let is_recalled = now < self.recalled_until;
         if is_recalled && owner.is_hot {
             // It is busy with what it has just taken, which is no reason to begin the wait again.
@@ -88,6 +103,22 @@ impl Loans {
         }
         self.took_back = Some(now);
         Some(if all_fits || is_recalled { self.work_at_home(piece) } else { piece.work })
+    }
+
+    /// How many margins beyond the bearable the owner takes back. After a fall it takes what it may well have borne before the rise.
+    /// Under a steady load it soon takes only what fits clearly, since noise would one day let in whatever nearly fits.
+    fn leeway(&mut self, now: Moment, whole: Weight) -> f32 {
+        let history = self.history.get_or_insert(History { usual_rate: whole.events_per_s, seen: now, changed: now });
+        let elapsed = now - std::mem::replace(&mut history.seen, now);
+        smooth(&mut history.usual_rate, whole.events_per_s, elapsed, SETTINGS.borne_over);
+        if whole.events_per_s < history.usual_rate * SETTINGS.fallen_to {
+            history.changed = now;
+            0.75
+        } else if now - history.changed < SETTINGS.steady_after {
+            0.0
+        } else {
+            -1.0
+        }
     }
 
     fn work_at_home(&self, weight: Weight) -> f32 {

@@ -12,6 +12,8 @@ pub(crate) struct Settings {
     pub(super) capacity_samples: usize,
     /// A lane that is idle for less than this share of its time is full.
     pub(super) least_idle: f32,
+    /// The same for one whose shard holds its clients back. Narrow windows leave a lane with gaps.
+    pub(super) least_idle_if_narrowed: f32,
     /// A full lane's clients are taken to want so many times what they get.
     pub(super) hidden_demand: f32,
     /// A shard that has been short of time for this long is overloaded, and not just catching up.
@@ -31,25 +33,35 @@ pub(crate) struct Settings {
     pub(crate) level: f32,
     /// It begins at this much above that level.
     pub(super) headroom: f32,
-    /// It begins at this load whatever the mean. So does a lane with a guest, since most failed nodes are soon back.
+    /// It begins at this load at the latest, unless the mean is higher. So does a lane with a guest, since most failed nodes are soon back.
     pub(super) highest_limit: f32,
     /// No lane is filled beyond this load.
     pub(super) ceiling: f32,
-    /// The same for what a failure displaces. A lane with more work of its own can't shield that work from a guest.
+    /// Only where the mean is near that, a pressed lane fills others to a little over the mean, and up to this.
+    pub(super) highest_ceiling: f32,
+    /// The ceiling for what a failure displaces. A lane with more work of its own can't shield that work from a guest.
     pub(crate) edge: f32,
     /// Loads that differ by less than this count as alike.
     pub(crate) margin: f32,
     /// A lane sheds once its excess over the limit, times the seconds that the excess has lasted, comes to this.
     pub(super) patience: f32,
-    /// It sheds at once if its load keeps rising at a pace that fills it within this time.
-    pub(super) foresight: Duration,
-    /// Work that grows by fewer cores than this from sample to sample is not rising.
+    /// It sheds at once if its load is over the level, and keeps rising at a pace that will soon take it to this.
+    pub(super) crowded: f32,
+    /// Such a lane is *pressed*, and so is one that has been crowded for this long. It fills others as far as it must.
+    pub(super) longest_crowding: Duration,
+    /// How a surge is told, and how a slow rise.
+    pub(super) horizons: [Horizon; 2],
+    /// The share by which each period's events must exceed those of the one before, on either horizon.
     pub(super) least_rise: f32,
+    /// The share by which they must have grown in three such periods.
+    pub(super) least_growth: f32,
+    /// A sample is taken early if events have become more frequent by this share.
+    pub(super) surprise: f32,
     /// A lane that is full, or soon will be, seeks so many times the room that it seems to need.
     pub(super) room_for_growth: f32,
     /// How many other lanes it looks at.
     pub(super) lanes_considered: usize,
-    /// A subtree with less than this share of its shard's work is not worth a move.
+    /// A subtree with less than this share of its shard's work is worth a move only where such crumbs add up.
     pub(super) smallest_share: f32,
     /// Where this share of a subtree's calls run at its top, they most likely use what it owns, so it is not split.
     pub(super) bound_to_owner: f32,
@@ -62,6 +74,10 @@ pub(crate) struct Settings {
     pub(super) first_fold_after: Duration,
     /// An owner takes contexts back once they would have fitted for this long.
     pub(super) calm: Duration,
+    /// Its load has fallen if it is at this share of what it lately was, with all that it has lent.
+    pub(super) fallen_to: f32,
+    /// That load is steady this long after it last fell, and the owner last shed.
+    pub(super) steady_after: Duration,
     /// An owner that sheds again this soon after that has had a relapse.
     pub(super) relapse_within: Duration,
     /// Each relapse makes its wait so many times as long.
@@ -94,10 +110,20 @@ pub(crate) struct Settings {
     pub(super) review_interval: Duration,
 }
 
+/// One scale of time on which a rise is looked for.
+#[derive(Debug)]
+pub(super) struct Horizon {
+    /// Rates are compared over periods of at least this length.
+    pub(super) period: Duration,
+    /// For how long such a rise is expected to go on.
+    pub(super) foresight: Duration,
+}
+
 pub(crate) const SETTINGS: Settings = Settings {
     usable_idle: 0.8,
     capacity_samples: 25,
     least_idle: 0.02,
+    least_idle_if_narrowed: 0.08,
     hidden_demand: 1.25,
     longest_catching_up: Duration::from_secs(10),
     present_over: Duration::from_millis(200),
@@ -110,11 +136,19 @@ pub(crate) const SETTINGS: Settings = Settings {
     headroom: 0.17,
     highest_limit: 0.85,
     ceiling: 0.8,
+    highest_ceiling: 0.92,
     edge: 0.78,
     margin: 0.08,
     patience: 0.08,
-    foresight: Duration::from_millis(750),
+    crowded: 0.9,
+    longest_crowding: Duration::from_secs(4),
+    horizons: [
+        Horizon { period: Duration::ZERO, foresight: Duration::from_millis(600) },
+        Horizon { period: Duration::from_secs(1), foresight: Duration::from_secs(2) },
+    ],
     least_rise: 0.04,
+    least_growth: 0.3,
+    surprise: 0.2,
     room_for_growth: 3.0,
     lanes_considered: 64,
     smallest_share: 0.001,
@@ -124,6 +158,8 @@ pub(crate) const SETTINGS: Settings = Settings {
 
     first_fold_after: Duration::from_secs(10),
     calm: Duration::from_secs(4),
+    fallen_to: 0.6,
+    steady_after: Duration::from_secs(25),
     relapse_within: Duration::from_secs(120),
     relapse_factor: 6,
     all_clear: 0.3,
@@ -145,6 +181,6 @@ pub(crate) const SETTINGS: Settings = Settings {
 impl Settings {
     /// The load above which a lane sheds, among lanes whose mean load is `mean`.
     pub(super) fn limit(&self, mean: f32) -> f32 {
-        (mean.max(self.level) + self.headroom).min(self.highest_limit)
+        (mean.max(self.level) + self.headroom).min(self.highest_limit.max(mean))
     }
 }

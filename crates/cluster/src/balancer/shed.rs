@@ -32,6 +32,17 @@ impl Round {
         self.load - self.level
     }
 
+    /// Raises the level until the destinations have room beneath it for all that is above it.
+    pub(super) fn raise_level(&mut self) {
+        let (mut work, mut capacity) = (self.load * self.capacity, self.capacity);
+        for (_, load) in &self.destinations {
+            if load.lane < work / capacity {
+                (work, capacity) = (work + load.lane * load.capacity, capacity + load.capacity);
+            }
+        }
+        self.level = (work / capacity).clamp(self.level, self.ceiling);
+    }
+
     /// Uses as many destinations as have room for so many times the excess.
     pub(super) fn seek_room(&mut self, factor: f32) {
         let mut wanted = self.excess() * self.capacity * factor;
@@ -62,23 +73,33 @@ impl Planner<'_> {
     /// neighbours go.
     pub(super) fn shed(&mut self, round: &mut Round) {
         let (before, slack) = (round.load, SETTINGS.margin / 2.0);
-        let pieces = self.pieces();
-        let most = (round.level + slack).min(round.ceiling);
-        for (context, weight) in &pieces {
-            if round.excess() < slack || self.shard.planned.len() >= SETTINGS.moves_per_round {
-                break;
-            } else if weight.work / round.capacity <= round.excess() + slack {
-                self.give(round, context, *weight, most);
-            }
-        }
+        let all = self.pieces();
+        let least = self.shard.work.outlook() * SETTINGS.smallest_share;
+        let (pieces, crumbs) = all.split_at(all.partition_point(|(_, weight)| weight.work > least));
+        self.deal_out(round, pieces);
         // Nothing is as small as the lane would like. The smallest piece will do, if its destination is clearly a better place.
         if let Some((context, weight)) = pieces.last().filter(|_| round.load == before)
             && weight.work / round.capacity > slack
         {
             self.give(round, context, *weight, (before - SETTINGS.headroom).min(round.ceiling));
         }
+        if round.load == before && crumbs.iter().map(|(_, weight)| weight.work).sum::<f32>() > slack * round.capacity {
+            self.deal_out(round, crumbs);
+        }
         if round.load < before {
             self.shard.loans.handle_shedding(self.now, self.shard.heat.cost_of_a_call());
+        }
+    }
+
+    fn deal_out(&mut self, round: &mut Round, pieces: &[(Path, Weight)]) {
+        let slack = SETTINGS.margin / 2.0;
+        let most = (round.level + slack).min(round.ceiling);
+        for (context, weight) in pieces {
+            if round.excess() < slack || self.shard.planned.len() >= SETTINGS.moves_per_round {
+                break;
+            } else if weight.work / round.capacity <= round.excess() + slack {
+                self.give(round, context, *weight, most);
+            }
         }
     }
 
@@ -102,8 +123,7 @@ impl Planner<'_> {
             Place::Apart => true,
             Place::WithOwner | Place::Pinned(_) => false,
         };
-        let large = tree.iter().filter(|&(&path, heat)| heat.share > SETTINGS.smallest_share && path != "/");
-        let free = large.filter(|&(&path, _)| may_move(path) && !self.shard.is_spoken_for(path));
+        let free = tree.iter().filter(|&(&path, _)| path != "/" && may_move(path) && !self.shard.is_spoken_for(path));
         let mut pieces: Vec<(Path, _)> =
             free.filter_map(|(path, heat)| Some((path.parse().ok()?, self.shard.weight_of(Some(heat))))).collect();
         pieces.sort_by(|a, b| b.1.work.total_cmp(&a.1.work));
@@ -114,10 +134,10 @@ impl Planner<'_> {
     pub(super) fn welcome_newcomer(&mut self) {
         let Some(to) = self.idle_newcomer() else { return };
         let share = self.shard.work.outlook() * SETTINGS.newcomers_share;
-        let mut left = share;
+        let (least, mut left) = (self.shard.work.outlook() * SETTINGS.smallest_share, share);
         for (context, weight) in self.pieces() {
             let is_wanted = self.shard.planned.len() < SETTINGS.moves_per_round && left > share * SETTINGS.margin;
-            if is_wanted && weight.work <= left && !self.shard.is_spoken_for(context.as_str()) {
+            if is_wanted && (least..=left).contains(&weight.work) && !self.shard.is_spoken_for(context.as_str()) {
                 left -= weight.work;
                 let condition = Condition::LoadAtMost(SETTINGS.level);
                 self.plan(context, to, Offer { why: Why::Spread, weight, condition });

@@ -5,9 +5,6 @@ use loom_units::Random;
 
 use crate::model::*;
 
-/// The events a second that fill a lane.
-const FULL: f32 = 44_000.0;
-
 /// Each lane has so many regions of ten rooms, whose loads differ by up to `skew` either way and come to `share` of all lanes.
 fn loaded(lanes: usize, regions_per_lane: usize, share: f32, skew: f32, seed: u64) -> World {
     let mut world = World { has_batches: true, seed, ..World::new(lanes, 0) };

@@ -2,6 +2,7 @@
 
 mod balancer;
 mod disorder;
+mod evening;
 mod loads;
 mod membership;
 mod model;

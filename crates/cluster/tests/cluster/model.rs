@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use loom_cluster::*;
 use loom_protocol::Path;
-use loom_units::{GenerationId, Moment, NodeId, Random, ShardId, Term};
+use loom_units::{GenerationId, HashMap, Moment, NodeId, Random, ShardId, Term};
 
 pub(crate) const TICK: Duration = Duration::from_millis(250);
 pub(crate) const ROOMS: usize = 100;
+/// The events a second that fill a lane which works in batches.
+pub(crate) const FULL: f32 = 44_000.0;
 /// The seconds that a move takes at each end, and how many more for each core of work that it moves.
 const MOVE_COST: (f32, f32) = (0.001, 0.1);
 
@@ -212,7 +214,10 @@ impl World {
     /// Each shard's homes, with their calls a second.
     fn homes(&self) -> Vec<Vec<(&Path, f32)>> {
         let mut homes = vec![Vec::new(); self.shards.len()];
-        self.rates.iter().for_each(|(home, &rate)| homes[shard_of(&self.map, home)].push((home, rate)));
+        let map: HashMap<&str, usize> = self.map.iter().map(|(root, &shard)| (root.as_str(), shard)).collect();
+        for (home, &rate) in &self.rates {
+            homes[*home.lineage().find_map(|path| map.get(path)).unwrap()].push((home, rate));
+        }
         homes
     }
 

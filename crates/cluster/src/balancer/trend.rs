@@ -1,0 +1,76 @@
+//! Whether a shard's events are becoming more frequent, and how fast.
+//!
+//! Counts show that sooner than times do. They are exact, and a lane that gets busier needs less time for each event.
+
+use std::time::Duration;
+
+use super::settings::SETTINGS;
+
+/// Follows a shard's events from sample to sample, for a surge, and from second to second, for a slow rise.
+#[derive(Debug, Default)]
+pub(super) struct Trend([Rates; 2]);
+
+#[derive(Debug, Default)]
+struct Rates {
+    /// The events a second in the last three periods, oldest first.
+    latest: [f32; 3],
+    /// The period that has begun.
+    events: f32,
+    elapsed: Duration,
+    /// By what share of itself the rate grows in a second, while it grows steadily.
+    growth: f32,
+}
+
+impl Trend {
+    pub(super) fn observe(&mut self, events: f32, elapsed: Duration) {
+        for (rates, horizon) in self.0.iter_mut().zip(&SETTINGS.horizons) {
+            (rates.events, rates.elapsed) = (rates.events + events, rates.elapsed + elapsed);
+            if rates.elapsed >= horizon.period {
+                rates.end_period();
+            }
+        }
+    }
+
+    /// The events a second in the last sample.
+    pub(super) fn rate(&self) -> f32 {
+        self.0[0].latest[2]
+    }
+
+    /// How many times as frequent the events will soon be.
+    pub(super) fn factor(&self) -> f32 {
+        let gains = self.0.iter().zip(&SETTINGS.horizons).map(|(rates, it)| rates.growth * it.foresight.as_secs_f32());
+        1.0 + gains.fold(0.0, f32::max)
+    }
+
+    /// Whether so many events since the last sample may be the beginning of a surge.
+    pub(super) fn is_surprised_by(&self, events: f32, elapsed: Duration) -> bool {
+        is_more(events, self.rate().max(self.0[1].latest[2]) * elapsed.as_secs_f32(), SETTINGS.surprise)
+    }
+
+    /// A move has changed the rate, which is no trend.
+    pub(super) fn restate(&mut self, change: impl Fn(f32) -> f32) {
+        for rates in &mut self.0 {
+            rates.latest = rates.latest.map(&change);
+            let seconds = rates.elapsed.as_secs_f32();
+            rates.events = if seconds > 0.0 { change(rates.events / seconds) * seconds } else { 0.0 };
+        }
+    }
+}
+
+impl Rates {
+    /// It takes three rises in a row, since a single step shows as two if it comes within a period.
+    fn end_period(&mut self) {
+        let (seconds, [first, second, third]) = (self.elapsed.as_secs_f32(), self.latest);
+        let rate = self.events / seconds;
+        let rise = (second - first).min(third - second).min(rate - third);
+        let is_rising = is_more(self.events, (rate - rise) * seconds, SETTINGS.least_rise)
+            && rate > first * (1.0 + SETTINGS.least_growth);
+        let growth = if is_rising { rise / rate / seconds } else { 0.0 };
+        *self = Self { latest: [second, third, rate], growth, ..Self::default() };
+    }
+}
+
+/// Whether a count exceeds the expected one by this share, and by more than chance explains.
+fn is_more(count: f32, expected: f32, share: f32) -> bool {
+    count - expected > (share * expected).max(3.0 * count.sqrt())
+}
