@@ -22,11 +22,11 @@ The floor is one commit: the target must not serve before the source has durably
 The seal now only says that the copy is whole so far. The subtree's own events go on, while intents and snapshots are kept out, since the target's barrier is up and a snapshot across both would else wait in a circle.
 Once the seal is stored, the source freezes and decides in one step, and seals that batch at once. A remainder of over 512 KiB takes the old way.
 
-Copying, at both ends, gets slices of 0.5 ms while no call waits, and an eighth of the time while some do. A source that has been behind for 30 ms gives it half, as before.
+Copying gets 0.4 of what its lane's load lacks to 0.9, between 6% and half of the time. A lane that is full or surging gives it half. A target keeps to its share by accepting later. The time is not counted as load.
 
 ## Figures
 
-Three runs each on 32 cores, with the scenarios side by side. The later build also has [the new forecast](foreseeing-a-rise.md) and pinned lanes, so the clients' figures are not this change's alone. The first earlier run lost a tenth of its processors to the host.
+Three runs each on 32 cores, with the scenarios side by side. The later build also has [the new forecast](foreseeing-a-rise.md) and pinned lanes, so the clients' figures are not this change's alone. It had the first way of pacing, described below. The first earlier run lost a tenth of its processors to the host.
 
 | | before | after |
 | --- | --- | --- |
@@ -39,5 +39,7 @@ Three runs each on 32 cores, with the scenarios side by side. The later build al
 
 The first version logged the remainder like a chunk, and served at once. But a page that is not resident is read from the *committed* store, and a new leader has built no pages. So after a failover of the target, a room consisted of its remainder, and a traveller was told `no_such_room`.
 `a_room_runs_until_the_decision_and_its_last_writes_outlive_both_leaders` showed that before it shipped. The remainder now goes through resident pages, as an event's writes do.
+
+Copying at first yielded only to calls in the engine's queue. But a lane reads one slice of calls in a turn, so they waited in their sockets. A lane with a load of 0.71 that shed 64 rooms was full for a second, had a p99 of 377 ms, took that for load, and shed again.
 
 I expected the copying to be what made a sudden festival slow. It took 146 ms of the source's first two seconds. The balancer was late.

@@ -55,7 +55,12 @@ pub enum Condition {
     /// Nothing.
     None,
     /// That the subtree leaves its lane's load at most this high.
-    LoadAtMost(f32),
+    LoadAtMost {
+        /// That load.
+        most: f32,
+        /// The source.
+        from: ShardId,
+    },
     /// That it has room, and fewer than so many contexts that are kept apart.
     FewerApartThan(u32),
     /// That it has room for its own contexts again.

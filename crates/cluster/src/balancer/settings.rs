@@ -47,8 +47,8 @@ pub(crate) struct Settings {
     pub(super) patience: f32,
     /// It sheds at once if its load is over the level, and keeps rising at a pace that will soon take it to this.
     pub(super) crowded: f32,
-    /// Such a lane is *pressed*, and so is one that has been crowded for this long. It fills others as far as it must.
-    pub(super) longest_crowding: Duration,
+    /// Such a lane is *pressed*, and so is one that has been overloaded for this long. It fills others as far as it must.
+    pub(super) longest_spell: Duration,
     /// How a surge is told, and how a slow rise.
     pub(super) horizons: [Horizon; 2],
     /// The share by which each period's events must exceed those of the one before, on either horizon.
@@ -100,8 +100,12 @@ pub(crate) struct Settings {
     pub(super) moves_per_round: usize,
     /// The most moves that a shard runs at once. A move is mostly waiting, for seven messages in a row.
     pub(super) max_running: usize,
-    /// The same when there is no hurry. Copying takes time too, and would fill a lane that is merely busy.
+    /// The same when there is no hurry. Each one that runs makes all the shard's writes a little dearer.
     pub(super) max_running_at_leisure: usize,
+    /// The least and the greatest share of a lane's time that copying gets. Moves are a full lane's only way out, and get the latter.
+    pub(super) copying: (f32, f32),
+    /// Otherwise it gets this share of what the lane's load lacks to be crowded. Sending and logging the copy take as much again.
+    pub(super) copying_of_spare: f32,
     /// How long a context stays where an operator, or the call to use a new node, put it.
     pub(super) deliberate_hold: Duration,
     /// How long it stays after any other move.
@@ -141,7 +145,7 @@ pub(crate) const SETTINGS: Settings = Settings {
     margin: 0.08,
     patience: 0.08,
     crowded: 0.9,
-    longest_crowding: Duration::from_secs(4),
+    longest_spell: Duration::from_secs(4),
     horizons: [
         Horizon { period: Duration::ZERO, foresight: Duration::from_millis(600) },
         Horizon { period: Duration::from_secs(1), foresight: Duration::from_secs(2) },
@@ -173,6 +177,8 @@ pub(crate) const SETTINGS: Settings = Settings {
     moves_per_round: 128,
     max_running: 32,
     max_running_at_leisure: 4,
+    copying: (0.06, 0.5),
+    copying_of_spare: 0.4,
     deliberate_hold: Duration::from_secs(600),
     arrival_hold: Duration::from_secs(1),
     review_interval: Duration::from_secs(1),

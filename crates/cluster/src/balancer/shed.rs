@@ -55,10 +55,14 @@ impl Round {
     }
 
     /// Books `work` at the emptiest destination in use, or else at the next, if that leaves its load at most at `most`.
-    fn book(&mut self, work: f32, most: f32) -> Option<ShardId> {
+    fn book(&mut self, work: f32, most: f32, shunned: Option<&ShardId>) -> Option<ShardId> {
         let after = |at: &usize| self.destinations[*at].1.lane_with(work);
         // The last of its room would only be filled with crumbs.
-        let fits = |at: &usize| after(at) <= most && self.destinations[*at].1.lane < most - SETTINGS.margin / 2.0;
+        let fits = |at: &usize| {
+            after(at) <= most
+                && Some(&self.destinations[*at].0) != shunned
+                && self.destinations[*at].1.lane < most - SETTINGS.margin / 2.0
+        };
         let emptiest = (0..self.in_use).min_by(|a, b| after(a).total_cmp(&after(b)));
         let at = emptiest.into_iter().chain(self.in_use..self.destinations.len()).find(fits)?;
         self.destinations[at].1.lane = after(&at);
@@ -104,10 +108,15 @@ impl Planner<'_> {
     }
 
     fn give(&mut self, round: &mut Round, context: &Path, weight: Weight, most: f32) {
+        let shunned = self.shard.came_from.get(context).filter(|_| round.load <= 1.0);
         if !self.shard.is_spoken_for(context.as_str())
-            && let Some(to) = round.book(weight.work, most)
+            && let Some(to) = round.book(weight.work, most, shunned)
         {
-            self.plan(context.clone(), to, Offer { why: Why::Hot, weight, condition: Condition::LoadAtMost(most) });
+            self.plan(
+                context.clone(),
+                to,
+                Offer { why: Why::Hot, weight, condition: Condition::LoadAtMost { most, from: self.id } },
+            );
         }
     }
 
@@ -139,7 +148,7 @@ impl Planner<'_> {
             let is_wanted = self.shard.planned.len() < SETTINGS.moves_per_round && left > share * SETTINGS.margin;
             if is_wanted && (least..=left).contains(&weight.work) && !self.shard.is_spoken_for(context.as_str()) {
                 left -= weight.work;
-                let condition = Condition::LoadAtMost(SETTINGS.level);
+                let condition = Condition::LoadAtMost { most: SETTINGS.level, from: self.id };
                 self.plan(context, to, Offer { why: Why::Spread, weight, condition });
             }
         }

@@ -42,9 +42,16 @@ impl Trend {
         1.0 + gains.fold(0.0, f32::max)
     }
 
+    /// Whether they rise from sample to sample.
+    pub(super) fn is_sudden(&self) -> bool {
+        self.0[0].growth > 0.0
+    }
+
     /// Whether so many events since the last sample may be the beginning of a surge.
     pub(super) fn is_surprised_by(&self, events: f32, elapsed: Duration) -> bool {
-        is_more(events, self.rate().max(self.0[1].latest[2]) * elapsed.as_secs_f32(), SETTINGS.surprise)
+        // The last sample alone may have had the calls that a hiccup kept from the one before.
+        let ([_, before, last], [.., last_second]) = (self.0[0].latest, self.0[1].latest);
+        is_more(events, last_second.max(f32::midpoint(before, last)) * elapsed.as_secs_f32(), SETTINGS.surprise)
     }
 
     /// A move has changed the rate, which is no trend.

@@ -41,6 +41,15 @@ fn nothing_moves_in_minutes_2_to_4_of_a_steady_load() {
 }
 
 #[test]
+fn nothing_moves_for_a_slow_spell_that_no_events_explain() {
+    let mut world = loaded(24, 3, 0.45, 0.2, 1);
+    world.run(15);
+    world.has_slow_spells = true;
+    world.run(120);
+    assert_eq!(world.moves.len(), 0);
+}
+
+#[test]
 fn nothing_moves_when_all_lanes_are_overloaded_alike() {
     for (lanes, share) in [(6, 1.0), (6, 1.5), (24, 1.1), (24, 3.0)] {
         let mut world = World { has_checkpoints: true, ..loaded(lanes, 12, share, 0.2, 1) };

@@ -22,6 +22,8 @@ pub(crate) struct World {
     pub(crate) is_balancing_off: bool,
     /// Whether lanes take checkpoints: every so often, two seconds at full CPU with half of the events put off.
     pub(crate) has_checkpoints: bool,
+    /// Whether other threads take so much of the machine, for two seconds in twenty, that events need twice their time.
+    pub(crate) has_slow_spells: bool,
     /// A lane that is at full CPU, whatever its events.
     pub(crate) saturated: Option<usize>,
     /// A lane whose machine takes twice as long for each event.
@@ -208,7 +210,9 @@ impl World {
 
     /// The seconds that one call at `home` takes on a lane.
     fn cost(&self, home: &Path, lane: usize) -> f32 {
-        self.costs.get(home).unwrap_or(&1.0) * if self.slow == Some(lane) { 2e-5 } else { 1e-5 } / self.speed
+        let is_in_spell = self.has_slow_spells && (self.now.0 / 1_000_000_000 + 7 * lane as u64) % 20 < 2;
+        self.costs.get(home).unwrap_or(&1.0) * if self.slow == Some(lane) || is_in_spell { 2e-5 } else { 1e-5 }
+            / self.speed
     }
 
     /// Each shard's homes, with their calls a second.

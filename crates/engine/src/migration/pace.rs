@@ -1,7 +1,7 @@
-//! How much of a lane's time one side of its moves gets for copying.
+//! Keeps the copying of one side of a shard's moves to a share of its lane's time.
 //!
-//! Copying uses the time that calls leave, a slice at a time, so that neither the subtree's own calls nor its neighbours' queue up
-//! behind it. While calls wait it gets a small share, so that it ends on any lane.
+//! The lane says how large that share is, since it knows how much time its calls leave. An engine does not: the calls that copying
+//! holds up wait in sockets.
 
 use std::time::Duration;
 
@@ -10,51 +10,56 @@ use loom_units::Moment;
 use crate::core::Core;
 use crate::time_slice::{SLICE, TimeSlice};
 
-/// While calls wait, copying gets one part in so many of the time.
-const PARTS_WHILE_BEHIND: u32 = 8;
-/// The same for what leaves a full lane. Those moves are its only way out.
-const PARTS_WHILE_FULL: u32 = 2;
-/// A lane is full once calls have waited at every turn for this long.
-const FULL_AFTER: Duration = Duration::from_millis(30);
 /// A longer gap between turns is a stall, and says nothing of the next.
 const LONGEST_TURN: Duration = Duration::from_millis(60);
+/// Copying rests no longer than this, even if it has lost the core for a while.
+const LONGEST_REST: Duration = Duration::from_millis(40);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Side {
-    Source,
-    Target,
-}
-
-/// Begins anew whenever its side has no moves.
-#[derive(Default)]
 pub(super) struct Pace {
-    /// How far apart the lane's turns have lately been.
+    pub(super) share: f32,
+    /// How far apart the lane's turns have lately been while moves were under way.
     pub(super) turn_length: Duration,
     last_turn: Option<Moment>,
-    behind_for: Duration,
-    /// The time that copying has earned while calls waited, and has not had yet.
-    credit: Duration,
+    /// When the copying so far will have had no more than its share.
+    pub(super) paid_at: Moment,
+    /// What it has taken since the lane last asked.
+    pub(super) spent: Duration,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { share: 0.5, turn_length: Duration::ZERO, last_turn: None, paid_at: Moment(0), spent: Duration::ZERO }
+    }
 }
 
 impl Pace {
-    /// Begins a turn, and returns its time for copying, if it has any.
-    pub(super) fn begin_turn(&mut self, core: &Core, side: Side, do_calls_wait: bool) -> Option<TimeSlice> {
-        let length = self.time_to_copy(core.now.moment, side, do_calls_wait);
-        // Without a stopwatch, copying takes no time.
-        (!length.is_zero() || core.stopwatch.is_none()).then(|| core.time_slice(length))
+    pub(super) fn note_turn(&mut self, now: Moment) {
+        let elapsed = self.last_turn.replace(now).map_or(Duration::ZERO, |last| now - last);
+        self.turn_length = (self.turn_length + elapsed.min(LONGEST_TURN)) / 2;
     }
 
-    fn time_to_copy(&mut self, now: Moment, side: Side, do_calls_wait: bool) -> Duration {
-        let elapsed = self.last_turn.replace(now).map_or(Duration::ZERO, |last| now - last).min(LONGEST_TURN);
-        self.turn_length = (self.turn_length + elapsed) / 2;
-        if !do_calls_wait {
-            (self.behind_for, self.credit) = Default::default();
-            return SLICE;
+    /// No move is under way.
+    pub(super) fn rest(&mut self) {
+        (self.turn_length, self.last_turn) = (Duration::ZERO, None);
+    }
+
+    pub(super) fn is_paid(&self, now: Moment) -> bool {
+        now >= self.paid_at
+    }
+
+    /// Lets `copy` work for a slice that suits the length of the turns, and books the time that it takes.
+    pub(super) fn spend<T>(&mut self, core: &mut Core, copy: impl FnOnce(&mut Core, TimeSlice) -> T) -> T {
+        let began = core.stopwatch.map(|now| now());
+        let result = copy(core, core.time_slice(SLICE.max(self.turn_length.mul_f32(self.share))));
+        if let Some((now, began)) = core.stopwatch.zip(began) {
+            self.book(core.now.moment, now() - began);
         }
-        self.behind_for += elapsed;
-        let is_way_out = side == Side::Source && self.behind_for > FULL_AFTER;
-        self.credit += elapsed / if is_way_out { PARTS_WHILE_FULL } else { PARTS_WHILE_BEHIND };
-        if self.credit < SLICE { Duration::ZERO } else { std::mem::take(&mut self.credit) }
+        result
+    }
+
+    fn book(&mut self, now: Moment, took: Duration) {
+        self.spent += took;
+        self.paid_at = (self.paid_at.max(now) + took.div_f32(self.share)).min(now + took + LONGEST_REST);
     }
 }
 
@@ -63,15 +68,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn copying_yields_to_calls_unless_it_relieves_a_full_lane() {
-        let percent = |side, do_calls_wait, turn: Duration| {
-            let mut pace = Pace::default();
-            let given = (0..10_000).map(|number| pace.time_to_copy(Moment(0) + turn * number, side, do_calls_wait));
-            (given.sum::<Duration>().div_duration_f32(turn) / 100.0).round()
-        };
-        assert_eq!(percent(Side::Target, false, SLICE), 100.0);
-        for turn in [SLICE, 40 * SLICE] {
-            assert_eq!((percent(Side::Target, true, turn), percent(Side::Source, true, turn)), (12.0, 50.0));
+    fn copying_gets_its_share_though_its_steps_overrun_their_slices() {
+        for (share, step) in [(0.5, SLICE), (0.1, SLICE), (0.1, 6 * SLICE)] {
+            let (mut pace, mut now) = (Pace { share, ..Pace::default() }, Moment(0));
+            while now < Moment(0) + Duration::from_secs(1) {
+                let took = if pace.is_paid(now) { step } else { Duration::ZERO };
+                pace.book(now, took);
+                now = now + took + SLICE / 10;
+            }
+            assert!((pace.spent.as_secs_f32() / share - 1.0).abs() < 0.06, "{:?} at {share}", pace.spent);
         }
     }
 }

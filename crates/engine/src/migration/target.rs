@@ -10,7 +10,7 @@ use loom_protocol::Path;
 use loom_units::{HashMap, Moment};
 
 use super::ERASE_BUDGET;
-use super::pace::{Pace, Side};
+use super::pace::Pace;
 use crate::background::{Background, index_sender};
 use crate::core::{Core, Growth, LogLimits};
 use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Resolution, Seal};
@@ -19,6 +19,7 @@ use crate::state::layout::{
     DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, is_record_page, page_key, parse_page_key,
 };
 use crate::state::{Barrier, Damaged, Scan, Stops, Subtree, read_table};
+use crate::time_slice::TimeSlice;
 use crate::txn::SnapshotReads;
 
 const MAX_MOVES: usize = 32;
@@ -158,13 +159,48 @@ impl IncomingMoves {
     }
 
     /// Returns whether there is more to do at once.
-    pub(crate) fn advance(&mut self, core: &mut Core, background: &mut Background, do_calls_wait: bool) -> bool {
+    ///
+    /// Chunks come at their sources' pace, and some have live writes, which must not fall behind. So the target keeps to its share of
+    /// time by putting further moves off.
+    pub(crate) fn advance(&mut self, core: &mut Core, background: &mut Background) -> bool {
         if self.is_empty() {
-            self.pace = Pace::default();
+            self.pace.rest();
             return false;
         }
-        let more = self.accept_offers(core);
-        let Some(slice) = self.pace.begin_turn(core, Side::Target, do_calls_wait) else { return more };
+        self.pace.note_turn(core.now.moment);
+        let has_litter = self.erase_litter(core);
+        let may_clear = self.pace.is_paid(core.now.moment);
+        let has_work = |incoming: &IncomingMove| match &incoming.phase {
+            Phase::Clearing(scan) => may_clear && scan.is_ready(&core.state),
+            Phase::Receiving { next, early, .. } => early.contains_key(next),
+            Phase::Inherited => false,
+        };
+        if !self.moves.values().any(has_work) {
+            return has_litter;
+        }
+        let mut pace = std::mem::take(&mut self.pace);
+        let more = pace.spend(core, |core, slice| {
+            (may_clear && self.accept_offers(core, slice)) | self.store_chunks(core, background, slice)
+        });
+        self.pace = pace;
+        more || has_litter
+    }
+
+    /// When it may accept further moves, if it rests.
+    pub(crate) fn deadline(&self, now: Moment) -> Moment {
+        if self.pace.is_paid(now) { Moment::NEVER } else { self.pace.paid_at }
+    }
+
+    pub(crate) fn set_share(&mut self, share: f32) {
+        self.pace.share = share;
+    }
+
+    pub(crate) fn take_time_spent(&mut self) -> Duration {
+        std::mem::take(&mut self.pace.spent)
+    }
+
+    /// Returns whether the slice has ended first.
+    fn store_chunks(&mut self, core: &mut Core, background: &mut Background, slice: TimeSlice) -> bool {
         for attempt in self.moves.keys().copied().collect::<Vec<_>>() {
             while self.store_next_chunk(core, background, attempt) {
                 if slice.is_over() {
@@ -172,12 +208,12 @@ impl IncomingMoves {
                 }
             }
         }
-        more
+        false
     }
 
     /// Returns whether there is more to clear at once.
-    fn accept_offers(&mut self, core: &mut Core) -> bool {
-        let (now, mut more) = (core.now.moment, self.erase_litter(core));
+    fn accept_offers(&mut self, core: &mut Core, slice: TimeSlice) -> bool {
+        let (now, mut more) = (core.now.moment, false);
         let is_new = |it: &&IncomingMove| matches!(it.phase, Phase::Receiving { since, .. } if now - since < STARTS.1);
         let mut starting = self.moves.values().filter(is_new).count();
         let mut sources = self.moves.keys().map(|attempt| attempt.shard);
@@ -185,7 +221,7 @@ impl IncomingMoves {
         let most = if sources.all(|source| Some(source) == first) { STARTS_FROM_ONE_SOURCE } else { STARTS.0 };
         for (&attempt, incoming) in &mut self.moves {
             let Phase::Clearing(scan) = &mut incoming.phase else { continue };
-            if !scan.is_ready(&core.state) || starting >= most {
+            if !scan.is_ready(&core.state) || starting >= most || slice.is_over() {
                 continue;
             }
             starting += 1;

@@ -14,14 +14,14 @@ use crate::time_slice::TimeSlice;
 const PAGES_PER_TURN: usize = 512;
 
 impl OutgoingMove {
-    /// Copies at most about a chunk's worth of pages, and returns whether any are left.
+    /// Copies at most about a chunk's worth of pages.
     ///
     /// A page's copy needs no care for the writes to it that went before: it includes them all, or, for a page of
     /// outputs that is read from the committed store, it holds only cells that are never written again.
-    pub(super) fn copy_some(&mut self, core: &mut Core, slice: TimeSlice) -> bool {
+    pub(super) fn copy_some(&mut self, core: &mut Core, slice: TimeSlice) {
         let first = self.made;
         for _ in 0..PAGES_PER_TURN {
-            let Phase::Copying(scan, unfinished) = &mut self.phase else { return false };
+            let Phase::Copying(scan, unfinished) = &mut self.phase else { return };
             if self.made > first {
                 break;
             } else if let Some((path, from)) = unfinished.take() {
@@ -32,7 +32,7 @@ impl OutgoingMove {
             let Some(key) = scan.next(&mut core.state) else {
                 self.send_chunk(core, None);
                 self.phase = Phase::CatchingUp(self.made, core.now.moment);
-                return false;
+                return;
             };
             let page = parse_page_key(&key).filter(|(path, _)| self.subtree.covers(path.as_str()));
             let Some((path, chunk)) = page else { continue };
@@ -77,7 +77,6 @@ impl OutgoingMove {
                 self.send_chunk(core, None);
             }
         }
-        true
     }
 
     fn send_full_chunk(&mut self, core: &mut Core) {
