@@ -19,6 +19,7 @@ On twelve machines whose lanes all had a load of 0.85 to 0.93, a festival's regi
 - **Crumbs.** Rooms with under a thousandth of a shard's work could not move, though 600 of them share the hot room's lane. They now go if nothing larger can.
 - **A load must be explained by events,** or last for 4 s. On twelve machines, lanes with mean loads of 0.45 to 0.7 made up to 200 moves a second. I take the cause to be spells in which other threads had the cores, which was not traced. In the model, spells of 3 s made 1,679 moves without the rule, and 18 with its first version.
 - **No room is shed back** to the shard that shed it, unless its lane is full.
+- **Among warm lanes, work only flows to a lane that has less of it.** After a loss of power, twelve machines that were all equally busy made 31,000 moves, since their capacities wavered. A region that fits whole now also moves whole, since a split one costs more.
 - **An owner takes back more after a fall,** and less under a steady load.
 
 | three runs each, with [shorter pauses](moves-in-one-commit.md) | before | after |

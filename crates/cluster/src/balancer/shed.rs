@@ -80,6 +80,14 @@ impl Planner<'_> {
         let all = self.pieces();
         let least = self.shard.work.outlook() * SETTINGS.smallest_share;
         let (pieces, crumbs) = all.split_at(all.partition_point(|(_, weight)| weight.work > least));
+        // Splitting a subtree makes its events cross shards, so one that is apart anyway may fill its destination further.
+        for (context, weight) in pieces {
+            let size = weight.work / round.capacity;
+            if (slack..=round.excess() + slack).contains(&size) && self.place(context.as_str()) == Place::Apart {
+                let most = (round.level + SETTINGS.headroom).min(round.load - SETTINGS.headroom);
+                self.give(round, context, *weight, most.min(round.ceiling));
+            }
+        }
         self.deal_out(round, pieces);
         // Nothing is as small as the lane would like. The smallest piece will do, if its destination is clearly a better place.
         if let Some((context, weight)) = pieces.last().filter(|_| round.load == before)
