@@ -14,6 +14,8 @@ pub(super) struct Trend([Rates; 2]);
 struct Rates {
     /// The events a second in the last three periods, oldest first.
     latest: [f32; 3],
+    /// How many seconds each has lasted.
+    lengths: [f32; 3],
     /// The period that has begun.
     events: f32,
     elapsed: Duration,
@@ -67,17 +69,42 @@ impl Trend {
 impl Rates {
     /// It takes three rises in a row, since a single step shows as two if it comes within a period.
     fn end_period(&mut self) {
-        let (seconds, [first, second, third]) = (self.elapsed.as_secs_f32(), self.latest);
-        let rate = self.events / seconds;
-        let rise = (second - first).min(third - second).min(rate - third);
-        let is_rising = is_more(self.events, (rate - rise) * seconds, SETTINGS.least_rise)
-            && rate > first * (1.0 + SETTINGS.least_growth);
-        let growth = if is_rising { rise / rate / seconds } else { 0.0 };
-        *self = Self { latest: [second, third, rate], growth, ..Self::default() };
+        let ([first, second, third], seconds) = (self.latest, self.elapsed.as_secs_f32());
+        let rates = [first, second, third, self.events / seconds];
+        let lengths = [self.lengths[0], self.lengths[1], self.lengths[2], seconds];
+        let slope_to = |at: usize| {
+            let has_risen = is_more(rates[at] * lengths[at], rates[at - 1] * lengths[at], SETTINGS.least_rise);
+            if has_risen { (rates[at] - rates[at - 1]) / lengths[at] } else { 0.0 }
+        };
+        let has_grown = rates[3] > first * (1.0 + SETTINGS.least_growth);
+        let growth = if has_grown { slope_to(1).min(slope_to(2)).min(slope_to(3)) / rates[3] } else { 0.0 };
+        let ([_, latest @ ..], [_, lengths @ ..]) = (rates, lengths);
+        *self = Self { latest, lengths, growth, ..Self::default() };
     }
 }
 
 /// Whether a count exceeds the expected one by this share, and by more than chance explains.
 fn is_more(count: f32, expected: f32, share: f32) -> bool {
     count - expected > (share * expected).max(3.0 * count.sqrt())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The greatest factor that samples of so many ms, at so many events a second, give.
+    fn factor(samples: &[(u64, f32)]) -> f32 {
+        let mut trend = Trend::default();
+        let observe = |&(ms, rate): &(u64, f32)| {
+            trend.observe(rate * ms as f32 / 1e3, Duration::from_millis(ms));
+            trend.factor()
+        };
+        [(250, 3000.0); 16].iter().chain(samples).map(observe).fold(0.0, f32::max)
+    }
+
+    #[test]
+    fn a_ramp_is_a_surge_whatever_the_lengths_of_its_samples_and_a_step_is_none() {
+        assert!(factor(&[(50, 6000.0), (50, 12_000.0), (270, 31_000.0)]) > 2.0);
+        assert_eq!(factor(&[(50, 20_000.0), (50, 31_000.0), (50, 31_500.0), (250, 31_000.0)]), 1.0);
+    }
 }
