@@ -42,4 +42,5 @@ Records are in the order of arrival, and nothing tells a consumer that it has al
 ## Tests
 
 The `fair` workload compares the feed with the sales that committed, also in each restored backup. It catches the planted bug `LateFacts`.
+A rescue at first dropped the facts of the intents that it applied, as it does their outputs, and still called the world whole. `a_rescue_keeps_the_facts_of_an_event_that_it_finishes` fails without the cure.
 `realm-services.test.ts` exports to a real PostgreSQL while the exporter, the database and two nodes are killed.

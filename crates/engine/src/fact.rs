@@ -3,6 +3,8 @@
 use loom_protocol::Stamp;
 use serde::{Deserialize, Serialize};
 
+use crate::state::layout::encode;
+
 /// Starts an emission that is a fact. No output does: MessagePack has no `0xc1`, and no receiver's name has a zero.
 pub(crate) const MARK: &[u8] = &[0xc1, 0];
 
@@ -33,6 +35,12 @@ pub struct FactChunk {
 }
 
 impl FactChunk {
+    pub(crate) fn push(&mut self, stamp: Stamp, record: &[u8]) {
+        self.count += 1;
+        self.records.extend_from_slice(&encode(&stamp));
+        self.records.extend_from_slice(record);
+    }
+
     /// Its records, each with the stamp of its event.
     pub fn records(&self) -> impl Iterator<Item = (Stamp, FactRecord<'_>)> {
         let mut rest = &self.records[..];

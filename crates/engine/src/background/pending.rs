@@ -114,6 +114,10 @@ impl Pending {
         self.follow_up.to.as_str().starts_with(DIRECTORY_PREFIX)
     }
 
+    pub(crate) fn receiver(&self) -> &Path {
+        &self.follow_up.to
+    }
+
     pub(crate) fn is_relisting(&self) -> bool {
         self.follow_up.method == RELIST
     }

@@ -15,7 +15,6 @@ use super::pending::{FollowUp, Pending};
 use crate::core::Core;
 use crate::fact::FactChunk;
 use crate::limits;
-use crate::state::layout::encode;
 use crate::state::{Slot, State};
 
 /// With so much gathered, the chunks are flushed at once. The log must know of all that is large.
@@ -44,16 +43,13 @@ impl Spool {
 
     /// Takes in a feed's name and a record, as [`Scope::record`](crate::Scope::record) has encoded them.
     pub(super) fn add(&mut self, context: &Path, stamp: Stamp, fact: &[u8]) {
-        let (feed, record): (&str, _) = postcard::take_from_bytes(fact).expect("a fact begins with its feed");
+        let (feed, record) = split(fact);
         let place = self.chunks.iter().rposition(|(name, chunk)| name == feed && chunk.records.len() < CHUNK_BYTES);
         let place = place.unwrap_or_else(|| {
             self.chunks.push((feed.into(), FactChunk::default()));
             self.chunks.len() - 1
         });
-        let (_, chunk) = &mut self.chunks[place];
-        chunk.count += 1;
-        chunk.records.extend_from_slice(&encode(&stamp));
-        chunk.records.extend_from_slice(record);
+        self.chunks[place].1.push(stamp, record);
         self.bytes += fact.len();
         self.origin.get_or_insert_with(|| context.clone());
     }
@@ -69,9 +65,7 @@ impl Spool {
             if core.state.pages[carrier].cells.bytes() > limits::PENDING_FOLLOW_UP_BYTES {
                 chunk.records = Vec::new();
             }
-            let to = address_of(&feed).expect("a feed's name is checked when the application is made");
-            let args = Payload::from_value(Encoding::Binary, &chunk).expect("a chunk can be encoded");
-            follow_ups.enqueue_paced(core, carrier, Pending::new(FollowUp { to, method: APPEND.into(), args }, false));
+            follow_ups.enqueue_paced(core, carrier, follow_up(&feed, &chunk));
         }
     }
 
@@ -87,4 +81,22 @@ impl Spool {
         self.carrier = Some(carrier);
         slot
     }
+}
+
+/// The follow-up that takes one fact of the event at `stamp` to its feed, as the chunk `id`.
+pub(crate) fn follow_up_of_fact(id: Stamp, stamp: Stamp, fact: &[u8]) -> Pending {
+    let ((feed, record), mut chunk) = (split(fact), FactChunk { id, ..FactChunk::default() });
+    chunk.push(stamp, record);
+    let time_ms = chunk.records().next().map_or(0, |(_, record)| record.time_ms);
+    follow_up(feed, &chunk).dated(time_ms)
+}
+
+fn split(fact: &[u8]) -> (&str, &[u8]) {
+    postcard::take_from_bytes(fact).expect("a fact begins with its feed")
+}
+
+fn follow_up(feed: &str, chunk: &FactChunk) -> Pending {
+    let to = address_of(feed).expect("a feed's name is checked when the application is made");
+    let args = Payload::from_value(Encoding::Binary, chunk).expect("a chunk can be encoded");
+    Pending::new(FollowUp { to, method: APPEND.into(), args }, false)
 }

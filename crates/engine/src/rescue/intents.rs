@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_protocol::Path;
+use loom_protocol::{Path, Stamp};
 use loom_units::ShardId;
 
 use super::finding::{Finding, Sort};
 use super::tables::Tables;
 use super::world::World;
+use crate::background::{follow_up_of_fact, queue_key};
+use crate::fact;
 use crate::message::AttemptId;
 use crate::state::Kind;
 use crate::state::layout::join;
@@ -27,7 +29,10 @@ pub(super) fn resolve(
             let participant = shards.get(&shard);
             let intents = participant.map_or(&[][..], |tables| &tables.intents);
             let find = |id| intents.iter().find(|intent| intent.id == id);
-            listed.iter().filter_map(|&id| find(id)).for_each(|intent| apply(intent, shard, world, clock));
+            listed
+                .iter()
+                .filter_map(|&id| find(id))
+                .for_each(|intent| apply(intent, decision.stamp, shard, world, clock));
             // An intent's id is its shard's clock. One that is missing behind the clock has been applied.
             if listed.iter().any(|id| participant.is_none_or(|tables| tables.clock < id.0)) {
                 let (stamp, coordinator) = (decision.stamp, attempt.shard);
@@ -46,7 +51,7 @@ pub(super) fn resolve(
     }));
 }
 
-fn apply(intent: &Intent, shard: ShardId, world: &mut World<'_>, clock: &mut u64) {
+fn apply(intent: &Intent, stamp: Stamp, shard: ShardId, world: &mut World<'_>, clock: &mut u64) {
     for (page, kind, key, value) in &intent.effects {
         let path = &intent.pages[*page];
         // A locked page never moves, so a later owner got it with these effects.
@@ -56,6 +61,11 @@ fn apply(intent: &Intent, shard: ShardId, world: &mut World<'_>, clock: &mut u64
         if *kind == Kind::Send {
             *clock += 1;
             world.edit(path, Kind::Put, &join(&[key, &clock.to_be_bytes()]), value);
+        } else if let (Kind::Emit, Some(fact)) = (kind, value.strip_prefix(fact::MARK)) {
+            *clock += 1;
+            let pending = follow_up_of_fact(Stamp { clock: *clock, shard: shard.0 }, stamp, fact);
+            let key = join(&[&queue_key(pending.receiver()), &clock.to_be_bytes()]);
+            world.edit(path, Kind::Put, &key, &pending.encode());
         } else {
             world.edit(path, *kind, key, value);
         }

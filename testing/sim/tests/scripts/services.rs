@@ -1,9 +1,12 @@
 //! Visits, feeds and shared tables, at the moments that seeds seldom reach.
 
-use loom_engine::{Sharing, SharingAnswer};
+use loom_engine::{Rescue, Sharing, SharingAnswer, Standalone};
 use loom_lane::{ConnectionId, Start};
-use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Path, Payload, visit};
-use loom_sim::workloads::{Fair, FairEvent};
+use loom_protocol::backup::{self, Import, Restore};
+use loom_protocol::{
+    Call, Caller, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Path, Payload, Role, visit,
+};
+use loom_sim::workloads::{Fair, FairEvent, Workload};
 use loom_sim::{AS_VISITOR, Shape, Simulation, Violation};
 use serde_json::{Value, json};
 
@@ -125,4 +128,36 @@ fn a_new_leader_reads_and_records_without_any_other_shard() -> Verdict {
     assert_eq!(result(&fair.call(FairEvent::Sell(2, [0, 0]))?), json!([1, 1]));
     fair.cluster.stop_holding();
     fair.finish()
+}
+
+#[test]
+fn a_rescue_keeps_the_facts_of_an_event_that_it_finishes() -> Verdict {
+    fn send(world: &mut Standalone, to: &Path, event: &str, args: &impl serde::Serialize) -> Outcome {
+        let args = Payload::from_value(Encoding::Binary, args).unwrap();
+        world.call(&Caller::new("restorer", Role::Operator), to, event, args)
+    }
+
+    let mut fair = ground()?;
+    hold_all!(fair, BetweenShards::Resolve(_));
+    let sold = stamp(&fair.call(FairEvent::Sell(1, [0, 1]))?).to_string();
+    fair.await_held()?;
+    let rescued = fair.cluster.rescue();
+
+    let mut world = Standalone::new(Fair::application(), fair.cluster.unix_ms());
+    for parts in rescued.chunks.clone() {
+        let import =
+            Import { stamp: rescued.stamp, parts, restore: Restore { id: 1, run: 0, extent: Rescue::extent() } };
+        assert!(committed(&send(&mut world, &Path::root(), backup::IMPORT, &import)));
+    }
+    for sleeper in rescued.chunks.iter().flatten().filter(|part| part.sleeps) {
+        assert!(committed(&send(&mut world, &Path::root(), backup::WAKE, &[&sleeper.context])));
+    }
+    world.advance(ms(5000));
+    let read = Fair::request(&FairEvent::Read);
+    let batch = result(&send(&mut world, &read.to, read.event, &json!({"consumer": "auditor"})));
+    let records = batch["records"].as_array().unwrap().iter();
+    let mut records = Vec::from_iter(records.map(|it| ["context", "stamp"].map(|name| it[name].as_str().unwrap())));
+    records.sort_unstable();
+    assert_eq!(records, [["/tent:0", sold.as_str()], ["/tent:1", sold.as_str()]]);
+    Ok(())
 }
