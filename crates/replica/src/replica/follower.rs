@@ -79,7 +79,7 @@ impl Replica {
             self.campaign.note_promise();
         }
         self.note_succession(now, append.succession);
-        self.warming.note_request(now, append.warmth, self.host.budget.is_overloaded());
+        self.warming.note_request(now, append.warmth, &self.host.budget);
         if append.may_give_up {
             self.give_up_on_bad_sector();
         }

@@ -1,21 +1,25 @@
 //! Which followers keep warm, and when such a follower takes its steps (`docs/internals/storage.md`).
 //!
-//! Following the log costs little, but building a shard's pages for the first time takes seconds of a core. An heir often begins
-//! with that just after a failure, when its machine has least time. So a step that leaves pages to build is followed by a rest.
+//! Following the log costs little, but reading a tail and building its pages takes seconds of a core. Several heirs often begin
+//! with that just after a failure, when their machine has least time. So a lane's replicas take turns at it, with rests between.
 
 use std::time::Duration;
 
 use loom_units::{Moment, NodeId, Silence};
 
 use super::peer::Peer;
+use crate::Budget;
 use crate::message::Warmth;
 
 /// How often a warm follower applies what has been committed. A takeover has at most this much left to do.
 const STEP_INTERVAL: Duration = Duration::from_millis(20);
-/// On a lane that has events to run, an heir rests so many times as long as its step took. A transferee rests as long as it took.
-const HEIR_RESTS: u32 = 4;
-/// No rest is longer, since the entries wait meanwhile.
-const LONGEST_REST: Duration = Duration::from_millis(100);
+/// On a lane that has events to run, an heir's turn is followed by a rest of so many times its length. A transferee's rest is as
+/// long as its turn.
+const HEIR_RESTS: u32 = 5;
+/// No rest is longer, since a turn may have waited for the disk.
+const LONGEST_REST: Duration = Duration::from_millis(250);
+/// A lane keeps warm for at most so many shards whose heir it is.
+const MAX_STANDBYS: usize = 2;
 
 /// A leader's heir. A sound one stays in office until the `next` is warm.
 #[derive(Default)]
@@ -47,14 +51,16 @@ pub(super) struct Warming {
     /// A request outlasts an election, and a leader's change of mind.
     until: Moment,
     step_began: Moment,
-    step_due: Moment,
+    /// Whether the step that is under way is a turn of a busy lane's.
+    owes_rest: bool,
 }
 
 impl Warming {
     /// An overloaded lane has no time for a guest anyway, and its own calls need what an heir would spend.
     #[inline]
-    pub(super) fn note_request(&mut self, now: Moment, asked: Warmth, is_lane_overloaded: bool) {
-        if asked == Warmth::Transferee || asked == Warmth::Heir && !is_lane_overloaded {
+    pub(super) fn note_request(&mut self, now: Moment, asked: Warmth, budget: &Budget) {
+        let has_time = || !budget.is_overloaded() && (now < self.until || budget.standbys() < MAX_STANDBYS);
+        if asked == Warmth::Transferee || asked == Warmth::Heir && has_time() {
             (self.asked, self.until) = (asked, now + Silence::Stuck.after());
         }
     }
@@ -65,20 +71,39 @@ impl Warming {
         (now < self.until).then_some(self.until)
     }
 
+    /// When a step is due that only follows the log.
     pub(super) fn step_due(&self) -> Moment {
-        self.step_due
+        self.step_began + STEP_INTERVAL
     }
 
-    pub(super) fn begin_step(&mut self, now: Moment) {
-        self.step_began = now;
+    pub(super) fn begin_step(&mut self, now: Moment, owes_rest: bool, budget: &Budget) {
+        (self.step_began, self.owes_rest) = (now, owes_rest);
+        if owes_rest {
+            budget.put_off_warming(now + STEP_INTERVAL);
+        }
     }
 
-    pub(super) fn end_step(&mut self, now: Moment, has_pages_to_build: bool, is_lane_idle: bool) {
-        let rests = if self.asked == Warmth::Heir { HEIR_RESTS } else { 1 };
-        self.step_due = match (has_pages_to_build, is_lane_idle) {
-            (false, _) => self.step_began + STEP_INTERVAL,
-            (true, true) => now,
-            (true, false) => now + ((now - self.step_began) * rests).min(LONGEST_REST),
-        };
+    pub(super) fn end_step(&mut self, now: Moment, budget: &Budget) {
+        if std::mem::take(&mut self.owes_rest) {
+            let rests = if self.asked == Warmth::Heir { HEIR_RESTS } else { 1 };
+            budget.put_off_warming(now + ((now - self.step_began) * rests).min(LONGEST_REST));
+        }
     }
+}
+
+#[test]
+fn the_heirs_of_one_lane_share_its_time_for_warming_up() {
+    let (budget, turn, mut heirs) = (Budget::default(), Duration::from_millis(5), <[Warming; 3]>::default());
+    for (others, heir) in heirs.iter_mut().enumerate() {
+        budget.set_standbys(others, false);
+        heir.note_request(Moment(0), Warmth::Heir, &budget);
+    }
+    assert_eq!(heirs.each_ref().map(|heir| heir.ends(Moment(0)).is_some()), [true, true, false]);
+    for nth in 0..10 {
+        let (heir, now) = (&mut heirs[nth % 2], budget.warming_due());
+        heir.begin_step(now, true, &budget);
+        assert!(budget.warming_due() > now + turn, "another turn could begin beside this one");
+        heir.end_step(now + turn, &budget);
+    }
+    assert_eq!(budget.warming_due(), Moment(0) + 60 * turn);
 }

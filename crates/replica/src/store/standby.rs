@@ -11,11 +11,11 @@ use super::tail::Tail;
 use super::warm::{WarmPage, WarmSet};
 use crate::Reader;
 
-/// One step builds about so many pages, or so many bytes of them. A takeover waits for the step that is under way.
-const PAGES_PER_STEP: usize = 256;
-const BYTES_PER_STEP: usize = 1 << 20;
-/// A step that reads more pages than this from the segments shows that the log is still coming to new ones, at a rate that
-/// would hold a leader up.
+/// A turn builds about so many pages, or so many bytes of them. A takeover waits for the step that is under way.
+const PAGES_PER_TURN: usize = 128;
+const BYTES_PER_TURN: usize = 512 << 10;
+/// A warm standby builds so many new pages in any step. A step that reads more from the segments shows that the log is still
+/// coming to cold ones, at a rate that would hold a leader up.
 const FEW_PAGES: usize = 32;
 
 #[derive(Default)]
@@ -48,28 +48,36 @@ impl Standby {
         self.tail.add_logged(batch)
     }
 
-    /// Builds some more pages, from the `segments` of a manifest that `covers` an entry which has been added. No older segments
-    /// will do for the tail from now on.
-    pub(crate) fn warm_up(
-        &mut self,
-        now: Moment,
-        reader: &dyn Reader,
-        (mut segments, covers): (Segments, LogIndex),
-        limits: Limits,
-    ) -> Result<(), Malformed> {
-        let has_trimmed = self.trim(covers)?;
-        let mut set = match self.warm.take() {
+    /// From now on it notes which pages to build, and keeps those current that it has built.
+    pub(crate) fn track_pages(&mut self, now: Moment, limits: Limits) -> Result<(), Malformed> {
+        let set = match self.warm.take() {
             Some((set, _)) => set,
             None => self.tail.batches().iter().try_fold(WarmSet::default(), |mut set, batch| {
                 set.apply(now, batch, limits.is_wanted, limits.most_bytes).map(|()| set)
             })?,
         };
+        self.warm = Some((set, limits));
+        Ok(())
+    }
+
+    /// Builds so many `turns`' worth of pages, from the `segments` of a manifest that `covers` an entry which has been added. No
+    /// older segments will do for the tail from now on.
+    pub(crate) fn warm_up(
+        &mut self,
+        now: Moment,
+        reader: &dyn Reader,
+        (mut segments, covers): (Segments, LogIndex),
+        turns: usize,
+    ) -> Result<(), Malformed> {
+        let has_trimmed = self.trim(covers)?;
+        let (set, limits) = self.warm.as_mut().expect("only the pages that are tracked are built");
+        let most_pages = turns * PAGES_PER_TURN + if self.is_warm { FEW_PAGES } else { 0 };
         // The slack spares a full set a sweep at every step.
         if has_trimmed || set.bytes() > limits.most_bytes.saturating_add(limits.most_bytes / 16) {
             set.sweep(now, limits.most_bytes);
         }
         let (mut built, mut read_bytes, mut from_segments) = (0, 0, 0);
-        while set.has_pages_to_build() && built < PAGES_PER_STEP && read_bytes < BYTES_PER_STEP {
+        while set.has_pages_to_build() && built < most_pages && read_bytes < turns.max(1) * BYTES_PER_TURN {
             let has_room = set.bytes() < limits.most_bytes;
             set.build_next(|key| {
                 has_room.then(|| built += 1)?;
@@ -86,7 +94,6 @@ impl Standby {
             });
         }
         self.is_warm = !set.has_pages_to_build() && from_segments <= FEW_PAGES;
-        self.warm = Some((set, limits));
         Ok(())
     }
 
@@ -106,10 +113,6 @@ impl Standby {
     /// Whether nearly all the pages that are being written are built, as far as they fit.
     pub(crate) fn is_warm(&self) -> bool {
         self.is_warm
-    }
-
-    pub(crate) fn has_pages_to_build(&self) -> bool {
-        self.warm.as_ref().is_none_or(|(set, _)| set.has_pages_to_build())
     }
 
     /// The memory that its pages take.

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use loom_pages::{Batch, Write};
+use loom_replica::Settings;
 use loom_units::Moment;
 
-use crate::world::{World, id};
+use crate::world::{World, id, small_settings};
 
 /// Node 3 has been the heir through many checkpoints.
 fn with_an_heir() -> World {
@@ -55,6 +56,32 @@ fn an_heir_keeps_to_its_memory_and_gives_it_back_once_it_is_heir_no_longer() {
     world.replica(0).name_heir(None);
     world.run(3200);
     assert_eq!(world.replica(3).warm_bytes(), 0);
+}
+
+#[test]
+fn a_new_heir_reads_a_long_tail_in_short_steps_and_gains_on_the_log() {
+    for checkpoint_log_bytes in [1 << 30, 2 << 20] {
+        let settings = Settings { checkpoint_log_bytes, checkpoint_age: Duration::from_secs(3600), ..small_settings() };
+        let mut world = World::five_with(settings);
+        world.write(1500);
+        world.replica(0).name_heir(Some(id(3)));
+        let mut steps = 0;
+        // Its built pages take more than the list of them does.
+        while world.replica(3).warm_bytes() < 15_000 {
+            world.nodes[3].side_jobs_wait_until = Moment::NEVER;
+            world.write(100);
+            let side_jobs = world.nodes[3].disk.side_jobs.take();
+            side_jobs.into_iter().for_each(|side_job| side_job.run(&*world.nodes[3].disk));
+            steps += 1;
+            assert!(steps < 100, "it does not gain on the log");
+        }
+        assert!(steps > 5, "it read all in {steps} steps");
+        world.nodes[3].side_jobs_wait_until = world.now;
+        world.run(300);
+        fail_over(&mut world);
+        assert_eq!(world.view(3).counters.cold_starts, 0);
+        world.check_pages(3);
+    }
 }
 
 #[test]
