@@ -9,7 +9,7 @@ use loom_units::{GenerationId, Moment, NodeId};
 use super::Replica;
 use super::peer::Peer;
 use crate::consensus::ElectionInput;
-use crate::message::{Body, Succession};
+use crate::message::{Body, Succession, Warmth};
 use crate::{CommandError, RecoveryStatus};
 
 pub(super) struct Transfer {
@@ -122,7 +122,9 @@ impl Replica {
             self.may_lead(peer.node) && self.is_healthy(now, peer.node) && !self.is_stuck(peer.disk_wait)
         };
         let named = lead.peers.iter().filter(|peer| to.is_none_or(|node| node == peer.node));
-        let chosen = named.filter(is_fit).max_by_key(|peer| (Reverse(peer.missed_transfers), peer.matched));
+        let chosen = named
+            .filter(is_fit)
+            .max_by_key(|peer| (Reverse(peer.missed_transfers), peer.warmth == Warmth::Heir, peer.matched));
         let to = chosen.ok_or(CommandError::Unhealthy)?.node;
         let deadline = now + self.host.settings.election_timeout * TIMEOUTS_TO_GET_READY;
         let lead = self.lead.as_mut().expect("it was just found to lead");
