@@ -42,9 +42,23 @@ These are single runs on 32 cores, 3f082dfc first. `silent-machine.toml` has six
 
 In the wide run each lane was three quarters busy, so a guest did not fit however warm it was, and about 1,700 moves followed.
 
+Later single runs also had a cheaper engine and gateway. The host withheld time from some, which are marked.
+
+| | |
+| --- | --- |
+| three pauses at 70,000 events/s: longest waits, which were 632 to 860 ms | 500, 512 and 565 ms; with time withheld, 502, 534 and 655 |
+| shards of 83,000 players at 15,600 events/s: longest wait after a pause; after a kill | 611; 249 ms. With time withheld, 898; 121 |
+| `festival-kill`, cut to 50 s: the slowest bystander around the faults | 213 ms with some time withheld, and 3,621 with much. Before those gains it was 1,843 |
+| two nodes of six fall silent, with time withheld | 2.3 s, and 1.1 s for bystanders when they came back |
+| `lose-two`: longest wait; bystanders' p99 | 2.1 s; 225 ms before those gains. With time withheld, and an 8% higher load: **5.2 s; given up,** and **6.8 s; 658 ms** |
+
+**What is still open.** A shard whose heir fails with its leader starts cold, as before. And the standby's CPU is missed where lanes are full: it is about 4 µs an event on separate machines.
+
 ## What failed
 - **The first version cost 5.1 of 53 µs an event,** mostly in misses of the cache. Applying writes in groups, with three passes of prefetching, brought that from about 9% of the nodes' samples to 6%, though on another scenario.
 - **Heirs were chosen by load, and changed within 5 s.** After one failure they changed again and again, each time for 1.5 core-seconds. The next kill met a half-warm heir, and cost 3.4 s.
   An heir now stays for 30 s, and until the next is warm.
+- **Each heir had a pace of its own, and read its first tail with none.** Two seconds after two nodes of six fell silent, a lane without a guest made its own calls wait for 2.4 s. That is when shards name new heirs, and they prefer such lanes.
+  A lane's heirs now take turns, for a sixth of the time, read their tails in steps, and are two at most.
 - **The shift in timing showed a race.** A leader that woke between the pre-vote and the vote renewed its followers' leases. They refused the candidate, whose term then deposed the leader, and the shard stood for a second timeout.
   `a_leader_that_wakes_during_the_election_leaves_its_shard_with_a_leader` failed with 730 ms. Such a leader now campaigns at once.
