@@ -110,6 +110,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Order and failover in the clients](decisions/client-order-and-failover.md): sending again without reordering.
 - [More accidents of production](decisions/more-accidents.md): dead connections, public addresses, forgotten nodes, leftovers in the maps, and a reserve of disk.
 - [Getting back in](decisions/getting-back-in.md): load balancers, changes of network, sleep, and when to try a second node.
+- [A crowd gets back](decisions/a-crowd-gets-back.md): 15,000 TLS sockets lose their node.
 - [A runner for crowds](decisions/a-runner-for-crowds.md): deliveries that are decoded once, and histories of runs.
 - [Watched hot rooms](decisions/watched-hot-rooms.md): deliveries that are encoded once, paced rounds, and relays.
 - [Four clients, one suite](decisions/four-clients.md): C# on a game's thread, Python, generated bindings, and the scripts that keep them alike.

@@ -43,3 +43,27 @@ since a new leader would otherwise take the first count for the whole crowd.
 
 At first the hosts were as few as could carry the crowd, by the latest counts. `a_crowd_spreads_over_a_few_nodes_and_stays_when_its_room_moves` then failed: it allowed 1 to 299 of 900 watchers to move
 after their room. By reading, watchers who have just moved can be in no count, so a plan drops a host that the next one needs again. Now the crowd's size sinks only slowly, and a node with 64 of it stays a host. Nobody moves.
+
+## With checked crowds
+
+Each figure is one run, with five nodes of one core, TLS and 20,000 events/s. The machines were busy, and runs of one build differed by a factor of two to four. Mirrors had a server's token, and so saw all gold and items too.
+
+| p99 in ms, after each change in turn | mirrored: replies; updates | subscribed, with 22 moves and a kill: replies; outputs |
+| --- | --- | --- |
+| at first, when mirroring players also subscribed | only 11,000 events/s | 844; 885 |
+| a view is not published during a round, and the leading lane keeps none of the crowd | 180; 1,311 | |
+| keys are compared by their first bytes, feeds give way to waiting calls, and a write counts as 16 KiB | 106; 307 | 170; 3,408 |
+
+On another machine, all of these together took mirrors alone from 10,700 events/s and 7.8 s to all events, with 96 and 860 ms. Subscribers without faults had 42 and 118 ms there, and 21 and 63 ms in the best run elsewhere.
+With moves and a kill that machine showed no gain: 573 ms before, and 664 after. Its outputs went from 1.0 s to 3.9.
+
+- Mirrors that were served across several publications had many different stamps, and each stamp needed its own differences.
+- It was a wrong guess that an allowance which grows with the turn leaves events half of the time. Events get a slice of 0.5 ms, however long the turn is.
+- Visits of 256 KiB were to let a lagging crowd catch up. With the other changes they gained only 5% on one lane.
+
+**One lane alone** answers 12,000 events/s at a p99 of 27 ms, but makes only 6.6 of the 8.1 million deliveries a second, and 3.7 million in JSON. With mirrors it has 55 ms, and updates take 1.6 s.
+The bare server needed 0.81 to 0.91 of the same core for its sockets alone, at 91 to 115 ms. The earlier run that made all deliveries was not repeated.
+
+**Small rooms are bound by writes.** With 100 nodes and 2,475 players of the Rust client, all hold one socket at their rooms' node. That node takes 0.58 cores for subscribers, where the bare server takes 0.27.
+For mirrors it took 0.90, and takes 0.64 with a period that grows with the lane's busy mirrors. Idle mirrors leave it at 0.06. The whole cluster took about 0.85 more than when idle, but the idle cost varied by 0.2.
+Subscribers did not get that period: by arithmetic, 100 ms would save only a fifth of their writes.
