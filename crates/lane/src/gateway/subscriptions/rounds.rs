@@ -81,6 +81,16 @@ impl Topic {
         }
     }
 
+    pub(super) fn put_hindmost_first(&mut self, congested: &HashSet<ConnectionId>) {
+        let cursors = self.subscribers.iter().enumerate().filter_map(|(place, it)| match it.cursor {
+            Cursor::At { n, .. } if !congested.contains(&it.connection) => Some((n, place)),
+            _ => None,
+        });
+        if let Some((_, place)) = cursors.min() {
+            self.subscribers[..=place].rotate_right(1);
+        }
+    }
+
     /// Whether the lane has this output at hand.
     pub(super) fn holds(&self, incarnation: u64, n: u64) -> bool {
         self.live.has(incarnation, n) || self.fetched.has(incarnation, n)

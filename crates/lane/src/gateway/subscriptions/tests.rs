@@ -17,6 +17,7 @@ struct Bench {
     subscriptions: Subscriptions,
     lane: FakeLane,
     existence: Existence,
+    outputs_per_feed: u64,
     /// The number that each connection awaits.
     awaited: HashMap<ConnectionId, u64>,
 }
@@ -29,6 +30,7 @@ impl Bench {
             subscriptions: Subscriptions::new(0, 512 << 20),
             lane,
             existence: Existence::Exists,
+            outputs_per_feed: OUTPUTS_PER_FEED,
             awaited: HashMap::default(),
         }
     }
@@ -54,7 +56,7 @@ impl Bench {
         if let Some(Envelope::FromGateway(_, FromGateway::Watch(watch))) = asked.pop_front() {
             let (Watch { context, token, from, .. }, output) = (*watch, (Stamp::default(), Default::default()));
             let first = from.unwrap_or(NEXT);
-            let outputs = vec![output; (NEXT - first).min(OUTPUTS_PER_FEED) as usize];
+            let outputs = vec![output; (NEXT - first).min(self.outputs_per_feed) as usize];
             let existence = self.existence.clone();
             let incarnation = Incarnation { number: 0, first: 0, end: None };
             let feed =
@@ -113,6 +115,15 @@ fn one_who_is_behind_a_lagging_crowd_has_every_second_turn() {
     let straggler = bench.resume(1);
     (0..2).for_each(|_| _ = bench.round_trip());
     assert_eq!(bench.awaited[&straggler], 1 + OUTPUTS_PER_FEED);
+}
+
+#[test]
+fn groups_that_are_behind_become_one() {
+    let mut bench = Bench { outputs_per_feed: 100, ..Bench::new() };
+    [1001, 801, 601].into_iter().for_each(|from| _ = bench.resume(from));
+    // Apart, they would need 36 answers.
+    (0..24).for_each(|_| _ = bench.round_trip());
+    assert!(bench.all_have_caught_up());
 }
 
 #[test]
