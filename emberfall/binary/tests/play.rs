@@ -73,6 +73,17 @@ fn every_kind_of_happening_keeps_every_promise() {
 }
 
 #[test]
+fn a_small_evening_begins_with_a_backup_while_a_crowd_watches() {
+    let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
+    let flags = ["--json", "result.json", "--secure", "--seconds", "14", "--rate-scale", "0.1"];
+    let output = play("small-evening", folder.path()).args(flags).output().unwrap();
+    expect_clean(&output, folder.path(), &["replay", "outputs"]);
+    let result: Value = serde_json::from_slice(&std::fs::read(folder.path().join("result.json")).unwrap()).unwrap();
+    let backup = &result["summary"]["faults"][0];
+    assert!(backup["what"] == "backup" && backup["until"].is_number(), "{backup}");
+}
+
+#[test]
 fn the_report_puts_slow_links_down_to_the_network() {
     let (_turn, folder) = (one_at_a_time(), tempfile::tempdir().unwrap());
     let flags = ["--json", "result.json", "--delay-ms", "15", "--seconds", "2", "--rate-scale", "0.1", "--no-check"];

@@ -353,7 +353,8 @@ impl Calls {
             Outcome::Error(error) if error.code.is_retryable() => Some(&**error),
             _ => None,
         };
-        let Some((before, key)) = self.find(number, |call| call.seq == reply.seq) else {
+        let found = self.find(number, |call| call.seq >= reply.seq);
+        let Some((before, key)) = found.filter(|&(_, key)| self.open[key as usize].seq == reply.seq) else {
             let duplicate = self.duplicates.remove(&(link, number, reply.seq)).filter(|_| retryable.is_none());
             let may_expire = self.shares.habits_of(number).sends_acks
                 && self.clients.get(&number).is_none_or(|client| client.acked >= reply.seq);

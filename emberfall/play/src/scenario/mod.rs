@@ -250,7 +250,11 @@ impl World {
 impl Happening {
     fn validate(&self, world: &World) -> Result<(), Mistake> {
         let action = &self.action;
-        require(action, |&action| action == Action::Join || !self.on.is_empty(), "this needs `on`")?;
+        require(
+            action,
+            |&action| matches!(action, Action::Join | Action::Backup) || !self.on.is_empty(),
+            "this needs `on`",
+        )?;
         require(action, |_| self.every.0 == 0.0 || self.every.0 >= 0.01, "`every` is 0, or at least 0.01")?;
         for target in &self.on {
             require(target, |target| target.place().is_none_or(|place| world.has(place)), NOWHERE)?;

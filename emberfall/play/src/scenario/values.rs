@@ -187,6 +187,7 @@ pub(crate) enum Action {
     Cut,
     Drain,
     Join,
+    Backup,
 }
 
 impl fmt::Display for Action {

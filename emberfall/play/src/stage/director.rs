@@ -10,7 +10,7 @@ use rand::seq::IndexedRandom;
 use serde_json::json;
 
 use super::machines::Order;
-use super::{AFTERMATH_SECONDS, Mark, MoveSeen, Run, placement};
+use super::{AFTERMATH_SECONDS, Mark, MoveSeen, Run, backup, placement};
 use crate::clock;
 use crate::load::{Outage, Shared};
 use crate::plan::Rng;
@@ -48,7 +48,7 @@ pub(super) fn direct<'a>(run: Run<'a>, load: &'a Shared) {
     let end = f64::from(run.plan.scenario.seconds);
     for (index, happening) in run.plan.scenario.happenings.iter().enumerate() {
         let action = *happening.action.get_ref();
-        if happening.at.0 < end && action != Action::Move && !run.stage.controls_machines() {
+        if happening.at.0 < end && !matches!(action, Action::Move | Action::Backup) && !run.stage.controls_machines() {
             run.stage.notice(format!(
                 "skipped the {action} at {} s: a running cluster needs `--fault-command` for it",
                 happening.at.0
@@ -114,6 +114,7 @@ impl<'a> Director<'a> {
                     let nodes = self.find(happening)?;
                     aside(run, scope, index, move || drain(run, &nodes, happening));
                 }
+                Action::Backup => aside(run, scope, index, move || back_up(run)),
                 Action::Join => {
                     add_mark(run, "join", &[]);
                     run.stage.order(Order::Join, &[])?;
@@ -268,6 +269,13 @@ fn relocate(run: Run<'_>, place: Place, to: String) -> Result<()> {
     let pause_ms = answer["pause_ms"].as_f64().unwrap_or_default();
     let seen = MoveSeen { context, to, why: "scenario".to_owned(), began, ended: run.second(), pause_ms };
     run.stage.state().observations.moves.push(seen);
+    Ok(())
+}
+
+fn back_up(run: Run<'_>) -> Result<()> {
+    let mark = add_mark(run, "backup", &[]);
+    backup::take(run.stage)?;
+    run.stage.state().observations.marks[mark].until = Some(run.second());
     Ok(())
 }
 

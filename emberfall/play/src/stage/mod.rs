@@ -1,5 +1,6 @@
 //! The cluster's side of a run: the [`director`] makes things happen to it, and the [`monitor`] watches it.
 
+mod backup;
 mod director;
 mod machines;
 mod monitor;
