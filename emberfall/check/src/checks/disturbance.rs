@@ -223,7 +223,7 @@ impl<'a> Timeline<'a> {
     pub(super) fn stalled(&self, subject: &Disturbance, least_limit: Duration) -> impl Iterator<Item = Record> {
         let criteria = Criteria::new(self, subject, least_limit);
         let judged = criteria.earliest.max(self.play_began)..subject.to;
-        let stalled = self.late.meeting(subject.from, subject.to).filter(move |&&index| {
+        let stalled = self.late.meeting_since(judged.start, subject.from, subject.to).filter(move |&&index| {
             let record = &self.run.record(index);
             judged.contains(&record.sent)
                 && self.run.can_time(record)
@@ -286,7 +286,8 @@ impl<'t, 'a> Criteria<'t, 'a> {
         let counts = |holder: &Record| {
             (self.earliest..self.latest).contains(&holder.sent) && holder.wait() > self.limit / 4 && is_needy(holder)
         };
-        let is_held = |blow| holding.meeting(blow, record.sent, record.ended).any(|&index| counts(&run.record(index)));
+        let holders = |blow| holding.meeting_since(blow, self.earliest.minus(run.margin), record.sent, record.ended);
+        let is_held = |blow| holders(blow).any(|&index| counts(&run.record(index)));
         is_needy(record)
             || self.failed_nodes(record).any(|&node| Some(node) == record.node)
             || record.event.parts().flat_map(Blow::to_part).any(is_held)

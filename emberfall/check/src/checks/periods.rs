@@ -20,7 +20,12 @@ struct Period<T> {
 impl<T> Periods<T> {
     /// Those that have begun by `to` and not ended before `from`, in order.
     pub(super) fn meeting(&self, from: Time, to: Time) -> impl Iterator<Item = &T> {
-        let first = self.0.partition_point(|period| period.latest_end < from);
+        self.meeting_since(Time(0), from, to)
+    }
+
+    /// The same, but for those that began before `earliest`. In a run that fell far behind, they are millions.
+    pub(super) fn meeting_since(&self, earliest: Time, from: Time, to: Time) -> impl Iterator<Item = &T> {
+        let first = self.0.partition_point(|period| period.latest_end < from || period.from < earliest);
         let begun = self.0[first..].iter().take_while(move |period| period.from <= to);
         begun.filter(move |period| from <= period.to).map(|period| &period.item)
     }
@@ -46,7 +51,11 @@ pub(super) struct PeriodsBy<K, T>(HashMap<K, Periods<T>>);
 
 impl<K: Eq + Hash, T> PeriodsBy<K, T> {
     pub(super) fn meeting(&self, key: K, from: Time, to: Time) -> impl Iterator<Item = &T> {
-        self.0.get(&key).into_iter().flat_map(move |periods| periods.meeting(from, to))
+        self.meeting_since(key, Time(0), from, to)
+    }
+
+    pub(super) fn meeting_since(&self, key: K, earliest: Time, from: Time, to: Time) -> impl Iterator<Item = &T> {
+        self.0.get(&key).into_iter().flat_map(move |periods| periods.meeting_since(earliest, from, to))
     }
 }
 
