@@ -416,11 +416,10 @@ impl Calls {
 
     /// Sends the calls that were on these links again. `broken` is in order.
     pub(super) fn handle_broken(&mut self, broken: &[LinkId], now: Time, network: &mut Network) {
-        let stranded = self.open.iter().filter(|&(key, call)| {
-            let client = &self.clients[&call.client];
-            client.first == key as u32 && client.waiting_until.is_none() && broken.binary_search(&client.link).is_ok()
+        let stranded = self.clients.iter().filter(|(_, client)| {
+            client.open > 0 && client.waiting_until.is_none() && broken.binary_search(&client.link).is_ok()
         });
-        for number in stranded.map(|(_, call)| call.client).collect::<Vec<_>>() {
+        for number in stranded.map(|(&number, _)| number).collect::<Vec<_>>() {
             self.resend(number, now, true, network);
         }
     }

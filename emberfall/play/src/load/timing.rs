@@ -145,7 +145,9 @@ impl CallClock {
     /// The call is kept for this `cause`, to be sent again. If it was on its way, it `was_lost` with its connection, or else
     /// the runner has stopped waiting for it. It `is_behind` if an earlier call of its client is open.
     pub(super) fn note_kept(&mut self, now: Time, cause: Cause, was_lost: bool, is_behind: bool, network: &Network) {
-        self.move_on(now, Place::Kept(cause), was_lost, is_behind, network);
+        if !matches!(self.place, Place::Kept(kept) if kept == cause) {
+            self.move_on(now, Place::Kept(cause), was_lost, is_behind, network);
+        }
     }
 
     fn move_on(&mut self, now: Time, to: Place, was_lost: bool, is_behind: bool, network: &Network) {
