@@ -3,6 +3,7 @@
 
 mod call;
 mod dashboard;
+mod handshakes;
 mod metrics;
 mod operator;
 mod probes;
@@ -32,6 +33,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use self::call::Names;
+use self::handshakes::Handshakes;
 use self::upgrade::Upgrade;
 use crate::limits::{BodyMemory, Meter, Permit, cost};
 use crate::logging::Throttle;
@@ -57,6 +59,7 @@ type Response = hyper::Response<Full<Bytes>>;
 struct Visit {
     node: Arc<Node>,
     names: Arc<Names>,
+    handshakes: Arc<Handshakes>,
     from: IpAddr,
     /// Absent on an insecure node.
     by_address: Option<Permit>,
@@ -91,6 +94,7 @@ impl<T> AsRef<[u8]> for Unsent<T> {
 pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
     static REFUSALS: Throttle = Throttle::new();
     let names = Arc::new(Names::default());
+    let handshakes = Arc::new(Handshakes::new());
     loop {
         let (socket, from) = stream::next_connection(&listener).await;
         while node.connection_limits.is_making_way() {
@@ -102,6 +106,7 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
             let visit = Visit {
                 node: node.clone(),
                 names: names.clone(),
+                handshakes: handshakes.clone(),
                 from,
                 by_address,
                 meter,
@@ -143,7 +148,15 @@ impl Visit {
         }
         let tls = self.node.tls();
         let tls = tls.as_ref().map(|tls| &tls.for_clients);
-        let Ok(Ok(stream)) = timeout(HANDSHAKE_LIMIT, stream::accept(socket, tls, self.meter.clone())).await else {
+        let accept = |socket| stream::accept(socket, tls, self.meter.clone());
+        let accepted = async {
+            if tls.is_some() {
+                self.handshakes.run(socket, self.from, accept).await
+            } else {
+                Some(accept(socket).await)
+            }
+        };
+        let Ok(Some(Ok(stream))) = timeout(HANDSHAKE_LIMIT, accepted).await else {
             return;
         };
         let service = service_fn(|request| async { Ok::<_, Infallible>(self.serve_request(request).await) });
@@ -245,6 +258,10 @@ impl Visit {
 
     async fn route(&self, request: Request, sender: Result<&Sender, CallError>) -> Result<Response, CallError> {
         let (node, uri) = (&self.node, request.uri().clone());
+        let check = |verdict| {
+            self.handshakes.note_health_check(self.from);
+            Ok(probes::answer(verdict))
+        };
         match (request.method().clone(), uri.path()) {
             (Method::POST, "/v1/call") => call::answer(node, &self.names, sender?, request).await,
             (Method::GET, "/v1/ws") => {
@@ -260,10 +277,10 @@ impl Visit {
                 sender?;
                 Ok(respond(200, JSON, node.application.schema()))
             }
-            (Method::GET | Method::HEAD, "/healthz") => Ok(probes::answer(probes::serving(node))),
-            (Method::GET | Method::HEAD, "/livez") => Ok(probes::answer(probes::alive(node))),
-            (Method::GET | Method::HEAD, "/caughtupz") => Ok(probes::answer(probes::caught_up(node))),
-            (Method::GET | Method::HEAD, "/readyz") => Ok(probes::answer(probes::ready(node))),
+            (Method::GET | Method::HEAD, "/healthz") => check(probes::serving(node)),
+            (Method::GET | Method::HEAD, "/livez") => check(probes::alive(node)),
+            (Method::GET | Method::HEAD, "/caughtupz") => check(probes::caught_up(node)),
+            (Method::GET | Method::HEAD, "/readyz") => check(probes::ready(node)),
             (Method::GET, "/metrics") => {
                 require_operator(sender?)?;
                 Ok(respond(200, metrics::CONTENT_TYPE, metrics::render(node)))
@@ -274,7 +291,10 @@ impl Visit {
                 "/v1/call" | "/v1/ws" | "/v1/schema" | "/healthz" | "/livez" | "/caughtupz" | "/readyz" | "/metrics",
             ) => Ok(wrong_method()),
             (Method::GET | Method::POST, path) if let Some(endpoint) = path.strip_prefix("/v1/") => {
-                operator::answer(node, require_operator(sender?)?, endpoint, request).await
+                let operator = require_operator(sender?)?;
+                // `loom status` must work in a flood too.
+                self.handshakes.note_health_check(self.from);
+                operator::answer(node, operator, endpoint, request).await
             }
             (Method::GET | Method::HEAD, path) => Ok(dashboard::file(path, &request)),
             _ => Ok(wrong_method()),
