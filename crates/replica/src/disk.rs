@@ -75,6 +75,12 @@ pub struct Space {
     pub log_bytes: u64,
 }
 
+impl Space {
+    /// How much room a disk keeps from other programs. New data is written twice more, as images and to segments, and the log may
+    /// have to copy those images.
+    pub const RESERVE_PER_LOG_BYTE: u64 = 4;
+}
+
 /// The one item of node metadata that outlives damage to the log, which takes the others with it. Writing it is slow.
 /// If it is lost too, reading it gives [`DiskError::Damaged`].
 pub const CLUSTER_ID_METADATA: &str = "cluster-id";

@@ -7,8 +7,8 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-/// New data is written twice more, as images and to segments, and the log may have to copy those images.
-const TIMES_THE_LOG: u64 = 4;
+use loom_replica::Space;
+
 /// A larger log consists mostly of trimmed entries.
 const MOST_FOR_A_LANE: u64 = 1 << 30;
 /// A file system in memory takes its room from the node itself.
@@ -40,7 +40,7 @@ impl Reserve {
     pub(crate) fn adjust(&self, free_bytes: u64, log_bytes: u64, lanes: usize) {
         let (Some(file), held) = (&self.file, self.bytes()) else { return };
         let most = if is_in_memory(file) { MOST_IN_MEMORY } else { MOST_FOR_A_LANE * lanes as u64 };
-        let mut wanted = log_bytes.saturating_mul(TIMES_THE_LOG).min(most).next_multiple_of(STEP);
+        let mut wanted = log_bytes.saturating_mul(Space::RESERVE_PER_LOG_BYTE).min(most).next_multiple_of(STEP);
         // A node that starts with a long log would otherwise hold nothing.
         if !self.was_given_back.load(Relaxed) {
             wanted = wanted.min(free_bytes / 4 / STEP * STEP);

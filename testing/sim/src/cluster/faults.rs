@@ -115,6 +115,12 @@ impl Cluster {
         self.machines[node].disk.borrow_mut().budget_bytes = bytes;
     }
 
+    /// Another program takes all but `free` bytes of a disk that had ample room. It can't take the node's reserve.
+    pub fn crowd_disk(&mut self, node: usize, free: u64) {
+        let reserve = loom_replica::Space::RESERVE_PER_LOG_BYTE * self.machines[node].disk.borrow().log_bytes();
+        self.limit_disk(node, Some(self.disk_bytes(node) + reserve + free));
+    }
+
     /// Makes every read of a segment fail, or succeed again.
     pub fn fail_reads(&mut self, node: usize, fails: bool) {
         trace!("n{node}'s reads {}", if fails { "fail" } else { "succeed" });

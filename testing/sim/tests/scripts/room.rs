@@ -448,6 +448,10 @@ fn a_large_event_that_comes_alone_may_use_the_room_of_its_whole_lane() {
 fn serves_with_only(mut orchard: Orchard, free: u64) -> Result<bool, Violation> {
     let held = orchard.most_held();
     (0..NODES).for_each(|node| orchard.grove.cluster.limit_disk(node, Some(held + free)));
+    still_serves(orchard)
+}
+
+fn still_serves(mut orchard: Orchard) -> Result<bool, Violation> {
     orchard.grove.run_for(ms(5000))?;
 
     let mut serves = true;
@@ -529,6 +533,20 @@ fn disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions() -> Verdict 
 }
 
 /// The log holds 64 KB of new data, which no delta makes smaller.
+#[test]
+fn disks_that_another_program_fills_just_after_new_data_serve_reads_and_deletions() -> Verdict {
+    for free in [160 << 10, 0] {
+        let mut orchard = orchard_that_owes(1, LEAF_BYTES, 1 << 30)?;
+        orchard.run(vec![Step::Noise(64 << 10)])?;
+        // The last two followers get the entry a little later.
+        orchard.grove.run_for(ms(100))?;
+        (0..NODES).for_each(|node| orchard.grove.cluster.crowd_disk(node, free));
+        assert!(still_serves(orchard)?, "with {free} bytes free");
+    }
+    Ok(())
+}
+
+/// The same, but the nodes' reserves are taken too.
 #[test]
 #[should_panic(expected = "shrink-1")]
 fn disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions() {
