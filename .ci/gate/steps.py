@@ -74,7 +74,7 @@ def rust_test_steps() -> Iterator[Step]:
         return Share(program, Step(f"test-{program}", flags, seconds=seconds, nice=LAST))
 
     def timed(program: str, seconds: int, cores: int, parts: int = 1) -> Share:
-        step = Step(f"test-{program}", "", ("install-debian",), seconds, cores, judges_time=True)
+        step = Step(f"test-{program}", "", ("install-debian", "install-conda"), seconds, cores, judges_time=True)
         return Share(program, step, parts=parts)
 
     long_watch = Step("test-node-long-watch", "", seconds=190, cores=2, judges_time=True)

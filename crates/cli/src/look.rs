@@ -1,10 +1,14 @@
 //! The commands that only look.
 
+use std::path::PathBuf;
+use std::time::SystemTime;
+
 use anyhow::Result;
 use clap::Args;
 use loom_client::Path;
 use serde_json::{Value, json};
 
+use crate::backup;
 use crate::connection::Connection;
 use crate::screen::{Column, Form, Screen, fields, rows, table, text};
 
@@ -21,10 +25,19 @@ pub(crate) struct InspectArgs {
     /// Show it as it is stored, and not as it would be after an upgrade that is due
     #[arg(long)]
     stored: bool,
+    /// Show it as this backup has it: a file, a directory or an S3 address. Needs no cluster
+    #[arg(long, value_name = "BACKUP")]
+    from: Option<PathBuf>,
+    /// Of a directory's backups, take the last that is no later than this time in UTC [default: the newest]
+    #[arg(long, value_name = "TIME", requires = "from", value_parser = backup::parse_time)]
+    at: Option<SystemTime>,
 }
 
 pub(crate) async fn inspect(args: InspectArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let context = &args.context;
+    if let Some(from) = &args.from {
+        return backup::inspect(context, args.field.zip(args.key), from, args.at, screen).await;
+    }
     let mut query = vec![("context", context.as_str()), ("stored", if args.stored { "true" } else { "false" })];
     if let (Some(field), Some(key)) = (&args.field, &args.key) {
         query.extend([("field", field.as_str()), ("key", key)]);

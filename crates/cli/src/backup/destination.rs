@@ -28,7 +28,7 @@ impl Destination {
             return Self::stream(stdout, true);
         }
         match existing {
-            Some(file) if file.is_dir() => bail!("{name} is a folder; name a file in it"),
+            Some(file) if file.is_dir() => bail!("{name} is a folder; name a file in it, or put --to before it"),
             Some(file) if !file.is_file() => {
                 let stream =
                     File::options().write(true).open(path).with_context(|| format!("can't write to {name}"))?;

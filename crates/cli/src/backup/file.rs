@@ -8,7 +8,8 @@
 //! Numbers are little-endian. Each checksum is the CRC-32 of all the file before it but the checksums, so records that
 //! are missing or swapped are caught as well as flipped bits; and a file without its trailer is partial.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use crc32fast::Hasher;
@@ -40,11 +41,18 @@ pub(super) struct Header {
     /// See [`Extent::without`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) without: Vec<String>,
+    /// The earlier files of its series that it takes parts from, by name.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) needs: Vec<String>,
 }
 
 impl Header {
     pub(super) fn extent(&self) -> Extent {
         Extent { root: self.root.clone(), without: self.without.clone() }
+    }
+
+    pub(super) fn taken(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_millis(self.at)
     }
 
     /// What it holds, for people.
@@ -63,6 +71,14 @@ pub(super) struct Totals {
 }
 
 impl Totals {
+    fn add_new(&mut self, items: &[Item]) {
+        for item in items {
+            if let Item::New(part) = item {
+                self.add(std::slice::from_ref(part));
+            }
+        }
+    }
+
     pub(super) fn add(&mut self, parts: &[Part]) {
         self.contexts += parts.iter().filter(|part| part.exists).count() as u64;
         self.bytes += parts.iter().map(|part| part.cells.len() as u64).sum::<u64>();
@@ -77,6 +93,27 @@ enum Record {
     Kind(Kind),
     Chunk(Vec<Part>),
     Trailer(Totals),
+    /// A chunk of which earlier files have some parts. The trailer does not count those.
+    Changes(Vec<Item>),
+}
+
+/// Some of a chunk.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Item {
+    New(Part),
+    /// The place of a file in [`Header::needs`], the number of one of that file's new parts, and how many to take from there.
+    Same(u32, u64, u32),
+}
+
+impl Record {
+    fn into_items(self) -> Vec<Item> {
+        match self {
+            Self::Chunk(parts) => parts.into_iter().map(Item::New).collect(),
+            Self::Changes(items) => items,
+            Self::Header(_) | Self::Kind(_) | Self::Trailer(_) => Vec::new(),
+        }
+    }
 }
 
 pub(super) struct Writer<W> {
@@ -101,6 +138,11 @@ impl<W: Write> Writer<W> {
     pub(super) fn chunk(&mut self, parts: Vec<Part>) -> Result<()> {
         self.totals.add(&parts);
         if parts.is_empty() { Ok(()) } else { self.record(&Record::Chunk(parts)) }
+    }
+
+    pub(super) fn changes(&mut self, items: Vec<Item>) -> Result<()> {
+        self.totals.add_new(&items);
+        self.record(&Record::Changes(items))
     }
 
     pub(super) fn finish(mut self) -> Result<Totals> {
@@ -144,14 +186,26 @@ impl<R: Read> Reader<R> {
 
     /// `None` only at the end of a file that is whole.
     pub(super) fn chunk(&mut self) -> Result<Option<Vec<Part>>> {
+        let part = |item| match item {
+            Item::New(part) => Ok(part),
+            Item::Same(..) => {
+                bail!("it holds only changes; name the directory that `backup --to` was given, and add --at")
+            }
+        };
+        self.items()?.map(|items| items.into_iter().map(part).collect()).transpose()
+    }
+
+    /// The same for a file that may take parts from others.
+    pub(super) fn items(&mut self) -> Result<Option<Vec<Item>>> {
         match self.record()? {
             Record::Kind(kind) => {
                 self.kinds.push(kind);
                 Ok(Some(Vec::new()))
             }
-            Record::Chunk(parts) => {
-                self.totals.add(&parts);
-                Ok(Some(parts))
+            record @ (Record::Chunk(_) | Record::Changes(_)) => {
+                let items = record.into_items();
+                self.totals.add_new(&items);
+                Ok(Some(items))
             }
             Record::Trailer(totals) if totals == self.totals && self.input.read(&mut [0])? == 0 => Ok(None),
             _ => bail!("it is damaged: it does not end as it should"),
@@ -175,6 +229,23 @@ impl<R: Read> Reader<R> {
         read_exact(&mut self.input, &mut bytes)?;
         self.checksum.update(&bytes);
         Ok(bytes)
+    }
+}
+
+/// A place between two records, with the checksum up to there.
+#[derive(Clone, Copy)]
+pub(super) struct Bookmark(u64, u32);
+
+impl<R: Read + Seek> Reader<R> {
+    pub(super) fn bookmark(&mut self) -> Result<Bookmark> {
+        Ok(Bookmark(self.input.stream_position()?, self.checksum.clone().finalize()))
+    }
+
+    /// Reads the record at a bookmark once more.
+    pub(super) fn items_at(&mut self, Bookmark(offset, checksum): Bookmark) -> Result<Vec<Item>> {
+        self.input.seek(SeekFrom::Start(offset))?;
+        self.checksum = Hasher::new_with_initial(checksum);
+        Ok(self.record()?.into_items())
     }
 }
 
@@ -203,6 +274,7 @@ mod tests {
             running: Vec::new(),
             cluster: None,
             without: Vec::new(),
+            needs: Vec::new(),
         };
         let mut bytes = Vec::new();
         let mut writer = Writer::new(&mut bytes, header).unwrap();

@@ -1,25 +1,32 @@
 //! `backup` and `restore`, by way of the events in [`loom_protocol::backup`]; and `rescue`, which reads disks instead.
 
+mod changes;
 mod destination;
 mod disks;
 mod file;
 mod founding;
+mod inspect;
 mod mixing;
+mod place;
 mod rescue;
 mod restore;
 mod selection;
+mod series;
 mod shares;
+mod side_by_side;
 mod take;
 
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+pub(crate) use inspect::inspect;
 use loom_client::{Operator, Path, Session};
 pub(crate) use rescue::{NotProvenWhole, RescueArgs, rescue};
 pub(crate) use restore::{RestoreArgs, restore};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+pub(crate) use series::parse_time;
 pub(crate) use take::{BackupArgs, backup, list_contexts};
 
 use self::file::{Header, Totals};

@@ -116,6 +116,7 @@ fn header(rescue: &Rescue<'_>, cluster: Option<u64>) -> Result<Header> {
         layout: Rescue::LAYOUT,
         application: String::new(),
         running: Vec::new(),
+        needs: Vec::new(),
         cluster: cluster.map(|cluster| format!("{cluster:016x}")),
     })
 }

@@ -1,5 +1,6 @@
 //! Loads a backup, once it is known to be whole, and the cluster has found nothing against any part of it.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
-use loom_client::{Encoding, Error, Path, Session};
+use loom_client::{Client, Encoding, Error, Path, Session};
 use loom_protocol::backup::{
     self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Source, Stage, Step, Unfinished, Vet, Vetted,
 };
@@ -18,6 +19,8 @@ use serde_json::{Value, json};
 
 use super::file::Header;
 use super::selection::{self, Selection};
+use super::series::parse_time;
+use super::side_by_side::{After, send_all};
 use super::{call, cluster_id, founding, mixing, summary};
 use crate::connection::Connection;
 use crate::screen::Screen;
@@ -32,8 +35,11 @@ const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub(crate) struct RestoreArgs {
-    /// A file that `loom backup` wrote, or - for standard input
+    /// A file that `loom backup` wrote, - for standard input, or the directory or S3 address of `backup --to`
     file: PathBuf,
+    /// Of a directory's backups, take the last that is no later than this time in UTC [default: the newest]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    at: Option<SystemTime>,
     /// Restore only this subtree of what the file holds
     #[arg(long)]
     context: Option<Path>,
@@ -59,7 +65,10 @@ pub(crate) struct RestoreArgs {
 
 pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let name = args.file.display();
-    let file = selection::open(&args.file).with_context(|| format!("can't read {name}"))?;
+    // A subtree takes the expired dates of its owners along.
+    let wanted =
+        |part: &Part| args.context.as_ref().is_none_or(|root| root.contains(&part.context) || part.is_expiry());
+    let file = selection::open(&args.file, args.at, wanted).await.with_context(|| format!("can't read {name}"))?;
     let size = Some(file.metadata()?.len());
     let progress =
         |doing| screen.progress(size, "{msg} {wide_bar} {bytes}/{total_bytes} ({eta} left)").with_message(doing);
@@ -88,9 +97,11 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             "the cluster's build can't take over the backup's state:\n{}\nTo restore it in spite of this, add --force-schema",
             explain(&differences)
         );
-        let session = cluster.client(Encoding::Binary).await?.session();
+        let client = cluster.client(Encoding::Binary).await?;
+        let session = client.session();
         let Progress { restore, stage, .. } = where_to_begin(&session, header, args.resume).await?;
-        let loader = Loader { session, selection: &selection, header, restore, resumes: stage > Stage::Checking };
+        let loader =
+            Loader { client, session, selection: &selection, header, restore, resumes: stage > Stage::Checking };
         let findings = loader.vet(&build, &[&remembered[..], kinds].concat(), progress("Vetting")).await?;
         if stage <= Stage::Naming {
             // A cluster's own backup only undoes a deletion.
@@ -122,7 +133,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         }
     }
     screen.show(&summary(header, totals), |_| {
-        let taken = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_millis(header.at));
+        let taken = humantime::format_rfc3339_seconds(header.taken());
         let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
         format!(
             "{opening} {} with {} contexts, as of {taken}.{id_advice}",
@@ -169,6 +180,7 @@ fn check_resumable(earlier: &Progress) -> Result<()> {
 
 /// Takes a verified file to a cluster.
 struct Loader<'a> {
+    client: Client,
     session: Session,
     selection: &'a Selection,
     header: &'a Header,
@@ -196,9 +208,29 @@ impl Loader<'_> {
         Import { stamp: self.header.stamp, parts, restore: self.restore.clone() }
     }
 
-    async fn import(&self, parts: Vec<Part>) -> Result<Vec<usize>> {
+    async fn import(&self, session: &Session, parts: Vec<Part>) -> Result<Vec<usize>> {
         let import = self.import_of(parts);
-        call(&self.session, &import.parts[0].context, backup::IMPORT, &import).await
+        call(session, &import.parts[0].context, backup::IMPORT, &import).await
+    }
+
+    /// Has `send` take the chunks side by side. The first goes alone, since it has the root, and a path's parts keep their order.
+    async fn send_chunks(
+        &self,
+        chunks: impl Iterator<Item = Result<Vec<Part>>>,
+        send: impl AsyncFn(&Session, Vec<Part>) -> Result<Vec<usize>>,
+    ) -> Result<()> {
+        let batches =
+            chunks.filter(|parts| !parts.as_ref().is_ok_and(Vec::is_empty)).enumerate().map(|(place, parts)| {
+                let parts = parts?;
+                // Expired dates are told to other shards, by an event that would conflict with the others.
+                let after = match place == 0 || parts.iter().any(Part::is_expiry) {
+                    true => After::All,
+                    false => After::Those(parts.iter().map(|part| part.context.clone()).collect()),
+                };
+                Ok((parts, after))
+            });
+        let send = async |session: &Session, parts| spread(parts, async |parts| send(session, parts).await).await;
+        send_all(&self.client, batches, send).await
     }
 
     fn step<T>(&self, args: T) -> Step<T> {
@@ -237,28 +269,30 @@ impl Loader<'_> {
         let needs_listing = |path: &Path| {
             !extent.is_whole() && !needs_name(path) && path.last().is_some_and(|(kind, _)| findable.contains(kind))
         };
-        let (mut findings, mut continued) = (Findings::default(), Vec::<Unfinished>::new());
-        for parts in self.selection.chunks(&bar)? {
-            let parts = parts?;
-            let contexts = parts.iter().filter(|part| part.exists).map(|part| part.context.clone());
-            findings.findable.extend(contexts.clone().filter(needs_listing));
-            findings.unique.extend(contexts.filter(needs_name));
-            let addresses = parts.iter().map(|part| &part.context).filter(|path| **path != extent.root);
+        let mut findings = Findings::default();
+        let chunks = self.selection.chunks(&bar)?.inspect(|parts| {
+            let parts = parts.iter().flatten();
+            let contexts = parts.clone().filter(|part| part.exists).map(|part| &part.context);
+            findings.findable.extend(contexts.clone().filter(|path| needs_listing(path)).cloned());
+            findings.unique.extend(contexts.filter(|path| needs_name(path)).cloned());
+            let addresses = parts.map(|part| &part.context).filter(|path| **path != extent.root);
             findings.within.push(addresses.cloned().collect());
-            let vet = async |parts: Vec<Part>| {
-                let Import { stamp, parts, restore } = self.import_of(parts);
-                let vet = Vet { stamp, parts, restore, continued: continued.clone(), resumes: self.resumes };
-                let ask = async || call::<Vetted>(session, &vet.parts[0].context, backup::VET, &vet).await;
-                let Vetted { elsewhere, forwarding, unfinished } = once_settled(ask).await?;
-                for (_, part) in vet.parts.iter().enumerate().filter(|(position, _)| !elsewhere.contains(position)) {
-                    continued.retain(|value| value.context != part.context);
-                }
-                continued.extend(unfinished);
-                findings.forwarding.extend(forwarding);
-                Ok(elsewhere)
-            };
-            spread(parts, vet).await?;
-        }
+        });
+        let (begun, forwarding) = (RefCell::new(Vec::<Unfinished>::new()), RefCell::new(BTreeSet::new()));
+        let vet = async |session: &Session, parts: Vec<Part>| {
+            let Import { stamp, parts, restore } = self.import_of(parts);
+            let vet = Vet { stamp, parts, restore, continued: begun.borrow().clone(), resumes: self.resumes };
+            let ask = async || call::<Vetted>(session, &vet.parts[0].context, backup::VET, &vet).await;
+            let vetted = once_settled(ask).await?;
+            for (_, part) in vet.parts.iter().enumerate().filter(|(position, _)| !vetted.elsewhere.contains(position)) {
+                begun.borrow_mut().retain(|value| value.context != part.context);
+            }
+            begun.borrow_mut().extend(vetted.unfinished);
+            forwarding.borrow_mut().extend(vetted.forwarding);
+            Ok(vetted.elsewhere)
+        };
+        self.send_chunks(chunks, vet).await?;
+        findings.forwarding = forwarding.into_inner();
         findings.findable.extend(self.owners().filter(needs_listing));
         for owner in self.owners().filter(needs_name) {
             if call::<bool>(session, &owner, backup::PROBE, &()).await? {
@@ -328,17 +362,24 @@ impl Loader<'_> {
 
     /// Vets the addresses again, without their cells.
     async fn check_addresses(&self, chunks: &[Vec<Path>]) -> Result<()> {
-        let vet = async |paths: Vec<Path>| {
+        let vet = async |session: &Session, paths: Vec<Path>| {
             let empty = |context| Part { context, exists: false, sleeps: false, cells: Vec::new().into() };
             let Import { stamp, parts, restore } = self.import_of(paths.into_iter().map(empty).collect());
             let vet = Vet { stamp, parts, restore, continued: Vec::new(), resumes: false };
-            let ask = async || call::<Vetted>(&self.session, &vet.parts[0].context, backup::VET, &vet).await;
+            let ask = async || call::<Vetted>(session, &vet.parts[0].context, backup::VET, &vet).await;
             Ok(once_settled(ask).await?.elsewhere)
         };
-        for paths in chunks {
-            spread(paths.clone(), &vet).await?;
-        }
-        Ok(())
+        self.send_paths(chunks.iter().map(Vec::as_slice), vet).await
+    }
+
+    /// Has `send` take the groups side by side, in any order.
+    async fn send_paths(
+        &self,
+        groups: impl Iterator<Item = &[Path]>,
+        send: impl AsyncFn(&Session, Vec<Path>) -> Result<Vec<usize>>,
+    ) -> Result<()> {
+        let send = async |session: &Session, paths| spread(paths, async |paths| send(session, paths).await).await;
+        send_all(&self.client, groups.map(|paths| Ok((paths.to_vec(), After::Those(Vec::new())))), send).await
     }
 
     async fn enlist(&self, contexts: &[Path], step: EnlistStep) -> Result<()> {
@@ -389,11 +430,11 @@ impl Loader<'_> {
         if from == Stage::Loading && self.header.layout == FIRST_LAYOUT {
             // That release recorded no homes, so this build may look for a call's record elsewhere, and must not apply it again.
             let part = loom_engine::part_that_expires(&self.header.root, self.header.at.saturating_add(1));
-            spread(vec![part], async |parts| self.import(parts).await).await?;
+            spread(vec![part], async |parts| self.import(session, parts).await).await?;
         }
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         let mut has_root = false;
-        for parts in self.selection.chunks(&bar)? {
+        let mut chunks = self.selection.chunks(&bar)?.map(|parts| {
             let mut parts = parts?;
             for part in &mut parts {
                 has_root |= part.exists && part.context == self.header.root;
@@ -407,9 +448,12 @@ impl Loader<'_> {
                     closed.push(part.context.clone());
                 }
             }
-            if from == Stage::Loading {
-                spread(parts, async |parts| self.import(parts).await).await?;
-            }
+            Ok(parts)
+        });
+        if from == Stage::Loading {
+            self.send_chunks(chunks, async |session, parts| self.import(session, parts).await).await?;
+        } else {
+            chunks.try_for_each(|parts| parts.map(drop))?;
         }
 
         // Once its owner lists it, that may delete it. The deletion frees its names, and only the marks are left to remove.
@@ -450,12 +494,15 @@ impl Loader<'_> {
             self.note(Some(Stage::Waking)).await?;
         }
         sleepers.dedup();
-        // Its owners' views show the subtree from the moment that its root is woken. Within one chunk the shards have no order.
-        let in_order = closed.into_iter().chain(sleepers).chain(forwarding);
-        let (root, rest): (Vec<_>, Vec<_>) = in_order.partition(|path| *path == self.header.root && !path.is_root());
-        for paths in rest.chunks(WAKES_PER_EVENT).chain(root.chunks(WAKES_PER_EVENT)) {
-            let wake = async |paths: Vec<Path>| call(session, &paths[0], backup::WAKE, &self.step(&paths)).await;
-            spread(paths.to_vec(), wake).await?;
+        // Its owners' views show the subtree from the moment that its root is woken. Within one round there is no order.
+        let mut rounds = [closed, sleepers, Vec::from_iter(forwarding)];
+        let is_top = |path: &mut Path| *path == self.header.root && !path.is_root();
+        let root = Vec::from_iter(rounds.iter_mut().flat_map(|paths| paths.extract_if(.., is_top)));
+        for paths in rounds.iter().chain([&root]) {
+            let wake = async |session: &Session, paths: Vec<Path>| {
+                call(session, &paths[0], backup::WAKE, &self.step(&paths)).await
+            };
+            self.send_paths(paths.chunks(WAKES_PER_EVENT), wake).await?;
         }
         self.note(None).await?;
         Ok(is_there)

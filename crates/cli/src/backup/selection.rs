@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufReader, Seek};
 use std::os::fd::AsFd;
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
@@ -11,6 +12,8 @@ use loom_protocol::backup::Part;
 use loom_protocol::schema::Kind;
 
 use super::file::{Header, Reader, Totals};
+use super::place::Place;
+use super::series;
 
 /// What is to be restored of a verified file.
 pub(super) struct Selection {
@@ -23,10 +26,20 @@ pub(super) struct Selection {
     pub(super) kinds: Vec<Kind>,
 }
 
-/// Opens a backup so that it can be read again. `-` stands for standard input.
-pub(super) fn open(path: &std::path::Path) -> Result<File> {
+/// Opens a backup so that it can be read again. It may lack the parts that are not `wanted`.
+///
+/// `path` is a file, `-` for standard input, or a [`Place`], of whose backups `at` chooses one.
+pub(super) async fn open(
+    path: &std::path::Path,
+    at: Option<SystemTime>,
+    wanted: impl Fn(&Part) -> bool,
+) -> Result<File> {
+    if Place::is_remote(path) || path.is_dir() {
+        return series::open(&Place::at(path)?, at, wanted).await;
+    }
     // `/dev/stdin` can't be opened if it is a socket, or another user's pipe.
     let mut file = if path == "-" { io::stdin().as_fd().try_clone_to_owned()?.into() } else { File::open(path)? };
+    ensure!(at.is_none(), "it is one backup, and --at chooses among those of a directory");
     if file.metadata()?.is_file() {
         return Ok(file);
     }

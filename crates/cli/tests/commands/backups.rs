@@ -210,3 +210,85 @@ fn is_all_delivered(mail: &[Value]) -> bool {
             && last(from, "returned", to) == sent - sent % UNLUCKY
     })
 }
+
+/// Three backups, between which a few players change. Each must be found by its time, and be what it was.
+fn check_series(world: &World, place: &str, variables: &[(&str, &str)]) -> Vec<Value> {
+    let json = |world: &World, arguments: String| -> Value {
+        let (code, output) = world.loom.run_with(&format!("--json {arguments}"), variables);
+        assert_eq!(code, 0, "`loom {arguments}` printed {output}");
+        serde_json::from_str(&output).unwrap()
+    };
+    let player = format!("{}/player:0", room(0));
+    let mut moments = Vec::new();
+    for round in 1..=3 {
+        let backup = json(world, format!("backup --to {place}"));
+        moments.push((backup, world.loom.json(&format!("inspect {player}"))["fields"].take(), audit(world, "/")));
+        assert!(world.call("/region:0", "grant", json!({"room": "0", "player": "0", "gold": 7})).is_object());
+        assert!(world.call(&room(round), "despawn", json!({"player": round.to_string()})).is_object());
+    }
+    let written = |round: usize| moments[round].0["written_bytes"].as_u64().unwrap();
+    assert!(written(1).max(written(2)) < written(0) / 10, "{:?}", [0, 1, 2].map(written));
+
+    let time = |ms: u64| humantime::format_rfc3339_millis(std::time::UNIX_EPOCH + Duration::from_millis(ms));
+    for (backup, fields, totals) in &moments {
+        let at = time(backup["at"].as_u64().unwrap() + 1);
+        let shown = json(world, format!("inspect {player} --from {place} --at {at}"))["fields"].take();
+        assert!(shown["gold"].is_u64() && shown["items"].is_object(), "{shown}");
+        assert!(shown.as_object().unwrap().iter().all(|(name, value)| fields[name] == *value), "{shown}\n{fields}");
+        let restored = World::start("emberfall", 1);
+        json(&restored, format!("restore {place} --at {at}"));
+        assert_eq!(audit(&restored, "/"), *totals);
+        assert_eq!(restored.loom.json(&format!("inspect {player}"))["fields"], *fields);
+    }
+    assert_eq!(json(world, format!("restore {place} --check"))["stamp"], moments[2].0["stamp"]);
+    let too_early = time(moments[0].0["at"].as_u64().unwrap() - 1);
+    let (code, output) = world.loom.run_with(&format!("restore {place} --check --at {too_early}"), variables);
+    assert!(code == 1 && output.contains("no backup that early"), "{output}");
+    moments.into_iter().map(|(backup, ..)| backup).collect()
+}
+
+pub(crate) fn a_directory_takes_only_what_is_new_and_gives_each_moment_back() {
+    let world = emberfall();
+    let (loom, place) = (&world.loom, world.file("backups"));
+    let backups = check_series(&world, &place, &[]);
+    let [first, _, last] = [0, 1, 2].map(|round| backups[round]["file"].as_str().unwrap());
+
+    loom.says(&format!("inspect {}/player:0 items item7 --from {place}", room(0)), r#""item7": 1000"#);
+    // Support brings back one player that has been deleted.
+    let player = format!("{}/player:2", room(2));
+    loom.ends_with(1, &format!("inspect {player} --from {place}"), "has no context");
+    let at = std::time::UNIX_EPOCH + Duration::from_millis(backups[1]["at"].as_u64().unwrap());
+    loom.says(&format!("restore {place} --context {player} --at {}", humantime::format_rfc3339_millis(at)), "Restored");
+    assert_eq!(loom.json(&format!("inspect {player}"))["fields"]["gold"], 100);
+
+    loom.says(&format!("restore {first} --check"), "is whole");
+    loom.ends_with(1, &format!("restore {last} --check"), "only changes");
+    loom.ends_with(2, &format!("restore {place} --at yesterday"), "in UTC");
+    loom.ends_with(1, "backup --to gs://bucket", "s3://BUCKET/PREFIX");
+    let mut damaged = std::fs::read(first).unwrap();
+    damaged[20_000] ^= 1;
+    std::fs::write(first, damaged).unwrap();
+    loom.ends_with(1, &format!("restore {place} --check"), "damaged");
+    std::fs::remove_file(first).unwrap();
+    loom.ends_with(1, &format!("restore {place} --check"), "earlier");
+    loom.says(&format!("backup --to {place}"), "holds /");
+    loom.says(&format!("restore {place} --check"), "is whole");
+}
+
+pub(crate) fn so_does_a_bucket_of_a_real_s3_server() {
+    let Some(server) = crate::s3::Server::start() else { return };
+    let variables = server.variables();
+    check_series(&emberfall(), "s3://backups/emberfall", &variables);
+
+    // This one is uploaded in several parts.
+    let (world, restored) = (World::start("vault", 1), World::start("vault", 1));
+    world.call("/", "fill", json!({"numbers": 2_000_000, "drawers": 10}));
+    let (code, output) = world.loom.run_with("--json backup --to s3://backups/vault/", &variables);
+    assert!(code == 0 && serde_json::from_str::<Value>(&output).unwrap()["bytes"].as_u64() > Some(8 << 20), "{output}");
+    assert_eq!(restored.loom.run_with("restore s3://backups/vault", &variables).0, 0);
+    assert_eq!(restored.call("/", "count", json!({})), json!([2_000_000, 10]));
+
+    let wrong = [&variables[..], &[("AWS_SECRET_ACCESS_KEY", "wrong")]].concat();
+    let (code, output) = world.loom.run_with("backup --to s3://backups/vault", &wrong);
+    assert!(code == 1 && output.contains("SignatureDoesNotMatch"), "{output}");
+}

@@ -15,6 +15,7 @@ mod old_backup;
 mod paused;
 mod rescues;
 mod restored_names;
+mod s3;
 mod services;
 mod shell;
 mod subtrees;
@@ -73,6 +74,8 @@ fn main() -> ExitCode {
         backups::a_damaged_partial_or_foreign_file_changes_nothing,
         backups::follow_ups_and_timers_in_flight_happen_once,
         backups::long_values_and_long_listings_survive,
+        backups::a_directory_takes_only_what_is_new_and_gives_each_moment_back,
+        backups::so_does_a_bucket_of_a_real_s3_server,
         dead_letters::they_are_kept_through_failures_and_a_restore_and_retried_once,
         deploys::a_bad_build_is_refused_and_one_that_declares_its_change_is_rolled_out,
         deploys::a_backup_carries_its_schema_and_a_failing_upgrade_is_shown,

@@ -16,8 +16,13 @@ impl Shell {
 
     /// The exit code, and standard output followed by standard error.
     pub(crate) fn run(&self, arguments: &str) -> (i32, String) {
+        self.run_with(arguments, &[])
+    }
+
+    pub(crate) fn run_with(&self, arguments: &str, variables: &[(&str, &str)]) -> (i32, String) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_loom"));
-        let output = command.args(arguments.split(' ')).env_clear().env("LOOM_ADDRESS", &self.0).output().unwrap();
+        command.env_clear().envs(variables.iter().copied());
+        let output = command.args(arguments.split(' ')).env("LOOM_ADDRESS", &self.0).output().unwrap();
         (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     }
 

@@ -8,6 +8,7 @@
 
 mod export;
 mod packing;
+mod stored_context;
 
 use std::ops::Range;
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::export::{CHUNK_BYTES, PAGES_PER_CHUNK, copy_cells, expiry_part};
 pub use self::export::{Export, ExportError, part_that_expires};
 pub use self::packing::PackedStretch;
+pub use self::stored_context::StoredContext;
 use crate::message::{AdminOp, AttemptId, Purpose};
 use crate::state::layout::{
     self, CHILD, DEAD_LETTER, DEAD_LETTER_TALLY, DeadLetterTally, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP,

@@ -4,6 +4,7 @@
 //! ask [`Build::differences`], so they can't disagree.
 
 mod fields;
+mod key_parts;
 mod likeness;
 mod methods;
 mod types;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub use self::fields::field_id;
+pub use self::key_parts::{read_key_part, write_key_part};
 pub use self::methods::Method;
 use self::types::{Comparison, members_within};
 pub use self::types::{Member, MemberOf, OtherNames, Special, Type};
