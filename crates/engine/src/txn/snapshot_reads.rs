@@ -123,11 +123,11 @@ impl Cut {
         if self.awaited().next().is_some() {
             return CutProgress::Waiting;
         }
-        // It is checked before the stop too, so that no writes are stopped in vain.
-        let owners = match self.request.is_backup && self.request.step != Step::DryRun {
-            true => self.owners(),
-            false => Some(Vec::new()),
-        };
+        // A subtree that is on its way at the first step has arrived by the second, as a rule. If one has not, no later try stops
+        // writes in vain.
+        let RaiseBarrier { is_backup, step, timeouts, .. } = self.request;
+        let needs_owners = is_backup && (step == Step::Stop || step == Step::Drain && timeouts > 0);
+        let owners = if needs_owners { self.owners() } else { Some(Vec::new()) };
         let Some(owners) = owners else { return CutProgress::Incomplete };
         match self.request.step {
             Step::DryRun => CutProgress::DryRunPassed,
@@ -191,6 +191,9 @@ struct Read {
     is_backup: bool,
     /// The number of the mark that holds this shard's share of the backup.
     hold: Option<u64>,
+    /// Whether a backup keeps moves from ending already. One that ended between the two steps would hold up the second, while
+    /// all other shards had stopped writes.
+    holds_moves_off: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -239,7 +242,8 @@ impl SnapshotReads {
 
     /// Whether a read relies on this shard keeping its share of `prefix`.
     pub(crate) fn pin(&self, prefix: &Path) -> bool {
-        self.reads.values().any(|read| read.has_snapshot_of(prefix))
+        let pins = |read: &Read| read.has_snapshot_of(prefix) || read.holds_moves_off && read.subtree.overlaps(prefix);
+        self.reads.values().any(pins)
     }
 
     /// Asks that `attempt` be aborted, if it is a read that is younger than an event of this priority.
@@ -264,7 +268,10 @@ impl SnapshotReads {
         }
         let limit = barrier_limit(core, timeouts);
         let (since, phase) = (core.now.moment, Phase::Waiting(step));
-        self.reads.insert(attempt, Read { subtree, priority, since, limit, phase, is_backup, hold: None });
+        self.reads.insert(
+            attempt,
+            Read { subtree, priority, since, limit, phase, is_backup, hold: None, holds_moves_off: false },
+        );
     }
 
     /// Answers the steps that no writer and no move stands in the way of any more.
@@ -286,7 +293,7 @@ impl SnapshotReads {
                     core.outbox.to_shard_after_commit(attempt.shard, reply);
                     return false;
                 }
-                Step::Drain => read.phase = Phase::Drained,
+                Step::Drain => (read.phase, read.holds_moves_off) = (Phase::Drained, read.is_backup),
                 Step::Stop => {
                     // The snapshot is of now and not of the cut, because background work goes on meanwhile. It might strike
                     // off a follow-up that a shard which was cut sooner has applied only after its cut.

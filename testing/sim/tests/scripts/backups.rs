@@ -162,3 +162,21 @@ fn no_backup_is_cut_while_a_subtree_is_between_two_shards() -> Verdict {
     assert!(stage.check_backups()? > 0);
     Ok(())
 }
+
+#[test]
+fn no_move_ends_between_the_two_steps_of_a_cut() -> Verdict {
+    let mut stage = stage()?;
+    hold_all!(stage, BetweenShards::RaiseBarrier(barrier) if barrier.step == loom_engine::Step::Stop);
+    stage.start_backups(0);
+    stage.await_held()?;
+    let moving =
+        stage.ask(GATEWAY, "move", serde_json::json!({"context": room_path(0), "node": loom_sim::node_name(SPARE)}));
+    stage.run_for(ms(80))?;
+    assert!(stage.answer(moving).is_none());
+    stage.release_all();
+    stage.run_for(ms(1000))?;
+    assert_eq!(stage.answer(moving).map(|answer| answer.status), Some(200));
+    stage.finish()?;
+    assert!(stage.check_backups()? > 0);
+    Ok(())
+}
