@@ -30,6 +30,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Bounding retry records](decisions/bounding-retry-records.md): a pile that froze every leader, small pages, and accounts that survive moves. *Replaced in part.*
 - [Backups](decisions/backups.md): a wide read that stays open. *Replaced in part.*
 - [A logged cut](decisions/a-logged-cut.md): backups that any replica exports, through failovers and moves.
+- [Series of backups](decisions/series-of-backups.md): only what is new, S3, and a restore that does not wait for each commit.
 - [The parts of the engine](decisions/parts-of-the-engine.md): one cause for a cycle through 18 files, and a job's states.
 - [One backup, one stamp](decisions/one-backup-one-stamp.md)
 

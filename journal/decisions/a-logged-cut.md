@@ -19,6 +19,8 @@ The cut's barriers are as they were. Three rules are new.
 2. A second mark confirms the first. A shard whose barrier has lapsed goes on with its old clock, and so gives no share.
 3. The coordinator checks that every path had an owner. The old reads went to each path's present owner, which found that out for them.
 
+Moves wait from the cut's first step to its end. By reading, one that ended between the steps would hold up the second while all other shards had stopped writes.
+
 A cut is in its replicas' memory, so it outlasts the restart of four of five. Saving it would need the tail on disk, and would only help when all five restart within one backup.
 A replica lets go of a cut that keeps dead segments when its disk is tight, or full if it is being read. It also does so a 32nd of `--erase-within` after the next checkpoint.
 
