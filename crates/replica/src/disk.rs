@@ -77,8 +77,8 @@ pub struct Space {
 
 impl Space {
     /// How much room a disk keeps from other programs. New data is written twice more, as images and to segments, and the log may
-    /// have to copy those images.
-    pub const RESERVE_PER_LOG_BYTE: u64 = 4;
+    /// have to copy those images. A replica also leaves a part of any room unused.
+    pub const RESERVE_PER_LOG_BYTE: u64 = 8;
 }
 
 /// The one item of node metadata that outlives damage to the log, which takes the others with it. Writing it is slow.

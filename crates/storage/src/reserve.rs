@@ -78,7 +78,7 @@ fn room_is_held_while_there_is_plenty_and_not_taken_again_until_there_is() {
     let directory = tempfile::tempdir().unwrap();
     let reserve = Reserve::open(directory.path());
     for (free, log, held) in [(100, 1, 4), (100, 2, 8), (20, 3, 8), (15, 3, 0), (23, 3, 0), (100, 3, 12)] {
-        reserve.adjust(free * STEP, log * STEP, 1);
+        reserve.adjust(free * STEP, log * STEP / 2, 1);
         let file = directory.path().join("reserve").metadata().unwrap();
         assert_eq!((reserve.bytes(), file.blocks() * 512 / STEP, file.len()), (held * STEP, held, 0));
     }
@@ -103,7 +103,7 @@ fn a_start_has_the_room_that_the_last_process_held() {
     let directory = tempfile::tempdir().unwrap();
     let held = || directory.path().join("reserve").metadata().unwrap().blocks() * 512 / STEP;
     Reserve::open(directory.path()).adjust(100 * STEP, STEP, 1);
-    assert_eq!(held(), 4);
+    assert_eq!(held(), 8);
     Reserve::open(directory.path());
     assert_eq!(held(), 0);
 }
