@@ -51,3 +51,7 @@ No way was found to make it cause needless or endless elections.
 - `room::the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks` now holds a sole replica to one election.
 
 The author's tests were not run again without the fix.
+
+## The reserve, in the simulator
+Added on 2027-01-08. `room::disks_that_another_program_fills_just_after_new_data_serve_reads_and_deletions` leaves each disk [its reserve](../decisions/more-accidents.md), without rounding that up to a MiB as a node does.
+With four times the log it passed with 160 KiB free, and failed with none. The reserve is now eight times the log, and both pass. The older script takes the reserve too, and is still expected to fail.
