@@ -7,6 +7,7 @@
 //! A restore is made of ordinary events, which are in `run::restore`.
 
 mod export;
+#[cfg(feature = "packing")]
 mod packing;
 mod stored_context;
 
@@ -19,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::export::{CHUNK_BYTES, PAGES_PER_CHUNK, copy_cells, expiry_part};
 pub use self::export::{Export, ExportError, part_that_expires};
+#[cfg(feature = "packing")]
 pub use self::packing::PackedStretch;
 pub use self::stored_context::StoredContext;
 use crate::message::{AdminOp, AttemptId, Purpose};
