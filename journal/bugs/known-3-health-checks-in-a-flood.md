@@ -15,3 +15,4 @@ A separate port for the checks was not built, since it would help only those who
 ## Test
 A unit test in `http/handshakes.rs`, and the reproduction. There the node shared three or four cores with the four senders. Before, 3 of 3 checks failed. With the fix, seven runs had no failure in 35 to 50 checks, of which the slowest took 0.05 to 1.02 s.
 In an eighth run 6 of 36 checks failed, each within 1.2 s. That did not recur, and its cause is not known. By reading, connections that must make way may close more slowly than new ones come, and so use up the limit on files.
+All those runs had a fault that the unit test then found: a turn could be given to a client that had not spoken yet, whose handshake then ran out of turn.

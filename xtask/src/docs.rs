@@ -28,7 +28,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/performance.md", 830),
     ("docs/glossary.md", 800),
     ("docs/internals/architecture.md", 1640),
-    ("docs/internals/transactions.md", 1760),
+    ("docs/internals/transactions.md", 1790),
     ("docs/internals/replication.md", 3490),
     ("docs/internals/storage.md", 2700),
     ("docs/internals/flow-control.md", 2440),

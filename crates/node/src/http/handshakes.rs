@@ -59,7 +59,8 @@ impl Handshakes {
         from: IpAddr,
         handshake: impl FnOnce(TcpStream) -> F,
     ) -> Option<F::Output> {
-        socket.readable().await.ok()?;
+        // `readable` may return although nothing has come.
+        socket.peek(&mut [0]).await.ok()?;
         let turns = self.checkers.lock().get(&from).map_or(&self.turns, |(own, _)| own).clone();
         let mut turn = Some(timeout(LONGEST_WAIT, turns.acquire()).await.ok()?);
         // The handshakes that are under way go first.
