@@ -79,7 +79,11 @@ impl Handshakes {
 }
 
 fn has_hung_up(socket: &TcpStream) -> bool {
-    rustix::event::poll(&mut [PollFd::new(socket, PollFlags::RDHUP)], Some(&Timespec::default())) == Ok(1)
+    #[cfg(target_os = "linux")]
+    const HUNG_UP: PollFlags = PollFlags::RDHUP;
+    #[cfg(not(target_os = "linux"))]
+    const HUNG_UP: PollFlags = PollFlags::HUP;
+    rustix::event::poll(&mut [PollFd::new(socket, HUNG_UP)], Some(&Timespec::default())) == Ok(1)
 }
 
 #[cfg(test)]
