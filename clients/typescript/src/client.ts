@@ -72,7 +72,10 @@ export class Client<A extends Application<A> = AnyApplication> {
    * Reads a feed from where `consumer` last acknowledged, and gets each record at least once. That takes the token of a
    * server or an operator.
    */
-  feed<Name extends keyof FeedsOf<A> & string>(name: Name, consumer: string): AsyncGenerator<Batch<FeedsOf<A>[Name]>, never> {
+  feed<Name extends keyof FeedsOf<A> & string>(
+    name: Name,
+    consumer: string,
+  ): AsyncGenerator<Batch<FeedsOf<A>[Name]>, never> {
     return consume(this.sessionOf(), name, consumer);
   }
 

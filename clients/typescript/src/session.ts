@@ -25,7 +25,10 @@ export interface Committed<Result> {
  */
 export class Session<A> {
   /** @internal */
-  constructor(private readonly push: (to: string, fields: string, deadlineMs?: number) => Promise<Reply>, private readonly whereabouts: Whereabouts = new Whereabouts()) {}
+  constructor(
+    private readonly push: (to: string, fields: string, deadlineMs?: number) => Promise<Reply>,
+    private readonly whereabouts: Whereabouts = new Whereabouts(),
+  ) {}
 
   /**
    * The same session, but a call fails with `given_up` if no node has taken it so long after it was made. Such an event

@@ -78,7 +78,7 @@ async function start(options: Partial<Options> = {}) {
 
 async function subscribe(client: Client, node: Connection, next: number) {
   const subscribing = client.subscribe("/");
-  expect(await node.take()).toEqual([{ op: "subscribe", context: "/", cluster: 0 }]);
+  expect(await node.take()).toEqual([{ op: "guide" }, { op: "subscribe", context: "/", cluster: 0 }]);
   node.tell({ op: "subscribed", context: "/", next });
   return subscribing;
 }
@@ -197,7 +197,10 @@ test("a subscription resumes where it stopped", async () => {
   node.drop();
   await node.take();
   const next = connections[1]!;
-  expect(await next.take()).toEqual([{ op: "subscribe", context: "/", from: 43, incarnation: 0, cluster: 0 }]);
+  expect(await next.take()).toEqual([
+    { op: "guide" },
+    { op: "subscribe", context: "/", from: 43, incarnation: 0, cluster: 0 },
+  ]);
   next.tell({ op: "subscribed", context: "/", next: 43 }, { op: "gap", context: "/", next: 97 });
   next.emit(97, 97);
   const seen = [];
@@ -319,7 +322,7 @@ test.each([false, true])("a declined call is given up unless another copy is abo
 
 async function mirror(client: Client, node: Connection, view: unknown) {
   const opening = client.mirror("/a:1");
-  expect(await node.take()).toEqual([{ op: "mirror", id: 1, context: "/a:1" }]);
+  expect(await node.take()).toEqual([{ op: "guide" }, { op: "mirror", id: 1, context: "/a:1" }]);
   node.tell({ op: "update", id: 1, changes: [[[], view]], stamp: "1" });
   return opening;
 }
@@ -348,6 +351,7 @@ test("a mirror applies whole updates, resumes from the last, and tells only of r
   node.drop();
   await node.take();
   expect(await connections[1]!.take()).toEqual([
+    { op: "guide" },
     { op: "mirror", id: 2, context: "/a:1", from: "2" },
     { op: "sync", id: 2, n: 2 },
   ]);
