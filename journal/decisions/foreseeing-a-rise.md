@@ -27,11 +27,23 @@ On twelve machines whose lanes all had a load of 0.85 to 0.93, a festival's regi
 | the step: seconds with a p99 over 100 ms | 18 (a starved host), 2, 2 | 0, 1, 1 |
 | `festival-kill`: the worst second's p99 before the kill, in ms | 557, 385, 328 | 20, 124, 64 |
 
+Those runs came before the rules on explained loads and on work flowing downhill. With those rules, and with lanes whose period had meanwhile been lengthened:
+
+| | result |
+| --- | --- |
+| the step, four runs: the worst second's p99 | 108, 58 and 92 ms in the rise, passing `moves`; 508 ms, failing it. All folded within 7 s |
+| six lanes at 90,000 and at 200,000 events/s, for two minutes | no move; two moves in the first 10 s |
+| two million players on 24 lanes at 500,000 events/s, for 100 s from a cold start | no move, and a p99 of 23 to 30 ms. Lanes had 19,000 to 22,000 events/s |
+| `hot-move`, one run | a pause of 34 ms at p99 |
+| `festival-kill`, one run | **worse:** it shed only at 14 s, and the p99 reached 1,294 ms |
+
+That last run was not traced. Its rise had slowed to under the 30% that was then asked for, and its first 25 moves took three seconds. So 20% now suffices, and a lane hurries from a load of 0.9. Only the model has run those two changes.
+
 ## What failed, in the model
 
 - Raising the ceiling for any lane over 0.92 made 66 moves in a warm cluster with checkpoints, and 125 with the level raised too. A lane that catches up looks like that. Hence the 4 s.
 - Letting a large subtree overfill its destination by its own size was worse in the evening: the fullest lane needed 1.08 cores, against 1.00.
-- Three rises of 2%, 4% or 6% a second all took a wandering load for a festival. They must now also come to 30%.
+- Three rises of 2%, 4% or 6% a second all took a wandering load for a festival. They must now also come to 20%.
 - Weighing loans by the last half second's events made a stalled borrower look cool, and rooms folded under a steady load.
 - A limit of the mean plus 0.08, in a cluster that is warm everywhere, left lanes so full that they shed minutes later.
 - An owner that declines others' rooms while its own are away changed nothing.

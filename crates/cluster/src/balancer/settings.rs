@@ -151,7 +151,7 @@ pub(crate) const SETTINGS: Settings = Settings {
         Horizon { period: Duration::from_secs(1), foresight: Duration::from_secs(2) },
     ],
     least_rise: 0.04,
-    least_growth: 0.3,
+    least_growth: 0.2,
     surprise: 0.2,
     room_for_growth: 3.0,
     lanes_considered: 64,
