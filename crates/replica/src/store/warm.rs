@@ -9,7 +9,7 @@ use std::time::Duration;
 use loom_pages::{
     Burst, Cells, Index, Item, Keeper, KeyHash, Malformed, Position, Write, items, prefetch, same_key, writes,
 };
-use loom_units::Moment;
+use loom_units::{HashSet, Moment, table_hash};
 
 /// A page that has not been written for this long is dropped.
 const IDLE_LIMIT: Duration = Duration::from_secs(300);
@@ -39,6 +39,9 @@ pub(crate) struct WarmSet {
     index: Index,
     /// The place of each page of the present numbering.
     numbered: Vec<u32>,
+    /// The hashes of the pages that have been left out or dropped during it. Writes under their numbers would be missed, so they
+    /// are not tracked before the next.
+    left_out: HashSet<u64>,
     /// The places of the pages to build, last first, and how many have joined since they were sorted.
     queue: Vec<u32>,
     unsorted: usize,
@@ -95,9 +98,13 @@ impl WarmSet {
         let mut group = Vec::with_capacity(GROUP);
         for item in items(batch) {
             match item? {
-                Item::Restart => self.numbered.clear(),
+                Item::Restart => {
+                    self.numbered.clear();
+                    self.left_out = HashSet::default();
+                }
+                Item::Definition(key, _) if !is_wanted(key) => self.numbered.push(UNTRACKED),
                 Item::Definition(key, keeper) => {
-                    let place = self.define(now, key, keeper, self.bytes < most_bytes && is_wanted(key));
+                    let place = self.define(now, key, keeper, self.bytes < most_bytes);
                     self.numbered.push(place.map_or(UNTRACKED, |place| place as u32));
                 }
                 Item::Run(number, run) => {
@@ -149,9 +156,13 @@ impl WarmSet {
     }
 
     /// A numbering has begun to write to a page. Returns its place, if it is tracked.
-    fn define(&mut self, now: Moment, key: &[u8], keeper: Keeper, is_wanted: bool) -> Option<usize> {
+    fn define(&mut self, now: Moment, key: &[u8], keeper: Keeper, has_room: bool) -> Option<usize> {
         let place = self.find(key).or_else(|| {
-            let page = is_wanted.then(|| Tracked { key: key.into(), state: State::Cold, written: now })?;
+            if !has_room || self.left_out.contains(&table_hash(key)) {
+                self.left_out.insert(table_hash(key));
+                return None;
+            }
+            let page = Tracked { key: key.into(), state: State::Cold, written: now };
             self.bytes += page.bytes();
             self.index.insert(KeyHash::of(key), self.pages.len());
             self.pages.push(page);
@@ -162,7 +173,7 @@ impl WarmSet {
         match (&mut tracked.state, keeper) {
             (State::Built(page), Keeper::Writer) => (page.image_bytes, page.deltas) = (page.cells.bytes(), 0),
             (State::Built(page), Keeper::Store) => page.deltas += 1,
-            (State::Cold, _) if is_wanted => {
+            (State::Cold, _) if has_room => {
                 tracked.state = State::Queued;
                 self.queue.push(place as u32);
                 self.unsorted += 1;
@@ -199,6 +210,8 @@ impl WarmSet {
             new_places.push(if stays { kept } else { UNTRACKED });
             if stays {
                 (kept, self.bytes) = (kept + 1, self.bytes + page.bytes());
+            } else {
+                self.left_out.insert(table_hash(&page.key));
             }
             stays
         });

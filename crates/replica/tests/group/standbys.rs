@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use loom_pages::{Batch, Write};
+use loom_pages::{Batch, Keeper, Write};
 use loom_replica::Settings;
 use loom_units::Moment;
 
@@ -44,6 +44,27 @@ fn a_warm_page_is_not_given_out_once_the_term_has_written_to_it() {
     world.replica(3).propose(&batch.take()).unwrap();
     let pages = world.replica(3).warm_pages();
     assert!(pages.take(&[b'm', 1]).is_none() && pages.take(&[b'm', 3]).is_some());
+}
+
+#[test]
+fn a_warm_page_misses_no_write_under_a_number_that_was_given_while_it_did_not_fit() {
+    let (mut world, mut batch) = (with_an_heir(), Batch::default());
+    world.run(8000);
+    let mut commit = |batch: &mut Batch, most_warm_bytes| {
+        world.nodes[3].disk.budget.borrow().set_warm_bytes(most_warm_bytes, 0);
+        world.replica(0).propose(&batch.take_and_keep_numbering()).unwrap();
+        world.run(300);
+    };
+    let first = batch.define(b"page", Keeper::Store);
+    commit(&mut batch, 0);
+    batch.write(b"other", Write::Put(b"cell", b"old"));
+    commit(&mut batch, usize::MAX);
+    batch.write(b"page", Write::Put(b"cell", b"old"));
+    commit(&mut batch, usize::MAX);
+    batch.write_numbered(first, Write::Put(b"cell", b"new"));
+    commit(&mut batch, usize::MAX);
+    fail_over(&mut world);
+    assert!(world.replica(3).warm_pages().take(b"page").is_none_or(|page| page.cells.get(b"cell") == Some(b"new")));
 }
 
 #[test]
