@@ -234,6 +234,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A checkpoint that does not fit stops every shard](bugs/disk-7-raft-3-checkpoint-does-not-fit.md) (disk-7, raft-3)
 - [Large entries filled the disk with log that was never purged](bugs/disk-8-large-entries-dead-log.md) (disk-8)
 - [Disks that are full of pages refuse reads and deletions for good](bugs/disk-9-full-disks-refuse-deletions.md) (disk-9)
+- [Deletions freed nothing on full disks](bugs/deletions-that-freed-nothing.md)
 - [A disk that shrinks below what a checkpoint owes stops its shard](bugs/shrink-1-a-disk-that-shrinks-below-a-checkpoint.md) (shrink-1)
 - [A renewal wrote a whole shard in one checkpoint](bugs/renewals-of-grown-pages.md)
 - [An unreadable sector was never repaired, and at a leader it stopped the repair of others](bugs/disk-10-raft-7-bad-sector.md) (disk-10, raft-7)

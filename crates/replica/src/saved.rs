@@ -133,6 +133,11 @@ impl Manifest {
         self.segments.iter().map(|file| file.bytes).sum()
     }
 
+    /// That of all its segments, if it has been counted.
+    pub(crate) fn garbage_weight(&self) -> Option<u64> {
+        (self.garbage.len() == self.segments.len()).then(|| self.garbage.iter().sum())
+    }
+
     pub(crate) fn from_fields(fields: &[u8]) -> Option<Self> {
         // The zeros are the defaults of the fields that an earlier format lacks, and are not read otherwise.
         postcard::from_bytes(&[fields, &[0; 7]].concat()).ok()

@@ -17,6 +17,8 @@ const SHORT_OF_MEMORY_AGE_SHARE: u32 = 60;
 const MOST_LEVERAGE: usize = 5;
 /// After so many passes over all keys, neither a chain nor a tombstone is left that would free anything.
 const FRUITLESS_PASSES: usize = 3;
+/// The pause between further tries doubles so often, from one heartbeat.
+const MOST_DOUBLINGS: usize = 7;
 
 impl Replica {
     /// When to call [`Self::begin_checkpoint`], as things stand.
@@ -59,12 +61,21 @@ impl Replica {
             }
             // On a full disk a checkpoint trims the log that a snapshot needs, and the follower would have to start over.
             None if self.is_snapshot_advancing(now) => None,
-            // Only checkpoints clean, so on a full disk even an idle shard makes them for as long as they free something.
-            None if is_disk_full && checkpoints.fruitless < FRUITLESS_PASSES => {
-                Some((checkpoints.last_begun + settings.heartbeat, CheckpointReason::Disk))
-            }
+            None if is_disk_full => Some(step.min((self.idle_cleaning_due(checkpoints), CheckpointReason::Disk))),
             None => Some(step),
         }
+    }
+
+    /// Only checkpoints clean, so on a full disk even an idle shard makes them for as long as they free something. If they
+    /// have left garbage, they lacked the room or could not read. No write need come when that ends, so it tries ever more seldom.
+    fn idle_cleaning_due(&self, checkpoints: &Checkpoints) -> Moment {
+        let (latest, settings) = (self.store.latest(), &self.host.settings);
+        let pause = match checkpoints.fruitless.checked_sub(FRUITLESS_PASSES) {
+            None => settings.heartbeat,
+            Some(_) if latest.garbage_weight() == Some(0) => return Moment::NEVER,
+            Some(tries) => settings.heartbeat * (2 << tries.min(MOST_DOUBLINGS - 1)),
+        };
+        checkpoints.last_begun + pause
     }
 
     /// How much this leader may owe to its next checkpoint, before compression.

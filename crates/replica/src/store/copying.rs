@@ -207,11 +207,9 @@ impl Workspace<'_> {
             let needed = ledger.chains.places_of(*reader, &mut ledger.segments, &merge.key)?;
             merge.met.retain(|met| needed.contains(&met.place));
         }
-        let (Merge { key, met: chain, .. }, mut run) = (&*merge, Vec::new());
+        let Merge { key, met: chain, .. } = &*merge;
         let Some(newest) = chain.first() else { return Ok(()) };
-        for met in chain.chunk_by(|one, other| one.place == other.place).rev().flatten() {
-            ledger.segments.read_item(*reader, met, &mut run)?;
-        }
+        let mut run = ledger.segments.read_items(*reader, chain)?;
         let kind = if chain.iter().any(|met| met.item.kind == Kind::Whole) { Kind::Whole } else { Kind::Delta };
         if chain.iter().any(|met| met.place != newest.place) {
             match kind {
