@@ -20,6 +20,8 @@ static class RealmTour
             Thread.Sleep(2);
         }
         foreach (var client in clients) client.Dispose();
+        // Mono can abort at exit while its threads are still closing sockets.
+        Thread.Sleep(500);
         tour.Wait();
     }
 
