@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use loom_pages::Cells;
 use loom_units::NodeId;
 
 use crate::{Budget, Disk, Settings};
@@ -19,4 +20,6 @@ pub struct Host {
     pub settings: Settings,
     /// Whether an engine holds the page with this key in memory once it has used it. A standby builds no others.
     pub is_resident_page: fn(&[u8]) -> bool,
+    /// Whether an engine would let this page go, since what it held has left. A standby does too.
+    pub is_vacant_page: fn(&[u8], &Cells) -> bool,
 }

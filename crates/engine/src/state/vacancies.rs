@@ -12,6 +12,15 @@ const READS_AT_ONCE: usize = 64;
 /// A longer page takes too long to build for this, and is taken to have a context.
 const LONGEST_READ: usize = 256 << 10;
 
+/// Whether the resident page with this key may leave memory for good, as after its context has travelled on.
+pub fn is_vacant_page(key: &[u8], cells: &Cells) -> bool {
+    holds_nothing(cells, !key.contains(&b'#'), key == b"/")
+}
+
+pub(super) fn holds_nothing(cells: &Cells, is_own_page: bool, is_of_root: bool) -> bool {
+    if is_own_page { cells.get(EXISTS).is_none() && !is_of_root } else { cells.is_empty() }
+}
+
 impl State {
     /// Some of these addresses that have no context, and nothing on another shard beneath them. It is only a hint, and
     /// it takes several calls to find all.

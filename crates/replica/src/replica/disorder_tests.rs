@@ -83,8 +83,14 @@ impl Disorder {
         let entries = if seed.is_multiple_of(4) { None } else { Some(RefCell::default()) };
         let disk = Rc::new(ForgetfulDisk { entries, ..ForgetfulDisk::default() });
         let settings = Settings { checkpoint_log_bytes: 200, retained_log_bytes: 200, ..Settings::default() };
-        let host =
-            Host { node: VOTERS[0], disk: disk.clone(), budget: Rc::default(), settings, is_resident_page: |_| true };
+        let host = Host {
+            node: VOTERS[0],
+            disk: disk.clone(),
+            budget: Rc::default(),
+            settings,
+            is_resident_page: |_| true,
+            is_vacant_page: |_, cells| cells.is_empty(),
+        };
         let replica = Replica::found(Moment(0), host, SHARD, &VOTERS, seed);
         Self { replica, disk, random: Random(!seed), now: Moment(0) }
     }

@@ -69,6 +69,7 @@ impl Bench {
             budget: Rc::default(),
             settings: Settings::default(),
             is_resident_page: |_| true,
+            is_vacant_page: |_, cells| cells.is_empty(),
         };
         let mut bench = Self {
             replica: Replica::found(Moment(0), host, SHARD, &[1, 2, 3, 4, 5].map(NodeId), 1),
@@ -346,6 +347,7 @@ fn a_failed_read_at_the_start_is_no_damage() {
         budget: Rc::default(),
         settings: Settings::default(),
         is_resident_page: |_| true,
+        is_vacant_page: |_, cells| cells.is_empty(),
     };
     assert!(matches!(Replica::open(Moment(0), host, saved, 1), Err(DiskError::Unavailable(_))));
 }

@@ -32,6 +32,7 @@ pub(crate) struct Standby {
 #[derive(Clone, Copy)]
 pub(crate) struct Limits {
     pub(crate) is_wanted: fn(&[u8]) -> bool,
+    pub(crate) is_vacant: fn(&[u8], &Cells) -> bool,
     pub(crate) most_bytes: usize,
 }
 
@@ -74,7 +75,7 @@ impl Standby {
         let most_pages = turns * PAGES_PER_TURN + if self.is_warm { FEW_PAGES } else { 0 };
         // The slack spares a full set a sweep at every step.
         if has_trimmed || set.bytes() > limits.most_bytes.saturating_add(limits.most_bytes / 16) {
-            set.sweep(now, limits.most_bytes);
+            set.sweep(now, limits.is_vacant, limits.most_bytes);
         }
         let (mut built, mut read_bytes, mut from_segments) = (0, 0, 0);
         while set.has_pages_to_build() && built < most_pages && read_bytes < turns.max(1) * BYTES_PER_TURN {

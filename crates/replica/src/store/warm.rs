@@ -200,12 +200,13 @@ impl WarmSet {
         self.bytes += tracked.cells().map_or(0, Cells::bytes);
     }
 
-    /// Forgets the pages that are cold, empty or idle, and those that don't fit into `most_bytes`.
-    pub(super) fn sweep(&mut self, now: Moment, most_bytes: usize) {
+    /// Forgets the pages that are cold, vacant or idle, and those that don't fit into `most_bytes`.
+    pub(super) fn sweep(&mut self, now: Moment, is_vacant: fn(&[u8], &Cells) -> bool, most_bytes: usize) {
         let (mut new_places, mut kept) = (Vec::with_capacity(self.pages.len()), 0);
         self.bytes = 0;
         self.pages.retain(|page| {
-            let is_useful = page.cells().map_or(matches!(page.state, State::Queued), |cells| !cells.is_empty());
+            let is_useful =
+                page.cells().map_or(matches!(page.state, State::Queued), |cells| !is_vacant(&page.key, cells));
             let stays = is_useful && now - page.written < IDLE_LIMIT && self.bytes + page.bytes() <= most_bytes;
             new_places.push(if stays { kept } else { UNTRACKED });
             if stays {

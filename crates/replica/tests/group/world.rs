@@ -181,6 +181,7 @@ impl World {
             budget: disk.budget.borrow().clone(),
             settings: self.settings.clone(),
             is_resident_page: |_| true,
+            is_vacant_page: |_, cells| cells.is_empty(),
         }
     }
 
