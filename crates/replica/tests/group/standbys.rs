@@ -35,6 +35,20 @@ fn an_heir_takes_over_with_its_pages_built_and_needs_no_side_job() {
     world.check_pages(3);
 }
 
+/// A leader that inherits a long tail begins a checkpoint at once.
+#[test]
+fn an_heir_drops_the_tail_that_manifests_cover_though_it_saves_them_late() {
+    let mut world = with_an_heir();
+    world.nodes[3].has_stuck_pages = true;
+    world.write(100);
+    world.nodes[3].has_stuck_pages = false;
+    world.run(8000);
+    let checkpoints = world.view(3).counters.checkpoints;
+    fail_over(&mut world);
+    world.run(500);
+    assert_eq!((world.view(3).counters.checkpoints, world.view(3).counters.cold_starts), (checkpoints, 0));
+}
+
 #[test]
 fn a_warm_page_is_not_given_out_once_the_term_has_written_to_it() {
     let mut world = with_an_heir();
