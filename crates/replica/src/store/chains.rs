@@ -18,6 +18,8 @@ use crate::{DiskError, Reader, SegmentId};
 const DEBT_PER_IMAGE: u64 = 4;
 /// But not before it has so many deltas, since a page that only grows has paid from the start.
 const FEW_DELTAS: usize = 16;
+/// A page is forgotten once so many checkpoints have had no use for it. Most such pages have been deleted.
+const IDLE_CHECKPOINTS: u8 = 32;
 
 /// Two hashes of a key, of 128 bits together and with the process's secrets.
 type PageId = (u64, u64);
@@ -45,6 +47,7 @@ struct Links {
     /// If not, the chain may have older images too.
     is_complete: bool,
     was_used: bool,
+    idle_checkpoints: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -71,6 +74,7 @@ impl Chains {
         delta_charge: usize,
     ) -> Result<Vec<(Vec<u8>, u64)>, DiskError> {
         self.most_pages = (memory_bytes / (size_of::<Links>() + 4 * size_of::<u64>())).max(1);
+        self.forget_idle();
         let first_new = self.used_tags;
         self.tag(segments);
         let first_newest = self.tags.iter().rposition(|&(_, tag)| tag < first_new).map_or(0, |known| known + 1);
@@ -136,6 +140,19 @@ impl Chains {
         Ok(links.into_iter().map(|link| (self.places[&link.segment], link.weight.into())))
     }
 
+    fn forget_idle(&mut self) {
+        for slot in (0..self.pages.len()).rev() {
+            self.pages[slot].idle_checkpoints += 1;
+            if self.pages[slot].idle_checkpoints > IDLE_CHECKPOINTS {
+                self.index.remove(hash_of(self.pages.swap_remove(slot).id), slot);
+                if let Some(moved) = self.pages.get(slot) {
+                    self.index.remove(hash_of(moved.id), self.pages.len());
+                    self.index.insert(hash_of(moved.id), slot);
+                }
+            }
+        }
+    }
+
     fn tag(&mut self, segments: &Segments) {
         let known: BTreeMap<_, _> = self.tags.drain(..).collect();
         self.places.clear();
@@ -195,11 +212,11 @@ impl Chains {
     /// The slot of a page, which is given one if need be.
     fn touch(&mut self, id: PageId) -> usize {
         if let Some(slot) = self.find(id) {
-            self.pages[slot].was_used = true;
+            (self.pages[slot].was_used, self.pages[slot].idle_checkpoints) = (true, 0);
             return slot;
         }
-        let (chain, mut slot) =
-            (Links { id, links: SmallVec::new(), is_complete: false, was_used: false }, self.pages.len());
+        let chain = Links { id, links: SmallVec::new(), is_complete: false, was_used: false, idle_checkpoints: 0 };
+        let mut slot = self.pages.len();
         if slot < self.most_pages {
             self.pages.push(chain);
         } else {
