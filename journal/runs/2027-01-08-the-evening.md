@@ -18,3 +18,33 @@ The cluster answered 1.49 million events/s, but the p99 was 1 s in the first win
 - Lanes waited for a core as long as they ran: see [pinned lanes](../decisions/pinned-lanes.md).
 - Every shard made a checkpoint each second for want of disk, with half of the disk free. An event wrote five pages and 1,580 bytes.
 - The balancer made 1,720 moves, with a pause of 658 ms at p99. A machine that had 56% of its time kept 90% of the mean load, and the festival's node was flooded while others had room.
+
+## With faults
+
+Later attempts had six load machines, for the crowd's 1.4 GB/s. Each is one run, on a new set of machines, with TLS and tokens and without a profile. The checker followed as many regions as 8 to 30 million events a load machine allow.
+The world's node lost power at 100 s, at the festival's peak, and started again at 120 s. Another was frozen from 180 to 190 s. Two more were cut off at 220 s, lost power, and returned at 240 s.
+So the first fault did not hit the festival's own node, as the scenario has it on one machine.
+
+Each cell is the worst p99 of 10 s at any load machine that reported, in ms. The first load machine, which plays the main stage, never finished its check in time, so its figures are mostly missing.
+
+| build | load | the floor | before 60 s | the festival | one lost | one frozen | two lost |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 08598a58, without link-time optimization | 0.7 | 505 to 1,119 | 471 | 737 | 28,312 | 8,651 | 39,846 |
+| 0686d046 with paced repair, likewise; from two machines' lines of progress | 1 | 51 to 93 | 320 | 803 | collapsed | | never caught up |
+| 7cf1e448 with the first versions of yielding repair and of links that last | 1 | 45 to 73 | 89 | 7,733 | 35,127, and events left unsent | 1,802 | 7,602 |
+
+Every check that finished found all answers right, and `waits`, `bystanders` and `moves` broken.
+
+- **The first run** showed repair at up to 520 MB/s, and a balancer that made 31,000 moves among machines that were equally busy.
+- **The second** carried the festival, the crowd and the backup with about 400 moves. After the first fault the survivors served 1.6 million events/s for 10 s, and 1.3 million once repair began.
+  Disks filled 118 times, 83 leaders handed over for slow disks, and clients left nodes that were only slow.
+- **The third** kept its rate through every fault, with a median of 21 to 215 ms, and was back near the floor after each. Machines were 15 to 34% idle, and lanes took 18 µs an event.
+  What is left is local. A few lanes fall behind at the festival's peak, probably those that also serve the crowd on a machine with 30 to 40% of steal, and some calls then wait for half a minute.
+  Repair still began after 10 s, since the machines did not count as busy, and disks still filled 22 times. Two lost machines' 16 shards went to only four others.
+
+Some events of the first run were never answered, and I suspected a lost call. But the runner's thread for the main stage was at its limit. A later profile had a third of its time in handling broken links, each of which made it scan its whole backlog.
+The checker's `bystanders` and `moves` still take minutes where one room has a backlog of hundreds of thousands of events.
+
+## Past the retry window
+
+The question: at the whole peak, do the p99, the memory and the disks level off once records begin to expire, after ten minutes? One machine can't carry that load.
