@@ -246,6 +246,24 @@ fn a_client_that_skips_its_pause_reaches_no_shard_and_is_soon_left_unread() {
 }
 
 #[test]
+fn a_connection_that_is_left_unread_keeps_hearing_from_its_node() {
+    with_gateway(|bench| {
+        while bench.calls.windows.may_read_on(at_ms(240), CONNECTION) {
+            bench.calls.windows.note_refusal(at_ms(0), CONNECTION);
+        }
+        let mut heard_ms = 0;
+        for ms in (25..240).step_by(25) {
+            bench.now = at_ms(ms);
+            bench.poll();
+            if !bench.clients.take_messages().is_empty() {
+                heard_ms = ms;
+            }
+            assert!(!bench.clients.will_resume(CONNECTION) && ms - heard_ms < 100, "silent from {heard_ms} to {ms} ms");
+        }
+    });
+}
+
+#[test]
 fn an_absurd_pause_from_a_shard_stops_no_node_and_keeps_no_client_away_for_good() {
     for pause in [Duration::MAX, Duration::ZERO] {
         with_gateway(|bench| {
