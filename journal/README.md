@@ -368,6 +368,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Two tests of handlers sent a burst, and never retried it](bugs/a-burst-in-a-test-was-never-retried.md)
 - [The script of ticks called in the very moment in which all clocks went back](bugs/ticks-script-calls-as-the-clocks-go-back.md)
 - [The simulator took a repair over a slow link for a stuck one](bugs/a-false-alarm-on-slow-links.md)
+- [A busy node was taken for a silent one](bugs/a-busy-node-was-taken-for-silent.md)
 
 ## Runs
 
