@@ -55,6 +55,16 @@ By the profiles, explaining slow calls went from 0.6 µs to 0.2, polling the rep
 
 **Overload.** Offered 1,500,000 events/s, the build of the seventh row carried 780,000 at 30.6 µs, which is less for each than when it keeps up. The executor and its prefetch had 10, checkpoints and their files 8, the log 2 and compression 1.
 
+**A later build,** with warm heirs and other changes, one run each:
+
+| load | µs an event | note |
+| --- | --- | --- |
+| full size, 375,000 events/s | 39.2 | p99 of 22 to 31 ms |
+| full size, 600,000 | 29.1 | p99 of 35 to 40 ms |
+| full size, offered 2,000,000 | 21.9 | carried 1,092,000, and lost no connection |
+| the mix in JSON, 300,000 | 23.7 | no gain shown |
+| trades, offered 600,000 and 750,000, on a real disk | 15 to 16 | carried 476,000 to 524,000. An earlier build had carried 763,000, and a loss is not ruled out. |
+
 ## Wrong guesses
 - Explaining only each lane's slowest sixty-fourth was thought to cover the cluster's slowest hundredth. That lies at a few lanes, and half of its time became unknown. The share now applies only below 40 ms.
 - With lazy followers at 40 ms, three scripts failed that had passed before: a bystander's wait after two kills, a move on slow disks, and a full disk that never recovered. The last two passed again at 20.
