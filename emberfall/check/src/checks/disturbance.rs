@@ -1,6 +1,7 @@
 //! Faults and moves as the same thing: for a while, some contexts may keep their events waiting. This module tells
 //! those events from bystanders, which may not wait.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -242,12 +243,14 @@ struct Criteria<'t, 'a> {
     earliest: Time,
     latest: Time,
     limit: Duration,
+    /// When each blow that has been asked about was dealt by an event that counts. A crowded room's backlog asks very often.
+    held: RefCell<HashMap<Blow, Periods<()>>>,
 }
 
 impl<'t, 'a> Criteria<'t, 'a> {
     fn new(timeline: &'t Timeline<'a>, subject: &Disturbance, limit: Duration) -> Self {
         let (earliest, latest) = (subject.from.minus(LONGEST_WAIT), subject.to.plus(LONGEST_WAIT));
-        let criteria = Self { timeline, earliest, latest, limit };
+        let criteria = Self { timeline, earliest, latest, limit, held: RefCell::default() };
 
         // A cluster that was slow before is not slow because of this. What explains the very first may be too early.
         let (from, edge) = (earliest.max(timeline.play_began), earliest.plus(timeline.run.margin).min(subject.from));
@@ -281,16 +284,29 @@ impl<'t, 'a> Criteria<'t, 'a> {
 
     /// Whether the event needed what was hit, came through a failed node, or met a slow event that needed what was hit.
     fn excuses(&self, record: &Record) -> bool {
-        let Timeline { run, holding, blows, .. } = self.timeline;
-        let is_needy = |record: &Record| is_hit(blows, &record.event, self.span(record));
-        let counts = |holder: &Record| {
-            (self.earliest..self.latest).contains(&holder.sent) && holder.wait() > self.limit / 4 && is_needy(holder)
-        };
-        let holders = |blow| holding.meeting_since(blow, self.earliest.minus(run.margin), record.sent, record.ended);
-        let is_held = |blow| holders(blow).any(|&index| counts(&run.record(index)));
-        is_needy(record)
+        self.is_needy(record)
             || self.failed_nodes(record).any(|&node| Some(node) == record.node)
-            || record.event.parts().flat_map(Blow::to_part).any(is_held)
+            || record.event.parts().flat_map(Blow::to_part).any(|blow| self.is_held(blow, record))
+    }
+
+    fn is_needy(&self, record: &Record) -> bool {
+        is_hit(&self.timeline.blows, &record.event, self.span(record))
+    }
+
+    fn is_held(&self, blow: Blow, record: &Record) -> bool {
+        let Timeline { run, holding, .. } = self.timeline;
+        let counts = |holder: &Record| {
+            (self.earliest..self.latest).contains(&holder.sent)
+                && holder.wait() > self.limit / 4
+                && self.is_needy(holder)
+        };
+        let mut held = self.held.borrow_mut();
+        let periods = held.entry(blow).or_insert_with(|| {
+            let near = holding.meeting_since(blow, self.earliest.minus(run.margin), Time(0), self.latest);
+            let holders = near.map(|&index| run.record(index)).filter(counts);
+            holders.map(|holder| (holder.sent.minus(run.margin), holder.ended.plus(run.margin), ())).collect()
+        });
+        periods.meeting(record.sent, record.ended).next().is_some()
     }
 
     /// Whether its client had an excused event open when it sent this one, or one that had, and so on.
