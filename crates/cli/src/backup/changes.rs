@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Seek};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use loom_protocol::backup::Part;
 use sha2::{Digest as _, Sha256};
 
@@ -39,12 +39,12 @@ impl KnownParts {
         for part in parts {
             let digest = digest_of(&part);
             match (self.places.get(&digest), items.last_mut()) {
-                (Some(&(file, number)), Some(Item::Same(last_file, first, count)))
+                (Some(&(file, number)), Some(Item::Same(last_file, first, count, checksum)))
                     if (file, u64::from(number)) == (*last_file, *first + u64::from(*count)) =>
                 {
-                    *count += 1;
+                    (*count, *checksum) = (*count + 1, extend_checksum(*checksum, &part));
                 }
-                (Some(&(file, number)), _) => items.push(Item::Same(file, number.into(), 1)),
+                (Some(&(file, number)), _) => items.push(Item::Same(file, number.into(), 1, extend_checksum(0, &part))),
                 (None, _) => {
                     digests.push(digest);
                     items.push(Item::New(part));
@@ -59,6 +59,13 @@ impl KnownParts {
 fn digest_of(part: &Part) -> Digest {
     let hash = Sha256::new().chain_update(part.context.as_str()).chain_update([0]).chain_update(&part.cells).finalize();
     *hash.first_chunk().expect("a hash has 32 bytes")
+}
+
+fn extend_checksum(checksum: u32, part: &Part) -> u32 {
+    let mut hasher = crc32fast::Hasher::new_with_initial(checksum);
+    hasher.update(part.context.as_str().as_bytes());
+    hasher.update(&part.cells);
+    hasher.finalize()
 }
 
 /// An earlier file that has been found whole, and whose new parts can be read by their numbers.
@@ -101,9 +108,10 @@ fn new_parts(items: Vec<Item>) -> Vec<Part> {
 }
 
 /// Writes a temporary file that needs no other, with those parts of the backup that are `wanted`.
+/// The error of an `earlier` file counts only if the backup takes a part from it.
 pub(super) fn assemble(
     (mut changes, header): (Reader<BufReader<File>>, Header),
-    earlier: &mut [EarlierFile],
+    mut earlier: Vec<Result<EarlierFile>>,
     wanted: impl Fn(&Part) -> bool,
 ) -> Result<File> {
     let mut file = tempfile::tempfile().context("can't make a temporary file; TMPDIR says where")?;
@@ -114,11 +122,15 @@ pub(super) fn assemble(
         for item in items {
             match item {
                 Item::New(part) => parts.push(part),
-                Item::Same(file, first, count) => {
-                    let file = earlier.get_mut(file as usize).context(MISFIT)?;
-                    for number in first..first.saturating_add(count.into()) {
-                        parts.push(file.part(number)?);
-                    }
+                Item::Same(place, first, count, checksum) => {
+                    let file = match earlier.get_mut(place as usize).context(MISFIT)? {
+                        Ok(file) => file,
+                        Err(error) => bail!("it needs an earlier backup: {error:#}"),
+                    };
+                    let same = (first..first.saturating_add(count.into())).map(|number| file.part(number));
+                    let same = same.collect::<Result<Vec<_>>>()?;
+                    ensure!(same.iter().fold(0, extend_checksum) == checksum, MISFIT);
+                    parts.extend(same);
                 }
             }
         }
@@ -156,8 +168,8 @@ mod tests {
             chunks.iter().for_each(|parts| writer.changes(known.items_of(parts.clone(), &mut digests)).unwrap());
             assert!(writer.finish().unwrap().contexts <= if round == 0 { 200 } else { 5 });
 
-            let mut earlier = Vec::from_iter(files.iter().map(|it| EarlierFile::verify(reopen(it)).unwrap()));
-            let whole = assemble(Reader::new(BufReader::new(reopen(&file))).unwrap(), &mut earlier, |_| true).unwrap();
+            let earlier = Vec::from_iter(files.iter().map(|it| Ok(EarlierFile::verify(reopen(it)).unwrap())));
+            let whole = assemble(Reader::new(BufReader::new(reopen(&file))).unwrap(), earlier, |_| true).unwrap();
             let (mut reader, _) = Reader::new(whole).unwrap();
             assert_eq!(Vec::from_iter(std::iter::from_fn(|| reader.chunk().unwrap())), chunks);
 

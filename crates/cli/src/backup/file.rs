@@ -102,8 +102,9 @@ enum Record {
 #[serde(rename_all = "snake_case")]
 pub(super) enum Item {
     New(Part),
-    /// The place of a file in [`Header::needs`], the number of one of that file's new parts, and how many to take from there.
-    Same(u32, u64, u32),
+    /// The place of a file in [`Header::needs`], the number of one of that file's new parts, how many to take from there, and
+    /// the CRC-32 of their paths and cells.
+    Same(u32, u64, u32, u32),
 }
 
 impl Record {

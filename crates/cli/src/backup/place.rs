@@ -16,6 +16,8 @@ const LEAST_UPLOAD_PART_BYTES: u64 = 8 << 20;
 /// S3's own limit.
 const MOST_UPLOAD_PARTS: u64 = 10_000;
 const UPLOADS_AT_ONCE: usize = 8;
+/// Begins the name of a file that is being written. Its writer has it locked.
+const PARTIAL: &str = ".loom-partial-";
 
 pub(super) enum Place {
     Directory(PathBuf),
@@ -65,7 +67,9 @@ impl Place {
             Self::Bucket(bucket) => {
                 let mut objects = bucket.list(None);
                 while let Some(object) = objects.try_next().await? {
-                    if let Some((folder, name)) = object.location.as_ref().split_once('/') {
+                    if let Some((folder, name)) = object.location.as_ref().split_once('/')
+                        && !name.contains('/')
+                    {
                         entries.push(Entry { folder: folder.into(), name: name.into(), bytes: object.size });
                     }
                 }
@@ -95,10 +99,14 @@ impl Place {
     /// A temporary file for [`Self::add`].
     pub(super) fn partial(&self) -> Result<NamedTempFile> {
         match self {
-            Self::Directory(path) => std::fs::create_dir_all(path)
-                .and_then(|()| NamedTempFile::with_prefix_in(".loom-backup-", path))
-                .with_context(|| format!("can't write in {}", path.display())),
-            Self::Bucket(_) => NamedTempFile::new().context("can't make a temporary file; TMPDIR says where"),
+            Self::Directory(path) => partial_in(path).with_context(|| format!("can't write in {}", path.display())),
+            Self::Bucket(_) => {
+                let mut file = NamedTempFile::new().context("can't make a temporary file; TMPDIR says where")?;
+                // A file without a name goes even if the command is killed.
+                std::fs::remove_file(file.path())?;
+                file.disable_cleanup(true);
+                Ok(file)
+            }
         }
     }
 
@@ -136,4 +144,22 @@ impl Place {
         }
         Ok(())
     }
+}
+
+/// Makes a partial file, and removes those that killed commands have left. They would fill the disk, and keep erased data.
+fn partial_in(directory: &Path) -> io::Result<NamedTempFile> {
+    std::fs::create_dir_all(directory)?;
+    // An empty one may be about to be locked.
+    let is_left = |file: File| file.metadata().is_ok_and(|it| it.len() > 0) && file.try_lock_shared().is_ok();
+    for entry in directory.read_dir()? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(PARTIAL) && File::open(entry.path()).is_ok_and(is_left) {
+            // Another command may have removed it first.
+            let _ = std::fs::remove_file(entry.path());
+        }
+    }
+    let partial = NamedTempFile::with_prefix_in(PARTIAL, directory)?;
+    // On a file system without locks, no file seems left.
+    let _ = partial.as_file().lock();
+    Ok(partial)
 }

@@ -133,7 +133,8 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         }
     }
     screen.show(&summary(header, totals), |_| {
-        let taken = humantime::format_rfc3339_seconds(header.taken());
+        // Given to --at, a shorter time would choose the backup before this one.
+        let taken = humantime::format_rfc3339_millis(header.taken());
         let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
         format!(
             "{opening} {} with {} contexts, as of {taken}.{id_advice}",
