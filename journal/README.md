@@ -334,6 +334,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A stranger's raw bytes stalled the acceptor and took memory](bugs/access-1-access-2-raw-bytes-of-strangers.md) (access-1, access-2)
 - [A backup with one bad key ended every node](bugs/access-3-bad-key-in-a-backup.md) (access-3)
 - [A restore wrote outside the subtree that it named](bugs/access-4-restore-outside-its-root.md) (access-4)
+- [A series of backups trusted its files and its dates](bugs/a-series-trusted-its-files.md)
 - [Two addresses without a key kept nodes from linking](bugs/access-5-strangers-held-the-peer-port.md) (access-5)
 - [A player's text was run by the operator's terminal](bugs/access-6-escapes-in-the-terminal.md) (access-6)
 - [The Rust client sent its token in the clear](bugs/clients-11-token-in-the-clear.md) (clients-11)
