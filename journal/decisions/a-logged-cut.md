@@ -37,3 +37,7 @@ The simulator's operator reads each stretch from a replica that it draws anew, a
 `scripts/backups.rs` has moves, restarts, lost machines, a lost `Cut` and a subtree between two shards. `scripts/erasure.rs` has a backup that is never read.
 
 A wrong guess: two scripts lost their snapshots though replicas were left. Their leaders kept only 2 KB of log for followers, and they pass with 1 MB. A follower that is sent a snapshot gives up its cuts with its segments.
+
+## Full disks
+A full disk cleans all the time, so its replicas let go of a cut at once, and `disks_that_are_full_give_a_backup` is expected to fail. Disks that were 44% full lost a cut too, when all their pages were rewritten before it was read.
+A trial let each cut keep a quarter of the reserve. The test then passed, but three of five replicas still let go, and one disk became overfull. It was not taken. Cleaning should instead pass over the segments that a cut keeps, since it frees nothing there.

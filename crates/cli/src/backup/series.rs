@@ -48,7 +48,9 @@ impl Series {
         backups.retain(|(_, entry)| Some(&entry.folder) == folder.as_ref());
         // A restore reads all files of its series, which so come to little more than twice the first.
         let goes_on = backups.split_first().is_some_and(|((began, first), later)| {
-            now < *began + LONGEST_SERIES && backups.len() < MOST_BACKUPS && later.iter().map(|(_, entry)| entry.bytes).sum::<u64>() < first.bytes
+            now < *began + LONGEST_SERIES
+                && backups.len() < MOST_BACKUPS
+                && later.iter().map(|(_, entry)| entry.bytes).sum::<u64>() < first.bytes
         });
         let names = BTreeSet::from_iter(entries.iter().map(|entry| (&entry.folder, &entry.name)));
         // A command that is still running, or was killed, may not have added its digests.
@@ -102,7 +104,8 @@ fn checksum(name: &str, bytes: u64, digests: &[u8]) -> [u8; 4] {
 pub(super) async fn open(place: &Place, at: Option<SystemTime>, wanted: impl Fn(&Part) -> bool) -> Result<File> {
     let entries = place.list().await?;
     let backups = backups_among(&entries);
-    let (first, _) = backups.first().context("it has no folder of backups; name the very place that `backup --to` was given")?;
+    let (first, _) =
+        backups.first().context("it has no folder of backups; name the very place that `backup --to` was given")?;
     let chosen = backups.iter().rfind(|(taken, _)| at.is_none_or(|at| *taken <= at));
     let too_early =
         || format!("it has no backup that early; its first is of {}", humantime::format_rfc3339_millis(*first));

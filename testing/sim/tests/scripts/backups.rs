@@ -180,3 +180,60 @@ fn no_move_ends_between_the_two_steps_of_a_cut() -> Verdict {
     assert!(stage.check_backups()? > 0);
     Ok(())
 }
+
+const DISK_BYTES: u64 = 2 << 20;
+
+/// Whether the steps commit within a few seconds.
+fn is_admitted(grove: &mut Simulation<Grove>, client: usize, steps: Vec<Step>) -> Result<bool, Violation> {
+    let handle = grove.submit(client, GroveEvent::Run(path("/branch:a"), steps));
+    let deadline = grove.cluster.time() + ms(5000);
+    grove.run_until("a reply", |it| it.outcome(handle).is_some() || it.cluster.time() > deadline)?;
+    assert!((0..5).all(|node| grove.cluster.disk_bytes(node) <= DISK_BYTES));
+    Ok(grove.outcome(handle).is_some_and(committed))
+}
+
+/// Small disks with so many pages of 3 KB, or as many as fit; and a client.
+fn fill(leaves: usize) -> Result<(Simulation<Grove>, usize), Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.resident_bytes = 1 << 30;
+    shape.tuning.replicas.checkpoint_log_bytes = 256 << 10;
+    shape.tuning.replicas.message_bytes = 4 << 10;
+    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    grove.place(&path("/branch:a"), FIRST)?;
+    (0..5).for_each(|node| grove.cluster.limit_disk(node, Some(DISK_BYTES)));
+    let client = grove.add_client(Some(SPARE));
+    for leaf in 0..leaves {
+        let noise = Step::Call(leaf.to_string(), vec![Step::Noise(3000 + leaf % 32)]);
+        if !is_admitted(&mut grove, client, vec![Step::Create(leaf.to_string()), noise])? {
+            break;
+        }
+    }
+    Ok((grove, client))
+}
+
+#[test]
+#[should_panic(expected = "the snapshot was lost")]
+fn disks_that_are_full_give_a_backup() {
+    let (mut grove, _) = fill(usize::MAX).unwrap();
+    grove.cut_backup().unwrap();
+    assert!(grove.read_backup().unwrap(), "the snapshot was lost");
+    (0..5).for_each(|node| grove.cluster.limit_disk(node, None));
+    grove.finish().unwrap();
+    assert_eq!(grove.check_backups().unwrap(), 1);
+}
+
+#[test]
+fn a_cut_keeps_segments_that_have_been_cleaned_until_events_need_the_room() -> Verdict {
+    for (leaves, fits_twice) in [(150, true), (420, false)] {
+        let (mut grove, client) = fill(leaves)?;
+        grove.cut_backup()?;
+        for step in 0..400 {
+            let noise = Step::Noise(2900 + step % 61);
+            assert!(is_admitted(&mut grove, client, vec![Step::Call((step % leaves).to_string(), vec![noise])])?);
+        }
+        assert_eq!(grove.read_backup()?, fits_twice);
+        grove.finish()?;
+        assert_eq!(grove.check_backups()? > 0, fits_twice);
+    }
+    Ok(())
+}
