@@ -142,7 +142,7 @@ impl Envelope {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct LeaderInfo {
     pub(crate) shard: ShardId,
-    /// The term of its engine, if it runs one.
+    /// The term of its engine, or else the one in which it has been elected, if any.
     pub(crate) term: Term,
     /// Whether the sender runs the shard's engine.
     pub(crate) serving: bool,

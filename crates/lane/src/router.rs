@@ -57,6 +57,8 @@ struct Contact {
 /// A time in which a shard has owed an answer without a sign of its engine. Its replicas are asked after each [`HEARTBEAT`].
 struct Search {
     engine: Liveness,
+    /// When a leader last answered that has no engine yet.
+    starting_at: Option<Moment>,
     /// How many replicas were asked in the latest round, and how long the silence was by then.
     asked: usize,
     silence: Duration,
@@ -69,6 +71,7 @@ impl Search {
     fn since(since: Moment) -> Self {
         Self {
             engine: Liveness::heard_at(since),
+            starting_at: None,
             asked: 0,
             silence: Duration::ZERO,
             answered: Vec::new(),
@@ -178,6 +181,12 @@ impl Router {
         search.map_or(Duration::ZERO, |search| search.engine.silence(now))
     }
 
+    /// The same, but the answers of a leader that is still starting its engine count too.
+    pub(crate) fn leaderless_for(&self, now: Moment, shard: ShardId) -> Duration {
+        let starting_at = self.shards.get(&shard).and_then(|contact| contact.search.as_ref()?.starting_at);
+        self.silent_for(now, shard).min(starting_at.map_or(Duration::MAX, |at| now - at))
+    }
+
     pub(crate) fn longest_silence(&self, now: Moment) -> Duration {
         let searches = self.shards.values().filter_map(|contact| contact.search.as_ref());
         searches.map(|search| search.engine.silence(now)).max().unwrap_or_default()
@@ -236,6 +245,10 @@ impl Router {
             contact.ask_at = now;
             contact.search.get_or_insert(Search::since(now));
             self.deadline = now;
+        }
+        let is_starting = !info.serving && info.term != Term::NONE && info.term >= contact.term;
+        if let Some(search) = contact.search.as_mut().filter(|_| is_starting) {
+            search.starting_at = Some(now);
         }
         if let Some(map) = info.map {
             let mut routes = self.routes.borrow_mut();

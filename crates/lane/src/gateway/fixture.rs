@@ -36,6 +36,10 @@ impl FakeLane {
         self.router.handle_leader_info(Moment(0), NodeId(NODE.0 + term), info);
     }
 
+    pub(super) fn poll_router(&mut self, now: Moment) {
+        self.router.poll(now, &self.directory, &mut self.outbox);
+    }
+
     pub(super) fn uplink(&mut self, now: Moment) -> Uplink<'_> {
         Uplink::new(now, &mut self.router, &mut self.outbox, &self.directory, &self.timing)
     }

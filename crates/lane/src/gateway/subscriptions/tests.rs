@@ -3,10 +3,11 @@
 mod disorder;
 
 use loom_protocol::Stamp;
+use loom_units::{HEARTBEAT, NodeId, Term};
 
 use super::*;
 use crate::gateway::fixture::{FakeLane, NODE, SHARD};
-use crate::packet::Envelope;
+use crate::packet::{Envelope, LeaderInfo};
 
 /// The root has emitted the outputs before this one, and keeps them all.
 const NEXT: u64 = 2001;
@@ -75,6 +76,41 @@ impl Bench {
     fn all_have_caught_up(&self) -> bool {
         self.awaited.values().all(|&n| n == NEXT)
     }
+}
+
+/// The second in which a subscriber is disconnected, if its shard answers no question for half a minute. The node that led it
+/// `says` in each second in which term it leads, and whether it serves.
+fn disconnected_in(leader: NodeId, says: impl Fn(u64) -> Option<(Term, bool)>) -> Option<u64> {
+    let members = Vec::from_iter((1..=5).map(NodeId));
+    let info = |(term, serving)| LeaderInfo { shard: SHARD, term, serving, members: members.clone(), map: None };
+    let (mut bench, mut clients) = (Bench::new(), ClientOutbox::default());
+    bench.resume(NEXT);
+    bench.lane.router.handle_leader_info(Moment(0), leader, info((Term(1), true)));
+    (0..).map(|beat| beat * HEARTBEAT).take_while(|time| time.as_secs() < 30).find_map(|time| {
+        let now = Moment(0) + time;
+        bench.subscriptions.poll(&mut bench.lane.uplink(now), &mut clients);
+        bench.lane.poll_router(now);
+        let is_asked = bench.lane.router.silent_for(now, SHARD) >= HEARTBEAT;
+        if let Some(word) = says(time.as_secs()).filter(|_| is_asked) {
+            bench.lane.router.handle_leader_info(now, leader, info(word));
+        }
+        clients.closes_any().then_some(time.as_secs())
+    })
+}
+
+#[test]
+fn subscribers_stay_while_a_leader_in_reach_is_slow_to_commit_or_to_start() {
+    assert_eq!(disconnected_in(NodeId(2), |_| Some((Term(1), true))), None);
+    assert_eq!(disconnected_in(NodeId(2), |_| Some((Term(2), false))), None);
+}
+
+#[test]
+fn subscribers_are_sent_elsewhere_once_no_leader_is_in_reach() {
+    assert_eq!(disconnected_in(NodeId(2), |_| None), Some(3));
+    assert_eq!(disconnected_in(NodeId(2), |_| Some((Term::NONE, false))), Some(3));
+    assert_eq!(disconnected_in(NODE, |_| Some((Term(1), true))), Some(3), "it is cut off together with its leader");
+    assert_eq!(disconnected_in(NodeId(2), |second| (second < 10).then_some((Term(1), true))), Some(12));
+    assert_eq!(disconnected_in(NodeId(2), |second| (second < 10).then_some((Term(2), false))), Some(12));
 }
 
 #[test]
