@@ -184,6 +184,25 @@ fn long_calls_that_are_slow_to_read_are_answered_or_declined_within_10_s() {
     assert!(took < Duration::from_secs(10), "known-11: the last reply came after {took:?}");
 }
 
+/// The socket is never empty, but no call waits in it for much over half a second.
+#[test]
+fn a_steady_stream_of_calls_that_are_slow_to_read_is_not_declined() {
+    let fixture = Fixture::secure(1, &[]);
+    let mut socket = fixture.player("player");
+    let (began, first_at) = (Instant::now(), socket.hello["time"].as_u64().unwrap());
+    for client in 0..130 {
+        let mut call = socket.prepare("/", "drone", json!({"ms": 60}));
+        (call["client"], call["seq"]) = (client.to_string().into(), 1.into());
+        call["at"] = (first_at + began.elapsed().as_millis() as u64).into();
+        call["padding"] = "x".repeat(40_000).into();
+        socket.send(&call);
+        if client >= 10 {
+            let reply = replies(&mut socket).next().unwrap();
+            assert_eq!(reply["ok"], 60, "after {:?}: {reply}", began.elapsed());
+        }
+    }
+}
+
 #[test]
 fn a_call_that_is_declined_for_its_wait_to_be_read_is_neither_applied_nor_overtaken() {
     let fixture = Fixture::secure(1, &[]);
