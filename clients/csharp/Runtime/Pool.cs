@@ -51,6 +51,8 @@ namespace Loom
         const int MaxRoutes = 1 << 16;
         /// <summary>Routes are looked for among so many of a context's lineage. All of a long path's would take quadratic time.</summary>
         const int RouteDepth = 4;
+        /// <summary>With more routes than this, they don't follow feeds. A server would stall, looking through all for each feed.</summary>
+        const int MostRoutesToFollow = 1024;
         /// <summary>
         /// While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
         /// doubles with each further dial that is under way, since it is then more likely the network that is slow.
@@ -170,8 +172,12 @@ namespace Loom
         {
             var node = Reach(address, true);
             if (node == null || context == null) return;
-            foreach (var target in routes.Keys.Where(it => it == context || it.StartsWith(context + "/", StringComparison.Ordinal)).ToList())
-                routes[target] = node;
+            LearnRoute(context, node);
+            if (routes.Count <= MostRoutesToFollow)
+            {
+                foreach (var target in routes.Keys.Where(it => it.StartsWith(context + "/", StringComparison.Ordinal)).ToList())
+                    routes[target] = node;
+            }
             if (feedRoutes.Count == MaxRoutes) feedRoutes.Clear();
             feedRoutes[context] = node;
         }
@@ -245,7 +251,11 @@ namespace Loom
         public void HandleVia(string address, string context)
         {
             var node = Reach(address, context != null);
-            if (node == null || context == null) return;
+            if (node != null && context != null) LearnRoute(context, node);
+        }
+
+        void LearnRoute(string context, KnownNode node)
+        {
             if (routes.Count >= MaxRoutes) routes.Clear();
             // Most contexts are with their owners, so one reply teaches the way to a whole room, and a guess for its region.
             foreach (var path in Lineage(context).Where((it, height) => height < 2 || !routes.ContainsKey(it)))

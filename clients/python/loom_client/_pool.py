@@ -32,6 +32,8 @@ MAX_KNOWN_NODES = 4096
 MAX_ROUTES = 1 << 16
 # Routes are looked for among so many of a context's lineage. All of a long path's would take quadratic time.
 ROUTE_DEPTH = 4
+# With more routes than this, they don't follow feeds. A server would stall, looking through all for each feed.
+MOST_ROUTES_TO_FOLLOW = 1024
 TICK = 0.05
 # While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
 # doubles with each further dial that is under way, since it is then more likely the network that is slow.
@@ -249,7 +251,8 @@ class Pool:
     def _handle_feed_via(self, address: str, context: str) -> None:
         """A node has said where to watch `context`. Calls within it go there too, until a reply says otherwise."""
         self.handle_via(address, context)
-        self._routes.update({target: address for target in self._routes if target.startswith(f"{context}/")})
+        if len(self._routes) <= MOST_ROUTES_TO_FOLLOW:
+            self._routes.update({target: address for target in self._routes if target.startswith(f"{context}/")})
         if len(self._feed_routes) == MAX_ROUTES:
             self._feed_routes.clear()
         self._feed_routes[context] = address

@@ -22,6 +22,8 @@ const MAX_KNOWN_NODES = 4096;
 const MAX_ROUTES = 1 << 16;
 /** Routes are looked for among so many of a context's lineage. All of a long path's would take quadratic time. */
 const ROUTE_DEPTH = 4;
+/** With more routes than this, they don't follow feeds. A server would stall, looking through all for each feed. */
+const MOST_ROUTES_TO_FOLLOW = 1024;
 const TICK_MS = 200;
 /**
  * While there is no home, another node is dialled at the first tick after this long, without waiting for the earlier
@@ -158,7 +160,9 @@ export class Pool implements LinkOwner {
     this.handleVia(address, context);
     const node = this.nodes.get(address);
     if (!node) return;
-    for (const target of this.routes.keys()) if (target.startsWith(`${context}/`)) this.routes.set(target, node);
+    if (this.routes.size <= MOST_ROUTES_TO_FOLLOW) {
+      for (const target of this.routes.keys()) if (target.startsWith(`${context}/`)) this.routes.set(target, node);
+    }
     if (this.feedRoutes.size === MAX_ROUTES) this.feedRoutes.clear();
     this.feedRoutes.set(context, node);
   }
