@@ -272,6 +272,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Long live updates were charged to the player who watched](bugs/gateway-7-live-updates-were-charged.md) (gateway-7)
 - [Two kinds of view could never be mirrored](bugs/gateway-10-views-that-never-began.md) (gateway-10)
 - [A subscriber behind a lagging crowd got nothing](bugs/behind-a-lagging-crowd.md).
+- [Sound clients that were dropped, declined or stalled](bugs/sound-clients-turned-away.md).
 - [A mirror stayed at a node that had no room for its view](bugs/views-1-a-mirror-stayed-at-a-full-node.md) (views-1)
 - [A local event's outputs overtook those of an earlier event that it conflicts with](bugs/txn-1-outputs-that-overtake.md) (txn-1)
 - [A mirror lacked a child that existed before its owner listed it](bugs/txn-2-a-mirror-that-lacks-a-child.md) (txn-2)
