@@ -1,10 +1,12 @@
 //! The node's write-ahead log: every shard's entries and state, and the node metadata, in one `raft-engine`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
-use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError, RwLock, TryLockError};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use loom_replica::{CLUSTER_ID_METADATA, DiskError, FlushMark, LogEntry, LogJob, Place};
@@ -31,10 +33,23 @@ const STATE: &[u8] = b"state";
 /// recorded it, and at its next recovery brings back the entries of which a purge had made copies.
 const TRIMMED: &[u8] = b"trimmed";
 
+/// How often jobs that were put off are tried again, and how long the next copying waits for that at most.
+pub(crate) const PUT_OFF_INTERVAL: Duration = Duration::from_millis(2);
+const LONGEST_YIELD: Duration = Duration::from_secs(1);
+
 /// A write that waits for the log's thread.
 pub(crate) enum Job {
     Shard(ShardId, LogJob),
     Metadata { lane: usize, name: String, value: Vec<u8> },
+}
+
+impl Job {
+    fn shard(&self) -> Option<ShardId> {
+        match self {
+            Self::Shard(shard, _) => Some(*shard),
+            Self::Metadata { .. } => None,
+        }
+    }
 }
 
 /// What the log holds of one replica.
@@ -58,6 +73,8 @@ pub(crate) struct Log {
     writing: Mutex<LogBatch>,
     /// Held while the engine may copy entries, and during a write that [replaces entries](replaces_entries). It is taken before `writing`.
     copying: Mutex<()>,
+    /// Whether jobs have been put off until `copying` is free.
+    has_put_off: AtomicBool,
 }
 
 struct Opened {
@@ -132,6 +149,7 @@ impl Log {
             recovery: Mutex::new(()),
             writing: Mutex::default(),
             copying: Mutex::new(()),
+            has_put_off: AtomicBool::new(false),
         })
     }
 
@@ -141,17 +159,43 @@ impl Log {
     }
 
     /// Writes and flushes `jobs` as one atomic batch with the number `serial`. Returns its size.
-    pub(crate) fn write(&self, jobs: &[Job], serial: u64) -> Result<usize, DiskError> {
-        // `LogFiles` flushes it.
+    ///
+    /// Entries can't be replaced while the engine copies, which may take many seconds. All the jobs of a shard that would do so
+    /// are then moved to `put_off`, so that the other shards go on. If that leaves no job, nothing is written.
+    pub(crate) fn write_or_put_off(
+        &self,
+        jobs: &mut Vec<Job>,
+        put_off: &mut Vec<Job>,
+        serial: u64,
+    ) -> Result<usize, DiskError> {
         self.change(|opened| {
-            let _copying = replaces_entries(&opened.engine, jobs).then(|| self.lock_copying());
-            let mut writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
-            let mut batch = std::mem::take(&mut *writing);
-            assert!(batch.is_empty(), "jobs would be done twice");
-            let written =
-                encode(opened, jobs, serial, &mut batch).and_then(|()| opened.engine.write(&mut batch, false));
-            written.inspect(|_| *writing = batch).map_err(|error| DiskError::Unavailable(error.to_string()))
+            let replacing = jobs.iter().filter(|job| replaces_entries(&opened.engine, job));
+            let replacing: HashSet<_> = replacing.filter_map(Job::shard).collect();
+            let copying = if replacing.is_empty() { None } else { self.try_lock_copying() };
+            if copying.is_none() {
+                put_off.extend(jobs.extract_if(.., |job| job.shard().is_some_and(|shard| replacing.contains(&shard))));
+            }
+            self.has_put_off.store(!put_off.is_empty(), Ordering::Relaxed);
+            if jobs.is_empty() { Ok(0) } else { self.write_batch(opened, jobs, serial) }
         })
+    }
+
+    /// The same, but it waits until it can write all the jobs.
+    #[cfg(test)]
+    pub(crate) fn write(&self, jobs: &[Job], serial: u64) -> Result<usize, DiskError> {
+        self.change(|opened| {
+            let _copying = jobs.iter().any(|job| replaces_entries(&opened.engine, job)).then(|| self.lock_copying());
+            self.write_batch(opened, jobs, serial)
+        })
+    }
+
+    fn write_batch(&self, opened: &Opened, jobs: &[Job], serial: u64) -> Result<usize, DiskError> {
+        let mut writing = self.writing.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut batch = std::mem::take(&mut *writing);
+        assert!(batch.is_empty(), "jobs would be done twice");
+        // `LogFiles` flushes it.
+        let written = encode(opened, jobs, serial, &mut batch).and_then(|()| opened.engine.write(&mut batch, false));
+        written.inspect(|_| *writing = batch).map_err(|error| DiskError::Unavailable(error.to_string()))
     }
 
     /// By how much the files have grown with a batch of so many bytes. It is asked once after each [`Self::write`].
@@ -171,6 +215,7 @@ impl Log {
 
     /// Gives back the room of the files that hold only trimmed entries, and moves long-lived ones out of the way.
     pub(crate) fn purge(&self) -> Result<(), DiskError> {
+        self.yield_to_writes();
         self.change(|Opened { engine, files }| {
             let live_bytes = files.live_bytes().map_err(|error| classify(&error))?;
             let is_due = live_bytes[APPEND] > self.purge_bytes || live_bytes[REWRITE] > self.purge_bytes / 2;
@@ -185,6 +230,7 @@ impl Log {
     /// Gives back what purges leave, for a disk that is short of room: the spare files, and the copies of trimmed entries.
     /// The engine counts those and does not weigh them, so beside many small copies that live on it keeps large ones for good.
     pub(crate) fn shrink(&self) -> Result<(), DiskError> {
+        self.yield_to_writes();
         self.change(|Opened { engine, files }| {
             let remove_purged = || files.remove_purged(0).map_err(|error| classify(&error));
             remove_purged()?;
@@ -199,6 +245,7 @@ impl Log {
 
     /// Copies all that is live to new files, and removes the others and the spares. Then no file has an entry that was trimmed before.
     pub(crate) fn renew(&self) -> Result<(), DiskError> {
+        self.yield_to_writes();
         self.change(|Opened { engine, files }| {
             let _copying = self.lock_copying();
             let remove_purged = || files.remove_purged(0).map_err(|error| classify(&error));
@@ -312,6 +359,22 @@ impl Log {
         }
     }
 
+    /// Lets the jobs that waited for the last copying go before the next.
+    fn yield_to_writes(&self) {
+        let began = Instant::now();
+        while self.has_put_off.load(Ordering::Relaxed) && began.elapsed() < LONGEST_YIELD {
+            std::thread::sleep(PUT_OFF_INTERVAL);
+        }
+    }
+
+    fn try_lock_copying(&self) -> Option<std::sync::MutexGuard<'_, ()>> {
+        match self.copying.try_lock() {
+            Ok(guard) => Some(guard),
+            Err(TryLockError::Poisoned(poisoned)) => Some(poisoned.into_inner()),
+            Err(TryLockError::WouldBlock) => None,
+        }
+    }
+
     fn lock_copying(&self) -> std::sync::MutexGuard<'_, ()> {
         self.copying.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -404,15 +467,15 @@ fn encode(
     batch.put(NODE_GROUP, FLUSHED.to_vec(), files.extent().copy_of_positions())
 }
 
-/// Whether these jobs let a stored entry's index be used again. The engine panics if that happens while it copies the entry.
-fn replaces_entries(engine: &Engine, jobs: &[Job]) -> bool {
-    jobs.iter().any(|job| match job {
+/// Whether this job lets a stored entry's index be used again. The engine panics if that happens while it copies the entry.
+fn replaces_entries(engine: &Engine, job: &Job) -> bool {
+    match job {
         Job::Shard(shard, LogJob::Append { entries, .. }) => {
             entries.first().is_some_and(|first| Some(first.index.0) <= engine.last_index(shard.0))
         }
         Job::Shard(_, LogJob::Clear | LogJob::Remove) => true,
         Job::Shard(_, LogJob::Trim(_)) | Job::Metadata { .. } => false,
-    })
+    }
 }
 
 fn to_protobuf(entry: &LogEntry) -> Entry {

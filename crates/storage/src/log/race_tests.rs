@@ -104,3 +104,35 @@ fn run(seed: u64) {
 fn purges_that_race_with_writes_change_nothing() {
     (0..4).for_each(|seed| on_own_thread(|| run(seed)));
 }
+
+#[test]
+fn a_shard_that_must_wait_for_a_purge_holds_up_no_other() {
+    let (_folder, directory) = temporary();
+    let set_aside = SetAsideDirectory::open(directory.with_file_name("set-aside")).unwrap();
+    let log = Log::open(&directory, 2000, 2, 1, &set_aside).unwrap();
+    let (cleared, other) = (ShardId(0x100), ShardId(0x101));
+    let append = |shard, index| {
+        let entries = vec![LogEntry { index: LogIndex(index), term: Term(1), data: Bytes::new() }];
+        Job::Shard(
+            shard,
+            LogJob::Append { entries, state: "s".into(), mark: FlushMark::default(), is_only_copy: false },
+        )
+    };
+    let ends = || Vec::from_iter(log.replicas().unwrap().into_iter().map(|it| it.entries.unwrap().end().0));
+    log.write(&[append(cleared, 1), append(other, 1)], 1).unwrap();
+
+    let mut jobs = vec![append(cleared, 2), Job::Shard(cleared, LogJob::Clear), append(other, 2), append(cleared, 9)];
+    let mut put_off = Vec::new();
+    std::thread::scope(|scope| {
+        let _purge = log.lock_copying();
+        let writer = scope.spawn(|| log.write_or_put_off(&mut jobs, &mut put_off, 2).unwrap());
+        let began = Instant::now();
+        while !writer.is_finished() {
+            assert!(began.elapsed() < Duration::from_secs(20), "the whole log waits for the purge");
+            std::thread::sleep(PUT_OFF_INTERVAL);
+        }
+    });
+    assert_eq!(ends(), [1, 2]);
+    log.write_or_put_off(&mut put_off, &mut Vec::new(), 3).unwrap();
+    assert_eq!(ends(), [9, 2]);
+}
