@@ -46,7 +46,7 @@ pub(crate) struct Settings {
     /// A lane sheds once its excess over the limit, times the seconds that the excess has lasted, comes to this.
     pub(super) patience: f32,
     /// It sheds at once if its load is over the level, and keeps rising at a pace that will soon take it to this.
-    pub(super) crowded: f32,
+    pub(crate) crowded: f32,
     /// Such a lane is *pressed*, and so is one that has been overloaded for this long. It fills others as far as it must.
     pub(super) longest_spell: Duration,
     /// How a surge is told, and how a slow rise.

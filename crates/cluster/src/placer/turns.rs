@@ -11,7 +11,7 @@ use super::ReplicaPlacer;
 use crate::{Directory, NodeRecord};
 
 /// A shard with fewer events a second does not wait for a turn.
-const BUSY_EVENTS_PER_S: f32 = 1000.0;
+pub(super) const BUSY_EVENTS_PER_S: f32 = 1000.0;
 /// A node's lanes take so long each to decide, so that each hears of the copy that the one before has begun.
 const TURN: Duration = Duration::from_millis(500);
 /// A node sends one busy shard's copy at a time for so many lanes, and takes one in.

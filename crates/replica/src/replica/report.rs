@@ -79,7 +79,8 @@ impl Replica {
             reachable,
             healthy: reachable && recovery_status == Some(RecoveryStatus::Trusted) && keeps_up,
             lag: peer.map_or(0, |peer| self.committed().entries_since(peer.matched)),
-            receiving_snapshot: peer.is_some_and(|peer| peer.snapshot.is_some() && peer.window.has_credit()),
+            receiving_snapshot: peer
+                .is_some_and(|peer| peer.awaits_turn || peer.snapshot.is_some() && peer.window.has_credit()),
         }
     }
 }

@@ -59,10 +59,21 @@ impl Replica {
         disk_wait > Silence::Stuck.after()
     }
 
-    /// Whether a leader's own flush keeps it waiting while others commit.
+    /// Says whether the shard would swamp the lane that leads it next.
+    pub fn set_heir_busy(&mut self, is_busy: bool) {
+        if let Some(lead) = &mut self.lead {
+            lead.is_heir_busy = is_busy;
+        }
+    }
+
+    /// Whether a leader's own flush keeps it waiting while others commit. A log that is behind but gets on still serves better
+    /// than a busy heir would, so it is borne for longer.
     pub(super) fn is_log_stuck(&self, now: Moment) -> bool {
+        let is_borne =
+            self.lead.as_ref().is_some_and(|lead| lead.is_heir_busy) && !self.is_stuck(now - self.writer.log_job_ended);
+        let patience = if is_borne { Silence::Gone } else { Silence::Stuck };
         self.committed() > self.writer.flushed
-            && self.writer.busy_since().is_some_and(|since| self.is_stuck(now - since))
+            && self.writer.busy_since().is_some_and(|since| now - since > patience.after())
     }
 
     /// An entry could not be read, to apply it or to send it. Returns when to try again.

@@ -31,6 +31,8 @@ pub(super) struct Writer {
     /// The last append from before the replica ceased to be stale.
     last_stale_serial: Option<u64>,
     log_jobs: VecDeque<(Moment, OpenLogJob)>,
+    /// When the log last finished a job.
+    pub(super) log_job_ended: Moment,
     page_jobs: VecDeque<OpenPageJob>,
     /// When the first of those was first seen to be the first.
     page_job_since: Option<Moment>,
@@ -73,6 +75,7 @@ impl Writer {
             flushed_serial: mark.serial,
             last_stale_serial: None,
             log_jobs: VecDeque::new(),
+            log_job_ended: Moment(0),
             page_jobs: VecDeque::new(),
             page_job_since: None,
             log_trouble: None,
@@ -201,6 +204,7 @@ impl Replica {
 
     fn finish_log_job(&mut self, now: Moment) {
         self.writer.log_trouble = None;
+        self.writer.log_job_ended = now;
         let (_, finished) = self.writer.log_jobs.pop_front().expect("the disk finishes only jobs that are open");
         match finished {
             OpenLogJob::Append { serial, last_index, members_version } => {

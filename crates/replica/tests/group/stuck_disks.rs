@@ -104,3 +104,19 @@ fn a_shard_serves_if_every_replica_takes_long_to_get_ready() {
     world.write(1);
     assert!(world.now - ready_at < Duration::from_millis(200), "{:?}", world.now - ready_at);
 }
+
+#[test]
+fn a_leader_whose_log_is_slow_spares_a_busy_heir_unless_the_log_hangs() {
+    for (flush_ms, is_heir_busy, hands_over) in [(2500, false, true), (2500, true, false), (5000, true, true)] {
+        let mut world = World::five();
+        world.settle();
+        world.replica(0).set_heir_busy(is_heir_busy);
+        world.nodes[0].flush_delay = flush_ms * 2;
+        let has_handed_over = (0..100).any(|_| {
+            world.propose(0);
+            world.run(100);
+            world.leader() != Some(0)
+        });
+        assert_eq!(has_handed_over, hands_over, "with flushes of {flush_ms} ms");
+    }
+}

@@ -1,0 +1,111 @@
+//! How repair yields to play.
+//!
+//! The survivors of a failure have just taken on its load. Copies on top of that can put them behind for good, and a machine that
+//! reboots is back before the copies would end. So busy machines wait, for a bounded time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_replica::View;
+use loom_units::{Moment, NodeId};
+
+use super::ReplicaPlacer;
+use super::turns::BUSY_EVENTS_PER_S;
+use crate::balancer::SETTINGS;
+use crate::{Directory, Health, NodeRecord, ShardRecord};
+
+/// The longest that a new replica waits for busy machines.
+const PATIENCE: Duration = Duration::from_secs(120);
+/// The same once the shard can't lose another replica, and for the snapshots of a node that has returned.
+const SHORT_PATIENCE: Duration = Duration::from_secs(60);
+/// Busy machines send a node that has returned so many snapshots at a time.
+const CATCH_UPS: usize = 4;
+
+/// Whether a replacement is called off when the replaced node returns. That happens once until the shard is whole again, so a
+/// node that flaps can't keep it from repair.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Reprieve {
+    #[default]
+    Unused,
+    /// This node was down while its replica was being replaced.
+    Offered(NodeId),
+    Granted,
+    Used,
+}
+
+impl Reprieve {
+    /// Takes a look at the shard, and returns whether its learner should go.
+    pub(super) fn review(&mut self, view: &View, directory: &Directory) -> bool {
+        let is_back = |node| {
+            directory.node(node).is_some_and(NodeRecord::takes_work)
+                && view.replicas.iter().any(|replica| replica.node == node && replica.reachable)
+        };
+        *self = match (*self, view.members.learner.and(view.members.leaving)) {
+            (Self::Unused, Some(old)) if !directory.is_up(old) => Self::Offered(old),
+            (Self::Offered(node), Some(old)) if node == old && is_back(old) => Self::Granted,
+            (Self::Offered(_), None) => Self::Unused,
+            (Self::Granted, None) => Self::Used,
+            (Self::Used, None) if view.replicas.iter().all(|replica| replica.healthy) => Self::Unused,
+            (unchanged, _) => unchanged,
+        };
+        *self == Self::Granted
+    }
+}
+
+impl ReplicaPlacer {
+    /// Whether a copy to `new` should wait, while the shard is `missing` so many replicas. An operator's does not.
+    pub(super) fn yields_to_play(&self, now: Moment, new: NodeId, missing: usize, directory: &Directory) -> bool {
+        let members = || self.record.members.iter().copied();
+        let is_ordered =
+            members().filter_map(|id| directory.node(id)).any(|node| node.draining || node.health == Health::Lost);
+        // Gossip remembers an absence through changes of leader.
+        let absences = members().filter(|&id| !directory.is_up(id)).filter_map(|id| directory.steady_since(id));
+        let since = absences.chain(self.wants_copy_since).min().unwrap_or(now);
+        !is_ordered
+            && now - since < if missing > 1 { SHORT_PATIENCE } else { PATIENCE }
+            && (self.is_busy(self.record.leader, directory)
+                || self.is_busy(new, directory)
+                || is_in_play(new, directory) && led_on(new, directory).any(|shard| shard.flags.tight))
+    }
+
+    /// The followers whose nodes have just returned, and have other shards to catch up with first. Their own come before all.
+    pub fn waiting_followers(&self, now: Moment, directory: &Directory) -> Vec<NodeId> {
+        let must_wait = |&id: &NodeId| {
+            let Some((node, since)) = directory.node(id).zip(directory.steady_since(id)) else { return false };
+            let place = |shard: &ShardRecord| (shard.preferred_leader != id, shard.id);
+            let is_ahead = |shard: &&ShardRecord| {
+                shard.members.contains(&id)
+                    && !shard.healthy.contains(&(id, node.generation))
+                    && place(shard) < place(&self.record)
+            };
+            // Its replica may answer before gossip tells of its return.
+            (!node.is_up() || now - since < SHORT_PATIENCE)
+                && self.record.members.iter().any(|&member| self.is_busy(member, directory))
+                && directory.shards().filter(is_ahead).count() >= CATCH_UPS
+        };
+        self.record.members.iter().copied().filter(|&id| self.conduct.vouch(id).is_none()).filter(must_wait).collect()
+    }
+
+    /// Whether the shard would swamp its heir.
+    pub fn is_heir_busy(&self, directory: &Directory) -> bool {
+        let would_crowd = |shard: &ShardRecord| shard.load.lane_with(self.record.load.work) > SETTINGS.crowded;
+        self.heir.node.is_some_and(|heir| is_in_play(heir, directory) && self.led_by(heir, directory).any(would_crowd))
+    }
+
+    /// Whether the node has no time to spare: on its lanes together, or on the one that runs this shard.
+    fn is_busy(&self, node: NodeId, directory: &Directory) -> bool {
+        let lanes = directory.node(node).map_or(1, |node| node.lanes);
+        let loads: BTreeMap<_, _> =
+            led_on(node, directory).map(|shard| (shard.id.lane().index(lanes), shard.load.lane)).collect();
+        let is_crowded = loads.get(&self.record.id.lane().index(lanes)).is_some_and(|&load| load > SETTINGS.crowded);
+        is_in_play(node, directory) && (is_crowded || loads.values().sum::<f32>() > SETTINGS.level * lanes as f32)
+    }
+}
+
+fn is_in_play(node: NodeId, directory: &Directory) -> bool {
+    led_on(node, directory).map(|shard| shard.load.events_per_s).sum::<f32>() >= BUSY_EVENTS_PER_S
+}
+
+fn led_on(node: NodeId, directory: &Directory) -> impl Iterator<Item = &ShardRecord> {
+    directory.shards().filter(move |shard| shard.leader == node)
+}
