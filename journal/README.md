@@ -66,6 +66,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Noticing a silent machine sooner](decisions/silent-machines.md): a busy leader's promise, one scale of silence, and heirs.
 - [A shard's next leader keeps its pages built](decisions/warm-heirs.md): failovers and handovers that replay nothing, for 6% more CPU.
 - [Busy shards take turns at repair](decisions/repair-in-turns.md): one copy at a time from each node, and one to it.
+- [Repair yields to play](decisions/repair-yields-to-play.md): busy machines wait for a reboot, and a purge no longer stops the log.
 
 - [A longer period for a busy lane](decisions/a-longer-period-for-a-busy-lane.md) *Replaced.*
 - [Fewer turns, packets and flushes](decisions/fewer-turns.md): why calls were not direct, and what a busy lane waits for.

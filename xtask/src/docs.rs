@@ -33,7 +33,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/internals/storage.md", 2700),
     ("docs/internals/flow-control.md", 2440),
     ("docs/internals/feeds.md", 720),
-    ("docs/internals/cluster.md", 1490),
+    ("docs/internals/cluster.md", 1620),
     ("docs/internals/testing.md", 1460),
 ];
 
