@@ -13,7 +13,7 @@ use crate::message::Purpose;
 
 #[derive(Default)]
 pub(super) struct Events {
-    /// Those that this build lacks, or to which some build gives a home. By their names, and then by their kinds.
+    /// Those that this build lacks, or to which some build gives a home or a guard. By their names, and then by their kinds.
     homes: BTreeMap<String, BTreeMap<String, Homes>>,
     /// The kinds that the first release has recorded, which left out their events.
     unrecorded: BTreeSet<String>,
@@ -30,6 +30,8 @@ struct Homes {
     keys: BTreeSet<String>,
     /// Whether a build of an earlier release worked its home out by code of its own.
     is_worked_out: bool,
+    /// Whether some build gives it a guard.
+    is_guarded: bool,
 }
 
 impl Homes {
@@ -53,11 +55,12 @@ impl Events {
             }
             for (name, method) in kind.methods.iter().filter(|(_, method)| method.is_event) {
                 let is_known = own.kind(&kind.name).is_some_and(|own| own.event(name).is_some());
-                if is_known && method.home.is_none() {
+                if is_known && method.home.is_none() && !method.is_guarded {
                     continue;
                 }
                 let homes = events.homes.entry(name.clone()).or_default().entry(kind.name.clone()).or_default();
                 homes.is_known = is_known;
+                homes.is_guarded |= method.is_guarded;
                 homes.is_at_target = kind.runs_at_target(name, own.kinds.iter().chain(remembered));
                 match kind.home_key(name) {
                     _ if homes.is_at_target => {}
@@ -81,14 +84,27 @@ impl Builds {
     ///
     /// If another build may have admitted an earlier copy that this one can't, the call is [`Purpose::Unadmitted`]. That may be a
     /// build of which this node has not heard, so only a shard can deny that there is such an event, or such arguments.
+    ///
+    /// So is a call to an event with a guard. The leader's build may lack the guard, and must then go by its own rule.
     #[inline]
     pub fn admit(
         &self,
         call: &Call,
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Result<(Purpose, Option<Path>), CallError> {
-        let verdict = guarded(admit);
         let homes = self.events.of(call);
+        let (purpose, home) = Self::place(call, homes, guarded(admit))?;
+        let is_for_leader = homes.is_some_and(|it| it.is_guarded && call.to.as_str().len() <= PATH_BYTES);
+        Ok((if is_for_leader { Purpose::Unadmitted } else { purpose }, home))
+    }
+
+    /// The same for a node that would run the call itself.
+    #[inline]
+    fn place(
+        call: &Call,
+        homes: Option<&Homes>,
+        verdict: Result<Option<Path>, CallError>,
+    ) -> Result<(Purpose, Option<Path>), CallError> {
         let is_known = homes.is_none_or(|homes| homes.is_known);
         match verdict {
             Ok(home) if is_known => Ok((Purpose::Event, home.filter(|_| homes.is_none_or(|it| !it.is_at_target)))),
@@ -112,7 +128,7 @@ impl Builds {
         admit: impl FnOnce() -> Result<Option<Path>, CallError>,
     ) -> Option<CallError> {
         let verdict = guarded(admit);
-        match self.admit(call, || verdict.clone()) {
+        match Self::place(call, self.events.of(call), verdict.clone()) {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
             Ok((_, wanted)) if wanted.as_ref() != home => {
                 Some(CallError::new(ErrorCode::Unavailable, "the node's build can't tell where this event runs"))

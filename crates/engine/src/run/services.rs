@@ -55,7 +55,11 @@ impl Scope {
         let mut run = self.run();
         let job = run.job.id;
         let Some(revision) = run.state.shared.revision_for(job) else {
-            return run.interrupt_unless_unwinding(Interrupt::Blocked(shared::FETCH));
+            // If no build's root has a table, nothing will ever be fetched.
+            if run.builds.has_shared_tables {
+                run.interrupt_unless_unwinding(Interrupt::Blocked(shared::FETCH));
+            }
+            return;
         };
         let prefix = field.prefix();
         for (key, value) in revision.scan_from(&field.cell(key)) {

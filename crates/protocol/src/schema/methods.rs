@@ -31,6 +31,9 @@ pub struct Method {
     /// The key of its home, if that is a member of its `#[args]` struct. An earlier release recorded one for each struct on the way.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub home_keys: Vec<String>,
+    /// Whether it has a guard, so that this build admits callers whom only its own code turns away.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_guarded: bool,
 }
 
 impl Kind {

@@ -43,8 +43,14 @@ impl MethodSchemas<'_> {
         self.methods.last_mut().expect("the event has been added").1.home_keys = vec![key.to_owned()];
     }
 
+    /// Says that the event which has just been added has a guard.
+    pub fn has_guard(&mut self) {
+        self.methods.last_mut().expect("the event has been added").1.is_guarded = true;
+    }
+
     fn push(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Type) {
         let (is_event, home) = (event.is_some(), event.flatten().map(str::to_owned));
-        self.methods.push((name.to_owned(), Method { arguments, is_event, home, home_keys: Vec::new() }));
+        let method = Method { arguments, is_event, home, home_keys: Vec::new(), is_guarded: false };
+        self.methods.push((name.to_owned(), method));
     }
 }

@@ -219,9 +219,13 @@ impl Core {
             match input {
                 FromClient::Message(message) => match *message {
                     ClientMessage::Call(mut call) => {
-                        self.stages.note_call(self.stages.time_within(now.moment), connection, &caller, &call);
                         // Each client is a subject of its own, so that it can meet its bound alone.
-                        let caller = Caller::new(call.client.clone(), caller.role);
+                        let role = if call.client.starts_with(AS_PLAYER) { Role::Player } else { caller.role };
+                        let caller = Caller::new(call.client.clone(), role);
+                        // A player is told no stages.
+                        if role != Role::Player {
+                            self.stages.note_call(self.stages.time_within(now.moment), connection, &caller, &call);
+                        }
                         lane.handle_call(now, connection, &caller, &mut call, usize::MAX)
                     }
                     ClientMessage::Subscribe { context, from, incarnation, cluster: Some(number @ AS_VISITOR..) } => {
@@ -309,8 +313,10 @@ impl Driver for Recorder<'_> {
 }
 
 /// Connections have no tokens here. A `subscribe` is a visitor's if its `cluster` is this plus the visitor's number. To outputs it then
-/// subscribes as a player, and to a visit as the operator that every caller is.
+/// subscribes as a player, and to a visit as the operator that its calls come from.
 pub const AS_VISITOR: u64 = 1 << 60;
+/// A call is a player's if its client's name starts with this.
+const AS_PLAYER: &str = "as-player.";
 
 pub(crate) fn visitor_name(number: u64) -> String {
     format!("visitor{number}")

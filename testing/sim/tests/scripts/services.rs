@@ -1,4 +1,4 @@
-//! Visits, feeds and shared tables, at the moments that seeds seldom reach.
+//! Visits, feeds, guards and shared tables, at the moments that seeds seldom reach.
 
 use loom_engine::{Rescue, Sharing, SharingAnswer, Standalone};
 use loom_lane::{ConnectionId, Start};
@@ -10,6 +10,7 @@ use loom_sim::workloads::{Fair, FairEvent, Workload};
 use loom_sim::{AS_VISITOR, Shape, Simulation, Violation};
 use serde_json::{Value, json};
 
+use crate::belfry::Belfry;
 use crate::stage::*;
 
 type Ground = Simulation<Fair>;
@@ -159,5 +160,90 @@ fn a_rescue_keeps_the_facts_of_an_event_that_it_finishes() -> Verdict {
     let mut records = Vec::from_iter(records.map(|it| ["context", "stamp"].map(|name| it[name].as_str().unwrap())));
     records.sort_unstable();
     assert_eq!(records, [["/tent:0", sold.as_str()], ["/tent:1", sold.as_str()]]);
+    Ok(())
+}
+
+/// Declares a build in which an `allow` or a `guard` opens `mint` to one player.
+macro_rules! town {
+    ($build:ident, $rule:ident, $player:literal) => {
+        mod $build {
+            use loom::prelude::*;
+
+            #[loom::data]
+            struct Rate(u32);
+
+            impl loom::Row for Rate {
+                type Key = u32;
+                const TABLE: &str = "rates";
+            }
+
+            #[loom::context]
+            pub(super) struct Town {
+                coins: Counter,
+            }
+
+            #[loom::events]
+            impl Town {
+                #[event]
+                fn build(&self) {}
+
+                #[event($rule = caller.is($player))]
+                fn mint(&self) -> i64 {
+                    self.coins.add(1);
+                    self.coins.get()
+                }
+
+                #[query]
+                fn rates(&self, cx: &Cx) -> usize {
+                    cx.shared::<Rate>().entries().len()
+                }
+            }
+        }
+    };
+}
+
+town!(closed, allow, "nobody");
+town!(guarded, guard, "as-player.ada");
+
+type Town = Simulation<Belfry<closed::Town>>;
+
+/// Three nodes, with the root on node 0.
+fn town() -> Result<Town, Violation> {
+    let mut town = Town::found(&Shape { tolerate: 1, ..Shape::of(3) }, 1)?;
+    town.run_for(ms(1500))?;
+    town.place(&path("/"), 0)?;
+    Ok(town)
+}
+
+fn ask(town: &mut Town, node: usize, client: &str, event: &str) -> Result<Outcome, Violation> {
+    let (at, args) = (town.cluster.unix_ms(), Payload::empty_object(Encoding::Json));
+    let call = Call { client: client.into(), seq: 1, at, ack: 0, to: path("/"), event: event.into(), args };
+    let connection = town.send_once(node, ClientMessage::Call(call));
+    town.run_for(ms(5000))?;
+    let [NodeMessage::Reply(reply)] = town.received(connection) else { panic!("{:?}", town.received(connection)) };
+    Ok(reply.outcome.clone())
+}
+
+#[test]
+fn a_guard_lets_nobody_in_at_a_leader_whose_build_lacks_it() -> Verdict {
+    let mut town = town()?;
+    town.cluster.deploy_checked(loom::application::<guarded::Town>());
+    town.cluster.kill(1);
+    town.cluster.start(1);
+    town.run_for(ms(8000))?;
+    town.place(&path("/"), 0)?;
+    let early = ask(&mut town, 1, "as-player.eve", "mint")?;
+    assert!(matches!(&early, Outcome::Error(error) if error.code == ErrorCode::Forbidden), "{early:?}");
+
+    town.place(&path("/"), 1)?;
+    let late = ask(&mut town, 1, "as-player.mal", "mint")?;
+    assert!(matches!(&late, Outcome::Rejected(_, why) if why.code == "forbidden"), "{late:?}");
+    assert_eq!(result(&ask(&mut town, 1, "as-player.ada", "mint")?), 1);
+    Ok(())
+}
+
+#[test]
+fn a_table_that_the_root_lacks_is_empty() -> Verdict {
+    assert_eq!(result(&ask(&mut town()?, 1, "reader", "rates")?), 0);
     Ok(())
 }
