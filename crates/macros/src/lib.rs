@@ -11,6 +11,7 @@ mod home;
 mod members;
 mod method;
 mod presence;
+mod refusal;
 mod rule;
 mod task;
 mod view;
@@ -120,11 +121,11 @@ pub fn data(options: TokenStream, item: TokenStream) -> TokenStream {
 /// Makes an enum the reasons for which events are rejected.
 ///
 /// A variant's name in snake case is its code, and its doc comment is its message, which may mention `{fields}`.
-/// Clients also get its named fields as they are.
+/// Clients also get, as data, the numbers, texts and addresses that the message quotes in full, and any field marked `#[visible]`.
 #[proc_macro_attribute]
 pub fn refusal(options: TokenStream, item: TokenStream) -> TokenStream {
     syn::parse_macro_input!(options as syn::parse::Nothing);
-    expand(item, |item| Ok(data::refusal(&item)))
+    expand(item, refusal::expand)
 }
 
 /// Checks and describes a `#[loom::data]` type. Only a derive sees an item after its `cfg` and `cfg_attr` are applied.

@@ -8,7 +8,7 @@ use loom_engine::{FieldId, Scope};
 
 use crate::context::FieldVisitor;
 use crate::data::assert_writable;
-use crate::encoding::with_public;
+use crate::encoding::with_fact;
 use crate::{Fact, Field};
 
 /// A context's way to add to a feed, which gathers the records of the whole world for consumers outside. Any number of contexts may have
@@ -45,7 +45,7 @@ impl<T: Fact> Feed<T> {
     #[inline]
     pub fn push(&self, fact: T) {
         assert_writable::<T>(&fact);
-        with_public(&self.scope, &fact, |bytes| self.scope.record(T::FEED, bytes));
+        with_fact(&self.scope, &fact, |bytes| self.scope.record(T::FEED, bytes));
     }
 }
 

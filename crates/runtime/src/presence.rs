@@ -3,15 +3,16 @@
 //! A visit is an entry of the context's [`Presence`], and a timer that is due at once. The engine holds that timer for as long as the
 //! visit's client is connected. Every way in which a visit ends takes the entry out first, so its handler runs once.
 
+pub(crate) mod closing;
+
 use std::time::Duration;
 
 use loom_engine::{FieldId, Scope};
 use loom_protocol::visit::{self, LEAVE, STATE};
-use loom_protocol::{Encoding, Path, Payload};
+use loom_protocol::{Encoding, ErrorCode, Payload, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Admission, permit};
-use crate::cell::Cell;
 use crate::context::{FieldVisitor, enter, unknown_event};
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
 use crate::invocation::{Invocation, Mode};
@@ -26,9 +27,12 @@ const FORGET: &str = "loom.forget_visit";
 /// What the macros call a context's `#[on_leave]` method.
 const ON_LEAVE: &str = "loom.left";
 const SHAPE: &str = "presence";
-/// The reasons of dismissals, by ticket, for clients that have not heard of them yet.
+/// The reasons of dismissals, by name and ticket, for clients that have not heard of them yet.
 const DISMISSALS: FieldId = FieldId::of("$dismissals");
 const DISMISSALS_KEPT: Duration = Duration::from_secs(600);
+/// The most visits that a player has to one context, and the most dismissals that are kept for one name. Each takes one of the
+/// context's timers, and a player must not be able to use those up.
+const MOST_FOR_ONE_NAME: usize = 100;
 
 /// The visits that a context has now. Its `#[on_join]` method admits each, and its `#[on_leave]` method hears of each one's end.
 ///
@@ -98,6 +102,8 @@ pub enum Left {
     Lapsed,
     /// A handler has [dismissed](Presence::dismiss) it, for this reason.
     Dismissed(Name),
+    /// Its context is about to be deleted, in the same event.
+    Deleted,
 }
 
 /// What the client of a new visit gets.
@@ -153,8 +159,13 @@ impl Presence {
     pub fn dismiss(&self, visit: &Visit, reason: &Name) -> bool {
         let was_here = self.end(&visit.name, &visit.id, &Left::Dismissed(reason.clone()));
         if was_here {
-            Cell::new(&self.scope, DISMISSALS, visit.id.as_bytes()).write(reason);
-            set_timer(&self.scope, &[FORGET, ":", &visit.id].concat(), DISMISSALS_KEPT, FORGET, visit);
+            let dismissals = dismissals(&self.scope);
+            if let Some((oldest, _)) = dismissals.starting_with(&visit.name).nth_back(MOST_FOR_ONE_NAME - 1) {
+                dismissals.remove(&oldest);
+                self.scope.cancel_timer(&forgetting(&oldest.1));
+            }
+            dismissals.insert(&(visit.name.clone(), visit.id.clone()), reason.clone());
+            set_timer(&self.scope, &forgetting(&visit.id), DISMISSALS_KEPT, FORGET, visit);
         }
         was_here
     }
@@ -248,6 +259,15 @@ fn tell<C: Context>(scope: &Scope, visit: &Visit, why: &Left) {
     }
 }
 
+fn dismissals(scope: &Scope) -> Map<(Name, Name), Name> {
+    Field::<()>::bind(scope, DISMISSALS)
+}
+
+/// The name of the timer that removes the reason of this visit's dismissal.
+fn forgetting(id: &Name) -> String {
+    [FORGET, ":", id].concat()
+}
+
 fn set_timer(scope: &Scope, name: &str, wait: Duration, method: &str, visit: &Visit) {
     let args = encode(&Which { visit: visit.id.clone(), name: Some(visit.name.clone()) });
     let due = scope.now_ms().saturating_add(wait.as_millis() as u64);
@@ -287,6 +307,11 @@ pub fn join<C: Context, W: Welcome>(scope: &Scope, grace_ms: u64, handler: impl 
     let ticket = visit::new_ticket(since_ms, scope.random(), &caller, Duration::from_millis(grace_ms));
     let id: Name = ticket.parse().expect("digits make a name");
     let visit = Visit { id: id.clone(), name: Name::of_subject(&caller.subject), since_ms };
+    if caller.role == Role::Player
+        && let Some((_, oldest)) = presence.visits.starting_with(&visit.name).nth_back(MOST_FOR_ONE_NAME - 1)
+    {
+        presence.dismiss(&oldest, &crate::name!("too_many"));
+    }
     handler(&visit).and_admit(|| {
         set_timer(scope, &visit::timer_name(&id), Duration::ZERO, LAPSE, &visit);
         presence.visits.insert(&(visit.name.clone(), id.clone()), visit.clone());
@@ -303,31 +328,33 @@ pub(crate) fn is_method(method: &str) -> bool {
     matches!(method, LEAVE | STATE | LAPSE | FORGET)
 }
 
-pub(crate) fn admit(caller: Applicant<'_>, event: &str, args: &Payload) -> Admission {
+/// Anybody can make up a ticket for himself. So these events are closed where attending is, or they would tell him which contexts
+/// exist, and where they have gone.
+pub(crate) fn admit<C: Context>(caller: Applicant<'_>, event: &str, args: &Payload) -> Admission {
+    field_of::<C>().ok_or_else(|| unknown_event::<C>(event))?;
     let Which { visit, .. } = decode_arguments(args)?;
-    permit(visit::is_held_by(&visit, caller.caller), event).map(|()| None::<Path>)
+    // A rule that goes by the arguments fails to decode these, and so closes nothing.
+    let attending = C::admit_event(caller, visit::ATTEND, &Payload { encoding: Encoding::Binary, bytes: Vec::new() });
+    let is_closed = attending.is_err_and(|error| error.code != ErrorCode::BadRequest) && !caller.is_trusted();
+    permit(visit::is_held_by(&visit, caller.caller) && !is_closed, event).map(|()| None)
 }
 
 pub(crate) fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) -> Invocation {
     let Which { visit: id, name } = decode_arguments(args)?;
-    let dismissal = Cell::new(scope, DISMISSALS, id.as_bytes());
+    let name = name.filter(|_| !is_event(method)).unwrap_or_else(|| Name::of_subject(&scope.caller().subject));
     if method == STATE {
         scope.begin_query();
         // A visit whose handler failed when it lapsed is still in the field, until an operator retries the dead letter.
         let is_over = !scope.has_timer(&visit::timer_name(&id));
-        let ended = is_over.then(|| dismissal.read::<String>().unwrap_or_else(|| "lapsed".to_owned()));
+        let ended = is_over.then(|| dismissals(scope).get(&(name, id)).unwrap_or(crate::name!("lapsed")));
         return Ok(Ok(encode(&serde_json::json!({ "ended": ended }))));
     }
     scope.begin(false);
-    match (method, name) {
-        (FORGET, _) => drop(dismissal.take::<Name>()),
-        (_, name) => {
-            let presence = Presence::at::<C>(scope).ok_or_else(|| unknown_event::<C>(method))?;
-            match name.filter(|_| method == LAPSE) {
-                Some(name) => presence.end(&name, &id, &Left::Lapsed),
-                None => presence.end(&Name::of_subject(&scope.caller().subject), &id, &Left::Willingly),
-            };
-        }
+    if method == FORGET {
+        dismissals(scope).remove(&(name, id));
+    } else {
+        let presence = Presence::at::<C>(scope).ok_or_else(|| unknown_event::<C>(method))?;
+        presence.end(&name, &id, if method == LAPSE { &Left::Lapsed } else { &Left::Willingly });
     }
     Ok(Ok(vec![EMPTY_MAP]))
 }

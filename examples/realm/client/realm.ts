@@ -237,7 +237,8 @@ export type Left =
   | "lapsed"
   | {
       dismissed: string;
-    };
+    }
+  | "deleted";
 
 /** What a hero can hunt. */
 export type Monster = {

@@ -42,6 +42,8 @@ const CHUNKS: FieldId = FieldId::of("chunks");
 const SEGMENT_BYTES: u64 = 128 << 10;
 /// A segment takes records for so small a part of the time for which they are kept, since they all go together.
 const SEGMENTS_PER_KEEP: u64 = 16;
+/// The most segments that one event deletes. They hold more than the largest new one, so a feed that is too large shrinks.
+const MOST_DELETED: usize = 32;
 
 /// The feeds of an application.
 #[derive(Default)]
@@ -207,9 +209,11 @@ impl Archive<'_> {
     /// Deletes the oldest segments while the feed is too large or they are `overdue`, and sets the timer for the next.
     fn delete_while(&self, is_overdue: impl Fn(&Segment, u64) -> bool) {
         let Some(policy) = self.policy else { return };
-        while let Some(segment) = self.segment(Bound::Unbounded, End::Front) {
+        for deleted in 0..=MOST_DELETED {
+            let Some(segment) = self.segment(Bound::Unbounded, End::Front) else { return };
             let (Totals { next, bytes }, due_ms) = (self.totals(), segment.ended_ms.saturating_add(policy.keep_ms));
-            if !is_overdue(&segment, due_ms) && bytes - segment.bytes < policy.keep_bytes.max(1) {
+            let is_kept = !is_overdue(&segment, due_ms) && bytes - segment.bytes < policy.keep_bytes.max(1);
+            if is_kept || deleted == MOST_DELETED {
                 if due_ms < u64::MAX {
                     self.scope.set_timer(TRIM, &Timer::once(due_ms, TRIM, vec![EMPTY_MAP]));
                 }

@@ -114,6 +114,43 @@ fn a_cursor_of_another_history_passes_over_nothing() {
     }
 }
 
+mod deep {
+    use loom::prelude::*;
+
+    #[loom::data]
+    pub(super) struct Catch(pub(super) Vec<Catch>);
+
+    impl loom::Fact for Catch {
+        const FEED: &str = "catches";
+    }
+
+    #[loom::context]
+    pub(super) struct Sea {
+        catches: Feed<Catch>,
+    }
+
+    #[loom::events]
+    impl Sea {
+        #[event]
+        fn nest(&self, depth: u16) {
+            self.catches.push((1..depth).fold(Catch(Vec::new()), |inner, _| Catch(vec![inner])));
+        }
+    }
+}
+
+#[test]
+fn no_record_nests_too_deeply_for_its_batch() {
+    let check = || {
+        let sea = Sandbox::<deep::Sea>::new();
+        let taken = (590..=600).filter(|depth| sea.call("/", "nest", json!({"depth": depth})).is_ok()).count();
+        let batch = sea.call(FEED, "loom.feed.read", json!({"consumer": "ada"})).unwrap();
+        let sent = loom_protocol::Payload::from_value(loom_protocol::Encoding::Binary, &batch).unwrap();
+        assert!(sent.to_value::<Value>().is_ok(), "a client can decode it");
+        assert_eq!((taken, batch["records"].as_array().unwrap().len()), (8, 8));
+    };
+    std::thread::Builder::new().stack_size(64 << 20).spawn(check).unwrap().join().unwrap();
+}
+
 #[test]
 fn a_consumer_is_told_how_many_records_went_for_their_size_or_their_age() {
     let sea = Sandbox::<Sea>::new();
@@ -132,6 +169,50 @@ fn a_consumer_is_told_how_many_records_went_for_their_size_or_their_age() {
     sea.advance(Duration::from_secs(1600));
     assert_eq!((sea.inspect(FEED)["kept_bytes"].as_u64(), sea.facts::<Catch>()), (Some(0), vec![]));
     assert_eq!(send(&sea, "read", "ada", &late["cursor"])["missed"], 0);
+}
+
+/// Declares a build whose feed keeps so many bytes.
+macro_rules! keeping {
+    ($build:ident, $bytes:expr) => {
+        mod $build {
+            #[loom::data]
+            pub(super) struct Tale(String);
+
+            impl loom::Fact for Tale {
+                const FEED: &str = "catches";
+                const KEEP_BYTES: u64 = $bytes;
+            }
+
+            #[loom::context]
+            pub(super) struct Sea {
+                tales: loom::Feed<Tale>,
+            }
+
+            #[loom::events]
+            impl Sea {
+                #[event]
+                fn tell(&self) {
+                    self.tales.push(Tale("x".repeat(128 << 10)));
+                }
+            }
+        }
+    };
+}
+
+keeping!(lavish, 1 << 30);
+keeping!(frugal, 1);
+
+/// Deleting a segment reads it into memory, and the feed's shard waits for all that one event deletes.
+#[test]
+fn a_feed_whose_limit_is_lowered_shrinks_a_few_megabytes_at_a_time() {
+    let sea = Sandbox::<lavish::Sea>::together();
+    (0..80).for_each(|_| sea.root().tell());
+    let sea = sea.upgrade::<frugal::Sea>();
+    let kept = [(); 3].map(|()| {
+        sea.root().tell();
+        sea.inspect(FEED)["kept"].take()
+    });
+    assert_eq!(kept, [49, 18, 1]);
 }
 
 #[test]

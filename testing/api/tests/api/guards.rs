@@ -7,7 +7,12 @@ use crate::name;
 
 #[loom::refusal]
 enum Refusal {
-    TooPoor { gold: u64, r#for: Vec<String> },
+    /// The hero has {gold} gold.
+    TooPoor {
+        gold: u64,
+        #[visible]
+        r#for: Vec<String>,
+    },
     Asleep,
 }
 

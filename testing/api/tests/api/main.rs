@@ -27,6 +27,7 @@ mod queries;
 mod randomness;
 mod ranges;
 mod recorded_forms;
+mod refusals;
 mod renamed_members;
 mod restores;
 mod rollouts;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use loom::prelude::*;
 use loom::testing::{Sandbox, json};
+use loom_protocol::{Caller, Role, visit};
 
 use crate::name;
 
@@ -15,6 +16,7 @@ enum Refusal {
 #[loom::context]
 struct Port {
     docks: Children<Dock>,
+    ashore: Outputs<(Name, Left)>,
 }
 
 #[loom::context(owner = Port)]
@@ -43,6 +45,11 @@ impl Port {
     fn tow(&self, cx: &Cx<Self>) {
         let ship = self.docks.get_or_create(&name("a")).cast_off(&cx.address().child(&name("b")));
         self.docks.get_or_create(&name("b")).moor(ship);
+    }
+
+    #[internal]
+    fn land(&self, sailor: Name, why: Left) {
+        self.ashore.emit((sailor, why));
     }
 
     #[event]
@@ -82,10 +89,11 @@ impl Ship {
     }
 
     #[on_leave]
-    fn left(&self, visit: &Visit, why: Left) {
+    fn left(&self, cx: &Cx, visit: &Visit, why: Left) {
         assert!(!self.is_cursed.get() && !self.here.contains(&visit.name));
         self.crew.remove(&visit.name);
         self.log.emit(format!("{} {}", visit.name, json!(why)));
+        cx.send(&Address::<Port>::root()).land(visit.name.clone(), why);
     }
 
     #[event]
@@ -146,6 +154,34 @@ fn only_its_own_caller_can_end_a_visit() {
 }
 
 #[test]
+fn a_ticket_of_a_players_own_making_reaches_no_context_that_is_closed_to_him() {
+    let port = port();
+    port.root().tow();
+    let ticket = visit::new_ticket(0, 0, &Caller::new("eve", Role::Player), Duration::ZERO);
+    for (context, code) in [("/dock:a", "unknown_event"), ("/dock:none", "unknown_event"), (SHIP, "forbidden")] {
+        for event in [visit::LEAVE, visit::STATE] {
+            let answer = port.call_as("eve", context, event, json!({"visit": ticket}));
+            assert_eq!(
+                answer.map_err(|why| (why.code, why.moved_to)),
+                Err((code.into(), None)),
+                "{event} at {context}"
+            );
+        }
+    }
+}
+
+#[test]
+fn deleting_a_context_ends_the_visits_within_it() {
+    for port in [Sandbox::<Port>::new(), Sandbox::together()] {
+        port.root().launch();
+        let [_, _, cyd] = ["ada", "bob", "cyd"].map(|player| port.attend_as(player, SHIP, json!({})).unwrap());
+        cyd.leave();
+        port.root().raze();
+        assert_eq!(port.outputs("/"), [["cyd", "left"], ["ada", "deleted"], ["bob", "deleted"]].map(|it| json!(it)));
+    }
+}
+
+#[test]
 fn a_visit_goes_with_its_context_to_a_new_owner_and_ends_with_it() {
     let (towed, razed) = (port(), port());
     let visits = [&towed, &razed].map(|port| port.attend_as("ada", SHIP, json!({})).unwrap());
@@ -195,4 +231,29 @@ fn a_context_that_is_joined_needs_a_presence() {
     }
 
     loom::application::<Void>();
+}
+
+#[test]
+fn one_player_can_take_only_a_few_of_a_contexts_timers() {
+    #[loom::context]
+    struct Hall {
+        here: Presence,
+    }
+
+    #[loom::events]
+    impl Hall {
+        #[on_join(allow = true, grace = "1h")]
+        fn joined(&self) {}
+
+        #[event]
+        fn set_timers(&self, cx: &Cx<Self>, count: u32) {
+            (0..count).for_each(|number| cx.timer(&number.to_string()).after(Duration::from_secs(60)).set_timers(0));
+        }
+    }
+
+    let hall = Sandbox::<Hall>::new();
+    hall.root().set_timers(loom_engine::limits::TIMERS as u32 - 201);
+    let visits = Vec::from_iter((0..250).map_while(|_| hall.attend_as("eve", "/", json!({})).ok()));
+    assert_eq!(hall.attend_as("ada", "/", json!({})).err(), None);
+    assert_eq!([visits[149].ended(), visits[150].ended()], [Some("too_many".into()), None]);
 }
