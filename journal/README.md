@@ -351,6 +351,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The chart left the peer port open to every pod](bugs/network-policy.md)
 - [Another local user could tamper with the rollback guard](bugs/rollback-guard-of-another-user.md)
 - [A player could work out later values of `cx.random()`](bugs/random-numbers-could-be-foreseen.md)
+- [Secrets in refusals, a guard that a rollout skipped, and five more faults of the services](bugs/faults-in-the-services.md)
 
 ### Salvage and lost nodes
 - [`status` had no advice after too many were declared lost, or during a stuck founding](bugs/advice-1-no-advice.md) (advice-1)
