@@ -253,7 +253,10 @@ fn one_player_can_take_only_a_few_of_a_contexts_timers() {
 
     let hall = Sandbox::<Hall>::new();
     hall.root().set_timers(loom_engine::limits::TIMERS as u32 - 201);
-    let visits = Vec::from_iter((0..250).map_while(|_| hall.attend_as("eve", "/", json!({})).ok()));
+    let visits = Vec::from_iter((0..250).map_while(|_| {
+        hall.advance(Duration::from_millis(1));
+        hall.attend_as("eve", "/", json!({})).ok()
+    }));
     assert_eq!(hall.attend_as("ada", "/", json!({})).err(), None);
     assert_eq!([visits[149].ended(), visits[150].ended()], [Some("too_many".into()), None]);
 }
