@@ -20,7 +20,6 @@ The wait for the purge is inferred from those counters and the code. A replica t
 
 | change | test |
 | --- | --- |
-| A copy waits while its sender or receiver is busy, or the receiver is short of room: two minutes at most, or one if two replicas are missing. `lost`, `drain` and a preferred leader's replica don't wait | `repair_waits_two_minutes_…`, `a_busy_shard_waits_one_minute_…` |
 | A replacement is called off when the node returns, once until the shard is whole | `a_replacement_is_called_off_…` |
 | For its first minute, busy machines send a returned node four snapshots at a time. Its own shards, and any that commits need, don't wait | `a_node_that_returns_to_busy_machines_…`, `a_snapshot_is_put_off_…` |
 | While a purge copies, only the shard that replaces entries waits | `a_shard_that_must_wait_for_a_purge_…` |
@@ -29,6 +28,11 @@ The wait for the purge is inferred from those counters and the code. A replica t
 
 The same evening was played once more, with these changes, mended links to clients and thin LTO. It kept its rate through all the faults, and mean flushes took 6 ms at most.
 The machines were a quarter idle then, so repair still began after 10 s, and 22 spells of a full disk followed. What each change gains by itself has not been measured.
+
+## A wait that was taken out
+
+In 0defbdc4 a copy also waited while its sender or receiver was busy, or the receiver short of room: two minutes at most, or one if two replicas were missing.
+But P14 promises that replicas are replaced after 10 s, and the evening that kept its rate had begun its repairs then. That wait may still have held some copies back in that run.
 
 ## Options that were not built
 
@@ -49,5 +53,4 @@ The machines were a quarter idle then, so repair still began after 10 s, and 22 
 
 ## What it costs
 
-A busy cluster tolerates one loss fewer for up to two minutes longer. Acknowledged events are on three disks all the same.
 A returned node's last snapshots begin up to a minute late.

@@ -1,7 +1,7 @@
 //! How repair yields to play.
 //!
 //! The survivors of a failure have just taken on its load. Copies on top of that can put them behind for good, and a machine that
-//! reboots is back before the copies would end. So busy machines wait, for a bounded time.
+//! reboots is back before the copies would end. So its return calls them off, and it catches up a few shards at a time.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -12,12 +12,10 @@ use loom_units::{Moment, NodeId};
 use super::ReplicaPlacer;
 use super::turns::BUSY_EVENTS_PER_S;
 use crate::balancer::SETTINGS;
-use crate::{Directory, Health, NodeRecord, ShardRecord};
+use crate::{Directory, NodeRecord, ShardRecord};
 
-/// The longest that a new replica waits for busy machines.
-const PATIENCE: Duration = Duration::from_secs(120);
-/// The same once the shard can't lose another replica, and for the snapshots of a node that has returned.
-const SHORT_PATIENCE: Duration = Duration::from_secs(60);
+/// The longest that the snapshots of a node that has returned wait for busy machines.
+const PATIENCE: Duration = Duration::from_secs(60);
 /// Busy machines send a node that has returned so many snapshots at a time.
 const CATCH_UPS: usize = 4;
 
@@ -53,21 +51,6 @@ impl Reprieve {
 }
 
 impl ReplicaPlacer {
-    /// Whether a copy to `new` should wait, while the shard is `missing` so many replicas. An operator's does not.
-    pub(super) fn yields_to_play(&self, now: Moment, new: NodeId, missing: usize, directory: &Directory) -> bool {
-        let members = || self.record.members.iter().copied();
-        let is_ordered =
-            members().filter_map(|id| directory.node(id)).any(|node| node.draining || node.health == Health::Lost);
-        // Gossip remembers an absence through changes of leader.
-        let absences = members().filter(|&id| !directory.is_up(id)).filter_map(|id| directory.steady_since(id));
-        let since = absences.chain(self.wants_copy_since).min().unwrap_or(now);
-        !is_ordered
-            && now - since < if missing > 1 { SHORT_PATIENCE } else { PATIENCE }
-            && (self.is_busy(self.record.leader, directory)
-                || self.is_busy(new, directory)
-                || is_in_play(new, directory) && led_on(new, directory).any(|shard| shard.flags.tight))
-    }
-
     /// The followers whose nodes have just returned, and have other shards to catch up with first. Their own come before all.
     pub fn waiting_followers(&self, now: Moment, directory: &Directory) -> Vec<NodeId> {
         let must_wait = |&id: &NodeId| {
@@ -79,7 +62,7 @@ impl ReplicaPlacer {
                     && place(shard) < place(&self.record)
             };
             // Its replica may answer before gossip tells of its return.
-            (!node.is_up() || now - since < SHORT_PATIENCE)
+            (!node.is_up() || now - since < PATIENCE)
                 && self.record.members.iter().any(|&member| self.is_busy(member, directory))
                 && directory.shards().filter(is_ahead).count() >= CATCH_UPS
         };
