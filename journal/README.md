@@ -393,3 +393,4 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Checks after the wrong answers were removed](runs/2027-01-08-after-the-wrong-answers.md): CI's time, accidents on real nodes, and the promises.
 - [Figures and checks after the first redesigns](runs/2027-01-08-after-the-first-redesigns.md)
 - [The whole evening on separate machines](runs/2027-01-08-the-evening.md)
+- [Figures and checks after the second redesigns](runs/2027-01-08-after-the-second-redesigns.md)

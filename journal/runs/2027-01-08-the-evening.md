@@ -43,8 +43,38 @@ Every check that finished found all answers right, and `waits`, `bystanders` and
   Repair still began after 10 s, since the machines did not count as busy, and disks still filled 22 times. Two lost machines' 16 shards went to only four others.
 
 Some events of the first run were never answered, and I suspected a lost call. But the runner's thread for the main stage was at its limit. A later profile had a third of its time in handling broken links, each of which made it scan its whole backlog.
-The checker's `bystanders` and `moves` still take minutes where one room has a backlog of hundreds of thousands of events.
+The checker took minutes where one room had a large backlog, since it judged each holder again for each waiting event. It now does so once for a disturbance.
+
+## The whole evening, at 48a8b275
+
+The same faults were played, and all six load machines finished. The floor had 87 to 148 ms, and hosts withheld up to 58% of a machine's time. The nodes ran as root, so their logs' threads had priority.
+The cluster answered 1.58 million events/s at 26 µs each, on 41 cores. The festival's region spread over all twelve nodes, and folded back onto one. The backup took 37 s.
+
+| | worst p99 of 10 s | bystanders' worst p99 of 1 s, at the first load machine |
+| --- | --- | --- |
+| before any fault | 778 ms; 85 to 219 in eight windows of ten | |
+| one machine loses power at the peak | 1,376 ms, and 5,571 in the next window | 3,834 ms |
+| one is frozen | 524 ms | 487 ms |
+| two are lost | 5,308 ms | 2,359 ms |
+
+63 million of the 425 million events were checked exactly, and 1.5 billion deliveries. All were right. `waits` broke with 14.3 s, and so did `bystanders` and `moves`. The runner left 13,539 events unsent, since their players had 256 open.
+
+- The worst window is the one in which repair begins. The cause was not traced.
+- Two lost machines' shards fall on few heirs, and a shard whose heir is lost too starts cold.
+- The runner bears a slow lane for longer than the Rust client does, so real clients may fare worse.
 
 ## Past the retry window
 
 The question: at the whole peak, do the p99, the memory and the disks level off once records begin to expire, after ten minutes? One machine can't carry that load.
+
+They do not, within 15 minutes. The third build above played `full-peak.toml` on its machines, with at most eight calls open for a player, which left 2,481 events unsent. Every load machine's check passed, for the few regions that it followed.
+The p99 of 10 s was mostly 40 to 110 ms, and 471 at worst. It rose to 344 in the last window.
+
+| from second | 30 | 300 | 580 | 850 |
+| --- | --- | --- | --- | --- |
+| bytes written for an event | 860 | 1,190 | 1,510 | 1,950 |
+| checkpoints a second, all for want of disk | 13 | 19 | 23 | 27 |
+| GB left of the disks' budgets | 65 | 51 | 46 | 42 |
+| one node's memory, in GB | 2.4 | 2.9 | 3.2 | 3.9 |
+
+The likely cause is what travels leave behind. A fuller disk means shorter periods and more cleaning. Lanes took about five more cores around seconds 590 to 640, probably for the sweep, with little effect on the p99.

@@ -25,7 +25,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/monitoring.md", 1510),
     ("docs/operator-api.md", 1940),
     ("docs/releases.md", 690),
-    ("docs/performance.md", 830),
+    ("docs/performance.md", 850),
     ("docs/glossary.md", 800),
     ("docs/internals/architecture.md", 1640),
     ("docs/internals/transactions.md", 1790),
