@@ -8,6 +8,7 @@ mod counter;
 mod key;
 mod map;
 mod outputs;
+pub(crate) mod presence;
 mod ranked;
 mod recent;
 mod value;

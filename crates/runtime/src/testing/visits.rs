@@ -4,7 +4,7 @@ use loom_protocol::receivers::Receivers;
 use loom_protocol::{Caller, Path, name_of_subject, visit};
 
 use super::{Declined, Sandbox, Value, json, parse, player, tester};
-use crate::presence::LAPSE;
+use crate::fields::presence::LAPSE;
 use crate::{Name, Root};
 
 /// A player's visit in a [`Sandbox`]. It lasts until the test or a handler ends it, and follows its context to a new owner.
