@@ -373,6 +373,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The script of ticks called in the very moment in which all clocks went back](bugs/ticks-script-calls-as-the-clocks-go-back.md)
 - [The simulator took a repair over a slow link for a stuck one](bugs/a-false-alarm-on-slow-links.md)
 - [A busy node was taken for a silent one](bugs/a-busy-node-was-taken-for-silent.md)
+- [Regions that never settled](bugs/regions-that-never-settled.md)
 
 ## Runs
 

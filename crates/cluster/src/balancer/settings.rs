@@ -26,6 +26,8 @@ pub(crate) struct Settings {
     pub(super) borne_over: Duration,
     /// For so long, work that was inherited or admitted is believed over lower measurements.
     pub(super) settling: Duration,
+    /// Logging and loading a subtree that has long been busy costs about as much as its calls do in this time.
+    pub(super) cost_of_arrival: Duration,
     /// How many samples tell where in a shard its work is.
     pub(super) heat_samples: usize,
 
@@ -134,6 +136,7 @@ pub(crate) const SETTINGS: Settings = Settings {
     usual_over: Duration::from_secs(3),
     borne_over: Duration::from_secs(15),
     settling: Duration::from_millis(1500),
+    cost_of_arrival: Duration::from_secs(10),
     heat_samples: 12,
 
     level: 0.55,

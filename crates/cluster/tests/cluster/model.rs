@@ -16,6 +16,8 @@ pub(crate) const ROOMS: usize = 100;
 pub(crate) const FULL: f32 = 44_000.0;
 /// The seconds that a move takes at each end, and how many more for each core of work that it moves.
 const MOVE_COST: (f32, f32) = (0.001, 0.1);
+/// How long a large region's move lasts, and the seconds of work that its cold pages then bring.
+const LARGE_MOVE: (Duration, f32) = (Duration::from_millis(500), 0.4);
 
 #[derive(Default)]
 pub(crate) struct World {
@@ -31,6 +33,8 @@ pub(crate) struct World {
     /// Whether lanes also follow logs, and work in batches that grow with their load. The figures are those of six real nodes of
     /// one core, which are full at 44,000 events a second.
     pub(crate) has_batches: bool,
+    /// Whether a region's move takes as long as one of 6,700 players does, and its pages must then be loaded.
+    pub(crate) has_large_regions: bool,
     /// How many times cheaper than 10 µs an event is.
     pub(crate) speed: f32,
     pub(crate) now: Moment,
@@ -48,8 +52,8 @@ pub(crate) struct World {
     pub(crate) balancers: Vec<Balancer>,
     pub(crate) shards: Vec<Shard>,
     pub(crate) gossip: VecDeque<(Moment, Record)>,
-    /// With their sources.
-    pub(crate) moving: Vec<(usize, Move)>,
+    /// With their sources, and when they end.
+    pub(crate) moving: Vec<(usize, Move, Moment)>,
 }
 
 pub(crate) struct Shard {
@@ -318,6 +322,7 @@ impl World {
                 let pace = served / needs[shard].max(1e-9);
                 let sample = ShardSample {
                     is_guest: shard != lane,
+                    is_receiving: self.has_large_regions && self.moving.iter().any(|it| it.1.to == shard_id(shard)),
                     holds_clients_back: backlogs[shard] > 0.1,
                     contexts: homes[shard].len() as u64,
                     events: (homes[shard].iter().map(|(_, rate)| rate).sum::<f32>() * pace * seconds) as u64,
@@ -338,25 +343,32 @@ impl World {
     }
 
     fn advance_moves(&mut self) {
-        for (from, ended) in std::mem::take(&mut self.moving) {
+        for (from, ended, _) in Vec::from_iter(self.moving.extract_if(.., |(.., ends)| *ends <= self.now)) {
+            self.shards[number_of(ended.to)].backlog += self.size_of(&ended).1;
             self.end_move(from, &ended.context, Some(number_of(ended.to)));
             self.moves.push(ended);
         }
         for from in 0..self.shards.len() {
             while let Some(next) = self.balancers[self.shards[from].lane].next_move(shard_id(from)) {
-                let overlaps =
-                    |(_, it): &(_, Move)| it.context.contains(&next.context) || next.context.contains(&it.context);
+                let overlaps = |(_, it, _): &(_, Move, _)| {
+                    it.context.contains(&next.context) || next.context.contains(&it.context)
+                };
                 let to = number_of(next.to);
                 let is_busy = self.moving.iter().any(overlaps) || shard_of(&self.map, &next.context) != from;
                 if !is_busy && self.admits(to, &next.context, next.offer) {
                     let cost = MOVE_COST.0 + MOVE_COST.1 * next.offer.weight.work;
                     [from, to].into_iter().for_each(|shard| self.shards[shard].copying += cost);
-                    self.moving.push((from, next));
+                    let ends = self.now + self.size_of(&next).0;
+                    self.moving.push((from, next, ends));
                 } else {
                     self.end_move(from, &next.context, None);
                 }
             }
         }
+    }
+
+    fn size_of(&self, moved: &Move) -> (Duration, f32) {
+        if self.has_large_regions && moved.context.segments().count() == 1 { LARGE_MOVE } else { Default::default() }
     }
 
     fn admits(&mut self, shard: usize, context: &Path, offer: Offer) -> bool {
