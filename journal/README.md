@@ -80,6 +80,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Shedding in time, and staying still](decisions/shedding-in-time.md): surges, strain, and what made moves slow when they were needed most. *Replaced.*
 - [A move that pauses for one commit](decisions/moves-in-one-commit.md): the last writes ride in the decision, and copying yields to calls.
 - [Foreseeing a rise by counting events](decisions/foreseeing-a-rise.md): early samples, and shedding where all lanes are warm.
+- [A respite for a starved lane](decisions/a-respite-for-a-starved-lane.md): its heir leads while the host withholds its core.
 - [Balancing by the work that calls need](decisions/balancing-by-work.md): one measure, a capacity that is learnt, and folds that are all or nothing.
 - [Even replicas in zones](decisions/even-zones.md): bounded loads on the ring, and zones that are too small to count.
 - [A node that is cut off](decisions/cut-off-nodes.md): how it knows to send its clients away.

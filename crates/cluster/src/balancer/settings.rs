@@ -6,10 +6,16 @@ use std::time::Duration;
 /// so none depends on the machine or on the application.
 #[derive(Debug)]
 pub(crate) struct Settings {
-    /// The share of a lane's idle time that more calls would get. The rest would go to replicating them.
+    /// The share of a lane's idle time that more calls would get at most. The rest would go to replicating them.
     pub(super) usable_idle: f32,
     /// A lane's capacity is the median of so many samples, which a checkpoint or a pause does not shift.
     pub(super) capacity_samples: usize,
+    /// A lane is *starved* while it is kept from running for this share of all time, by other threads or by its machine's host.
+    pub(super) starved: f32,
+    /// That must be so in most of so many samples. A single stall makes only one, however long it is.
+    pub(super) starvation_samples: usize,
+    /// A starved lane hands its shard to an heir whose lane has so many times its capacity.
+    pub(crate) better_host: f32,
     /// A lane that is idle for less than this share of its time is full.
     pub(super) least_idle: f32,
     /// The same for one whose shard holds its clients back. Narrow windows leave a lane with gaps.
@@ -128,6 +134,9 @@ pub(super) struct Horizon {
 pub(crate) const SETTINGS: Settings = Settings {
     usable_idle: 0.8,
     capacity_samples: 25,
+    starved: 0.4,
+    starvation_samples: 9,
+    better_host: 1.6,
     least_idle: 0.02,
     least_idle_if_narrowed: 0.08,
     hidden_demand: 1.25,

@@ -28,6 +28,8 @@ pub(crate) struct World {
     pub(crate) has_slow_spells: bool,
     /// A lane that is at full CPU, whatever its events.
     pub(crate) saturated: Option<usize>,
+    /// A lane that gets only a third of the time that it asks for.
+    pub(crate) starved: Option<usize>,
     /// A lane whose machine takes twice as long for each event.
     pub(crate) slow: Option<usize>,
     /// Whether lanes also follow logs, and work in batches that grow with their load. The figures are those of six real nodes of
@@ -310,7 +312,8 @@ impl World {
             led.sort_by_key(|&shard| shard != lane);
             let is_stalled = self.has_checkpoints && (self.now.0 / 1_000_000_000 + 7 * lane as u64) % 19 < 2;
             let noise = 0.9 + 0.2 * uniform(&mut random);
-            let time = (1.0 - overhead * noise).min(if is_stalled { needs[lane] / 2.0 } else { 1.0 });
+            let granted = if self.starved == Some(lane) { 1.0 / 3.0 } else { 1.0 };
+            let time = (granted - overhead * noise).min(if is_stalled { needs[lane] / 2.0 } else { 1.0 });
             let (mut left, mut shards) = (time, Vec::new());
             for &shard in &*led {
                 let Shard { backlog, copying, .. } = self.shards[shard];
@@ -331,9 +334,16 @@ impl World {
                 };
                 shards.push((shard_id(shard), sample, &parts[shard] as &dyn Holdings));
             }
-            let idle = if is_stalled || self.saturated == Some(lane) { 0.0 } else { left };
-            let sample =
-                Sample { is_balancing_off: self.is_balancing_off, elapsed: TICK, calls: time - left, idle, shards };
+            let idle = if is_stalled || self.saturated == Some(lane) { 0.0 } else { left / granted };
+            let withheld = (1.0 - idle) * (1.0 - granted);
+            let sample = Sample {
+                is_balancing_off: self.is_balancing_off,
+                elapsed: TICK,
+                calls: time - left,
+                idle,
+                withheld,
+                shards,
+            };
             balancers[lane].observe(self.now, sample, &self.directory);
         }
         self.balancers = balancers;
