@@ -1,7 +1,6 @@
 """Nodes on this machine, started by the documented command line, and the faults that the checker does to them."""
 
 import asyncio
-import os
 import pathlib
 import random
 import shutil
@@ -10,6 +9,8 @@ import socket
 import subprocess
 import tempfile
 import time
+
+from testing.harness.launcher import NodeCommand
 
 from .caravan import PLAYER_RECORDS_MIB
 from .wire import BROKEN, http, securing
@@ -76,13 +77,19 @@ class Cluster:
 
     def start(self, node):
         node.guard.mkdir(exist_ok=True)
-        command = [self.options.binary, "node", "--name", node.name, "--data", node.data, *node.labels]
-        command += ["--listen", node.address, "--peer-listen", node.peer_address, "--cores", str(self.options.cores)]
-        command += ["--seeds", ",".join(seed.peer_address for seed in self.nodes[:3]), *self.flags]
-        with open(self.options.record / f"{node.name}.log", "a") as log:
-            node.process = subprocess.Popen(
-                command, stderr=log, env={**os.environ, **self.environment, "LOOM_WITNESS_DIR": str(node.guard)}
-            )
+        command = NodeCommand(
+            program=self.options.binary,
+            name=node.name,
+            address=node.address,
+            peer_address=node.peer_address,
+            seeds=[seed.peer_address for seed in self.nodes[:3]],
+            cores=self.options.cores,
+            data=node.data,
+            rollback_guard=node.guard,
+            flags=[*node.labels, *self.flags],
+            variables=self.environment,
+        )
+        node.process = command.start(self.options.record / f"{node.name}.log")
 
     def running(self):
         return [node for node in self.nodes if node.process]

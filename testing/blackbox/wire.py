@@ -1,20 +1,20 @@
 """A small WebSocket and HTTP client, so that the checker shares no code with what it watches."""
 
 import asyncio
-import base64
 import email.utils
 import json
 import math
 import os
 import ssl
-import struct
 import subprocess
 import time
 import uuid
 
+from testing.harness import websocket
+from testing.harness.websocket import CLOSE, PING, PONG, TEXT
+
 SILENCE = 1.0  # A client leaves a node that has been silent this long.
 PING_EVERY = 0.25
-TEXT, CLOSE, PING, PONG = 1, 8, 9, 10
 BROKEN = (OSError, EOFError, asyncio.TimeoutError)
 
 encode = json.JSONEncoder(separators=(",", ":")).encode
@@ -66,13 +66,8 @@ class Socket:
 
     async def _shake_hands(self):
         self.reader, self.writer = await dial(self.address)
-        key = base64.b64encode(os.urandom(16)).decode()
-        self.writer.write(
-            f"GET /v1/ws HTTP/1.1\r\n{_headers(self.address)}Upgrade: websocket\r\nConnection: Upgrade\r\n"
-            f"Sec-WebSocket-Key: {key}\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Protocol: loom.json\r\n\r\n".encode()
-        )
-        if not (await self.reader.readuntil(b"\r\n\r\n")).startswith(b"HTTP/1.1 101"):
-            raise ConnectionError("the upgrade was refused")
+        self.writer.write(websocket.upgrade_request(self.address, "json", getattr(self.address, "token", None)))
+        websocket.check_upgrade(await self.reader.readuntil(b"\r\n\r\n"))
         hello = (await self.receive())[0]
         self.node, self.skew_ms = hello["node"], hello["time"] - time.time() * 1000
 
@@ -86,17 +81,8 @@ class Socket:
         self.writer.transport.abort()
 
     def write(self, opcode, payload):
-        size = len(payload)
-        if size < 126:
-            head = struct.pack("!BB", 128 | opcode, 128 | size)
-        elif size < 65536:
-            head = struct.pack("!BBH", 128 | opcode, 254, size)
-        else:
-            head = struct.pack("!BBQ", 128 | opcode, 255, size)
-        mask = os.urandom(4)
-        masked = int.from_bytes(payload, "big") ^ int.from_bytes((mask * (size // 4 + 1))[:size], "big")
         if not self.writer.is_closing():
-            self.writer.write(head + mask + masked.to_bytes(size, "big"))
+            self.writer.write(websocket.encode_frame(opcode, payload, mask=os.urandom(4)))
 
     def send(self, message):
         self.write(TEXT, encode(message).encode())
@@ -110,12 +96,11 @@ class Socket:
         """The messages of the next text frame that has more than windows."""
         text = b""
         while True:
-            first, size = await self.reader.readexactly(2)
-            if size >= 126:
-                size = int.from_bytes(await self.reader.readexactly(2 if size == 126 else 8), "big")
-            payload = await self.reader.readexactly(size)
+            frame = b""
+            while missing := websocket.frame_length(frame) - len(frame):
+                frame += await self.reader.readexactly(missing)
             self.heard = time.time()
-            opcode = first & 15
+            opcode, is_final, payload = websocket.decode_frame(frame)
             if opcode == CLOSE:
                 raise EOFError("the node closed the connection")
             if opcode == PING:
@@ -125,9 +110,8 @@ class Socket:
                     then()
             else:
                 text += payload
-                if first & 128:
-                    messages = json.loads(text)
-                    messages = messages if isinstance(messages, list) else [messages]
+                if is_final:
+                    messages = websocket.json_messages(text)
                     # These clients set their own pace, so they only take note of a connection's window.
                     for message in messages:
                         if message.get("op") == "window":

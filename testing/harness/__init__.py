@@ -1,0 +1,1 @@
+"""What the black-box checker and the reproductions share. It knows Loom only by its documents."""
