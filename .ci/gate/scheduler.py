@@ -2,6 +2,7 @@
 
 A step that only computes shares all cores with others. A step that holds real nodes to promises about waiting can't
 do so on a starved machine. So it starts once the sharing has ended, and gets cores of its own.
+Only the background steps go on meanwhile, on the cores that are left.
 """
 
 import contextlib
@@ -20,6 +21,7 @@ POLL_S = 0.1
 # A step that takes this long on 32 cores is hung. With fewer cores it gets more time in proportion.
 HUNG_AFTER_S = 1800
 SHOWN_LINES = 120
+MAX_AFFINITY_PASSES = 10
 MEMORY = Path("/dev/shm")
 MIN_FREE_MEMORY_BYTES = 16 << 30
 
@@ -36,6 +38,8 @@ class Step:
     cores: int = 0
     """How many it has to itself. With 0, it shares all of them at the priority `nice`."""
     nice: int = 10
+    in_background: bool = False
+    """It shares cores, and uses neither a clock nor the disk. So no step waits for it, and any may take its cores."""
     judges_time: bool = False
     on_disk: bool = False
     """Keeps its temporary files out of memory although it judges time."""
@@ -69,6 +73,7 @@ class Scheduler:
         self.logs = logs
         self.is_chosen = is_chosen
         self.cores = sorted(os.sched_getaffinity(0))
+        self.confined: tuple[set[int], list[int]] = set(), self.cores
         self.known: dict[str, Step] = {}
         self.waiting: dict[str, Step] = {}
         self.running: dict[str, Running] = {}
@@ -95,6 +100,7 @@ class Scheduler:
             while self.waiting or self.running:
                 before = len(self.waiting)
                 self.start_what_can()
+                self.confine_sharing_steps()
                 assert self.running or len(self.waiting) < before, f"these wait for each other: {list(self.waiting)}"
                 time.sleep(POLL_S)
                 for running in list(self.running.values()):
@@ -118,16 +124,27 @@ class Scheduler:
 
     def cores_for(self, step: Step) -> list[int]:
         """None, if the step has to wait."""
-        sharing = sum(not running.step.cores for running in self.running.values())
+        sharing = [running.step for running in self.running.values() if not running.step.cores]
+        free = self.free_cores()
         if not step.cores:
             # The bound keeps a small machine from running out of memory.
-            return self.cores if sharing < max(2, len(self.cores) // 2) else []
-        if step.judges_time and (sharing or any(not other.cores for other in self.waiting.values())):
+            return free if len(sharing) < max(2, len(self.cores) // 2) else []
+        is_quiet = all(other.in_background for other in sharing) and all(it.cores for it in self.waiting.values())
+        if step.judges_time and not is_quiet:
             return []
+        wanted, kept_for_sharing = min(step.cores, len(self.cores)), min(1, len(sharing))
+        return free[:wanted] if len(free) >= wanted + kept_for_sharing else []
+
+    def free_cores(self) -> list[int]:
         taken = {core for running in self.running.values() for core in running.own_cores}
-        free = [core for core in self.cores if core not in taken]
-        wanted = min(step.cores, len(self.cores))
-        return free[:wanted] if len(free) >= wanted else []
+        return [core for core in self.cores if core not in taken]
+
+    def confine_sharing_steps(self) -> None:
+        """Moves them off the cores that other steps have taken, and onto those that have been given back."""
+        groups = {running.process.pid for running in self.running.values() if not running.step.cores}
+        if (groups, free := self.free_cores()) != self.confined:
+            self.confined = groups, free
+            set_affinity(groups, set(free))
 
     def start(self, step: Step, cores: list[int]) -> None:
         def confine() -> None:
@@ -174,6 +191,28 @@ class Scheduler:
         self.results[result.step.name] = result
         verdict = f"FAILED: {result.fault}" if result.fault else f"ok in {result.wall_s:.0f} s"
         print(f"{time.monotonic() - self.began:4.0f} s  {result.step.name}: {verdict}", flush=True)
+
+
+def set_affinity(process_groups: set[int], cores: set[int]) -> None:
+    """A thread that is started during one pass may inherit the old cores, so passes go on until one changes nothing."""
+    for _ in range(MAX_AFFINITY_PASSES):
+        has_changed = False
+        for process in filter(str.isdigit, os.listdir("/proc")):
+            for thread in threads_of(int(process), process_groups):
+                with contextlib.suppress(ProcessLookupError):
+                    if os.sched_getaffinity(thread) != cores:
+                        os.sched_setaffinity(thread, cores)
+                        has_changed = True
+        if not has_changed:
+            return
+
+
+def threads_of(process: int, process_groups: set[int]) -> list[int]:
+    """None, if the process has ended or is in none of these groups."""
+    with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+        if os.getpgid(process) in process_groups:
+            return list(map(int, os.listdir(f"/proc/{process}/task")))
+    return []
 
 
 def excerpt(output: str) -> list[str]:

@@ -25,7 +25,7 @@ ENVIRONMENT = {
 TOOLS = f"{os.pathsep}{TARGET}/conda/bin"
 
 # Most steps wait for the build, so it goes first. The simulator's many threads must not hold up any compiler.
-FIRST, COMPILING, LAST = 0, 5, 19
+FIRST, COMPILING, BRIEF, SIMULATING, LAST = 0, 5, 10, 16, 19
 
 
 def all_steps() -> list[Step]:
@@ -70,8 +70,11 @@ def linting() -> Iterator[Step]:
 def rust_test_steps() -> Iterator[Step]:
     """A program that is not named here runs in `test-rest`, on cores of its own."""
 
-    def computing(program: str, seconds: int, flags: str = "") -> Share:
-        return Share(program, Step(f"test-{program}", flags, seconds=seconds, nice=LAST))
+    def computing(program: str, seconds: int, nice: int = BRIEF) -> Share:
+        return Share(program, Step(f"test-{program}", "", seconds=seconds, nice=nice))
+
+    def simulating(program: str, seconds: int, nice: int = SIMULATING, flags: str = "") -> Share:
+        return Share(program, Step(f"test-{program}", flags, seconds=seconds, nice=nice, in_background=True))
 
     def timed(program: str, seconds: int, cores: int, parts: int = 1) -> Share:
         step = Step(f"test-{program}", "", ("install-debian", "install-conda"), seconds, cores, judges_time=True)
@@ -79,25 +82,26 @@ def rust_test_steps() -> Iterator[Step]:
 
     long_watch = Step("test-node-long-watch", "", seconds=190, cores=2, judges_time=True)
     shares = [
-        # Each of these is one long simulation, or a chain of compilers. They end while others judge time.
-        Share("levels", Step("test-levels-files", "", seconds=400, cores=1), "^files_level_off"),
-        Share("new", Step("test-new", "", seconds=180, cores=6)),
-        # Each test of these two has a thread for every core.
-        computing("seeds", 150, "--test-threads 3"),
-        computing("placement", 30),
-        computing("levels", 100),
-        computing("mistakes", 100),
-        computing("scripts", 90),
-        computing("cluster", 50),
+        # This is one long simulation, and the longest chain in CI.
+        Share("levels", Step("test-levels-files", "", seconds=500, cores=1), "^files_level_off"),
+        # Each test of these two has a thread for every core. The seeds take whatever time the other steps leave.
+        simulating("seeds", 150, LAST, "--test-threads 3"),
+        simulating("placement", 30, LAST),
+        simulating("levels", 170, FIRST),
+        simulating("scripts", 90),
+        # The steps that judge time wait for these. The first two are chains of compilers.
+        computing("new", 130, FIRST),
+        computing("mistakes", 100, FIRST),
+        computing("cluster", 50, COMPILING),
         computing("api", 20),
         computing("group", 10),
         computing("emberfall_check", 10),
         computing("storm", 10),
         Share("node", long_watch, "a_timer_that_overflows_its_stack_stops_its_node_only_once"),
-        timed("node", 120, cores=6, parts=2),
-        timed("play", 80, cores=6, parts=2),
+        timed("node", 100, cores=6, parts=2),
+        timed("play", 125, cores=6, parts=2),
         timed("upheaval", 40, cores=6),
-        timed("commands", 80, cores=4),
+        timed("commands", 125, cores=4),
     ]
     # The tests of storage are among these, and want a real disk.
     rest = Step("test-rest", "", ("install-debian",), 170, cores=6, judges_time=True, on_disk=True)
@@ -109,7 +113,7 @@ def planted_bugs() -> Iterator[Step]:
     tests = "cargo test --locked --package loom-sim --package loom-replica --features loom-sim/planted"
     tests += " --target-dir target/for-planted --no-fail-fast --test planted --test group --test scripts"
     yield Step("build-planted", f"{tests} --no-run", ("install-crates",), 180, nice=COMPILING)
-    yield Step("test-planted", f"{tests} planted", ("build-planted",), 160)
+    yield Step("test-planted", f"{tests} planted", ("build-planted",), 160, nice=SIMULATING, in_background=True)
 
 
 def libraries() -> Iterator[Step]:
@@ -125,17 +129,17 @@ def on_real_nodes() -> Iterator[Step]:
     # The black-box checker judges real nodes through faults, and then falsified copies of that record.
     blackbox = f'python3 -m testing.blackbox run "$TMPDIR/run" --seconds 26 --rate 600 --binary "{release}"\n'
     blackbox += 'python3 -m testing.blackbox falsify "$TMPDIR/run"'
-    yield Step("blackbox", blackbox, ("build-release",), 60, cores=8, judges_time=True)
+    yield Step("blackbox", blackbox, ("build-release",), 110, cores=8, judges_time=True)
 
     # The guide's application is built from the packages alone, and called by the packaged clients.
-    yield Step("packages", "target/debug/xtask packages", ("build", "install-npm"), 170, cores=6)
+    yield Step("packages", "target/debug/xtask packages", ("build", "install-npm"), 170, nice=FIRST)
 
     # These drive real Chromium. This step, `packages` and `clients` take turns, for they all use the client's `dist`.
     browser = ("install-npm", "install-debian")
     tests = "npm --prefix clients/typescript test -- --no-file-parallelism"
     yield Step("typescript", tests, ("build", "packages", *browser), 175, cores=4, judges_time=True)
     tests = f'EMBERFALL="{release}" npm --prefix dashboard test -- --no-file-parallelism'
-    yield Step("dashboard", tests, ("build-release", *browser), 90, cores=6, judges_time=True)
+    yield Step("dashboard", tests, ("build-release", *browser), 60, cores=6, judges_time=True)
 
     # All four clients play the same scripts, and then together on real nodes that fail.
     suite = "target/python/bin/python -m testing.clients"

@@ -42,6 +42,20 @@ class Scheduling(unittest.TestCase):
             self.assertGreater(results[step.name].began_s, results["busy"].began_s + 0.3)
         self.assertEqual(len({logs[step.name] for step in timed}), len(timed))
 
+    @unittest.skipIf(len(os.sched_getaffinity(0)) < 2, "it needs two cores")
+    def test_a_background_step_leaves_a_timed_step_its_core_and_gets_it_back(self):
+        cores = len(os.sched_getaffinity(0))
+        with tempfile.TemporaryDirectory() as folder:
+            lend = f"until [ $(nproc) = {cores - 1} ]; do sleep 0.1; done; taskset -p $$; touch {folder}/lent"
+            take_back = f"until [ $(nproc) = {cores} ]; do sleep 0.1; done"
+            borrow = f"until [ -e {folder}/lent ]; do sleep 0.1; done; taskset -p $$"
+            results, logs = run(
+                Step("background", f"timeout --foreground 60 bash -c '{lend}; {take_back}'", in_background=True),
+                Step("timed", f"timeout --foreground 60 bash -c '{borrow}'", cores=1, judges_time=True),
+            )
+        self.assertEqual([result.fault for result in results.values()], [None, None])
+        self.assertEqual(int(logs["background"].split()[-1], 16) & int(logs["timed"].split()[-1], 16), 0)
+
 
 @mock.patch.dict(os.environ, RUST_TESTS="cargo test")
 class Dividing(unittest.TestCase):
