@@ -243,6 +243,8 @@ pub(crate) struct Status {
     pub(crate) receiver: Option<Rejoined>,
     /// Whether it has been told that the shard has had a leader.
     pub(crate) is_founded: bool,
+    /// The memory of the pages that it keeps built, at a leader's recent request.
+    pub(crate) warm_bytes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

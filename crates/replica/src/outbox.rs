@@ -41,6 +41,7 @@ pub(crate) struct Contact {
 /// From a replica's last status.
 #[derive(Clone, Copy)]
 pub(crate) struct LastStatus {
+    pub(crate) warm_bytes: usize,
     pub(crate) at: Moment,
     pub(crate) last: Position,
     pub(crate) has_leader: bool,

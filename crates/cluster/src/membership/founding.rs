@@ -155,7 +155,8 @@ impl Founding {
             return Some(Err(InitError::Contested));
         }
         let needed = usize::from(request.tolerate) * 2 + 1;
-        let members = Spread::new(now, &state.directory, needed).choose(state.id, |_, node| node.is_up());
+        let members =
+            Spread::new(now, &state.directory, needed).choose(state.id, LaneKey::FIRST, |_, node| node.is_up());
         let silent: Vec<_> =
             seeds.others(state).filter(|(_, node)| node.is_none()).map(|(seed, _)| seed.into()).collect();
         if waited < MEETING && (members.len() < needed || !silent.is_empty()) {

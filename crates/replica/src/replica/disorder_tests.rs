@@ -198,6 +198,7 @@ impl Disorder {
             _ => {
                 let (asks, has_leader) = (self.one_in(2), self.one_in(8));
                 Body::Status(Box::new(Status {
+                    warm_bytes: usize::from(self.one_in(8)),
                     asks,
                     is_voter: true,
 

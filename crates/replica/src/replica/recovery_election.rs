@@ -104,6 +104,7 @@ impl Replica {
             probed: self.following.probed,
             receiver: self.rejoined(to),
             is_founded: self.founding == Founding::Over,
+            warm_bytes: self.warming.ends(self.heard).map_or(0, |_| self.warm_bytes()),
         };
         self.send(to, Body::Status(Box::new(status)));
     }
@@ -142,8 +143,8 @@ impl Replica {
             self.lose_leader(now);
         }
         if let Some(contact) = self.outbox.contact_mut(from) {
-            let Status { last, has_leader, probed, .. } = *status;
-            contact.last_status = Some(LastStatus { at: now, last, has_leader, probed });
+            let Status { last, has_leader, probed, warm_bytes, .. } = *status;
+            contact.last_status = Some(LastStatus { at: now, last, has_leader, probed, warm_bytes });
         }
         self.fence_if_recovering(from);
         self.note_reached(from);
@@ -159,14 +160,14 @@ impl Replica {
         }
     }
 
-    fn recent_status(&self, now: Moment, node: NodeId) -> Option<LastStatus> {
+    pub(super) fn recent_status(&self, now: Moment, node: NodeId) -> Option<LastStatus> {
         let status = self.outbox.contact(node)?.last_status;
         status.filter(|status| now - status.at < Silence::Unreachable.after())
     }
 
     fn tally(&self, now: Moment) -> Tally {
         let (last, probed) = (self.log().last(), self.following.probed);
-        let own = LastStatus { at: now, last, has_leader: self.leader().is_some(), probed };
+        let own = LastStatus { at: now, last, has_leader: self.leader().is_some(), probed, warm_bytes: 0 };
         let mut tally = Tally::default();
         for &node in &self.members.voters {
             let known = match self.outbox.contact(node) {

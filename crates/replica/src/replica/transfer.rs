@@ -16,9 +16,19 @@ pub(super) struct Transfer {
     to: NodeId,
     /// Whether proposals have stopped. Until then the transferee is getting ready.
     is_draining: bool,
-    is_passing_on: bool,
+    occasion: Occasion,
     /// When the present step has taken too long.
     deadline: Moment,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Occasion {
+    /// The leader serves while its transferee gets ready.
+    Handover,
+    /// It has just been elected, and its lane has no time for the shard.
+    PassingOn,
+    /// It has just been elected in place of a follower that is warm.
+    Inheritance,
 }
 
 impl Transfer {
@@ -100,13 +110,30 @@ impl Replica {
     pub fn pass_lead_on(&mut self, now: Moment, to: NodeId) -> Result<(), CommandError> {
         self.lead.as_ref().ok_or(CommandError::NotServing)?;
         self.begin_transfer(now, Some(to))?;
-        self.lead.iter_mut().flat_map(|lead| &mut lead.transfer).for_each(|transfer| transfer.is_passing_on = true);
+        self.lead
+            .iter_mut()
+            .flat_map(|lead| &mut lead.transfer)
+            .for_each(|transfer| transfer.occasion = Occasion::PassingOn);
         Ok(())
+    }
+
+    /// An election goes to the longest log, and a failing leader's last entries may have missed its heir. So a winner that is far
+    /// colder than a follower brings that one up to date, and passes the lead on to it.
+    pub(super) fn pass_lead_to_heir(&mut self, now: Moment) {
+        let followers =
+            self.members.voters.iter().copied().filter(|&node| node != self.host.node && self.may_lead(node));
+        let warmest = followers.filter_map(|node| Some((self.recent_status(now, node)?.warm_bytes, node))).max();
+        if let Some((_, to)) = warmest.filter(|&(bytes, _)| bytes > 2 * self.warm_bytes()) {
+            tracing::info!(shard = ?self.shard, "passing the lead on, since a follower is warm");
+            let deadline = now + self.host.settings.election_timeout / 2;
+            self.lead.as_mut().expect("it has been elected").transfer =
+                Some(Transfer { to, is_draining: false, occasion: Occasion::Inheritance, deadline });
+        }
     }
 
     /// Whether such a transfer is under way. An engine that started now would only leave the calls that it takes in doubt.
     pub fn is_passing_lead_on(&self) -> bool {
-        self.lead.iter().flat_map(|lead| &lead.transfer).any(|transfer| transfer.is_passing_on)
+        self.lead.iter().flat_map(|lead| &lead.transfer).any(|transfer| transfer.occasion != Occasion::Handover)
     }
 
     /// The same for any leader, since one whose disk is stuck may never come to serve.
@@ -128,7 +155,7 @@ impl Replica {
         let to = chosen.ok_or(CommandError::Unhealthy)?.node;
         let deadline = now + self.host.settings.election_timeout * TIMEOUTS_TO_GET_READY;
         let lead = self.lead.as_mut().expect("it was just found to lead");
-        lead.transfer = Some(Transfer { to, is_draining: false, is_passing_on: false, deadline });
+        lead.transfer = Some(Transfer { to, is_draining: false, occasion: Occasion::Handover, deadline });
         lead.planned_transfer = None;
         let peer = lead.peer_mut(to).expect("it was just chosen");
         peer.is_ready_to_lead = false;
@@ -195,7 +222,7 @@ impl Replica {
     /// Runs before a poll applies anything, so the lane has seen the last entry applied while the term still served.
     pub(super) fn poll_transfer(&mut self, now: Moment) -> Moment {
         let Some(lead) = &self.lead else { return Moment::NEVER };
-        let Some(Transfer { to, is_draining, is_passing_on, deadline }) = lead.transfer else { return Moment::NEVER };
+        let Some(Transfer { to, is_draining, occasion, deadline }) = lead.transfer else { return Moment::NEVER };
         if self.is_drained() {
             let generations = lead.peers.iter().map(|peer| (peer.node, self.outbox.generation_of(peer.node))).collect();
             self.send(to, Body::TimeoutNow { generations });
@@ -217,7 +244,7 @@ impl Replica {
         let voters = self.members.voters.iter().copied();
         let reaches_quorum = voters.clone().filter(|&node| is_reached(node)).count() >= self.members.quorum();
         let reaches_all = voters.filter(|&node| self.is_healthy(now, node)).all(is_reached);
-        if !reaches_quorum && is_late {
+        if is_late && (!reaches_quorum || occasion == Occasion::Inheritance) {
             return self.call_off_transfer();
         }
         let is_ready = peer.is_ready_to_lead || is_late && peer.disk_wait < timeout;
@@ -226,8 +253,7 @@ impl Replica {
             return if is_late { Moment::NEVER } else { deadline };
         }
         let deadline = now + self.time_to_drain(peer);
-        self.lead.as_mut().expect("it leads").transfer =
-            Some(Transfer { to, is_draining: true, is_passing_on, deadline });
+        self.lead.as_mut().expect("it leads").transfer = Some(Transfer { to, is_draining: true, occasion, deadline });
         now
     }
 

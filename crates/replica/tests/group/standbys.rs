@@ -132,3 +132,36 @@ fn a_planned_transfer_waits_until_its_transferee_is_warm() {
     assert_eq!(world.view(3).counters.cold_starts, 0);
     world.settle();
 }
+
+/// The leader's last entries miss the heir, and the leader falls silent with a follower. So the heir can't win an election.
+fn lose_two_with_the_heir_behind() -> World {
+    let mut world = with_an_heir();
+    world.loses = Box::new(|from, to, _| (from, to) == (0, 3));
+    world.write(2);
+    [0, 1].into_iter().for_each(|node| world.kill(node));
+    world
+}
+
+#[test]
+fn a_cold_replica_that_wins_by_a_longer_log_passes_the_lead_to_the_heir() {
+    let mut world = lose_two_with_the_heir_behind();
+    let taken = world.run_until("the heir serves", |world| world.leader() == Some(3));
+    assert!(taken < world.settings.election_timeout * 6 / 5, "{taken:?}");
+    assert_eq!(world.view(3).counters.cold_starts, 0);
+    world.write(10);
+    world.check_pages(3);
+}
+
+#[test]
+fn a_cold_winner_soon_keeps_the_lead_if_the_heir_does_not_get_ready() {
+    let mut world = lose_two_with_the_heir_behind();
+    world.loses = Box::new(|from, _, name| from == 3 && name == "ack");
+    let passing = |world: &mut World| [2, 4].into_iter().find(|&node| world.replica(node).is_passing_lead_on());
+    world.run_until("one passes the lead on", |world| passing(world).is_some());
+    let winner = passing(&mut world);
+    let taken = world.run_until("it gives that up", |world| passing(world).is_none());
+    assert!(taken < world.settings.election_timeout * 3 / 5, "{taken:?}");
+    world.cut(&[]);
+    world.write(10);
+    assert_eq!(world.leader(), winner);
+}
