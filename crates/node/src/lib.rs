@@ -44,6 +44,7 @@ mod peers;
 mod poisoned;
 mod process;
 mod quarantines;
+mod redialling;
 mod refusals;
 mod relay;
 mod saved_names;
