@@ -38,6 +38,27 @@ fails CI too, and nothing is tried twice.
 | `default-members` | 12 of 14 link-time optimizations in `cargo build --release`, of up to 8 CPU-minutes each |
 | The reproductions' applications in the workspace, with `test = false` | Nothing, but it costs only Clippy's time. `rustfmt` broke one by dropping a comma that its macro needed. |
 
+## The simulator fills the cores that the timed steps leave
+
+After the redesigns a run took 840 s, and 906 s with more to compile. The first guess was the one long simulation, `files_level_off_…`, at 574 s.
+That was wrong: it ended 70 s before the run did. The run had three phases, and each waited for the last step of the one before.
+
+| phase | took | core-seconds used, of those that there were |
+| --- | --- | --- |
+| compiling | 195 s | 4,700 of 6,200 |
+| tests that compute | 340 s | 9,800 of 10,900; the seeds take 4,700, and the planted bugs 1,300 |
+| steps that judge time | 305 s | 2,100 of 9,800, with 7,800 reserved |
+
+| option | verdict |
+| --- | --- |
+| Run the seeds at idle priority on the timed steps' own cores. | It would save about 150 s, but those steps would no longer have their cores to themselves. Not built. |
+| Make the seeds cheaper. | Their profile is flat: no function has 6%. |
+| **Let the simulator go on in the background, on the cores that no timed step has.** | The scheduler moves its threads whenever a core is taken or given back. That can use the 3,000 core-seconds that lay idle at the ends of the last two phases and between reservations. |
+| **Hunt all planted bugs at once, in rounds that start with one seed.** | Each bug used to cost at least 32 seeds, though 23 of 27 fall to the first six. The hunt took 157 CPU-seconds, where its step had taken 1,322 on a busier machine. The seeds, their order and their bound are the same. |
+| **Compare an audit's two maps in one pass.** | It looked each page up four times, and compared it twice. The long simulation, which would otherwise end the run, took 294 CPU-seconds in place of 344, side by side. |
+
+The sum of these is estimated at about 700 s. No whole run had been timed when this was written.
+
 ## What did not help
 
 - **Optimizing the simulator more.** Twelve seeds took 15.5 CPU-seconds at level 1 and 13.5 at level 2. That does not pay for the compiler's time.
