@@ -340,13 +340,13 @@ mod tests {
         assert_all_in_reach(&maps, &paths, 0, &mut Random(0));
     }
 
-    #[test]
-    fn the_redirects_still_do_when_entries_are_absorbed_however_late() {
+    /// After each `step`, delivers some of the absorptions that are under way, and follows the redirects to every path.
+    fn assert_redirects_survive(step: impl Fn(&mut [Map], &[Path], u64, &mut Random, &mut Vec<Word>)) {
         let (paths, mut dropped) = (PATHS.map(|path| path.parse::<Path>().unwrap()), 0);
         for seed in 0..3000 {
             let (mut random, mut maps, mut under_way) = (Random(seed), founded(), Vec::new());
             for epoch in 1..60 {
-                move_and_tell(&mut maps, &paths, epoch, &mut random, &mut under_way);
+                step(&mut maps, &paths, epoch, &mut random, &mut under_way);
                 for word in Vec::from_iter(under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0)) {
                     dropped += u32::from(deliver(&mut maps, word, &mut under_way));
                 }
@@ -358,25 +358,22 @@ mod tests {
     }
 
     #[test]
-    fn and_when_owners_answer_for_any_leftover_however_late() {
-        let (paths, mut dropped) = (PATHS.map(|path| path.parse::<Path>().unwrap()), 0);
-        for seed in 0..3000 {
-            let (mut random, mut maps, mut under_way) = (Random(seed), founded(), Vec::new());
-            for epoch in 1..60 {
-                move_any(&mut maps, &paths, epoch, &mut random);
-                let asker = &maps[random.below(SHARDS) as usize];
-                for entry in asker.leftovers_after(None) {
-                    let into = maps[owner(&maps, &entry.prefix)].route(&entry.prefix).unwrap();
-                    under_way.extend((into.prefix != entry.prefix).then(|| (asker.me, entry.clone(), into.clone())));
-                }
-                for word in Vec::from_iter(under_way.extract_if(.., |_| random.below(1 + seed % 8) == 0)) {
-                    dropped += u32::from(deliver(&mut maps, word, &mut under_way));
-                }
-                paths.iter().for_each(|path| _ = owner(&maps, path));
-                assert_all_in_reach(&maps, &paths, seed, &mut random);
+    fn redirects_lead_to_the_owner_however_late_entries_are_absorbed() {
+        assert_redirects_survive(|maps, paths, epoch, random, under_way| {
+            _ = move_and_tell(maps, paths, epoch, random, under_way)
+        });
+    }
+
+    #[test]
+    fn redirects_lead_to_the_owner_however_late_owners_answer_for_any_leftover() {
+        assert_redirects_survive(|maps, paths, epoch, random, under_way| {
+            move_any(maps, paths, epoch, random);
+            let asker = &maps[random.below(SHARDS) as usize];
+            for entry in asker.leftovers_after(None) {
+                let into = maps[owner(maps, &entry.prefix)].route(&entry.prefix).unwrap();
+                under_way.extend((into.prefix != entry.prefix).then(|| (asker.me, entry.clone(), into.clone())));
             }
-        }
-        assert!(dropped > 1000, "{dropped}");
+        });
     }
 
     /// Answers and the usual word are mixed, repeated, and also come between a move's two halves.

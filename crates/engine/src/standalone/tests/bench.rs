@@ -143,3 +143,18 @@ pub(super) fn operate(world: &mut Standalone, to: &Path, event: &str, args: &imp
         outcome => panic!("{event} gave {outcome:?}"),
     }
 }
+
+/// A timer that gives the handler this method and number, once.
+pub(super) fn timer_of(method: &str, number: u64) -> Timer {
+    let (method, args) = (method.into(), args(&number));
+    Timer {
+        due: 0,
+        every: None,
+        method,
+        args,
+        by_later_clock: None,
+        never_skips: false,
+        failed_periods: 0,
+        most_told: None,
+    }
+}

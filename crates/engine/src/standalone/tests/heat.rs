@@ -6,19 +6,8 @@ use super::*;
 #[test]
 fn the_events_of_timers_count_as_load() {
     let mut world = world_of(|scope, method, period| {
-        let (method, args, every) = ((method == "start").then(|| "tick".into()), args(&0), Some(period));
-        if let Some(method) = method {
-            let timer = Timer {
-                due: 0,
-                every,
-                method,
-                args,
-                by_later_clock: None,
-                never_skips: false,
-                failed_periods: 0,
-                most_told: None,
-            };
-            scope.set_timer_after("tick", period, timer);
+        if method == "start" {
+            scope.set_timer_after("tick", period, Timer { every: Some(period), ..timer_of("tick", 0) });
         }
     });
     commit(&mut world, "start", 1);

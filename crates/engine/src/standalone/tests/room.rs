@@ -12,18 +12,7 @@ use crate::{CallKind, LogLimits, MemoryLimits, Reach};
 fn a_timer_that_is_too_large_for_the_disks_fires_as_soon_as_it_fits() {
     let mut world = world_of(|scope, method, bytes| match method {
         "start" => {
-            let (method, args) = ("store".into(), args(&bytes));
-            let timer = Timer {
-                due: 0,
-                every: None,
-                method,
-                args,
-                by_later_clock: None,
-                never_skips: false,
-                failed_periods: 0,
-                most_told: None,
-            };
-            scope.set_timer_after("store", 100, timer);
+            scope.set_timer_after("store", 100, timer_of("store", bytes));
         }
         _ => scope.put(FieldId::of("field"), &[], &vec![0; bytes as usize]),
     });
@@ -237,18 +226,7 @@ fn a_call_that_one_shard_refuses_for_its_tasks_leaves_nothing_on_a_third() {
 fn the_tasks_that_timers_start_are_bounded_too() {
     let mut world = world_of(|scope, method, number| match method {
         "order" => {
-            let (method, args) = ("start".into(), args(&0));
-            let timer = Timer {
-                due: 0,
-                every: None,
-                method,
-                args,
-                by_later_clock: None,
-                never_skips: false,
-                failed_periods: 0,
-                most_told: None,
-            };
-            scope.set_timer_after(&number.to_string(), 100, timer);
+            scope.set_timer_after(&number.to_string(), 100, timer_of("start", 0));
         }
         _ => _ = scope.start_task("task", &[]),
     });
@@ -269,18 +247,7 @@ fn world_with_tasks_ordered_by(method: &str, layout: Layout) -> Standalone {
     let mut world = world_in(layout, |scope, method, number| match method {
         "create" => assert!(scope.create_child("kind", "0")),
         "set" => {
-            let (method, args) = ("pass".into(), args(&0));
-            let timer = Timer {
-                due: 0,
-                every: None,
-                method,
-                args,
-                by_later_clock: None,
-                never_skips: false,
-                failed_periods: 0,
-                most_told: None,
-            };
-            scope.set_timer_after(&number.to_string(), 100, timer);
+            scope.set_timer_after(&number.to_string(), 100, timer_of("pass", 0));
         }
         "send" => scope.send(&Path::root().child("kind", "0").unwrap(), "start", args(&0).bytes, false),
         "relay" => scope.send(&Path::root(), "pass", args(&0).bytes, false),
