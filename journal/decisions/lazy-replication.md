@@ -21,7 +21,6 @@ replication takes the best three of five. So when a commit is 3 ms later than th
 released to everyone, and after each commit the two followers furthest ahead become eager. The threshold is relative
 because a fixed one would fire on every batch on slow disks or across zones. The same test makes three pairs of
 followers in turn flush a thousand times slower, and 100 writes in a row still take under 1.3 s each time.
-`Counters::early_releases` counts the releases.
 
 ## On separate machines
 Five nodes of two cores each (177cf71), one to a virtual machine, carried Emberfall's mix at 93,750 events/s for 50 s,

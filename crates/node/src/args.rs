@@ -114,6 +114,8 @@ pub struct NodeArgs {
     #[arg(long, env = "LOOM_HANDLER_LIMIT_MS", value_name = "MS")]
     pub handler_limit_ms: Option<u64>,
     /// Sends every batch to all replicas at once, and not first to just enough of them to commit.
+    // A follower that stalls then delays no commit. It is off because it sends about 45% more packets, and gained nothing
+    // on steady machines. Try it where followers often stall (journal/decisions/lazy-replication.md).
     #[arg(long, env = "LOOM_EAGER_REPLICATION", value_parser = BoolishValueParser::new())]
     pub eager_replication: bool,
     /// Moves no contexts for load from the shards that this node leads. Give it to every node.

@@ -132,8 +132,6 @@ pub struct Counters {
     pub repair_bytes_sent: u64,
     /// Snapshots installed here.
     pub snapshots_installed: u64,
-    /// Times that a late commit made the leader broadcast.
-    pub broadcasts: u64,
 }
 
 /// Why a replica did not do as it was asked.
