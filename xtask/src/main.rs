@@ -4,6 +4,7 @@ mod check;
 mod cycles;
 mod docs;
 mod examples;
+mod measure;
 mod packages;
 
 use std::path::Path;
@@ -12,13 +13,13 @@ use std::process::{Command, Stdio};
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 
-/// What a profile-guided build of Emberfall is trained on. Code that none of them reaches is optimized for size, so one
-/// run has JSON, TLS, faults and several lanes. Threads that share counters are slow, so the others have few.
+/// What a profile-guided build of Emberfall is trained on. Code that none of them reaches is optimized for size, so they
+/// have overload, a crowd, a backup, faults, TLS and JSON. Threads that share counters are slow, so most have few.
 const TRAINING: &[&str] = &[
-    "steady.toml --seconds 15 --nodes 5 --threads 1 --max-open 4",
-    "trade.toml --seconds 20 --cores 1 --threads 1 --max-open 2",
-    "overload.toml --seconds 25 --rate-scale 2 --threads 2 --max-open 4",
-    "smoke.toml --seconds 15 --rate-scale 10 --cores 2 --encoding json --secure",
+    "game.toml --seconds 20 --rate-scale 0.5 --cores 1 --threads 1 --max-open 1",
+    "trade.toml --seconds 10 --cores 1 --threads 1 --max-open 4",
+    "small-evening.toml --seconds 43 --threads 1 --secure",
+    "smoke.toml --seconds 10 --rate-scale 10 --cores 2 --encoding json --secure",
 ];
 
 /// The repository's chores.
@@ -33,6 +34,8 @@ enum Task {
     Docs,
     /// Check that every public type's documentation has an example
     Examples,
+    /// Measure the figures of `docs/performance.md` that need only one machine, and print the worst runs
+    Measure(measure::Args),
     /// Make the packages of a release in `target/package`, then build and run the guide's application from them alone
     Packages,
     /// Build Emberfall guided by a profile of the game, of trades and of overload, and print the program's path
@@ -47,6 +50,7 @@ fn main() -> Result<()> {
         Task::Cycles => check_cycles(),
         Task::Docs => docs::check(),
         Task::Examples => examples::check(),
+        Task::Measure(args) => measure::measure(&args),
         Task::Packages => packages::check(),
         Task::Pgo => build_profile_guided(),
     }

@@ -50,8 +50,7 @@ fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
         let mut command = cargo_build(args);
         // With a target named, the flags spare build scripts and macros.
         command.args(["--target", &compiler.host, "--target-dir"]).arg(folder.join(name));
-        // Cargo hashes this setting into every function's name, so both builds need the same.
-        command.env("CARGO_PROFILE_RELEASE_LTO", "false");
+        // Cargo hashes the release profile's settings into every function's name, so the builds differ in flags alone.
         add_compiler_flags(&mut command, flags);
         compile(&mut command)
     };
@@ -70,13 +69,7 @@ fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
     output_of(Command::new(&merger).args(["merge", "--failure-mode=all", "-o"]).arg(&profile).args(files))?;
 
     eprintln!("3 of 3: building for the profile");
-    // The thin link-time optimization of Rust 1.95, and that of its linker, crash on some profiles.
-    let optimizing = [
-        format!("-Cprofile-use={}", profile.display()),
-        NO_VALUE_PROFILE.into(),
-        "-Cembed-bitcode=yes".into(),
-        "-Clto=fat".into(),
-    ];
+    let optimizing = [format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()];
     let built = compile_with("optimized", &optimizing)?;
     let summary = output_of(Command::new(merger).args(["show", &format!("--topn={CHECKED_FUNCTIONS}")]).arg(&profile))?;
     check_profile_matches(&summary, &built.files)?;
