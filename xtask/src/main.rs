@@ -38,7 +38,7 @@ enum Task {
     Measure(measure::Args),
     /// Make the packages of a release in `target/package`, then build and run the guide's application from them alone
     Packages,
-    /// Build Emberfall guided by a profile of the game, of trades and of overload, and print the program's path
+    /// Build Emberfall and `loom`, guided by a profile of the game, and print the programs' paths
     Pgo,
 }
 
@@ -58,7 +58,8 @@ fn main() -> Result<()> {
 
 fn build_profile_guided() -> Result<()> {
     let runs = Vec::from_iter(TRAINING.iter().map(|run| format!("emberfall play --no-check scenarios/{run}")));
-    let mut build = cargo("run --quiet --package loom-cli -- build --profile-guided --package emberfall -- sh -c");
+    // No package is named, since the runner's backups need the `loom` command beside it.
+    let mut build = cargo("run --quiet --package loom-cli -- build --profile-guided -- sh -c");
     run(build.arg(runs.join(" && ")))
 }
 

@@ -15,6 +15,8 @@ use serde_json::{Value, json};
 use crate::screen::Screen;
 
 const NO_VALUE_PROFILE: &str = "-Cllvm-args=-disable-vp";
+/// The end of the name of the global allocator's entry point for zeroed memory.
+const ZEROING_ALLOCATOR: &str = "___rust_alloc_zeroed";
 /// So many of the profile's busiest functions are looked for in the build that uses it.
 const CHECKED_FUNCTIONS: usize = 20;
 
@@ -69,11 +71,23 @@ fn build_guided(args: &BuildArgs) -> Result<Vec<PathBuf>> {
     output_of(Command::new(&merger).args(["merge", "--failure-mode=all", "-o"]).arg(&profile).args(files))?;
 
     eprintln!("3 of 3: building for the profile");
-    let optimizing = [format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()];
+    let mut optimizing = vec![format!("-Cprofile-use={}", profile.display()), NO_VALUE_PROFILE.into()];
+    let found = output_of(Command::new(&merger).args(["show", "--function", ZEROING_ALLOCATOR]).arg(&profile))?;
+    optimizing.extend(keep_zeroing_allocator(&found));
     let built = compile_with("optimized", &optimizing)?;
     let summary = output_of(Command::new(merger).args(["show", &format!("--topn={CHECKED_FUNCTIONS}")]).arg(&profile))?;
     check_profile_matches(&summary, &built.files)?;
     Ok(built.programs)
+}
+
+/// The flag that forbids inlining [`ZEROING_ALLOCATOR`], if this listing of a profile's functions has it.
+///
+/// With a profile, thin link-time optimization can inline that function into all its callers in a unit, and mark it for
+/// deletion. LLVM 22 may then merge an allocation and a `memset` into a new call of it, and crashes on that call.
+fn keep_zeroing_allocator(functions: &str) -> Option<String> {
+    let mut names = functions.lines().filter_map(|line| line.trim().strip_suffix(':'));
+    let name = names.find(|name| name.ends_with(ZEROING_ALLOCATOR))?;
+    Some(format!("-Cllvm-args=-force-attribute={name}:noinline"))
 }
 
 /// The compiler silently ignores the counts of functions whose names it does not meet.
@@ -81,8 +95,8 @@ fn check_profile_matches(summary: &str, files: &[PathBuf]) -> Result<()> {
     let names = summary.lines().filter_map(|line| Some(line.split_once(", max count = ")?.0.trim()));
     // A private function's name follows that of its unit of code.
     let mut missing = Vec::from_iter(names.filter_map(|name| name.rsplit(';').next()));
-    // A plain name, such as `main`, is the same in every build.
-    missing.retain(|name| name.starts_with("_ZN") || name.starts_with("_R"));
+    // A plain name, such as `main`, is the same in every build, and so are those of the allocator's entry points.
+    missing.retain(|name| (name.starts_with("_ZN") || name.starts_with("_R")) && !name.contains("___rustc"));
     let busiest = missing.len();
     for file in files {
         let bytes = std::fs::read(file).with_context(|| format!("can't read {}", file.display()))?;
@@ -216,14 +230,25 @@ fn output_of(command: &mut Command) -> Result<String> {
 fn a_profile_of_other_names_is_refused() {
     let summary = "Top 2 functions with the largest internal block counts: \n  \
                    game.1-cgu.0;_ZN4game5trade17h01E, max count = 90\n  _ZN4game4walk17h02E, max count = 7\n  \
-                   main, max count = 1\n";
+                   main, max count = 1\n  _RNvCs1_7___rustc12___rust_alloc, max count = 1\n";
     let library = tempfile::NamedTempFile::new().unwrap();
     let check = |names: &str| {
         std::fs::write(&library, names).unwrap();
         check_profile_matches(summary, &[library.path().into()])
     };
     assert!(check("\0_ZN4game5trade17h01E\0").is_ok());
-    assert!(check("\0_ZN4game5trade17h03E\0main\0").unwrap_err().to_string().contains("none of its 2 busiest"));
+    let error = check("\0_ZN4game5trade17h03E\0main\0_RNvCs1_7___rustc12___rust_alloc\0").unwrap_err();
+    assert!(error.to_string().contains("none of its 2 busiest"));
+}
+
+#[test]
+fn the_zeroing_allocator_is_named_as_the_profile_names_it() {
+    let functions = "Counters:\n  _RNvCs1_7___rustc19___rust_alloc_zeroed:\n    Hash: 0x07\n    Counters: 6\n";
+    assert_eq!(
+        keep_zeroing_allocator(functions).unwrap(),
+        "-Cllvm-args=-force-attribute=_RNvCs1_7___rustc19___rust_alloc_zeroed:noinline"
+    );
+    assert_eq!(keep_zeroing_allocator("Functions shown: 0\n"), None);
 }
 
 #[test]

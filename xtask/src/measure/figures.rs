@@ -23,6 +23,8 @@ pub(super) struct Figures {
     total: Latency,
     windows: Vec<Latency>,
     faults: Vec<Fault>,
+    /// How many things did not go as the scenario said.
+    notices: usize,
 }
 
 #[derive(Deserialize)]
@@ -42,7 +44,11 @@ impl Figures {
         struct Report {
             summary: Figures,
         }
-        Ok(serde_json::from_str::<Report>(json).context("can't read the run's report")?.summary)
+        let mut figures = serde_json::from_str::<Report>(json).context("can't read the run's report")?.summary;
+        if figures.notices > 0 {
+            figures.verdict += ", with notices";
+        }
+        Ok(figures)
     }
 }
 
@@ -130,6 +136,7 @@ fn the_table_leads_with_the_worst_run_and_hides_no_failure() {
         let report = serde_json::json!({ "summary": {
             "passed": verdict == "check passed", "verdict": verdict, "events_per_s": rate, "cpu_us_per_event": 8e3 / rate,
             "memory_bytes": 5e6, "worst_window_p99_ms": p99, "total": latency, "windows": [latency], "faults": [],
+            "notices": 0,
         }});
         Some(Figures::parse(&report.to_string()).unwrap())
     };

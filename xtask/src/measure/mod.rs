@@ -75,8 +75,8 @@ pub(crate) fn measure(args: &Args) -> Result<()> {
 }
 
 fn build() -> Result<PathBuf> {
-    let path = crate::output_of(&mut crate::cargo("run --quiet --package loom-cli -- build --package emberfall"))?;
-    Ok(path.trim().into())
+    let paths = crate::output_of(&mut crate::cargo("run --quiet --package loom-cli -- build"))?;
+    paths.lines().map(PathBuf::from).find(|path| path.ends_with("emberfall")).context("the build made no `emberfall`")
 }
 
 impl Args {
