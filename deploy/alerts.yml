@@ -20,6 +20,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The cluster can lose fewer machines than it was founded for."
+      - alert: LoomShardsUnavailable
+        expr: quantile(0.5, loom_cluster_unavailable_shards) > 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: "Some contexts are not served, since their shards have no leader or no quorum."
+      - alert: LoomShardsFull
+        expr: max(loom_cluster_full_shards) > 0
+        for: 0m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards refuse events that add data, since their disks are full."
       - alert: LoomCallsRefused
         expr: sum(rate(loom_replies_total{outcome="retryable"}[1m])) / sum(rate(loom_replies_total[1m])) > 0.01
         for: 2m
@@ -32,6 +44,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The p99 at {{ $labels.instance }} is over 50 ms."
+      - alert: LoomSlowHandler
+        expr: >-
+          sum by (kind, event) (rate(loom_event_seconds_total[5m])) / sum by (kind, event) (rate(loom_event_runs_total[5m])) > 0.01
+          and sum by (kind, event) (rate(loom_event_seconds_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "A run of {{ $labels.event }} at {{ $labels.kind }} holds up its core for {{ $value | humanizeDuration }}."
       - alert: LoomOverloaded
         expr: rate(loom_overloaded_total[1m]) > 0
         for: 2m
@@ -75,11 +95,11 @@ groups:
         annotations:
           summary: "A handler failed, panicked or never returned at {{ $labels.instance }}."
       - alert: LoomContextFilling
-        expr: loom_nearly_full_contexts > 0
+        expr: max by (context, limit) (loom_context_limit_ratio) > 0.75
         for: 0m
         labels: { severity: warning }
         annotations:
-          summary: "A context at {{ $labels.instance }} is three quarters full."
+          summary: "{{ $labels.context }} has used {{ $value | humanizePercentage }} of {{ $labels.limit }}."
       - alert: LoomDeadLetters
         expr: sum(loom_dead_letters) > 0
         for: 0m

@@ -5,19 +5,19 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use clap::Args;
 use console::style;
-use loom_client::{Committed, Encoding, Path, Update};
-use loom_protocol::is_name;
+use loom_client::{Committed, Encoding, Error, Path, Update};
+use loom_protocol::ErrorCode;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
 use crate::connection::Connection;
 use crate::screen::Screen;
+use crate::search::{self, Target};
 
 #[derive(Args)]
 #[command(after_help = "Example: loom call /region:7/room:12 say '{\"player\": \"99\", \"text\": \"hello\"}'")]
 pub(crate) struct CallArgs {
     /// The target's path, or KIND:NAME for one that is findable
-    #[arg(value_parser = parse_target)]
     context: Target,
     /// The event's name
     event: String,
@@ -30,19 +30,6 @@ pub(crate) struct CallArgs {
     /// How long to keep trying
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
     timeout: Duration,
-}
-
-#[derive(Clone)]
-enum Target {
-    At(Path),
-    Named(String, String),
-}
-
-fn parse_target(text: &str) -> Result<Target, loom_protocol::BadPath> {
-    match text.split_once(':').filter(|(kind, name)| is_name(kind) && is_name(name)) {
-        Some((kind, name)) => Ok(Target::Named(kind.into(), name.into())),
-        None => text.parse().map(Target::At),
-    }
 }
 
 pub(crate) async fn call(mut call: CallArgs, cluster: &Connection, screen: Screen) -> Result<()> {
@@ -66,13 +53,31 @@ pub(crate) async fn call(mut call: CallArgs, cluster: &Connection, screen: Scree
     screen.show(&json!({"stamp": stamp.to_string(), "ok": value}), |reply| format!("{:#}", reply["ok"]))
 }
 
-pub(crate) async fn find(kind: &str, name: &str, limit: Duration, cluster: &Connection, screen: Screen) -> Result<()> {
+#[derive(Args)]
+#[command(allow_missing_positional = true)]
+pub(crate) struct FindArgs {
+    /// Its kind. Unless that is given and findable, all shards are searched, which only an operator may ask for
+    kind: Option<String>,
+    /// Its name, or KIND:NAME
+    name: String,
+    /// How long to keep trying for a findable kind
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    timeout: Duration,
+}
+
+pub(crate) async fn find(args: FindArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+    let FindArgs { kind: Some(kind), name, timeout: limit } = &args else {
+        return search::find(&args.name, cluster, screen).await;
+    };
     let session = cluster.client(Encoding::Json).await?.session();
     let spinner = screen.spinner(format!("Looking for {kind}:{name}"));
     let found =
-        timeout(limit, session.find(kind, name)).await.context("no answer in time; `loom status` may say why")?;
-    let path = found?.with_context(|| format!("no {kind} has the name {name}"))?;
+        timeout(*limit, session.find(kind, name)).await.context("no answer in time; `loom status` may say why")?;
     drop(spinner);
+    if matches!(&found, Err(Error::Refused(error)) if error.code == ErrorCode::BadRequest) {
+        return search::find(&format!("{kind}:{name}"), cluster, screen).await;
+    }
+    let path = found?.with_context(|| format!("no {kind} has the name {name}"))?;
     screen.show(&json!({ "context": path }), |_| path.to_string())
 }
 

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use clap::Args;
 use loom_client::Path;
 use serde_json::{Value, json};
@@ -11,11 +11,30 @@ use serde_json::{Value, json};
 use crate::backup;
 use crate::connection::Connection;
 use crate::screen::{Column, Form, Screen, fields, rows, table, text};
+use crate::search::Target;
+
+#[derive(Args)]
+pub(crate) struct Whom {
+    /// Its path, such as /region:7/room:12, or KIND:NAME to search for it
+    context: Target,
+    /// If it has changed owner, show it where it went
+    #[arg(long)]
+    follow: bool,
+}
+
+impl Whom {
+    async fn ask(&self, endpoint: &str, more: &[(&str, &str)], cluster: &Connection, screen: Screen) -> Result<Value> {
+        let path = self.context.path(cluster, screen).await?;
+        let follow = (self.follow || matches!(self.context, Target::Named(..))).to_string();
+        let query = [&[("context", path.as_str()), ("follow", &follow)], more].concat();
+        Ok(cluster.operator()?.get(endpoint, &query).await?)
+    }
+}
 
 #[derive(Args)]
 pub(crate) struct InspectArgs {
-    /// Its path, such as /region:7/room:12
-    context: Path,
+    #[command(flatten)]
+    whom: Whom,
     /// Show only one entry of this map, as it is stored
     #[arg(requires = "key")]
     field: Option<String>,
@@ -26,7 +45,7 @@ pub(crate) struct InspectArgs {
     #[arg(long)]
     stored: bool,
     /// Show it as this backup has it: a file, a directory or an S3 address. Needs no cluster
-    #[arg(long, value_name = "BACKUP")]
+    #[arg(long, value_name = "BACKUP", conflicts_with = "follow")]
     from: Option<PathBuf>,
     /// Of a directory's backups, take the last that is no later than this time in UTC [default: the newest]
     #[arg(long, value_name = "TIME", requires = "from", value_parser = backup::parse_time)]
@@ -34,25 +53,34 @@ pub(crate) struct InspectArgs {
 }
 
 pub(crate) async fn inspect(args: InspectArgs, cluster: &Connection, screen: Screen) -> Result<()> {
-    let context = &args.context;
     if let Some(from) = &args.from {
+        let Target::At(context) = &args.whom.context else {
+            bail!("a backup is not searched for names, so give a path")
+        };
         return backup::inspect(context, args.field.zip(args.key), from, args.at, screen).await;
     }
-    let mut query = vec![("context", context.as_str()), ("stored", if args.stored { "true" } else { "false" })];
+    let mut query = vec![("stored", if args.stored { "true" } else { "false" })];
     if let (Some(field), Some(key)) = (&args.field, &args.key) {
         query.extend([("field", field.as_str()), ("key", key)]);
     }
-    screen.show(&cluster.operator()?.get("inspect", &query).await?, |answer| {
+    let answer = args.whom.ask("inspect", &query, cluster, screen).await?;
+    let context = text(&answer["context"]);
+    screen.show(&answer, |answer| {
         let failure = Some(&answer["upgrade_error"])
             .filter(|why| why.is_string())
             .map(|why| format!(", as it is stored. Its upgrade fails: {}", text(why)));
         format!("{context} on {}{}\n{:#}", text(&answer["node"]), failure.unwrap_or_default(), answer["fields"])
-    })
+    })?;
+    for (field, more) in fields(&answer["truncated"]).filter(|_| !screen.json) {
+        screen.print(format!("This leaves out {more} entries of `{field}`."))?;
+    }
+    Ok(())
 }
 
-pub(crate) async fn locate(context: &Path, cluster: &Connection, screen: Screen) -> Result<()> {
-    screen.show(&cluster.operator()?.get("where", &[("context", context.as_str())]).await?, |answer| {
-        let [node, address, replicas] = ["node", "address", "copies"].map(|field| text(&answer[field]));
+pub(crate) async fn locate(whom: &Whom, cluster: &Connection, screen: Screen) -> Result<()> {
+    screen.show(&whom.ask("where", &[], cluster, screen).await?, |answer| {
+        let [context, node, address, replicas] =
+            ["context", "node", "address", "copies"].map(|field| text(&answer[field]));
         format!("{context} is on {node} ({address}), with replicas on {replicas}.")
     })
 }
@@ -135,9 +163,55 @@ pub(crate) async fn failovers(cluster: &Connection, screen: Screen) -> Result<()
         Column("FROM", "from", Form::Text),
         Column("TO", "to", Form::Text),
         Column("WHY", "why", Form::Text),
+        Column("PAUSE", "pause_ms", Form::Milliseconds),
+        Column("CONTEXTS", "contexts", Form::Count),
+        Column("IN", "subtrees", Form::Text),
     ];
-    let answer = cluster.operator()?.get("failovers", &[]).await?;
-    screen.show(&answer, |answer| table(rows(&answer["failovers"]), &columns, "No leader has changed lately."))
+    screen.show(&cluster.operator()?.get("failovers", &[]).await?, |answer| {
+        let failovers: Vec<_> = rows(&answer["failovers"]).iter().map(with_few_subtrees).collect();
+        table(&failovers, &columns, "No leader has changed lately.")
+    })
+}
+
+fn with_few_subtrees(failover: &Value) -> Value {
+    const SHOWN: usize = 3;
+    let (mut shown, named) = (failover.clone(), rows(&failover["subtrees"]));
+    if named.len() > SHOWN {
+        let more = (named.len() - SHOWN) as u64 + failover["more_subtrees"].as_u64().unwrap_or(0);
+        shown["subtrees"] = format!("{} and {more} more", text(&named[..SHOWN].into())).into();
+    }
+    shown
+}
+
+pub(crate) async fn limits(limit: u32, cluster: &Connection, screen: Screen) -> Result<()> {
+    let columns = [
+        Column("CONTEXT", "context", Form::Text),
+        Column("NODE", "node", Form::Text),
+        Column("LIMIT", "limit", Form::Text),
+        Column("USED", "used", Form::Count),
+        Column("OF", "most", Form::Count),
+    ];
+    let answer = cluster.operator()?.get("limits", &[("limit", &limit.to_string())]).await?;
+    screen.show(&answer, |answer| table(rows(&answer["nearly_full"]), &columns, "No context in use is near a limit."))
+}
+
+pub(crate) async fn history(seconds: u64, cluster: &Connection, screen: Screen) -> Result<()> {
+    let columns = [
+        Column("WHEN", "at", Form::Ago),
+        Column("EVENTS/S", "events_per_s", Form::Count),
+        Column("P50", "p50_ms", Form::Milliseconds),
+        Column("WORST P99", "p99_ms", Form::Milliseconds),
+        Column("CPU", "cpu", Form::Percent),
+        Column("NODES", "nodes", Form::Count),
+        Column("UNKNOWN", "unknown_nodes", Form::Count),
+    ];
+    let mut answer: Value = cluster.operator()?.get("history", &[("all", "true")]).await?;
+    // This machine's clock may differ from the cluster's.
+    if let Some(history) = answer["history"].as_array_mut() {
+        let newest = history.last().and_then(|second| second["at"].as_u64()).unwrap_or(0);
+        history.retain(|second| second["at"].as_u64() > Some(newest.saturating_sub(seconds.saturating_mul(1000))));
+    }
+    screen.show(&answer, |answer| table(rows(&answer["history"]), &columns, "Nothing is recorded yet."))
 }
 
 pub(crate) async fn schema(cluster: &Connection, screen: Screen) -> Result<()> {

@@ -14,9 +14,11 @@ mod listing;
 mod look;
 mod new;
 mod screen;
+mod search;
 mod services;
 mod status;
 mod tasks;
+mod top;
 mod vendor;
 mod why;
 
@@ -52,8 +54,8 @@ enum Command {
     Build(build::BuildArgs),
     /// Show the cluster's health and nodes
     Status(status::StatusArgs),
-    /// Show the busiest contexts and nodes, live
-    Top(status::TopArgs),
+    /// Show the contexts, events and nodes that cost most, live
+    Top(top::TopArgs),
     /// Send an event to a context
     Call(events::CallArgs),
     /// Print a context's outputs as they come
@@ -63,15 +65,7 @@ enum Command {
     /// Attend a context, until you press Ctrl-C
     Attend(services::AttendArgs),
     /// Find a context by its name, whoever owns it now
-    Find {
-        /// Its kind, which the application must have declared findable
-        kind: String,
-        /// Its name
-        name: String,
-        /// How long to keep trying
-        #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
-        timeout: std::time::Duration,
-    },
+    Find(events::FindArgs),
     /// Print the name that stands for a token's subject in paths. Needs no cluster
     Name {
         /// The subject, such as 'auth0|5f7c'
@@ -82,10 +76,7 @@ enum Command {
     /// Show where the contexts beneath one live, and their load
     Tree(look::TreeArgs),
     /// Show which node runs a context, and which have its replicas
-    Where {
-        /// Its path
-        context: Path,
-    },
+    Where(look::Whom),
     /// Show the events that have waited longest, and what for
     Waits {
         /// How many at most
@@ -100,8 +91,20 @@ enum Command {
     Tasks(tasks::TasksArgs),
     /// Show recent moves, automatic ones too
     Moves,
-    /// Show recent changes of leader
+    /// Show recent changes of leader, whom they touched and for how long
     Failovers,
+    /// List the contexts that are near a limit
+    Limits {
+        /// How many at most
+        #[arg(long, default_value_t = 100)]
+        limit: u32,
+    },
+    /// Show the cluster's load and latency, second by second
+    History {
+        /// How far back to look, up to 300
+        #[arg(long, default_value_t = 30)]
+        seconds: u64,
+    },
     /// List the application's kinds of context and their events
     Schema,
     /// Write typed bindings for the application, for the TypeScript, C# or Python client
@@ -175,22 +178,24 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Vendor(source) => vendor::update(&source, screen),
         Command::Build(args) => build::build(&args, screen),
         Command::Status(args) => status::status(args, cluster, screen).await,
-        Command::Top(args) => status::top(args, cluster, screen).await,
+        Command::Top(args) => top::top(args, cluster, screen).await,
         Command::Call(args) => events::call(args, cluster, screen).await,
         Command::Watch(args) => events::watch(args, cluster, screen).await,
         Command::Feed(args) => services::feed(args, cluster, screen).await,
         Command::Attend(args) => services::attend(args, cluster, screen).await,
-        Command::Find { kind, name, timeout } => events::find(&kind, &name, timeout, cluster, screen).await,
+        Command::Find(args) => events::find(args, cluster, screen).await,
         Command::Name { subject } => events::name(&subject, screen),
         Command::Inspect(args) => look::inspect(args, cluster, screen).await,
         Command::Tree(args) => look::tree(args, cluster, screen).await,
-        Command::Where { context } => look::locate(&context, cluster, screen).await,
+        Command::Where(whom) => look::locate(&whom, cluster, screen).await,
         Command::Waits { limit } => look::waits(limit, cluster, screen).await,
         Command::Why(args) => why::why(args, cluster, screen).await,
         Command::DeadLetters(args) => dead_letters::run(args, cluster, screen).await,
         Command::Tasks(args) => tasks::run(args, cluster, screen).await,
         Command::Moves => look::moves(cluster, screen).await,
         Command::Failovers => look::failovers(cluster, screen).await,
+        Command::Limits { limit } => look::limits(limit, cluster, screen).await,
+        Command::History { seconds } => look::history(seconds, cluster, screen).await,
         Command::Schema => look::schema(cluster, screen).await,
         Command::Generate(args) => generate::generate(args, cluster, screen).await,
         Command::CheckBuild(args) => deploy::check_build(args, cluster, screen).await,

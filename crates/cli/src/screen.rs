@@ -70,7 +70,11 @@ pub(crate) enum Form {
     /// Coloured by how well it is.
     State,
     Count,
+    /// A count that may be well under one.
+    Rate,
     Percent,
+    /// In percent of one core.
+    Cores,
     Bytes,
     Milliseconds,
     /// A Unix time in ms.
@@ -104,13 +108,16 @@ fn cell(value: &Value, form: Form) -> Cell {
     match (form, value.as_f64()) {
         (Form::State, _) => Cell::new(text(value)).fg(match value.as_str() {
             Some("up" | "serving") => Color::Green,
-            Some("down" | "unavailable") => Color::Red,
+            Some("down" | "unavailable" | "no quorum" | "full") => Color::Red,
             _ => Color::Yellow,
         }),
         (Form::Text, _) | (_, None) => Cell::new(text(value)),
-        (Form::Count, Some(number)) => Cell::new(count(number)),
+        (Form::Rate, Some(rate)) if 0.0 < rate && rate < 10.0 => Cell::new(format!("{rate:.1}")),
+        (Form::Cores, Some(cores)) => Cell::new(format!("{:.1}%", cores * 100.0)),
+        (Form::Count | Form::Rate, Some(number)) => Cell::new(count(number)),
         (Form::Percent, Some(share)) => Cell::new(format!("{:.0}%", share * 100.0)),
         (Form::Bytes, Some(bytes)) => Cell::new(HumanBytes(bytes as u64)),
+        (Form::Milliseconds, Some(ms)) if 0.0 < ms && ms < 0.1 => Cell::new(format!("{:.1} µs", ms * 1e3)),
         (Form::Milliseconds, Some(ms)) => Cell::new(format!("{ms:.1} ms")),
         (Form::Ago, Some(unix_ms)) => {
             let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();

@@ -1,16 +1,14 @@
-//! `status` and `top`: the cluster at a glance.
-
-use std::time::Duration;
+//! `loom status`: the cluster at a glance.
 
 use anyhow::Result;
 use clap::Args;
-use console::{Term, style};
-use serde_json::{Value, json};
+use console::style;
+use serde_json::Value;
 
 use crate::connection::Connection;
 use crate::screen::{Column, Form, Screen, count, rows, table, text};
 
-const NODE_COLUMNS: &[Column] = &[
+pub(crate) const NODE_COLUMNS: &[Column] = &[
     Column("NODE", "name", Form::Text),
     Column("STATE", "state", Form::State),
     Column("ADDRESS", "address", Form::Text),
@@ -32,12 +30,6 @@ const SHARD_COLUMNS: &[Column] = &[
     Column("EVENTS/S", "events_per_s", Form::Count),
 ];
 
-const CONTEXT_COLUMNS: &[Column] = &[
-    Column("CONTEXT", "context", Form::Text),
-    Column("NODE", "node", Form::Text),
-    Column("EVENTS/S", "events_per_s", Form::Count),
-];
-
 #[derive(Args)]
 pub(crate) struct StatusArgs {
     /// List every shard, and not only those in trouble
@@ -50,12 +42,19 @@ pub(crate) async fn status(args: StatusArgs, cluster: &Connection, screen: Scree
 }
 
 fn render_status(status: &Value, all_shards: bool) -> String {
-    let is_shown = |shard: &&Value| all_shards || shard["state"] != "serving";
-    let shards: Vec<_> = rows(&status["shards"]).iter().filter(is_shown).cloned().collect();
+    let is_shown = |shard: &&Value| all_shards || shard["state"] != "serving" || shard["full"] == true;
+    let shards: Vec<_> = rows(&status["shards"]).iter().filter(is_shown).map(with_trouble).collect();
     let mut parts = vec![
         format!("{}\n{}", headline(status), reserves(status)).trim_end().into(),
         table(rows(&status["nodes"]), NODE_COLUMNS, ""),
     ];
+    let drained = rows(&status["nodes"]).iter().filter(|node| node["may_stop"] == true);
+    parts.push(
+        drained
+            .map(|node| format!("{} is drained, and can be stopped.", text(&node["name"])))
+            .collect::<Vec<_>>()
+            .join("\n"),
+    );
     parts.push(table(&shards, SHARD_COLUMNS, ""));
     let unreachable = rows(&status["unreachable"]).iter().map(|entry| {
         format!("{} can't reach {}: {}.", text(&status["node"]), text(&entry["address"]), text(&entry["why"]))
@@ -64,6 +63,17 @@ fn render_status(status: &Value, all_shards: bool) -> String {
     parts.extend(rows(&status["advice"]).iter().map(text));
     parts.retain(|part| !part.is_empty());
     parts.join("\n\n")
+}
+
+/// A shard, with the worst that is so of it as its state.
+fn with_trouble(shard: &Value) -> Value {
+    let mut shown = shard.clone();
+    if shard["quorum"] == false {
+        shown["state"] = "no quorum".into();
+    } else if shard["full"] == true {
+        shown["state"] = "full".into();
+    }
+    shown
 }
 
 /// What the cluster could lose, beyond what its replicas allow for.
@@ -79,7 +89,7 @@ fn reserves(status: &Value) -> String {
     sentences.filter(|_| status["ready"] == true && rows(&status["nodes"]).len() > 1).collect::<Vec<_>>().join(" ")
 }
 
-fn headline(status: &Value) -> String {
+pub(crate) fn headline(status: &Value) -> String {
     let nodes = rows(&status["nodes"]);
     let up = nodes.iter().filter(|node| node["state"] == "up").count();
     if status["founded"] == false {
@@ -91,6 +101,9 @@ fn headline(status: &Value) -> String {
     let total = |field: &str| count(nodes.iter().filter_map(|node| node[field].as_f64()).sum());
     let health = match status["tolerates"].as_i64().unwrap_or(0) {
         _ if status["ready"] != true => style("Not ready").red().bold().to_string(),
+        _ if status["full_shards"].as_u64() > Some(0) => {
+            style("Ready, but some disks are full").red().bold().to_string()
+        }
         ..=0 => style("Ready, but no machine may be lost").yellow().bold().to_string(),
         1 => format!("{}, and 1 machine may be lost", style("Ready").green().bold()),
         more => format!("{}, and {more} machines may be lost", style("Ready").green().bold()),
@@ -99,58 +112,9 @@ fn headline(status: &Value) -> String {
     format!("{health}. {up} of {} nodes up, {contexts} contexts, {rate} events/s.", nodes.len())
 }
 
-#[derive(Args)]
-pub(crate) struct TopArgs {
-    /// How many contexts, and how many nodes, to show
-    #[arg(long, default_value_t = 10)]
-    limit: usize,
-    /// The time between updates
-    #[arg(long, default_value = "2s", value_parser = humantime::parse_duration)]
-    every: Duration,
-    /// Print once and stop, as when the output is not a terminal
-    #[arg(long)]
-    once: bool,
-}
-
-pub(crate) async fn top(args: TopArgs, cluster: &Connection, screen: Screen) -> Result<()> {
-    let (operator, terminal, limit) = (cluster.operator()?, Term::stdout(), args.limit.to_string());
-    let look = async || -> Result<Value> {
-        let query = [("limit", limit.as_str())];
-        let (mut top, status) =
-            tokio::try_join!(operator.get::<Value>("top", &query), operator.get::<Value>("status", &[]))?;
-        let mut nodes = rows(&status["nodes"]).to_vec();
-        let rate = |node: &Value| node["events_per_s"].as_f64().unwrap_or(0.0);
-        nodes.sort_by(|a, b| rate(b).total_cmp(&rate(a)));
-        nodes.truncate(args.limit);
-        let summary = console::strip_ansi_codes(&headline(&status)).into_owned();
-        Ok(json!({"summary": summary, "top": top["top"].take(), "nodes": nodes, "missing": top["missing"].take()}))
-    };
-    let mut latest = Ok(look().await?);
-    let is_live = !args.once && terminal.is_term();
-    loop {
-        if is_live && !screen.json {
-            terminal.clear_screen()?;
-        }
-        match &latest {
-            Ok(view) => screen.show(view, render_top)?,
-            // A failing node is just when someone is watching.
-            Err(error) => eprintln!("{error:#}; trying again"),
-        }
-        if !is_live {
-            return Ok(());
-        }
-        tokio::time::sleep(args.every).await;
-        latest = look().await;
-    }
-}
-
-fn render_top(view: &Value) -> String {
-    let contexts = table(rows(&view["top"]), CONTEXT_COLUMNS, "No context is busy.");
-    format!("{}\n\n{contexts}\n\n{}", text(&view["summary"]), table(rows(&view["nodes"]), NODE_COLUMNS, ""))
-}
-
 #[test]
 fn status_shows_only_the_shards_in_trouble() {
+    use serde_json::json;
     console::set_colors_enabled(false);
     let node = |name: &str, state: &str| json!({"name": name, "address": "h:1", "state": state, "contexts": 2500, "events_per_s": 1875.4, "load": 0.2, "cpu": 0.31});
     let shard = |id: &str, state: &str| json!({"id": id, "state": state, "leader": "n1", "copies": ["n1", "n2"]});

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use loom_client::Operator;
+use loom_client::{Operator, Path};
 use serde_json::{Value, json};
 
 use crate::connection::Connection;
@@ -24,6 +24,9 @@ pub(crate) struct WhyArgs {
     client: Option<String>,
     /// That call's number
     seq: Option<u64>,
+    /// Explain only the slow calls at this context and beneath it
+    #[arg(long, value_name = "PATH", conflicts_with = "client")]
+    context: Option<Path>,
     /// How far back to look, up to 300
     #[arg(long, default_value_t = 60, conflicts_with = "client")]
     seconds: u32,
@@ -37,8 +40,10 @@ pub(crate) async fn why(args: WhyArgs, cluster: &Connection, screen: Screen) -> 
     if let (Some(client), Some(seq)) = (args.client, args.seq) {
         return screen.show(&follow(&operator, &client, seq).await?, render_chain);
     }
-    let query = [("seconds", &*args.seconds.to_string()), ("limit", &*args.limit.to_string())];
-    screen.show(&operator.get("why", &query).await?, render_summary)
+    let (seconds, limit) = (args.seconds.to_string(), args.limit.to_string());
+    let mut query = vec![("seconds", seconds.as_str()), ("limit", &limit)];
+    query.extend(args.context.as_ref().map(|context| ("context", context.as_str())));
+    screen.show(&operator.get("why", &query).await?, |answer| render_summary(answer, args.context.as_ref()))
 }
 
 /// Finds a call, and then each time the call that the last one waited longest for, while that is on record too.
@@ -96,21 +101,26 @@ fn render_chain(answer: &Value) -> String {
     rows(&answer["calls"]).iter().map(describe).collect::<Vec<_>>().join("\n\nIt waited for this one:\n")
 }
 
-fn render_summary(answer: &Value) -> String {
+fn render_summary(answer: &Value, context: Option<&Path>) -> String {
     let slowest = &answer["slowest"];
     let (calls, all) = (count(number(&slowest["calls"])), count(number(&slowest["of_calls"])));
     let mut parts = Vec::new();
     if calls.0 == 0 {
-        parts.push(format!("None of {all} calls was slow."));
+        parts.push(match context {
+            Some(context) => format!("No slow call at {context} is on record."),
+            None => format!("None of {all} calls was slow."),
+        });
     } else {
         let (mean, unattributed) = (number(&slowest["mean_ms"]), number(&slowest["unattributed"]) * 100.0);
-        parts.push(format!(
-            "The slowest {calls} of {all} calls took {mean:.1} ms on average, of which {unattributed:.1}% is unattributed."
-        ));
+        let which = match context {
+            Some(context) => format!("{calls} slow calls on record at {context}"),
+            None => format!("slowest {calls} of {all} calls"),
+        };
+        parts.push(format!("The {which} took {mean:.1} ms on average, of which {unattributed:.1}% is unattributed."));
         parts.push(render_causes(rows(&slowest["causes"])));
         parts.push(render_calls(rows(&answer["calls"])));
     }
-    parts.push(render_lanes(rows(&answer["lanes"])));
+    parts.extend(answer["lanes"].as_array().map(|lanes| render_lanes(lanes)));
     parts.join("\n\n")
 }
 

@@ -137,6 +137,16 @@ impl<'a> Overview<'a> {
         Self { ready, tolerates, tolerates_zone, may_restart_a_node, has_any_quorum, shards, nodes, awaited, capacity }
     }
 
+    /// How many shards have no leader, or no quorum.
+    pub fn unavailable_shards(&self) -> usize {
+        self.shards.iter().filter(|shard| shard.state == ShardState::Unavailable).count()
+    }
+
+    /// How many are [full](ShardSummary::is_full).
+    pub fn full_shards(&self) -> usize {
+        self.shards.iter().filter(|shard| shard.is_full()).count()
+    }
+
     /// Whether every context is served, and all the replicas that a node has are healthy.
     pub fn has_caught_up(&self, node: NodeId) -> bool {
         let mut founded = self.shards.iter().filter(|shard| shard.state != ShardState::Founding);
@@ -171,6 +181,11 @@ impl<'a> ShardSummary<'a> {
     /// Whether it has a leader and a quorum.
     pub fn is_served(&self) -> bool {
         matches!(self.state, ShardState::Serving | ShardState::Degraded)
+    }
+
+    /// Whether it refuses the events that add data, and only those.
+    pub fn is_full(&self) -> bool {
+        self.record.flags.full && self.state != ShardState::Unavailable
     }
 
     /// Whether it could do without the replica on `node`: that is one too many, or some other node may take it.

@@ -433,6 +433,7 @@ impl Standalone {
                 probe: Arc::default(),
                 stopwatch: None,
                 assumed_cost: Duration::ZERO,
+                costs: Default::default(),
                 timeouts: loom_protocol::Timeouts::STANDARD,
                 routes: self.routes.clone(),
                 retry_window: RETRY_WINDOW,

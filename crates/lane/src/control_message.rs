@@ -1,13 +1,19 @@
 //! What one lane's control says to another's.
 
+use std::time::Duration;
+
 use loom_cluster::{Directive, GateRecord, Record};
-use loom_engine::{DeadLetterId, DeadLetterListing, ExportError, PackedStretch, TaskListing, TaskRef};
+use loom_engine::{
+    ContextCost, Cost, CostOrder, DeadLetterId, DeadLetterListing, EventName, ExportError, NearlyFull, PackedStretch,
+    Sighting, Sought, TaskListing, TaskRef,
+};
 use loom_protocol::Path;
 use loom_protocol::backup::{Keep, Read};
 use loom_replica::Occasion;
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
+use crate::history::Reading;
 use crate::timing::{LaneReport, WhyQuestion};
 
 /// From one lane's control to another's.
@@ -72,10 +78,14 @@ pub(crate) struct TaskId(pub(crate) u64);
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Question {
     Tree { context: Path, depth: usize, limit: usize },
-    Top { limit: usize },
+    Top { subtree: Path, order: CostOrder, limit: usize },
+    TopEvents { order: CostOrder, limit: usize },
+    NearlyFull { limit: usize },
+    Find(Sought),
+    History { after_ms: u64, until_ms: u64 },
     Waits { limit: usize },
-    Moves,
-    Failovers,
+    Moves { limit: usize },
+    Failovers { limit: usize },
     DeadLetters { subtree: Path, after: Option<DeadLetterId>, limit: usize },
     Why(WhyQuestion),
     ParkedTasks { subtree: Path, after: Option<TaskRef>, limit: usize },
@@ -98,6 +108,26 @@ pub(crate) enum Row {
         context: String,
         events_per_s: f32,
     },
+    /// The lane has given this context to that shard.
+    Elsewhere {
+        context: String,
+        shard: ShardId,
+    },
+    /// The lane's other rows say all that there is to say of this shard.
+    Led(ShardId),
+    Costly(ContextCost),
+    /// What each event has cost the lane in the last `window`.
+    Events {
+        window: Duration,
+        costs: Vec<(EventName, Cost)>,
+    },
+    NearlyFull(NearlyFull),
+    /// The end of one shard's [search](loom_engine::Search).
+    Found {
+        contexts: Vec<(Path, Sighting)>,
+        is_doubtful: bool,
+    },
+    History(Vec<Reading>),
     Wait {
         context: Path,
         event: String,
@@ -117,6 +147,12 @@ pub(crate) enum Row {
         at: u64,
         term: Term,
         was_handed_over: bool,
+        /// From the last word of the old leader until the new one served, unless it never heard the old one.
+        pause_ms: Option<f32>,
+        contexts: u64,
+        /// The highest roots of the shard's subtrees, and how many others it has.
+        subtrees: Vec<Path>,
+        more_subtrees: usize,
     },
     /// From each shard that the lane leads, even if it has none.
     DeadLetters {

@@ -74,6 +74,9 @@ pub struct NodeStatus {
     /// Whether it has been given up for good.
     #[serde(default)]
     pub lost: bool,
+    /// Whether it has been drained, so that no shard needs it.
+    #[serde(default)]
+    pub may_stop: bool,
 }
 
 /// The answer to `GET /v1/where`: where a context lives.

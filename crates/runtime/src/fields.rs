@@ -66,3 +66,14 @@ pub(crate) fn inspect_names(mut names: Vec<String>) -> serde_json::Value {
     }
     names.into()
 }
+
+/// How many entries the inspection of a field says that it lacks, if any.
+pub(crate) fn left_out(shape: &str, shown: &serde_json::Value) -> Option<u64> {
+    let remark = match shape {
+        "value" => return None,
+        "recent" => &shown["…"],
+        _ if shown.as_object().is_some_and(|entries| entries.len() >= MAX_INSPECTED) => &shown["…"],
+        _ => &shown[MAX_INSPECTED],
+    };
+    remark.as_str()?.strip_suffix(" more")?.rsplit_once(' ')?.1.parse().ok()
+}

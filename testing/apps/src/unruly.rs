@@ -137,6 +137,14 @@ impl Yard {
         cx.timer(&name).after(std::time::Duration::from_millis(ms)).visit(name.clone());
     }
 
+    /// Sets so many timers for visits tomorrow.
+    #[event]
+    fn plan_visits(&self, cx: &Cx<Self>, count: u64) {
+        (0..count).for_each(|number| {
+            cx.timer(&Name::from(number)).after(std::time::Duration::from_secs(86_400)).visit(Name::from(number))
+        });
+    }
+
     /// Says how many visits there have been.
     #[event(read_only)]
     fn visits(&self) -> i64 {

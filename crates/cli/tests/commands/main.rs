@@ -1,5 +1,6 @@
 //! The `loom` command against real nodes. This program is also those nodes, which is why it has a `main` of its own.
 
+mod arcade;
 mod auction;
 mod backups;
 mod dead_letters;
@@ -9,6 +10,7 @@ mod erasure;
 mod everyday;
 mod founding;
 mod inn;
+mod insight;
 mod mint;
 mod nested_pieces;
 mod old_backup;
@@ -43,6 +45,7 @@ macro_rules! trials {
 fn main() -> ExitCode {
     if matches!(std::env::args().nth(1).as_deref(), Some("node" | "stored-schema")) {
         return match std::env::var(APPLICATION).as_deref() {
+            Ok("arcade") => loom::main::<arcade::Arcade>(),
             Ok("archive") => loom::main::<loom_test_apps::archive::Archive>(),
             Ok("port") => loom::main::<restored_names::Port>(),
             Ok("attic") => loom::main::<loom_test_apps::attic::Attic>(),
@@ -94,6 +97,9 @@ fn main() -> ExitCode {
         everyday::failures_say_what_to_do_next,
         founding::a_restore_founds_a_cluster_that_serves_nobody_until_it_ends,
         founding::a_restore_closes_a_cluster_that_init_has_founded_unless_it_is_refused,
+        insight::the_context_with_a_few_slow_events_comes_first_and_each_event_is_counted,
+        insight::a_context_near_a_limit_is_named_and_a_short_inspection_says_so,
+        insight::a_failure_is_told_with_its_contexts_and_leaves_a_gap_in_the_history,
         services::a_restored_world_has_its_feed_and_its_tables_and_its_visits_lapse,
         services::one_entry_of_a_map_can_be_inspected,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,

@@ -300,7 +300,7 @@ fn a_joining_node_adopts_an_orphan_or_else_founds_a_shard() {
     let orphan = ShardRecord {
         term: Term(2),
         leader: id(0),
-        flags: loom_cluster::ShardFlags { orphaned: true, full: false },
+        flags: loom_cluster::ShardFlags { orphaned: true, ..Default::default() },
         ..record
     };
     network.nodes[0].lanes[0].publish_shard(network.now, orphan.clone());

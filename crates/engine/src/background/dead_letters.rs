@@ -228,6 +228,7 @@ impl DeadLetters {
         for (key, value) in [(&key[..], stored), (DEAD_LETTER_TALLY, new.as_deref())] {
             state.write(slot, value.map_or(Write::Remove(key), |value| Write::Put(key, value)));
         }
+        state.watch_fullness(slot);
         self.note_tally(&state.pages[slot].path, old.as_deref(), new.as_deref(), &mut state.log);
     }
 

@@ -101,6 +101,7 @@ impl Executor {
             (Origin::Branch(_), _) => unreachable!("a branch ends with an intent"),
         }
         core.counts.events += u64::from(!is_admin);
+        self.meter.is_rejected = Some(matches!(outcome, Outcome::Rejected(..)));
         core.note_activity();
         #[cfg(feature = "planted")]
         if crate::planted::answers_early(self.runner.footprint.read_only && self.runner.footprint.used.len() == 0) {
@@ -126,6 +127,7 @@ impl Executor {
         let (core, footprint) = (&mut parts.core, &mut self.runner.footprint);
         let branch = job.branch().expect("only a branch leaves an intent");
         let mut intents = footprint.used.intents(&job.calls);
+        self.meter.is_rejected = (job.mode != Mode::DryRun).then_some(result.is_err());
         if job.mode == Mode::Locking {
             let (attempt, accesses) = (branch.call.attempt, &mut footprint.accesses);
             intents.push(parts.participant.prepare(core, attempt, job.priority, accesses, mark, job.calls.shards()));

@@ -295,6 +295,7 @@ fn open(now: Now, term: Term, records: RecordLimits, retry_window: Duration, sto
         probe: Arc::default(),
         stopwatch: None,
         assumed_cost: Duration::ZERO,
+        costs: Default::default(),
         timeouts: loom_protocol::Timeouts::STANDARD,
         routes: Rc::new(RefCell::new(routes)),
         retry_window,

@@ -169,6 +169,7 @@ impl Run {
             None => self.write(slot, Kind::Remove, &cell, &[]),
         }
         self.write(slot, Kind::Add, ORPHANED_TASK_BYTES, &change.to_le_bytes());
+        self.state.watch_fullness(slot);
         // Nothing is to be left at an address that has no use any more.
         if stored.is_none() && read_counter(self.copy_of(slot, ORPHANED_TASK_BYTES).as_deref()) == Some(0) {
             self.write(slot, Kind::Remove, ORPHANED_TASK_BYTES, &[]);

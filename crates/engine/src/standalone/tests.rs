@@ -345,6 +345,7 @@ fn the_sweep_keeps_up_though_no_leader_lasts_a_window() {
                 probe: Arc::default(),
                 stopwatch: None,
                 assumed_cost: Duration::ZERO,
+                costs: Default::default(),
                 timeouts: loom_protocol::Timeouts::STANDARD,
                 routes: old.routes.clone(),
                 retry_window: window,

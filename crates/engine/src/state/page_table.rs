@@ -16,7 +16,7 @@ pub(crate) struct PageTable {
 
 impl PageTable {
     /// One more than the highest slot that has been used.
-    pub(super) fn end(&self) -> Slot {
+    pub(crate) fn end(&self) -> Slot {
         self.slots.len()
     }
 

@@ -33,6 +33,16 @@ impl Lane {
         slow.next = now + INTERVAL;
         gauges.serving = true;
         gauges.checkpoints = self.host.budget.checkpoints();
+        self.control.costs.borrow_mut().tick(now);
+        gauges.costs = self.control.costs.borrow().totals().collect();
+        let mut nearly_full = Vec::new();
+        for (shard, shard_control) in &mut self.control.led {
+            let engine = self.hosted.get_mut(shard).and_then(|hosted| hosted.engine());
+            let found = engine.map(|engine| engine.nearly_full_contexts()).unwrap_or_default();
+            shard_control.placer.set_near_a_limit(!found.is_empty());
+            nearly_full.extend(found);
+        }
+        gauges.nearly_full = nearly_full.into();
         let counted = std::mem::take(&mut slow.repaired);
         for (&shard, hosted) in &self.hosted {
             let view = hosted.replica.view(now);
@@ -59,6 +69,8 @@ impl Lane {
             gauges.cluster_tolerates = overview.tolerates as u64;
             gauges.cluster_should_tolerate =
                 self.control.directory().config().map_or(0, |config| config.tolerate.into());
+            gauges.cluster_unavailable_shards = overview.unavailable_shards() as u64;
+            gauges.cluster_full_shards = overview.full_shards() as u64;
             gauges.cluster_cores = overview.capacity.cores as u64;
             gauges.cluster_cores_wanted = overview.capacity.cores_wanted as u64;
         }

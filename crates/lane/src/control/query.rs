@@ -4,19 +4,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use loom_cluster::{Directory, Heat, NodeRecord};
-use loom_engine::{DeadLetter, ParkedTask};
+use loom_engine::{DeadLetter, ParkedTask, Route};
 use loom_protocol::Path;
 use loom_units::{LaneKey, NodeId, ShardId};
 use serde_json::{Value, json};
 
-use super::{Effect, rounded};
+use super::{Effect, rounded, top};
 use crate::control_message::{Message, Question, Row, TaskId};
+use crate::history;
 use crate::timing::why;
 
 /// Bounds a tree, and each lane's part of it. The busiest entries are kept.
 pub(super) const LARGEST_TREE: usize = 100_000;
 /// Bounds a cluster-wide list of moves or failovers. The newest are kept.
-const LONGEST_HISTORY: usize = 10_000;
+pub(super) const LONGEST_HISTORY: usize = 10_000;
+/// A search that may have missed its context is made so often at most.
+const MAX_ROUNDS: u8 = 3;
 
 #[derive(Debug)]
 pub(super) struct ClusterQuery {
@@ -26,6 +29,7 @@ pub(super) struct ClusterQuery {
     names: Names,
     /// The shards that may own something.
     shards: BTreeSet<ShardId>,
+    rounds: u8,
 }
 
 /// The report is written on another thread, which has no directory.
@@ -36,6 +40,8 @@ struct TreeEntry {
     node: Option<NodeId>,
     events_per_s: f32,
     placed: bool,
+    /// Whether it was given to a shard that has not answered.
+    is_out_of_sight: bool,
 }
 
 impl ClusterQuery {
@@ -46,13 +52,51 @@ impl ClusterQuery {
         directory: &Directory,
         effects: &mut Vec<Effect>,
     ) -> Self {
-        let lanes = nodes.flat_map(|(id, node)| (0..node.lanes).map(move |lane| (id, LaneKey(lane as u8))));
+        let lanes_of = |node: &NodeRecord| if matches!(question, Question::History { .. }) { 1 } else { node.lanes };
+        let lanes = nodes.flat_map(|(id, node)| (0..lanes_of(node)).map(move |lane| (id, LaneKey(lane as u8))));
         let awaited: BTreeSet<_> = lanes.collect();
         let ask = |&(node, lane): &_| Effect::Send(node, lane, Message::Query { task_id, question: question.clone() });
         effects.extend(awaited.iter().map(ask));
         let names = directory.nodes().map(|(id, node)| (id, node.name.clone())).collect();
         let shards = directory.shards().filter(|shard| shard.is_founded()).map(|shard| shard.id).collect();
-        Self { question, awaited, rows: Vec::new(), names, shards }
+        Self { question, awaited, rows: Vec::new(), names, shards, rounds: 1 }
+    }
+
+    /// Begins a search anew if it has found nothing, while a context of that name or a subtree was on the move.
+    pub(super) fn repeat_if_doubtful(&mut self, task_id: TaskId, directory: &Directory, effects: &mut Vec<Effect>) {
+        if self.is_complete()
+            && matches!(self.question, Question::Find(_))
+            && self.rounds < MAX_ROUNDS
+            && self.rows.iter().any(|(_, row)| matches!(row, Row::Found { is_doubtful: true, .. }))
+            && self.found().is_empty()
+        {
+            let up = directory.nodes().filter(|(_, node)| node.is_up());
+            *self =
+                Self { rounds: self.rounds + 1, ..Self::begin(task_id, self.question.clone(), up, directory, effects) };
+        }
+    }
+
+    /// A context that was seen at several paths has only the last.
+    fn found(&self) -> BTreeMap<&Path, NodeId> {
+        let of_shards = self.rows.iter().filter_map(|(node, row)| match row {
+            Row::Found { contexts, .. } => Some(contexts.iter().map(|(context, sighting)| (context, sighting, *node))),
+            _ => None,
+        });
+        let sightings: Vec<_> = of_shards.flatten().collect();
+        let mut last_legs = BTreeMap::new();
+        for (_, sighting, _) in sightings.iter().filter(|(_, sighting, _)| sighting.identity != 0) {
+            let last = last_legs.entry(sighting.identity).or_insert(sighting.leg);
+            *last = sighting.leg.max(*last);
+        }
+        let latest =
+            sightings.into_iter().filter(|(_, it, _)| last_legs.get(&it.identity).is_none_or(|last| *last == it.leg));
+        latest.map(|(context, _, node)| (context, node)).collect()
+    }
+
+    /// The shards for which no lane has sent [`Row::Led`].
+    fn silent_shards(&self) -> BTreeSet<ShardId> {
+        let led = self.rows.iter().filter_map(|(_, row)| if let Row::Led(shard) = row { Some(*shard) } else { None });
+        &self.shards - &led.collect()
     }
 
     pub(super) fn receive(&mut self, from: (NodeId, LaneKey), rows: Vec<Row>) {
@@ -70,12 +114,45 @@ impl ClusterQuery {
         let names = &self.names;
         let mut report = match &self.question {
             Question::Tree { context, limit, .. } => self.tree(context, *limit, names),
-            Question::Top { limit } => json!({ "top": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
+            Question::Top { order, limit, .. } => {
+                let all = self.rows.iter().filter_map(|(node, row)| match row {
+                    Row::Costly(cost) => Some((names.get(node), cost)),
+                    _ => None,
+                });
+                json!({ "top": top::contexts(all.collect(), *order, *limit) })
+            }
+            Question::TopEvents { order, limit } => {
+                let lanes = self.rows.iter().filter_map(|(_, row)| match row {
+                    Row::Events { window, costs } => Some((*window, &costs[..])),
+                    _ => None,
+                });
+                json!({ "events": top::events(lanes, *order, *limit) })
+            }
+            Question::NearlyFull { limit } => {
+                json!({ "nearly_full": self.ranked(*limit, names).rev().collect::<Vec<_>>() })
+            }
+            Question::Find(sought) => {
+                let all = self.found();
+                let found = all
+                    .iter()
+                    .take(sought.limit)
+                    .map(|(context, node)| json!({ "context": context, "node": names.get(node) }));
+                json!({
+                    "found": found.collect::<Vec<_>>(),
+                    "truncated": all.len() > sought.limit,
+                    "missing_shards": shard_names(&self.silent_shards()),
+                })
+            }
+            Question::History { .. } => {
+                let nodes =
+                    self.rows.iter().filter_map(|(_, row)| if let Row::History(it) = row { Some(it) } else { None });
+                json!({ "history": history::of_cluster(nodes.flatten()) })
+            }
             Question::Waits { limit } => json!({ "waits": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
             Question::Gate(gate) => json!({ "restoring": gate.is_restoring }),
             Question::KeepBackup(_) => json!({ "replicas": self.ranked(usize::MAX, names).collect::<Vec<_>>() }),
-            Question::Moves => json!({ "moves": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
-            Question::Failovers => json!({ "failovers": self.ranked(LONGEST_HISTORY, names).collect::<Vec<_>>() }),
+            Question::Moves { limit } => json!({ "moves": self.ranked(*limit, names).collect::<Vec<_>>() }),
+            Question::Failovers { limit } => json!({ "failovers": self.ranked(*limit, names).collect::<Vec<_>>() }),
             Question::DeadLetters { limit, .. } => self.dead_letters(*limit),
             Question::ParkedTasks { limit, .. } => self.parked_tasks(*limit),
             Question::Why(question) => {
@@ -139,13 +216,19 @@ impl ClusterQuery {
         json!({
             name: items.into_iter().map(to_json).collect::<Vec<_>>(),
             "next": next.map(ToString::to_string),
-            "missing_shards": silent.iter().map(|shard| format!("{:016x}", shard.0)).collect::<Vec<_>>(),
+            "missing_shards": shard_names(&silent),
         })
     }
 
     fn tree(&self, top: &Path, limit: usize, names: &Names) -> Value {
         let mut tree: BTreeMap<&str, TreeEntry> = BTreeMap::new();
+        let silent = self.silent_shards();
         for (node, row) in &self.rows {
+            if let Row::Elsewhere { context, shard } = row
+                && silent.contains(shard)
+            {
+                lineage(context).for_each(|path| tree.entry(path).or_default().is_out_of_sight |= path == context);
+            }
             let (Row::Here { context, events_per_s, .. } | Row::Beneath { context, events_per_s }) = row else {
                 continue;
             };
@@ -162,10 +245,21 @@ impl ClusterQuery {
             entries.sort_by_key(|&(path, _)| path);
         }
         let entries = entries.into_iter().map(|(path, entry)| {
-            let node = lineage(path).find_map(|owner| tree.get(owner)?.node).and_then(|node| names.get(&node));
-            json!({ "context": path, "node": node, "events_per_s": rounded(entry.events_per_s, 1), "placed": entry.placed })
+            let mut owners = lineage(path).filter_map(|owner| tree.get(owner));
+            let node = owners.find(|owner| owner.node.is_some() || owner.is_out_of_sight).and_then(|owner| owner.node);
+            let mut shown = json!({
+                "context": path,
+                "node": node.and_then(|node| names.get(&node)),
+                "events_per_s": rounded(entry.events_per_s, 1),
+                "placed": entry.placed || (entry.is_out_of_sight && node.is_none()),
+            });
+            if node.is_none() && !silent.is_empty() {
+                shown["unknown"] = true.into();
+            }
+            shown
         });
-        json!({ "context": top, "truncated": truncated, "entries": entries.collect::<Vec<_>>() })
+        let entries: Vec<_> = entries.collect();
+        json!({ "context": top, "truncated": truncated, "entries": entries, "missing_shards": shard_names(&silent) })
     }
 }
 
@@ -176,15 +270,17 @@ impl Row {
             Self::Here { events_per_s, .. } | Self::Beneath { events_per_s, .. } => events_per_s.into(),
             Self::Wait { waited_ms, .. } => waited_ms.into(),
             Self::Move { at, .. } | Self::Failover { at, .. } => at as f64,
-            Self::DeadLetters { .. } | Self::ParkedTasks { .. } | Self::Why(_) | Self::Cut(_) => 0.0,
+            Self::NearlyFull(ref context) => context.ratio(),
+            Self::Led(_) => f64::INFINITY,
+            _ => 0.0,
         }
     }
 
     fn to_json(&self, node: NodeId, names: &Names) -> Value {
         let node = names.get(&node);
         match self {
-            Self::Here { context, events_per_s, .. } | Self::Beneath { context, events_per_s } => {
-                json!({ "context": context, "node": node, "events_per_s": rounded(*events_per_s, 1) })
+            Self::NearlyFull(it) => {
+                json!({ "context": it.context, "node": node, "limit": it.limit, "used": it.used, "most": it.most })
             }
             Self::Wait { context, event, waited_ms, on } => {
                 json!({ "context": context, "event": event, "node": node, "waited_ms": rounded(*waited_ms, 1), "on": on })
@@ -193,17 +289,23 @@ impl Row {
                 let (to, pause_ms) = (names.get(to), rounded(*pause_ms, 2));
                 json!({ "context": context, "from": node, "to": to, "at": at, "pause_ms": pause_ms, "why": why })
             }
-            Self::Failover { shard, from, at, term, was_handed_over } => json!({
-                "shard": format!("{:016x}", shard.0),
-                "from": names.get(from),
-                "to": node,
-                "at": at,
-                "term": term,
-                "why": if *was_handed_over { "handover" } else { "failure" },
-            }),
+            Self::Failover { shard, from, at, term, was_handed_over, pause_ms, contexts, subtrees, more_subtrees } => {
+                json!({
+                    "shard": format!("{:016x}", shard.0),
+                    "from": names.get(from),
+                    "to": node,
+                    "at": at,
+                    "term": term,
+                    "why": if *was_handed_over { "handover" } else { "failure" },
+                    "pause_ms": pause_ms.map(|ms| rounded(ms, 1)),
+                    "contexts": contexts,
+                    "subtrees": subtrees,
+                    "more_subtrees": more_subtrees,
+                })
+            }
             Self::DeadLetters { listing, .. } => listing.letters.iter().map(DeadLetter::to_json).collect(),
             Self::Cut(shard) => json!([shard.0, node]),
-            Self::ParkedTasks { .. } | Self::Why(_) => Value::Null,
+            _ => Value::Null,
         }
     }
 }
@@ -228,6 +330,23 @@ pub(super) fn tree_rows(top: &Path, depth: usize, roots: &[Path], heat: &BTreeMa
         }
     });
     rows.collect()
+}
+
+/// The subtrees within that answer's reach which `shard` has given to others, by its map. They are listed even if those don't answer.
+pub(super) fn rows_of_others<'a>(
+    top: &Path,
+    depth: usize,
+    shard: ShardId,
+    map: impl Iterator<Item = &'a Route>,
+) -> Vec<Row> {
+    let deepest = top.lineage().count().saturating_add(depth);
+    let is_in_reach = |path: &Path| path.contains(top) || (top.contains(path) && path.lineage().count() <= deepest);
+    let given = map.filter(|route| route.shard != shard && is_in_reach(&route.prefix));
+    given.map(|route| Row::Elsewhere { context: route.prefix.to_string(), shard: route.shard }).collect()
+}
+
+fn shard_names(shards: &BTreeSet<ShardId>) -> Vec<String> {
+    shards.iter().map(|shard| format!("{:016x}", shard.0)).collect()
 }
 
 /// As [`Path::lineage`], for text.
@@ -256,7 +375,8 @@ mod tests {
             },
         );
         let query = ClusterQuery {
-            question: Question::Moves,
+            question: Question::Moves { limit: 1 },
+            rounds: 1,
             awaited: BTreeSet::new(),
             shards: BTreeSet::new(),
             rows: rows.into_iter().flatten().collect(),

@@ -24,11 +24,14 @@ pub(crate) fn why(question: &WhyQuestion, lanes: &[(NodeId, &LaneReport)], names
     for (_, lane) in lanes {
         profile.absorb(&lane.profile);
     }
-    let slowest = profile.slowest();
+    let slowest = if question.subtree.is_some() { profile.recorded() } else { profile.slowest() };
     let mut summary = json!(slowest);
     for (at, part) in slowest.causes.iter().enumerate() {
         summary["causes"][at]["node"] = json!(names.get(&part.node));
         summary["causes"][at]["meaning"] = json!(part.cause.meaning());
+    }
+    if question.subtree.is_some() || !question.wants_lanes {
+        return json!({ "slowest": summary, "calls": calls });
     }
     let mut lanes = lanes.to_vec();
     lanes.sort_by_key(|(node, lane)| (names.get(node), lane.lane));

@@ -36,6 +36,7 @@ pub(super) struct SlowCall {
     pub(super) client: CompactString,
     pub(super) seq: u64,
     pub(super) to: Path,
+    home: Option<Path>,
     pub(super) event: CompactString,
     pub(super) stages: Stages,
 }
@@ -59,6 +60,10 @@ pub(crate) struct WhyQuestion {
     pub(crate) call: Option<(CompactString, u64)>,
     /// Only the call that made the attempt of this name, as another call's span gave it.
     pub(crate) attempt: Option<CompactString>,
+    /// Only the calls whose target or home is in this subtree.
+    pub(crate) subtree: Option<Path>,
+    /// Whether the answer is to say how each lane spent its time.
+    pub(crate) wants_lanes: bool,
 }
 
 impl WhyQuestion {
@@ -73,6 +78,7 @@ impl WhyQuestion {
         };
         self.call.as_ref().is_none_or(|(client, seq)| (client, *seq) == (&call.client, call.seq))
             && self.attempt.as_ref().is_none_or(has_made)
+            && self.subtree.as_ref().is_none_or(|top| top.contains(call.home.as_ref().unwrap_or(&call.to)))
     }
 }
 
@@ -162,6 +168,7 @@ impl SlowCalls {
             client: call.client.clone(),
             seq: call.seq,
             to: call.to.clone(),
+            home: request.home.clone(),
             event: call.event.clone(),
             stages: stages.clone(),
         };
@@ -185,13 +192,17 @@ impl SlowCalls {
                 others: self.machine.others.saturating_sub(period.machine.others),
             };
             report.flushes.absorb(period.flushes);
-            if !question.is_search() {
+            if !question.is_search() && question.subtree.is_none() {
                 report.profile.absorb(&period.profile);
             }
             calls.extend(period.calls.iter().filter(|(_, call)| question.wants(call)));
             if ledger.now() - period.began >= question.period {
                 break;
             }
+        }
+        if question.subtree.is_some() {
+            report.profile.count(calls.len() as u64);
+            calls.iter().for_each(|(_, call)| report.profile.record(call.stages.spans()));
         }
         calls.sort_by_key(|&(key, _)| std::cmp::Reverse(key));
         report.calls = calls.into_iter().take(question.limit).map(|(_, call)| call.clone()).collect();

@@ -11,6 +11,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 
+use super::event_metrics::EventMetrics;
 use crate::config::REFUSED_TOKENS;
 use crate::metrics::{LaneMetrics, Latencies};
 use crate::node::Node;
@@ -30,8 +31,8 @@ const GAUGES: &[(&str, &str, Part)] = &[
     ("loom_dead_letters", "Rejected follow-ups that those shards keep.", |lane| lane.gauges.dead_letters),
     ("loom_open_tasks", "Tasks that are under way in those shards.", |lane| lane.gauges.open_tasks),
     ("loom_parked_tasks", "Tasks that wait there for an operator.", |lane| lane.gauges.parked_tasks),
-    ("loom_nearly_full_contexts", "Contexts in use that have grown past 96 MiB.", |lane| {
-        lane.gauges.nearly_full_contexts
+    ("loom_nearly_full_contexts", "Contexts in use that have passed three quarters of a limit.", |lane| {
+        lane.gauges.nearly_full.chunk_by(|a, b| a.context == b.context).count() as u64
     }),
     ("loom_resident_bytes", "Memory taken by resident contexts.", |lane| lane.gauges.resident_bytes),
     ("loom_open_calls", "Calls of the node's clients that await an answer.", |lane| lane.gauges.open_calls),
@@ -42,6 +43,10 @@ const GAUGES: &[(&str, &str, Part)] = &[
     ),
     ("loom_cluster_tolerates", "How many more machines may be lost.", |lane| lane.gauges.cluster_tolerates),
     ("loom_cluster_should_tolerate", "The `tolerate` of `init`.", |lane| lane.gauges.cluster_should_tolerate),
+    ("loom_cluster_unavailable_shards", "Shards without a leader or a quorum.", |lane| {
+        lane.gauges.cluster_unavailable_shards
+    }),
+    ("loom_cluster_full_shards", "Shards that refuse events which add data.", |lane| lane.gauges.cluster_full_shards),
     ("loom_cluster_cores", "The cores of all the nodes that take work.", |lane| lane.gauges.cluster_cores),
     ("loom_cluster_cores_wanted", "The cores that the load calls for.", |lane| lane.gauges.cluster_cores_wanted),
     ("loom_websockets", "Open WebSockets.", |lane| lane.clients.websockets),
@@ -84,6 +89,7 @@ const REPLIES: &[(&str, Part)] = &[
 pub(super) fn render(node: &Node) -> String {
     let mut registry = Registry::default();
     registry.register_collector(Box::new(Snapshot::of(node)));
+    registry.register_collector(Box::new(EventMetrics::of(&node.metrics())));
     let mut page = String::new();
     prometheus_text::encode(&mut page, &registry).expect("writing to a string can't fail");
     page

@@ -3,6 +3,7 @@
 
 mod call;
 mod dashboard;
+mod event_metrics;
 mod handshakes;
 mod metrics;
 mod operator;

@@ -30,7 +30,7 @@ pub(super) async fn answer(
     };
 
     let (status, body) = match (changes, endpoint) {
-        (false, "history") => {
+        (false, "history") if !matches!(arguments["all"].as_str(), Some("true" | "1")) => {
             let since = arguments["since"].as_str().and_then(|since| since.parse().ok()).unwrap_or(0);
             (200, json!({"node": node.config.settings.identity.name, "history": node.history.lock().after(since)}))
         }

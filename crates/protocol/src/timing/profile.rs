@@ -132,7 +132,15 @@ impl<Node: Clone + Ord> Profile<Node> {
 
     /// The class in which the slowest 1% end counts in proportion.
     pub fn slowest(&self) -> Slowest<Node> {
-        let wanted = self.calls.div_ceil(ONE_IN);
+        self.sum_up(self.calls.div_ceil(ONE_IN))
+    }
+
+    /// The same for all the calls that were recorded.
+    pub fn recorded(&self) -> Slowest<Node> {
+        self.sum_up(self.calls)
+    }
+
+    fn sum_up(&self, wanted: u64) -> Slowest<Node> {
         let mut taken = Class::default();
         let mut over_ms = 0.0;
         for (&number, class) in self.classes.iter().rev() {

@@ -164,8 +164,10 @@ fn the_tree_and_the_top_show_where_the_load_is() -> Verdict {
     let top = get(&mut stage, "top", json!({"limit": "1"}))?;
     assert!(lists(&top["top"], &room), "{top}");
     let tree = get(&mut stage, "tree", json!({"depth": "2"}))?;
-    let region =
-        json!({"context": "/region:0", "node": node_name(REGION), "events_per_s": top["top"][0]["events_per_s"]});
+    let entries = tree["entries"].as_array().unwrap();
+    let rate = &entries.iter().find(|entry| entry["context"] == room["context"]).unwrap()["events_per_s"];
+    assert!(rate.as_f64() > Some(0.0), "{tree}");
+    let region = json!({"context": "/region:0", "node": node_name(REGION), "events_per_s": rate});
     assert!(lists(&tree["entries"], &room) && lists(&tree["entries"], &region), "{tree}");
     let busiest = get(&mut stage, "tree", json!({"depth": "2", "limit": "2"}))?;
     assert!(busiest["truncated"] == true && lists(&busiest["entries"], &region), "{busiest}");

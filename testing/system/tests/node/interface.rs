@@ -146,7 +146,11 @@ fn every_metric_has_help_under_its_own_name_and_histograms_end_at_infinity() {
 
 #[test]
 fn the_board_and_the_alerts_use_only_metrics_that_exist() {
-    let page = Fixture::insecure(1).http("GET /metrics", None, "").body;
+    let fixture = Fixture::insecure(1);
+    // Some metrics have no series until an event has run, or a context is near a limit.
+    fixture.socket(0, "planner").call("plan_visits", json!({"count": 76_000}));
+    eventually("a context near a limit", || fixture.metric("loom_nearly_full_contexts") > 0.0);
+    let page = fixture.http("GET /metrics", None, "").body;
     let users =
         [include_str!("../../../../deploy/alerts.yml"), include_str!("../../../../deploy/grafana.json")].concat();
     let words = users.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');

@@ -58,7 +58,13 @@ const CAUSES: &[(&str, &[Course])] = &[
     ("LoomHandlerFailing", &[("loom_handler_failures_total", STILL, RISING)]),
     ("LoomHandlerFailing", &[("loom_handler_panics_total", STILL, RISING)]),
     ("LoomHandlerFailing", &[("loom_hung_calls", "0x40", "1x40")]),
-    ("LoomContextFilling", &[("loom_nearly_full_contexts", "0x40", "1x40")]),
+    ("LoomContextFilling", &[("loom_context_limit_ratio", "_x40", "0.8x40")]),
+    ("LoomShardsUnavailable", &[("loom_cluster_unavailable_shards", "0x40", "1x40")]),
+    ("LoomShardsFull", &[("loom_cluster_full_shards", "0x40", "1x40")]),
+    (
+        "LoomSlowHandler",
+        &[("loom_event_runs_total", RISING_FAST, RISING), ("loom_event_seconds_total", "0+1x40", "0+1x40")],
+    ),
     ("LoomDeadLetters", &[("loom_dead_letters", "0x40", "1x40")]),
     ("LoomTasksParked", &[("loom_parked_tasks", "0x40", "1x40")]),
     ("LoomTimersRejected", &[("loom_timers_rejected_total", STILL, RISING)]),
@@ -74,7 +80,18 @@ const CAUSES: &[(&str, &[Course])] = &[
 fn the_board_shows_data_and_every_alert_can_fire() {
     let fixture = Fixture::secure(NODES, &[]);
     let prometheus = Prometheus::start(&fixture);
+    fixture.socket(0, "planner").call("plan_visits", json!({"count": 76_000}));
+    eventually("`LoomContextFilling` to name a real context", || {
+        !prometheus.query(r#"ALERTS{alertname="LoomContextFilling",context="/",limit="TIMERS"}"#).is_empty()
+    });
+    // A server may call any name at a kind that does not exist, and that name becomes a label.
+    let mut socket = fixture.socket(0, "stranger");
+    let odd = socket.prepare("/shed:1", "say \"hi\"\\\n", json!({}));
+    socket.settle(&odd);
     under_load(&fixture, || {
+        eventually("a rate of counts", || {
+            !prometheus.query(r#"rate(loom_event_calls_total{event="count"}[1m]) > 0"#).is_empty()
+        });
         eventually("a rate of calls at every node", || {
             prometheus.query("rate(loom_call_duration_seconds_count[1m]) > 0").len() == NODES
         });
@@ -94,6 +111,10 @@ fn the_board_shows_data_and_every_alert_can_fire() {
     eventually("`LoomSlowCalls` to notice real slow calls", || {
         socket.call("dawdle", json!({"ms": 70}));
         !prometheus.query(r#"ALERTS{alertname="LoomSlowCalls"}"#).is_empty()
+    });
+    eventually("`LoomSlowHandler` to name their handler", || {
+        socket.call("dawdle", json!({"ms": 70}));
+        !prometheus.query(r#"ALERTS{alertname="LoomSlowHandler",event="dawdle"}"#).is_empty()
     });
 }
 

@@ -36,6 +36,7 @@ pub(super) fn next_settings(world: &Standalone) -> Settings {
         probe: Arc::default(),
         stopwatch: None,
         assumed_cost: Duration::ZERO,
+        costs: Default::default(),
         timeouts: old.timeouts,
         routes: old.routes.clone(),
         retry_window: old.retry_window,

@@ -73,6 +73,6 @@ fn a_context_counts_as_nearly_full_until_it_shrinks() {
     let mut world = world_of(handler);
     for (method, key, count) in [("store", 0, 0), ("store", 1, 0), ("store", 2, 0), ("store", 3, 1), ("remove", 0, 0)] {
         commit(&mut world, method, key);
-        assert_eq!(world.shards[0].engine.nearly_full_contexts(), count);
+        assert_eq!(world.shards[0].engine.nearly_full_contexts().len(), count);
     }
 }

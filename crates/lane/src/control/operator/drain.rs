@@ -56,7 +56,7 @@ impl Drain {
             return Ok(None);
         }
         let overview = Overview::of(directory);
-        let hosted: Vec<_> = overview.shards.iter().filter(|shard| self.has_replica(shard)).collect();
+        let hosted: Vec<_> = overview.shards.iter().filter(|shard| has_replica(self.node, shard)).collect();
         let movable: Vec<_> = hosted.iter().filter(|shard| shard.could_move(now, self.node, directory)).collect();
         // A placer moves a working replica only while all the others work.
         if hosted.iter().any(|shard| shard.record.learner.is_some())
@@ -77,10 +77,6 @@ impl Drain {
             Some(_) if !is_stuck => Ok(None),
             Some(shard) => Err(self.refusal(now, shard, directory)),
         }
-    }
-
-    fn has_replica(&self, shard: &ShardSummary) -> bool {
-        shard.record.members.contains(&self.node) || shard.record.learner == Some(self.node)
     }
 
     fn is_needed(&self, shard: &ShardSummary, directory: &Directory) -> bool {
@@ -106,6 +102,21 @@ impl Drain {
         );
         ApiError::new(409, "node_needed", message)
     }
+}
+
+/// Whether a draining node has got that far, by gossip alone.
+pub(super) fn is_drained(now: Moment, node: NodeId, overview: &Overview, directory: &Directory) -> bool {
+    overview.shards.iter().filter(|shard| has_replica(node, shard)).all(|shard| {
+        let is_moving = shard.record.learner.is_some() || shard.state == ShardState::Serving;
+        let is_leading = shard.record.is_founded() && shard.record.leader == node;
+        !is_leading
+            && is_quorum(working_replicas(shard, directory).count(), shard)
+            && !(is_moving && shard.could_move(now, node, directory))
+    })
+}
+
+fn has_replica(node: NodeId, shard: &ShardSummary) -> bool {
+    shard.record.members.contains(&node) || shard.record.learner == Some(node)
 }
 
 /// The replicas that work, and whose nodes take work. A shard that is being founded has nobody to vouch for them yet.

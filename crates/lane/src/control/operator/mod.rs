@@ -7,6 +7,7 @@ mod directive;
 mod drain;
 mod error;
 mod forget;
+mod inspection;
 mod lost;
 mod request;
 mod status;
@@ -22,15 +23,19 @@ use serde_json::{Value, json};
 
 use super::failing_disks::FailingDisks;
 use super::query::ClusterQuery;
+use super::searches::SEARCH_LIMIT;
 use super::{Effect, name_of};
 use crate::control_message::{Message, Question, Row, Stance, TaskId};
+use crate::history::{RECORDED_WITHIN_MS, REMEMBERED_MS};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use backup::BackupRead;
 use directive::DirectiveChange;
 use drain::Drain;
 use error::ApiError;
+use inspection::Target;
 use lost::Declaration;
 use request::Request;
+use status::Survey;
 
 /// More open requests than this are answered `overloaded`.
 const MAX_TASKS: usize = 256;
@@ -38,6 +43,8 @@ const MAX_TASKS: usize = 256;
 const MAX_RULES: usize = 4096;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 const QUERY_LIMIT: Duration = Duration::from_secs(1);
+/// `status` must be quick in a sick cluster too, so it waits only this long for the names of nearly full contexts.
+const NAMING_LIMIT: Duration = Duration::from_millis(250);
 const LOOKUP_LIMIT: Duration = Duration::from_secs(4);
 const INIT_LIMIT: Duration = Duration::from_secs(25);
 const MOVE_LIMIT: Duration = Duration::from_secs(25);
@@ -67,9 +74,9 @@ struct Task {
 enum Work {
     /// With the membership's outcome, once there is one.
     Init(Option<Result<(), InitError>>),
-    Where(Path, OpState),
+    Where(Target, OpState),
     /// With the reason why the upgrade failed, once that has made it fall back to the stored state.
-    Inspect(Path, AdminOp, Option<String>, OpState),
+    Inspect(Target, AdminOp, Option<String>, OpState),
     Move(Path, String, OpState),
     /// For dead letters, or for parked tasks.
     Remedy(Path, AdminOp, OpState),
@@ -77,6 +84,8 @@ enum Work {
     Lost(Declaration),
     Directive(DirectiveChange),
     Query(ClusterQuery),
+    /// With the query for the contexts that are nearly full.
+    Status(Box<Survey>, ClusterQuery),
     Backup(BackupRead),
 }
 
@@ -133,7 +142,7 @@ impl OperatorApi {
     }
 
     pub(super) fn handle_rows(&mut self, now: Moment, task_id: TaskId, from: (NodeId, LaneKey), rows: Vec<Row>) {
-        if let Some(Task { work: Work::Query(query), .. }) = self.tasks.get_mut(&task_id) {
+        if let Some(Task { work: Work::Query(query) | Work::Status(_, query), .. }) = self.tasks.get_mut(&task_id) {
             query.receive(from, rows);
             if query.is_complete() {
                 self.next_review = now;
@@ -172,11 +181,23 @@ impl OperatorApi {
         let now = time.moment;
         if now >= self.next_review && !self.tasks.is_empty() {
             self.next_review = now + REVIEW_INTERVAL;
-            let is_gathered =
-                |task: &Task| matches!(&task.work, Work::Query(query) if query.is_complete() || now >= task.deadline);
+            for (&task_id, task) in self.tasks.iter_mut().filter(|(_, task)| now + SEARCH_LIMIT / 2 < task.deadline) {
+                if let Work::Query(query) = &mut task.work {
+                    query.repeat_if_doubtful(task_id, membership.directory(), effects);
+                }
+            }
+            let is_gathered = |task: &Task| matches!(&task.work, Work::Query(query) | Work::Status(_, query) if query.is_complete() || now >= task.deadline);
             for (_, task) in self.tasks.extract_if(.., |_, task| is_gathered(task)) {
-                let Work::Query(query) = task.work else { unreachable!("only queries are gathered") };
-                effects.push(Effect::Report(task.request, Box::new(move || query.report())));
+                effects.push(Effect::Report(
+                    task.request,
+                    match task.work {
+                        Work::Query(query) => Box::new(move || query.report()),
+                        Work::Status(survey, query) => {
+                            Box::new(move || survey.report(query.report()["nearly_full"].take()))
+                        }
+                        _ => unreachable!("only queries are gathered"),
+                    },
+                ));
             }
             self.tasks.retain(|&task_id, task| {
                 let response = respond(task.advance(time, task_id, membership, effects));
@@ -198,12 +219,24 @@ impl OperatorApi {
         let task_id = self.next_task_id;
         let (work, limit) = match request {
             Request::Status => {
-                let (directory, me, isolated) = (directory.clone(), self.me, membership.is_isolated(now));
-                let awaited_cluster = membership.awaited_cluster();
-                let failing = self.failing_disks.nodes(now, &directory);
-                let report = move || status::status(&directory, me, isolated, awaited_cluster, &failing);
-                effects.push(Effect::Report(id, Box::new(report)));
-                return Ok(None);
+                let survey = Survey {
+                    directory: directory.clone(),
+                    now,
+                    me: self.me,
+                    isolated: membership.is_isolated(now),
+                    awaited_cluster: membership.awaited_cluster(),
+                    failing_disks: self.failing_disks.nodes(now, directory),
+                };
+                let mut asked = status::leaders_near_a_limit(directory).peekable();
+                if asked.peek().is_none() || self.tasks.len() >= MAX_TASKS {
+                    effects.push(Effect::Report(id, Box::new(move || survey.report(json!([])))));
+                    return Ok(None);
+                }
+                let question = Question::NearlyFull { limit: status::MOST_NAMED };
+                (
+                    Work::Status(Box::new(survey), ClusterQuery::begin(task_id, question, asked, directory, effects)),
+                    NAMING_LIMIT,
+                )
             }
             _ if self.tasks.len() >= MAX_TASKS => {
                 return Err(ApiError::new(429, "overloaded", "too many operators' requests are open at this node"));
@@ -219,6 +252,15 @@ impl OperatorApi {
             }
             Request::Query { question, whole_cluster } => {
                 let asked = directory.nodes().filter(|&(id, node)| id == self.me || (whole_cluster && node.is_up()));
+                let limit = if matches!(question, Question::Find(_)) { SEARCH_LIMIT } else { QUERY_LIMIT };
+                (Work::Query(ClusterQuery::begin(task_id, question, asked, directory, effects)), limit)
+            }
+            Request::History { after_ms } => {
+                let question = Question::History {
+                    after_ms: after_ms.max(unix_ms.saturating_sub(REMEMBERED_MS)),
+                    until_ms: unix_ms.saturating_sub(RECORDED_WITHIN_MS),
+                };
+                let asked = directory.nodes().filter(|&(id, node)| id == self.me || node.is_up());
                 (Work::Query(ClusterQuery::begin(task_id, question, asked, directory, effects)), QUERY_LIMIT)
             }
             Request::Rules => return Ok(Some(status::rules(directory))),
@@ -309,6 +351,12 @@ impl Task {
             }
             state.result(context)
         };
+        if let Work::Where(target, state) | Work::Inspect(target, .., state) = &mut self.work
+            && let OpState::Done(outcome) = state
+            && target.follow(outcome)
+        {
+            *state = OpState::ToSend;
+        }
         let body = match &mut self.work {
             Work::Init(None) => None,
             Work::Init(Some(outcome)) => {
@@ -320,10 +368,9 @@ impl Task {
                 let cluster = directory.config().map(|config| config.cluster.to_string());
                 is_done.then(|| json!({ "ready": overview.ready, "tolerates": overview.tolerates, "cluster": cluster }))
             }
-            Work::Where(context, state) => {
-                send_once(state, context, AdminOp::Locate)?.and_then(|(shard, _)| status::placement(directory, shard))
-            }
-            Work::Inspect(context, op, upgrade_error, state) => {
+            Work::Where(Target { path: context, .. }, state) => send_once(state, context, AdminOp::Locate)?
+                .and_then(|(shard, _)| status::placement(directory, context, shard)),
+            Work::Inspect(Target { path: context, .. }, op, upgrade_error, state) => {
                 if let (AdminOp::Inspect, OpState::Done(Outcome::Rejected(_, why))) = (&op, &state)
                     && why.code == "handler_failed"
                 {
@@ -333,11 +380,7 @@ impl Task {
                 }
                 send_once(state, context, op.clone())?.map(|(shard, fields)| {
                     let node = directory.shard(shard).map(|shard| name_of(directory, shard.leader));
-                    let mut answer = json!({ "context": context, "node": node, "fields": fields });
-                    if let Some(why) = upgrade_error.take() {
-                        answer["upgrade_error"] = why.into();
-                    }
-                    answer
+                    inspection::answer(context, node, fields, upgrade_error.take())
                 })
             }
             Work::Move(context, node, state @ OpState::ToSend) => match destination(directory, node)? {
@@ -365,7 +408,7 @@ impl Task {
                 })
             }
             Work::Backup(read) => read.advance(now, task_id, directory, effects)?,
-            Work::Query(_) => None,
+            Work::Query(_) | Work::Status(..) => None,
         };
         if body.is_none() && is_late {
             return Err(ApiError::unavailable("it did not finish in time. See `loom status`, and try again"));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loom_cluster::Place;
 use loom_engine::limits::PATH_BYTES;
-use loom_engine::{DeadLetterId, Remedy, TaskKey, TaskRef, TaskRemedy};
+use loom_engine::{CostOrder, DeadLetterId, Remedy, Sought, TaskKey, TaskRef, TaskRemedy};
 use loom_protocol::backup::Read;
 use loom_protocol::schema::Kind;
 use loom_protocol::{Path, is_name};
@@ -14,8 +14,9 @@ use serde_json::Value;
 
 use super::bans;
 use super::error::ApiError;
+use super::inspection::Target;
 use crate::OperatorRequest;
-use crate::control::query::LARGEST_TREE;
+use crate::control::query::{LARGEST_TREE, LONGEST_HISTORY};
 use crate::control_message::Question;
 use crate::timing::WhyQuestion;
 
@@ -32,15 +33,16 @@ pub(super) enum Request {
     Init { tolerate: u8, is_for_restore: bool },
     Restoring(bool),
     Status,
-    Where(Path),
-    Inspect { context: Path, as_stored: bool },
-    InspectEntry { context: Path, field: String, key: String },
+    Where(Target),
+    Inspect { context: Target, as_stored: bool },
+    InspectEntry { context: Target, field: String, key: String },
     Move { context: Path, node: String },
     Drain(String),
     Lost(Vec<String>),
     Forget(String),
     ReadBackup(Read),
     Rules,
+    History { after_ms: u64 },
     Bans,
     Ban { subject: String, seconds: u64 },
     StoredSchema,
@@ -61,6 +63,9 @@ impl TryFrom<&OperatorRequest> for Request {
         }
         let query = |question| Self::Query { question, whole_cluster: true };
         let list_length = || arguments.number("limit", DEFAULT_LIST, LONGEST_LIST).map(|limit| limit as usize);
+        let history_length =
+            || arguments.number("limit", LONGEST_HISTORY as u64, LONGEST_HISTORY as u64).map(|limit| limit as usize);
+        let target = || arguments.path("context").map(|path| Target::new(path, arguments.is_set("follow")));
         Ok(match (request.changes, request.endpoint.as_str()) {
             (true, "init") => Self::Init {
                 tolerate: arguments.number("tolerate", DEFAULT_TOLERATE, 2)? as u8,
@@ -103,22 +108,22 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "bans") => Self::Bans,
             (false, "rules") => Self::Rules,
             (false, "status") => Self::Status,
-            (false, "where") => Self::Where(arguments.path("context")?),
+            (false, "where") => Self::Where(target()?),
             (false, "inspect") if arguments.text("field").or(arguments.text("key")).is_ok() => Self::InspectEntry {
-                context: arguments.path("context")?,
+                context: target()?,
                 field: arguments.text("field")?.into(),
                 key: arguments.text("key")?.into(),
             },
-            (false, "inspect") => Self::Inspect {
-                context: arguments.path("context")?,
-                as_stored: matches!(arguments.text("stored"), Ok("true" | "1")),
+            (false, "inspect") => Self::Inspect { context: target()?, as_stored: arguments.is_set("stored") },
+            (false, "moves") => Self::Query {
+                question: Question::Moves { limit: history_length()? },
+                whole_cluster: arguments.is_set("all"),
             },
-            (false, "moves") => {
-                let whole_cluster = matches!(arguments.text("all"), Ok("true" | "1"));
-                Self::Query { question: Question::Moves, whole_cluster }
-            }
-            (false, "failovers") => query(Question::Failovers),
-            (false, "top") => query(Question::Top { limit: list_length()? }),
+            (false, "failovers") => query(Question::Failovers { limit: history_length()? }),
+            (false, "top") => query(arguments.top(list_length()?)?),
+            (false, "limits") => query(Question::NearlyFull { limit: list_length()? }),
+            (false, "find") => query(Question::Find(arguments.sought(list_length()?.max(1))?)),
+            (false, "history") => Self::History { after_ms: arguments.number("since", 0, u64::MAX)? },
             (false, "waits") => query(Question::Waits { limit: list_length()? }),
             (false, "why") => query(Question::Why(WhyQuestion {
                 period: Duration::from_secs(arguments.number("seconds", DEFAULT_LOOK_BACK, LONGEST_LOOK_BACK)?),
@@ -128,6 +133,8 @@ impl TryFrom<&OperatorRequest> for Request {
                     Err(_) => None,
                 },
                 attempt: arguments.text("attempt").ok().map(Into::into),
+                subtree: arguments.optional_path("context")?,
+                wants_lanes: !matches!(arguments.text("lanes"), Ok("false" | "0")),
             })),
             (false, "tree") => query(Question::Tree {
                 context: arguments.optional_path("context")?.unwrap_or_else(Path::root),
@@ -181,6 +188,41 @@ impl Arguments<'_> {
 
     fn flag(&self, name: &str) -> Result<bool, ApiError> {
         self.0[name].as_bool().ok_or_else(|| ApiError::bad_request(format!("`{name}` must be true or false")))
+    }
+
+    /// A query's switch.
+    fn is_set(&self, name: &str) -> bool {
+        matches!(self.text(name), Ok("true" | "1"))
+    }
+
+    fn top(&self, limit: usize) -> Result<Question, ApiError> {
+        let order = match self.text("sort").unwrap_or("time") {
+            "time" => CostOrder::Time,
+            "calls" => CostOrder::Calls,
+            "bytes" => CostOrder::Bytes,
+            _ => return Err(ApiError::bad_request("`sort` must be `time`, `calls` or `bytes`")),
+        };
+        match (self.text("by").unwrap_or("context"), self.optional_path("context")?) {
+            ("context", _) if order == CostOrder::Bytes => {
+                Err(ApiError::bad_request("bytes are counted only by event"))
+            }
+            ("context", subtree) => Ok(Question::Top { subtree: subtree.unwrap_or_else(Path::root), order, limit }),
+            ("event", None) => Ok(Question::TopEvents { order, limit }),
+            ("event", Some(_)) => {
+                Err(ApiError::bad_request("events are added up for the whole world, so leave `context` out"))
+            }
+            _ => Err(ApiError::bad_request("`by` must be `context` or `event`")),
+        }
+    }
+
+    fn sought(&self, limit: usize) -> Result<Sought, ApiError> {
+        let text = self.text("name")?.trim();
+        if !text.splitn(2, ':').all(is_name) {
+            return Err(ApiError::bad_request(
+                "`name` must be NAME or KIND:NAME, each of 1 to 64 letters, digits, `_`, `-` or `.`",
+            ));
+        }
+        Ok(Sought { ending: [if text.contains(':') { "/" } else { ":" }, text].concat().into(), limit })
     }
 
     fn path(&self, name: &str) -> Result<Path, ApiError> {
@@ -289,6 +331,12 @@ mod tests {
             (true, "tasks/retry", json!({ "ids": ["/a:1@f", "/a:2@f"] }), 400),
             (false, "tasks", json!({ "after": "/a:1@g" }), 400),
             (true, "drain", json!({ "node": 3 }), 400),
+            (false, "find", json!({ "name": "ada lovelace" }), 400),
+            (false, "find", json!({ "name": "player:" }), 400),
+            (false, "find", json!({ "name": "a:b:c" }), 400),
+            (false, "top", json!({ "by": "node" }), 400),
+            (false, "top", json!({ "sort": "bytes" }), 400),
+            (false, "top", json!({ "by": "event", "context": "/a:1" }), 400),
             (false, "tree", json!({ "depth": "deep" }), 400),
             (true, "rules", json!({ "target": "/", "place": "apart" }), 400),
             (true, "rules", json!({ "target": "room", "place": "pin" }), 400),

@@ -3,15 +3,57 @@
 use std::collections::BTreeMap;
 
 use loom_cluster::{Advice, Directory, Health, InitError, NodeRecord, Overview, Place, ShardState, ShardSummary};
+use loom_protocol::Path;
 use loom_protocol::operator::{NodeStatus, Placement};
 use loom_protocol::schema::{Build, Remembered};
-use loom_units::{NodeId, ShardId};
+use loom_units::{Moment, NodeId, ShardId};
 use serde_json::{Value, json};
 
+use super::drain::is_drained;
 use crate::control::{name_of, rounded};
 
-/// A node that is `isolated` hears no other, so it vouches for nothing.
-pub(super) fn status(
+/// So many of the contexts that are nearly full are named.
+pub(super) const MOST_NAMED: usize = 20;
+
+/// What a node knew when it was asked for `status`.
+#[derive(Debug)]
+pub(super) struct Survey {
+    pub(super) directory: Directory,
+    pub(super) now: Moment,
+    pub(super) me: NodeId,
+    /// It hears no other node, so it vouches for nothing.
+    pub(super) isolated: bool,
+    pub(super) awaited_cluster: Option<InitError>,
+    pub(super) failing_disks: Vec<NodeId>,
+}
+
+impl Survey {
+    /// The answer, with the contexts that [those leaders](leaders_near_a_limit) have named, fullest first.
+    pub(super) fn report(self, nearly_full: Value) -> Value {
+        let mut status =
+            status(self.now, &self.directory, self.me, self.isolated, self.awaited_cluster, &self.failing_disks);
+        let warning = match ["context", "limit"].map(|field| nearly_full[0][field].as_str()) {
+            [Some(context), Some(limit)] => Some(format!("{context} is near the limit {limit}")),
+            _ => leaders_near_a_limit(&self.directory).next().map(|_| "Some context is near a limit".into()),
+        };
+        if let (Some(warning), Some(advice)) = (warning, status["advice"].as_array_mut()) {
+            advice.push(
+                format!("{warning}, at which its events will fail. To see all such contexts, run: loom limits").into(),
+            );
+        }
+        status["nearly_full"] = nearly_full;
+        status
+    }
+}
+
+/// The nodes that lead the first few shards in which some context is nearly full.
+pub(super) fn leaders_near_a_limit(directory: &Directory) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
+    let shards = directory.shards().filter(|shard| shard.flags.near_a_limit && directory.is_up(shard.leader));
+    shards.filter_map(|shard| Some((shard.leader, directory.node(shard.leader)?))).take(MOST_NAMED)
+}
+
+fn status(
+    now: Moment,
     directory: &Directory,
     me: NodeId,
     isolated: bool,
@@ -48,6 +90,7 @@ pub(super) fn status(
             leads: work.leads as u64,
             copies: work.replicas as u64,
             lost: node.health == Health::Lost,
+            may_stop: !is_down && !isolated && node.draining && is_drained(now, id, &overview, directory),
         }
     });
     let awaited: Vec<_> = overview.awaited.iter().filter_map(|&id| directory.node(id)).collect();
@@ -68,6 +111,10 @@ pub(super) fn status(
         "node": name_of(directory, me),
         "nodes": nodes.collect::<Vec<_>>(),
         "shards": overview.shards.iter().map(|summary| shard(directory, summary)).collect::<Vec<_>>(),
+        "isolated": isolated,
+        "unavailable_shards": overview.unavailable_shards(),
+        "full_shards": overview.full_shards(),
+        "failing_disks": names(directory, failing_disks),
         "dead_letters": dead_letters(&overview),
         "parked_tasks": parked_tasks(&overview),
         "capacity": {
@@ -94,10 +141,6 @@ fn parked_tasks(overview: &Overview) -> u64 {
     overview.shards.iter().map(|shard| shard.record.load.parked_tasks).sum()
 }
 
-fn is_full(summary: &ShardSummary) -> bool {
-    summary.record.flags.full && summary.state != ShardState::Unavailable
-}
-
 fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
     let record = summary.record;
     json!({
@@ -111,7 +154,8 @@ fn shard(directory: &Directory, summary: &ShardSummary) -> Value {
         "leader": name_of(directory, record.leader),
         "preferred_leader": name_of(directory, record.preferred_leader),
         "term": record.term,
-        "full": is_full(summary),
+        "full": summary.is_full(),
+        "quorum": record.members.iter().filter(|&&node| directory.is_up(node)).count() * 2 > record.members.len(),
         "copies": names(directory, &record.members),
         "healthy": names(directory, &summary.healthy),
         "contexts": record.load.contexts,
@@ -191,7 +235,7 @@ fn advice(
         advice.push("The cluster is short of machines. Start more nodes; they join by themselves.".into());
     }
     advice.extend(zone_advice(directory, overview));
-    if let count @ 1.. = overview.shards.iter().filter(|shard| is_full(shard)).count() {
+    if let count @ 1.. = overview.full_shards() {
         advice.push(format!(
             "Shards that refuse events which add data, because their disks are full: {count}. Delete contexts, or give the \
              nodes larger disks or a larger --disk-mib."
@@ -239,15 +283,17 @@ fn zone_advice(directory: &Directory, overview: &Overview) -> Option<String> {
 }
 
 /// The answer to `where`, if the directory knows who leads the shard.
-pub(super) fn placement(directory: &Directory, shard: ShardId) -> Option<Value> {
+pub(super) fn placement(directory: &Directory, context: &Path, shard: ShardId) -> Option<Value> {
     let shard = directory.shard(shard)?;
     let leader = directory.node(shard.leader).filter(|leader| leader.is_up())?;
-    Some(json!(Placement {
+    let mut answer = json!(Placement {
         node: leader.name.clone(),
         address: leader.client_address.clone(),
         copies: names(directory, &shard.members),
         shard: format!("{:016x}", shard.id.0),
-    }))
+    });
+    answer["context"] = json!(context);
+    Some(answer)
 }
 
 pub(super) fn rules(directory: &Directory) -> Value {
@@ -312,7 +358,7 @@ mod tests {
             let record = NodeRecord { machine: name.clone(), name, zone, health, lanes: 1, ..NodeRecord::default() };
             directory.merge(Moment(0), Record::Node(record));
         }
-        status(&directory, leader, false, None, &[])
+        status(Moment(0), &directory, leader, false, None, &[])
     }
 
     #[test]
