@@ -322,7 +322,7 @@ impl Router {
                 for node in nodes {
                     outbox.send(Peer(node, shard.lane()), Envelope::Lookup { shard, with_map });
                 }
-                if search.silence >= Silence::Suspect.after()
+                if search.silence >= Silence::Late.after()
                     && let Some(leader) = contact.leader.or_else(|| Some(directory.shard(shard)?.leader))
                     && leader != self.me
                     && !search.answered.contains(&leader)

@@ -92,7 +92,6 @@ fn silent_links_hold_up_no_event_that_does_not_cross_them() {
 }
 
 #[test]
-#[should_panic(expected = "known-6")]
 fn silent_links_hold_up_no_event_that_needs_no_failed_node() {
     let wait = longest_wait_beside_silent_links(true).unwrap();
     assert!(wait < 500, "known-6: an event waited for {wait} ms");
