@@ -115,6 +115,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [More accidents of production](decisions/more-accidents.md): dead connections, public addresses, forgotten nodes, leftovers in the maps, and a reserve of disk.
 - [Getting back in](decisions/getting-back-in.md): load balancers, changes of network, sleep, and when to try a second node.
 - [A crowd gets back](decisions/a-crowd-gets-back.md): 15,000 TLS sockets lose their node.
+- [The runner and the Rust client watch for silence alike](decisions/one-watch-on-silence.md): a slow lane is no silent node.
 - [A runner for crowds](decisions/a-runner-for-crowds.md): deliveries that are decoded once, and histories of runs.
 - [Watched hot rooms](decisions/watched-hot-rooms.md): deliveries that are encoded once, paced rounds, and relays.
 - [Four clients, one suite](decisions/four-clients.md): C# on a game's thread, Python, generated bindings, and the scripts that keep them alike.
@@ -376,6 +377,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The simulator took a repair over a slow link for a stuck one](bugs/a-false-alarm-on-slow-links.md)
 - [A busy node was taken for a silent one](bugs/a-busy-node-was-taken-for-silent.md)
 - [Regions that never settled](bugs/regions-that-never-settled.md)
+- [A detour came too late](bugs/a-late-detour.md)
 
 ## Runs
 

@@ -25,7 +25,7 @@
 //! ```
 //!
 //! [`Operator`] makes the operator's calls. [`Outbox`] is the ordering rule alone, for programs with their own I/O,
-//! [`LaneTraffic`] the rule on when to dial a lane, and [`FramePacer`] that on when a frame leaves.
+//! [`LaneTraffic`] the rule on when to dial a lane, [`FramePacer`] that on when a frame leaves, and [`Vigil`] that on when a node is silent.
 
 mod client;
 mod clock;
@@ -69,5 +69,6 @@ pub use operator::{Move, Operator};
 pub use outbox::{Outbox, Sending};
 pub use session::{Answer, Committed, MAX_OPEN_CALLS, Session};
 pub use settings::Settings;
+pub use silence::{Action as VigilAction, Haste, Pulse, Vigil};
 pub use subscription::Subscription;
 pub use visit::Visit;

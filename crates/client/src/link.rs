@@ -16,7 +16,7 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, ClientRequestBuilder, Message};
 use tokio_tungstenite::{WebSocketStream, client_async_with_config};
 
-use crate::silence::{Action, BEATS_PER_SILENCE, Vigil};
+use crate::silence::{Action, Pulse, Vigil};
 use crate::token::{caller_of, expiry_ms};
 use crate::transport::{ByteStream, Fault, Transport};
 
@@ -91,11 +91,13 @@ impl Link {
         node: NodeIndex,
         address: Address,
         lane: Option<u8>,
+        pulse: Pulse,
         transport: Arc<Transport>,
         hub: mpsc::Sender<(NodeIndex, News)>,
     ) -> Self {
         let wakings = transport.clock.wakings();
-        Self { node, address, wakings, lane, transport, hub, vigil: Mutex::default(), presented: Mutex::default() }
+        let vigil = Mutex::new(Vigil::new(pulse));
+        Self { node, address, wakings, lane, transport, hub, vigil, presented: Mutex::default() }
     }
 
     /// Until it has opened, it ends when the sender of `given_up` is dropped.
@@ -169,7 +171,7 @@ impl Link {
     }
 
     fn beat(&self) -> Duration {
-        self.transport.settings.silence / BEATS_PER_SILENCE
+        Vigil::beat(self.transport.settings.silence)
     }
 
     fn correct_clock(&self, cluster_ms: u64) -> Result<(), Fault> {

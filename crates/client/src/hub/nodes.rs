@@ -27,7 +27,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::link::{Frame, Handle, Link, News, NodeIndex};
 use crate::transport::Transport;
-use crate::{Error, FramePacer, LaneTraffic};
+use crate::{Error, FramePacer, Haste, LaneTraffic, Pulse};
 
 /// Further addresses in `via` are ignored.
 const MAX_KNOWN_NODES: usize = 4096;
@@ -77,8 +77,7 @@ pub(super) struct Nodes {
     next_hint_hedge: Moment,
     /// How often the machine has been seen to sleep.
     wakings: u32,
-    /// When the latest spell of haste began. There is one in every `STRAIN_LASTS` at most, and it lasts the allowed silence.
-    hasty_from: Option<Moment>,
+    haste: Haste,
     strained_until: Moment,
     /// Which node was last found silent, and when.
     last_silence: Option<(NodeIndex, Moment)>,
@@ -111,6 +110,8 @@ struct Node {
     lane: Option<Lane>,
     /// The entries for its lanes.
     lanes: Vec<(u8, NodeIndex)>,
+    /// What its connection and those of its lanes know together.
+    pulse: Pulse,
     state: State,
     /// Dropping it ends a dial that is under way.
     keeps_dialling: Option<oneshot::Sender<Infallible>>,
@@ -197,7 +198,7 @@ impl Nodes {
             next_hedge: Moment(0),
             next_hint_hedge: Moment(0),
             wakings: 0,
-            hasty_from: None,
+            haste: Haste::default(),
             strained_until: Moment(0),
             last_silence: None,
             refused_since: Moment(0),
@@ -422,7 +423,7 @@ impl Nodes {
         let is_only_node = !self.knows_several();
         let State::Open { silences, since, .. } = &mut self.nodes[node].state else { return };
         *silences = times;
-        self.hasty_from = self.hasty_from.filter(|&from| now - from < STRAIN_LASTS).or(Some(now));
+        self.haste.note_silence(now);
         // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
         if let Some((left, at)) = self.last_silence.replace((first, now))
             && (at < *since && now - at < STRAIN_LASTS)
@@ -689,8 +690,7 @@ impl Nodes {
     }
 
     fn is_hasty(&self, now: Moment) -> bool {
-        let pause = self.transport.settings.silence..STRAIN_LASTS;
-        now >= self.strained_until && self.hasty_from.is_none_or(|from| !pause.contains(&(now - from)))
+        now >= self.strained_until && self.haste.is_on(now, self.transport.settings.silence)
     }
 
     fn has_sound_primary(&self, now: Moment) -> bool {
@@ -717,7 +717,8 @@ impl Nodes {
         let lane = self.nodes[node].lane.as_ref().map(|lane| lane.number);
         let (keeps_dialling, given_up) = oneshot::channel();
         self.nodes[node].keeps_dialling = Some(keeps_dialling);
-        tokio::spawn(Link::new(node, address, lane, self.transport.clone(), self.news.clone()).run(given_up));
+        let pulse = self.nodes[self.whole_node(node)].pulse.clone();
+        tokio::spawn(Link::new(node, address, lane, pulse, self.transport.clone(), self.news.clone()).run(given_up));
     }
 }
 
