@@ -1,6 +1,7 @@
 //! What `cargo run --release` shows a newcomer: five nodes, a game in play, and two ways to upset it.
 
 mod buttons;
+mod gold;
 
 use std::io::{BufRead, IsTerminal};
 use std::process::ExitCode;
@@ -11,9 +12,9 @@ use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use loom_local::{LocalCluster, Options, Status};
 use loom_protocol::Encoding;
-use serde::Serialize;
 use serde_json::{Value, json};
 
+use self::gold::{Audit, Gold};
 use crate::clock;
 use crate::load::{Crew, Dialer, Settings, Shared};
 use crate::plan::{Part, Plan};
@@ -46,14 +47,6 @@ struct State {
     p99_ms: f64,
 }
 
-#[derive(Default, Serialize)]
-struct Gold {
-    expected: u64,
-    audited: u64,
-    audits: u64,
-    mismatches: u64,
-}
-
 /// Runs the demo until it is interrupted.
 pub fn demo() -> ExitCode {
     exit_code(run().map(|()| true))
@@ -65,8 +58,8 @@ fn run() -> Result<()> {
     scenario.streams[FESTIVAL_STREAM].rate.scale((cores as f64 / FESTIVAL_CORES).min(1.0));
     let plan = Arc::new(Plan::new(scenario, Part::WHOLE, None));
     let world = &plan.scenario.world;
-    let expected =
-        u64::from(plan.players) * u64::from(world.gold) + u64::from(plan.regions) * u64::from(world.treasury);
+    let opening = u64::from(plan.players) * u64::from(world.gold) + u64::from(plan.regions) * u64::from(world.treasury);
+    let gold = Gold::new(opening, plan.players.into(), plan.regions.into());
 
     println!("Starting five nodes, and founding their cluster…");
     let usual_ports_are_free =
@@ -85,7 +78,7 @@ fn run() -> Result<()> {
     let demo = Arc::new(Demo {
         cluster: Mutex::new(cluster),
         load: crew.shared(),
-        state: Mutex::new(State { gold: Gold { expected, ..Gold::default() }, ..State::default() }),
+        state: Mutex::new(State { gold, ..State::default() }),
         line: ProgressBar::new_spinner().with_style(ProgressStyle::with_template("{wide_msg}")?),
     });
     let beside = |work: Box<dyn FnOnce(&Demo) + Send>| {
@@ -146,6 +139,7 @@ impl Demo {
             "festival": festival.map(|ends| json!({ "region": "/region:0", "seconds_left": (ends - now).as_secs() })),
             "killed": killed.collect::<Vec<_>>(),
             "gold": state.gold,
+            "audit_age_ms": state.gold.age().map(|age| age.as_millis()),
             "events_per_s": state.events_per_s,
             "p99_ms": state.p99_ms,
         })
@@ -208,13 +202,7 @@ impl Demo {
     fn show_figures(&self, second: u64) {
         let (recent, mut state) = (self.load.take_recent(), self.state());
         (state.events_per_s, state.p99_ms) = (recent.count(), recent.quantile_ms(0.99));
-        let gold = match &state.gold {
-            Gold { audits, mismatches: 0, .. } => format!("all gold found in {audits} audits"),
-            Gold { audited, expected, mismatches, .. } => {
-                format!("{mismatches} WRONG AUDITS, last {audited} of {expected}")
-            }
-        };
-        let (rate, up) = (grouped(state.events_per_s as f64), 5 - state.killed.len());
+        let (rate, up, gold) = (grouped(state.events_per_s as f64), 5 - state.killed.len(), &state.gold);
         let line = format!("{rate:>7} events/s   p99 {:>5.1} ms   {up} of 5 nodes up   {gold}", state.p99_ms);
         if self.line.is_hidden() && second % 5 == 1 {
             println!("{line}");
@@ -223,15 +211,11 @@ impl Demo {
     }
 
     fn audit(&self) {
-        let (operator, call) = (self.cluster().operator().clone(), json!({ "to": "/", "event": "audit", "args": {} }));
+        let operator = self.cluster().operator().clone();
         let addresses = self.cluster().addresses();
         for address in addresses.iter().cycle() {
-            if let Some(audited) =
-                operator.post(address, "/v1/call", &call).ok().and_then(|reply| reply["ok"]["gold"].as_u64())
-            {
-                let gold = &mut self.state().gold;
-                (gold.audited, gold.audits) = (audited, gold.audits + 1);
-                gold.mismatches += u64::from(audited != gold.expected);
+            if let Some(audit) = Audit::take(&operator, address) {
+                self.state().gold.judge(&audit);
             }
             std::thread::sleep(AUDIT_EVERY);
         }
