@@ -13,5 +13,5 @@ export default defineConfig({
     rolldownOptions: { output: { entryFileNames: "assets/app.js", assetFileNames: "assets/app[extname]" } },
   },
   server: { proxy: { "/v1": process.env.LOOM_URL ?? "http://127.0.0.1:7700" } },
-  test: { testTimeout: 120_000, hookTimeout: 120_000 },
+  test: { globalSetup: "test/programs.ts", testTimeout: 120_000, hookTimeout: 120_000 },
 });

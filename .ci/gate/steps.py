@@ -138,8 +138,8 @@ def on_real_nodes() -> Iterator[Step]:
     browser = ("install-npm", "install-debian")
     tests = "npm --prefix clients/typescript test -- --no-file-parallelism"
     yield Step("typescript", tests, ("build", "packages", *browser), 175, cores=4, judges_time=True)
-    tests = f'EMBERFALL="{release}" npm --prefix dashboard test -- --no-file-parallelism'
-    yield Step("dashboard", tests, ("build-release", *browser), 60, cores=6, judges_time=True)
+    tests = f'EMBERFALL="{release}" npm --prefix dashboard test -- --maxWorkers 3'
+    yield Step("dashboard", tests, ("build", "build-release", *browser), 70, cores=6, judges_time=True)
 
     # All four clients play the same scripts, and then together on real nodes that fail.
     suite = "target/python/bin/python -m testing.clients"

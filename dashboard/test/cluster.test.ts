@@ -1,45 +1,13 @@
-// The dashboard as real nodes serve it. EMBERFALL names the binary; without it, the release one is built.
+// The demo, a secure cluster, and the form that calls an event.
 
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { beforeAll, expect, onTestFinished, test } from "vitest";
-import { openPage, screenshot } from "./browser";
-
-const binary = process.env.EMBERFALL ?? join(process.env.CARGO_TARGET_DIR ?? "../target", "release/emberfall");
-const BUILD_MS = 1_800_000;
-const patiently = { timeout: 60_000 };
-
-beforeAll(() => {
-  if (!process.env.EMBERFALL) execFileSync("cargo", ["build", "--release", "--bin", "emberfall"], { cwd: ".." });
-}, BUILD_MS);
-
-/** Runs the binary until the test ends. */
-function start(args: string[], env = {}) {
-  const child = spawn(binary, args, { stdio: ["ignore", "pipe", "inherit"], env: { ...process.env, ...env } });
-  const exited = once(child, "exit");
-  onTestFinished(async () => {
-    child.kill("SIGINT");
-    await exited;
-  });
-  return child;
-}
-
-async function freeAddress() {
-  const server = createServer().listen(0, "127.0.0.1");
-  await once(server, "listening");
-  const { port } = server.address() as AddressInfo;
-  await once(server.close(), "close");
-  return `127.0.0.1:${port}`;
-}
+import { expect, test } from "vitest";
+import { checkLayout, health, nodeRow, openPage, openView, panel, patiently, search } from "./browser";
+import { founded, start, unfounded } from "./nodes";
 
 test("in the demo, a newcomer calls a room, opens a festival and kills the node that served the page", async () => {
   const url = await new Promise<string>((found, failed) => {
-    const lines = createInterface(start([]).stdout);
+    const lines = createInterface(start("emberfall", [], {}, "SIGINT").stdout);
     lines.on("line", (line) => line.match(/http:\S+\?demo=\d+/)?.forEach(found));
     lines.on("close", () => failed(new Error("the demo ended without naming its dashboard")));
   });
@@ -49,9 +17,7 @@ test("in the demo, a newcomer calls a room, opens a festival and kills the node 
   const context = page.getByRole("region", { name: "Context", exact: true });
   await context.getByTitle("/region:0", { exact: true }).click();
   await context.getByTitle("/region:0/room:1", { exact: true }).waitFor();
-  await screenshot(page, "children");
-  await context.getByLabel("Path").fill("/region:0/room:1");
-  await context.getByLabel("Path").press("Enter");
+  await search(page, "/region:0/room:1");
   await context.getByLabel("State").getByText("till").waitFor();
   await context.getByLabel("Event").selectOption("say");
   await context.getByLabel("player").fill("nobody");
@@ -61,70 +27,81 @@ test("in the demo, a newcomer calls a room, opens a festival and kills the node 
   await context.getByRole("button", { name: "Call" }).click();
   await context.getByText('"players"').waitFor();
 
+  const gold = async () => parseInt((await page.locator(".gold").innerText()).replaceAll(",", ""));
+  const before = await gold();
+  await search(page, "/");
+  await context.getByLabel("Event").selectOption("fund");
+  await context.getByLabel("region").fill("1");
+  await context.getByLabel("gold").fill("7");
+  await context.getByRole("button", { name: "Call" }).click();
+  await expect.poll(gold, patiently).toBe(before + 7);
+  await page.getByText("✓ conserved").waitFor();
+
+  await page.route("**/demo/festival", (route) => route.abort(), { times: 1 });
+  await page.getByRole("button", { name: "Open a festival" }).click();
+  await panel(page, "Demo").getByText("No answer came.").waitFor();
+  await panel(page, "Demo").getByText("No answer came.").waitFor({ state: "hidden" });
   await page.getByRole("button", { name: "Open a festival" }).click();
   await page.getByText("A festival in /region:0").waitFor();
-  await screenshot(page, "festival");
+  await checkLayout(page, "festival");
 
   const source = () => page.getByText("seen from").innerText();
   const server = (await source()).split(" ").pop()!;
-  await page.locator("button.node", { hasText: server }).click();
-  await page.getByRole("button", { name: `Kill ${server}` }).click();
+  const kills: string[] = [];
+  page.on("request", (request) => request.url().endsWith("/kill") && kills.push(request.postDataJSON().node));
+  await nodeRow(page, server).click();
+  await page.getByRole("button", { name: `Kill ${server}` }).dblclick();
+  await page.keyboard.press("Enter");
   await expect.poll(source, patiently).not.toBe(`seen from ${server}`);
-  await page.locator(".activity .failover").first().waitFor();
-  await page.getByRole("region", { name: "Slowest calls" }).getByText("unattributed").waitFor();
-  await screenshot(page, "failover");
+  expect(new Set(kills)).toEqual(new Set([server]));
+  await checkLayout(page, "killed");
+  await openView(page, "Failovers");
+  await page.getByRole("link", { name: "hide moves" }).click();
+  await page.locator(".tag.failover").first().waitFor();
+  await openView(page, "Slow calls");
+  await panel(page, "Slow calls").getByText("unattributed").waitFor();
 
   await page.getByText("5 / 5").waitFor();
   await page.getByText("Healthy · can lose 2 machines").waitFor();
   await page.getByText("✓ conserved").waitFor();
+
+  await page.route("**/demo", (route) => route.abort());
+  await page.locator(".gold.poor", { hasText: "not audited for" }).waitFor();
 }, 300_000);
 
-test("a secure node shows nothing until it is given an operator's token", async () => {
-  const folder = mkdtempSync(join(tmpdir(), "loom-dashboard-"));
-  onTestFinished(() => rmSync(folder, { recursive: true }));
-  const run = (...args: string[]) => execFileSync(binary, [...args, "--keys", folder], { encoding: "utf8" });
-  run("keys");
-  const [address, peers] = [await freeAddress(), await freeAddress()];
-  const addresses = ["--listen", address, "--peer-listen", peers, "--seeds", peers];
-  const storage = ["--data", join(folder, "data"), "--keys", folder];
-  start(["node", "--name", "n1", "--cores", "1", ...storage, ...addresses], { LOOM_WITNESS_DIR: folder });
-
-  const page = await openPage("about:blank");
-  await expect.poll(() => page.goto(`https://${address}/`).catch(() => undefined), patiently).toBeDefined();
+test("a secure cluster shows nothing without an operator's token, and the page turns to another node over TLS", async () => {
+  const cluster = await unfounded({ nodes: 3, secure: true });
+  const page = await openPage(cluster.url());
   const signIn = async (role: string) => {
-    await page.getByLabel("Token").fill(run("token", "--subject", "ada", "--role", role).trim());
+    await page.getByLabel("Token").fill(cluster.token(role));
     await page.getByRole("button", { name: "Sign in" }).click();
   };
   await signIn("player");
   await page.locator(".sign-in .trouble").waitFor();
-  await screenshot(page, "sign-in");
+  await checkLayout(page, "sign-in");
   await signIn("operator");
   await page.getByText("Not founded yet").waitFor();
-  await screenshot(page, "unfounded");
+  await checkLayout(page, "unfounded");
+
+  await cluster.found();
+  await health(page, "Healthy");
+  const schemes = new Set<string>();
+  page.on("request", (request) => schemes.add(new URL(request.url()).protocol));
+  await cluster.kill(1);
+  await page.getByText(/seen from n[23]/).waitFor();
+  await nodeRow(page, "n1").getByText("down").waitFor();
+  await health(page, "Serving");
+  await page.getByRole("button", { name: "Call" }).click();
+  await page.getByText('"players"').waitFor();
+  expect([...schemes]).toEqual(["https:"]);
 });
 
 test("a call that is sent again, by accident or after a lost reply, is applied once", async () => {
-  const folder = mkdtempSync(join(tmpdir(), "loom-dashboard-"));
-  onTestFinished(() => rmSync(folder, { recursive: true }));
-  const [address, peers] = [await freeAddress(), await freeAddress()];
-  const addresses = ["--listen", address, "--peer-listen", peers, "--seeds", peers];
-  const storage = ["--data", join(folder, "data"), "--insecure"];
-  start(["node", "--name", "n1", "--cores", "1", ...storage, ...addresses], { LOOM_WITNESS_DIR: folder });
-  const post = (path: string, body: object) =>
-    fetch(`http://${address}${path}`, { method: "POST", body: JSON.stringify(body) });
-  const succeeds = (path: string, body: object) =>
-    post(path, body).then(
-      ({ ok }) => ok,
-      () => false,
-    );
-  await expect.poll(() => succeeds("/v1/init", { tolerate: 0 }), patiently).toBe(true);
-  const opening = { to: "/", event: "open_region", args: { region: "1", treasury: 0 } };
-  await expect
-    .poll(() => succeeds("/v1/call", { client: "c", seq: 1, at: Date.now(), ...opening }), patiently)
-    .toBe(true);
-  const gold = async () => (await (await post("/v1/call", { to: "/", event: "audit" })).json()).ok.gold;
+  const cluster = await founded();
+  await cluster.call("/", "open_region", { region: "1", treasury: 0 });
+  const gold = async () => (await cluster.call("/", "audit")).gold;
 
-  const page = await openPage(`http://${address}/`);
+  const page = await openPage(cluster.url());
   const context = page.getByRole("region", { name: "Context", exact: true });
   const call = context.getByRole("button", { name: "Call" });
   const outcome = context.locator("output .tag");
@@ -144,7 +121,7 @@ test("a call that is sent again, by accident or after a lost reply, is applied o
   await sendBy(() => call.dblclick({ delay: 100 }), "ok");
   await sendBy(() => context.getByLabel("gold").press("Enter"), "ok");
   expect(await gold()).toBe(1);
-  await screenshot(page, "called");
+  await checkLayout(page, "called");
 
   await context.getByRole("button", { name: "New event" }).click();
   await sendBy(() => call.click(), "ok");
@@ -161,8 +138,7 @@ test("a call that is sent again, by accident or after a lost reply, is applied o
 
   // The reply comes while another context is shown, so nobody sees it.
   const goTo = async (path: string, shownField: string) => {
-    await context.getByLabel("Path").fill(path);
-    await context.getByLabel("Path").press("Enter");
+    await search(page, path);
     await context.getByLabel("State").getByText(shownField, { exact: true }).waitFor();
   };
   await fillIn("100");

@@ -2,7 +2,7 @@ import { expect, test, vi } from "vitest";
 import { fieldsOf, readArgs } from "../src/data/schema";
 import { merged, type Happening } from "../src/data/activity";
 import { labelsAmong } from "../src/data/names";
-import { combine } from "../src/data/series";
+import { extended, secondsOf } from "../src/data/series";
 import { absorb, Grid } from "../src/data/tree";
 
 vi.hoisted(() => vi.stubGlobal("location", { host: "127.0.0.1:7700", pathname: "/" }));
@@ -16,7 +16,7 @@ const tree = (...entries: [string, string, number][]) => ({
 test("a room that goes idle keeps its place for a while, cold and with its owner", () => {
   const first = absorb(undefined, "/", tree(["/r:1", "a", 9], ["/r:1/m:10", "a", 4], ["/r:1/m:2", "b", 5]), 0);
   const later = tree(["/r:1", "a", 4], ["/r:1/m:10", "a", 4]);
-  expect(absorb(first, "/", later, 1000).groups[0]!.cells).toEqual(
+  expect(absorb(first, "/", later, 1000).groups[0]!.cells).toMatchObject(
     tree(["/r:1/m:2", "a", 0], ["/r:1/m:10", "a", 4]).entries,
   );
   expect(absorb(first, "/", later, 500_000).groups[0]!.cells).toHaveLength(1);
@@ -35,16 +35,25 @@ test("every box of a grid is found again by a point in it", () => {
   expect(grid.indexAt(304, 106)).toBeUndefined();
 });
 
-test("load is summed over nodes, and p99 is the worst node's", () => {
-  const second = (at: number, rate: number, p99_ms: number) => ({
-    at,
+test("a placed room that goes unreported while a shard is silent is unknown, and not idle", () => {
+  const room = { context: "/r:1/m:2", node: "b", events_per_s: 5, placed: true };
+  const rest = tree(["/", "a", 0], ["/r:1", "a", 0]);
+  const first = absorb(undefined, "/", { ...rest, entries: [...rest.entries, room] }, 0);
+  expect(absorb(first, "/", { ...rest, missing: ["b"] }, 500_000).groups[0]!.cells[0]!.node).toBeNull();
+});
+
+test("a second that was known stays so, and one that was not is filled in later", () => {
+  const second = (at: number, rate: number | null) => ({
+    at: at * 1000,
     events_per_s: rate,
-    calls_per_s: rate,
-    p50_ms: 1,
-    p99_ms,
+    busiest_events_per_s: rate,
+    p50_ms: null,
+    p99_ms: null,
   });
-  const { events, busiest, p99 } = combine([[second(100_100, 30, 4)], [second(100_900, 10, 9)], []], 100);
-  expect([events.at(-1), busiest.at(-1), p99.at(-1), events.at(-2)]).toEqual([40, 30, 9, null]);
+  const first = extended(undefined, [second(100, 30), second(101, null)], 0);
+  const later = extended(first, [second(100, null), second(101, 31), second(102, null), second(103, 0)], 104);
+  const curve = secondsOf(later).map((at) => later.known.get(at)?.events_per_s);
+  expect(curve.slice(-5)).toEqual([30, 31, undefined, 0, undefined]);
 });
 
 test("a burst of moves does not push out a failover", () => {

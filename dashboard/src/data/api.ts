@@ -1,73 +1,7 @@
 // The operator's API (`docs/operator-api.md`), asked of whichever node still answers.
 
+import type { Status } from "./answers";
 import type { EventId } from "./eventIds";
-
-export interface NodeStatus {
-  name: string;
-  address: string;
-  state: "up" | "down" | "draining";
-  contexts: number;
-  events_per_s: number;
-  cpu?: number;
-  resident_bytes?: number;
-}
-
-export interface Status {
-  ready: boolean;
-  founded: boolean;
-  tolerates: number;
-  tolerate: number;
-  node: string;
-  nodes: NodeStatus[];
-  advice?: string[];
-}
-
-export interface TreeEntry {
-  context: string;
-  node: string;
-  events_per_s: number;
-}
-
-export interface Tree {
-  entries: TreeEntry[];
-  truncated: boolean;
-  missing: string[];
-}
-
-export interface Move {
-  context: string;
-  from: string;
-  to: string;
-  at: number;
-  pause_ms: number;
-  why: string;
-}
-
-export interface Failover {
-  shard: string;
-  from: string;
-  to: string;
-  at: number;
-  why: "failure" | "handover";
-}
-
-export interface Second {
-  at: number;
-  events_per_s: number;
-  calls_per_s: number;
-  p50_ms: number;
-  p99_ms: number;
-}
-
-export interface Why {
-  slowest: {
-    calls: number;
-    of_calls: number;
-    mean_ms: number;
-    unattributed: number;
-    causes: { cause: string; node: string | null; share: number; mean_ms: number; meaning: string }[];
-  };
-}
 
 /** A node answered, and said no. */
 export class Refusal extends Error {
@@ -78,13 +12,22 @@ export class Refusal extends Error {
     super(message);
   }
 
-  get needsToken() {
+  get needsToken(): boolean {
     return this.status === 401 || this.status === 403;
   }
 }
 
+/** Why a request failed, for people. A browser's own words, such as "signal timed out", say nothing more. */
+export function explain(error: unknown): string {
+  return error instanceof Refusal ? error.message : "No answer came.";
+}
+
+type Query = Record<string, string | number | boolean | undefined>;
+
 /** A node answers every call within 5 s. */
 const ANSWER_MS = 6000;
+/** But it may search for a name for 10 s. */
+const FIND_MS = 12_000;
 /** `status` is answered from memory, so a node that takes longer is probably paused. */
 const STATUS_MS = 2000;
 const TOKEN_KEY = "loom-token";
@@ -107,7 +50,7 @@ export async function readAnswer<T>(response: Response, parse: (text: string) =>
 const HOME = location.host + location.pathname.replace(/\/[^/]*$/, "");
 
 /** A node's address is `host:port` or a URL. The page's own scheme holds, so a token never leaves TLS. */
-function urlOf(address: string, path: string) {
+function urlOf(address: string, path: string): string {
   return `${location.protocol}//${address.replace(/^\w+:\/\//, "").replace(/(\/v1\/ws)?\/*$/, "")}${path}`;
 }
 
@@ -116,6 +59,8 @@ export class Api {
   private addresses = [HOME];
   /** How far the cluster's clock is ahead of this device's, to within a second. */
   private aheadMs = 0;
+  /** The name of the node in use. */
+  source = "";
 
   /** In Unix ms. Calls are dated by it, since this device's clock may be wrong. */
   clusterTime(): number {
@@ -123,11 +68,11 @@ export class Api {
   }
 
   /** Kept for this tab only, and sent only to nodes that the cluster itself names. */
-  setToken(token: string) {
+  setToken(token: string): void {
     sessionStorage.setItem(TOKEN_KEY, token);
   }
 
-  get hasToken() {
+  get hasToken(): boolean {
     return sessionStorage.getItem(TOKEN_KEY) !== null;
   }
 
@@ -135,16 +80,8 @@ export class Api {
   async status(): Promise<Status> {
     const address = this.addresses[0]!;
     try {
-      const response = await this.send(address, "/v1/status", STATUS_MS);
-      const date = response.headers.get("date");
-      if (date) this.aheadMs = Date.parse(date) - Date.now();
-      const status = await readAnswer<Status>(response);
-      const others = status.nodes.filter((node) => node.address !== address);
-      others.sort((a, b) => Number(b.state === "up") - Number(a.state === "up"));
-      // A node that is cut off still answers, but with a view that nobody shares.
-      const alone = status.founded && !status.ready && !others.some((node) => node.state === "up");
-      const spare = [...others.map((node) => node.address).filter(Boolean), HOME];
-      this.addresses = [...new Set(alone ? [...spare, address] : [address, ...spare])];
+      const status = await this.statusAt(address);
+      this.turnTo(address, status);
       return status;
     } catch (error) {
       if (!(error instanceof Refusal && error.needsToken)) this.turnFrom(address);
@@ -152,9 +89,30 @@ export class Api {
     }
   }
 
-  async get<T>(path: string, options: { at?: string; exact?: boolean } = {}): Promise<T> {
-    const response = await this.send(options.at ?? this.addresses[0]!, path, ANSWER_MS);
-    return readAnswer(response, options.exact ? parseExactly : JSON.parse);
+  async statusAt(address: string, patience = STATUS_MS): Promise<Status> {
+    const response = await this.send(address, "/v1/status", patience);
+    const date = response.headers.get("date");
+    if (date) this.aheadMs = Date.parse(date) - Date.now();
+    return readAnswer<Status>(response);
+  }
+
+  /** From now on, the page asks the node that gave this status. */
+  turnTo(address: string, status: Status): void {
+    const upFirst = status.nodes.toSorted((a, b) => Number(b.state === "up") - Number(a.state === "up"));
+    this.addresses = [...new Set([address, ...upFirst.map((node) => node.address).filter(Boolean), HOME])];
+    this.source = status.node;
+  }
+
+  async get<T>(endpoint: string, query: Query = {}, parse?: (text: string) => unknown): Promise<T> {
+    const given = Object.entries(query).filter(([, value]) => value !== undefined);
+    const search = new URLSearchParams(given.map(([name, value]) => [name, String(value)]));
+    const patience = endpoint === "find" ? FIND_MS : ANSWER_MS;
+    return readAnswer(await this.send(this.addresses[0]!, `/v1/${endpoint}?${search}`, patience), parse);
+  }
+
+  /** Only for changes that are safe to repeat. */
+  async post<T>(endpoint: string, body: object, patience = ANSWER_MS): Promise<T> {
+    return readAnswer(await this.send(this.addresses[0]!, `/v1/${endpoint}`, patience, JSON.stringify(body)));
   }
 
   /** Sends one event, once, and returns the reply whatever its kind. */
@@ -165,12 +123,12 @@ export class Api {
   }
 
   /** A proxy may be all that can be reached, so every other try goes to whoever served the page. */
-  private turnFrom(failed: string) {
+  private turnFrom(failed: string): void {
     const others = this.addresses.filter((address) => address !== failed && address !== HOME);
     this.addresses = failed === HOME ? [...others, HOME] : [HOME, ...others, failed];
   }
 
-  private send(address: string, path: string, patience: number, body?: string) {
+  private send(address: string, path: string, patience: number, body?: string): Promise<Response> {
     const headers = new Headers(body ? { "content-type": "application/json" } : {});
     if (this.hasToken) headers.set("authorization", `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`);
     const request = { method: body ? "POST" : "GET", headers, body, signal: AbortSignal.timeout(patience) };

@@ -31,16 +31,16 @@ export interface Field {
   description?: string;
 }
 
-function contextAt(schema: Schema, path: string) {
+function contextAt(schema: Schema, path: string): Schema["contexts"][string] | undefined {
   return schema.contexts[path === "/" ? schema.root : kindOf(path)];
 }
 
-export function eventsAt(schema: Schema, path: string) {
+export function eventsAt(schema: Schema, path: string): Record<string, EventSchema> {
   return contextAt(schema, path)?.events ?? {};
 }
 
 /** The kind of the children in a field, if it holds children. */
-export function kindIn(schema: Schema, path: string, field: string) {
+export function kindIn(schema: Schema, path: string, field: string): string | undefined {
   return contextAt(schema, path)?.children?.[field];
 }
 
@@ -58,7 +58,7 @@ export function fieldsOf(schema: Schema, event: EventSchema): Field[] {
 }
 
 /** Turns what was typed into arguments, or throws what is wrong with it. */
-export function readArgs(fields: Field[], typed: (name: string) => string) {
+export function readArgs(fields: Field[], typed: (name: string) => string): Record<string, unknown> {
   const read = ({ name, type }: Field) => {
     try {
       return type === "string" ? typed(name) : parseExactly(typed(name));

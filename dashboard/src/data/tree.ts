@@ -3,45 +3,59 @@
 // Tiles keep their size and place whatever the load, unlike a treemap's: the eye can then follow one room while the
 // colours change.
 
-import type { Tree, TreeEntry } from "./api";
+import type { Gathered, Tree, TreeEntry } from "./answers";
 import { byName, parentOf } from "./names";
 
 /** The cluster may leave idle contexts out. They stay on the map, cold, for this long. */
 const REMEMBER_MS = 120_000;
 
-export interface Group extends TreeEntry {
-  cells: TreeEntry[];
+export interface Cell extends TreeEntry {
+  /** When the cluster last named it. */
+  at: number;
 }
 
-export interface Level {
+export interface Group extends Cell {
+  cells: Cell[];
+}
+
+export interface Level extends Gathered {
+  /** In name order, as are their cells. */
   groups: Group[];
-  /** Every context, in name order, and when it was last reported. */
-  known: Map<string, { entry: TreeEntry; at: number }>;
   truncated: boolean;
 }
 
 export function absorb(last: Level | undefined, root: string, tree: Tree, now: number): Level {
-  let known: Level["known"] = new Map();
-  for (const [path, { entry, at }] of last?.known ?? []) {
-    if (now - at < REMEMBER_MS) known.set(path, { entry: { ...entry, events_per_s: 0 }, at });
+  const { entries, ...rest } = tree;
+  const byOwner = new Map<string, Cell[]>();
+  for (const { context, node, events_per_s, placed } of entries) {
+    if (context === root) continue;
+    const owner = parentOf(context);
+    if (!byOwner.has(owner)) byOwner.set(owner, []);
+    byOwner.get(owner)!.push({ context, node, events_per_s, placed, at: now });
   }
-  const before = known.size;
-  for (const entry of tree.entries) {
-    if (entry.context === root) continue;
-    const owner = parentOf(entry.context);
-    if (owner !== root && !known.has(owner)) known.set(owner, { entry: { ...entry, context: owner }, at: now });
-    known.set(entry.context, { entry, at: now });
-  }
-  if (known.size > before) known = new Map([...known].sort(([a], [b]) => byName(a, b)));
+  const isWhole = !tree.missing?.length && !tree.missing_shards?.length;
 
-  const groups = new Map<string, Group>();
-  for (const [path, { entry, at }] of known) {
-    const owner = groups.get(parentOf(path));
-    // A context that is left out lives with its owner.
-    if (owner) owner.cells.push(at === now ? entry : { ...entry, node: owner.node });
-    else if (parentOf(path) === root) groups.set(path, { ...entry, cells: [] });
-  }
-  return { groups: [...groups.values()], known, truncated: tree.truncated };
+  const childrenOf = (owner: string, ownersNode: string | null, earlier: Cell[] = []): Cell[] => {
+    const named = new Map(byOwner.get(owner)?.map((cell) => [cell.context, cell]));
+    const children: Cell[] = [];
+    for (const cell of earlier) {
+      const fresh = named.get(cell.context);
+      named.delete(cell.context);
+      // A context that is left out is idle and lives with its owner, unless its own shard may be the silent one.
+      const node = cell.placed && !isWhole ? null : ownersNode;
+      if (fresh) children.push(fresh);
+      else if (node === null || now - cell.at < REMEMBER_MS) children.push({ ...cell, node, events_per_s: 0 });
+    }
+    return named.size ? [...children, ...named.values()].sort((a, b) => byName(a.context, b.context)) : children;
+  };
+
+  const earlierCells = new Map(last?.groups.map((group) => [group.context, group.cells]));
+  const rootsNode = entries.find((entry) => entry.context === root)?.node ?? null;
+  const groups = childrenOf(root, rootsNode, last?.groups).map((group) => ({
+    ...group,
+    cells: childrenOf(group.context, group.node, earlierCells.get(group.context)),
+  }));
+  return { ...rest, groups };
 }
 
 export interface Box {
@@ -53,7 +67,7 @@ export interface Box {
 
 /** Equal boxes that fill an area, as nearly square as they can be. */
 export class Grid {
-  private columns = 1;
+  readonly columns: number = 1;
   private width: number;
   private height: number;
 

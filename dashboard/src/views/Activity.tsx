@@ -1,43 +1,49 @@
-// Moves and failovers, newest first.
+// Failovers and moves, newest first, each with the contexts that it touched.
 
-import { useState } from "preact/hooks";
-import type { Happening } from "../data/activity";
-import { clock } from "../data/names";
+import type { JSX } from "preact";
+import type { Activity as Feed, Happening } from "../data/activity";
+import { linkTo } from "../data/address";
+import { clock, exact } from "../data/names";
+import type { Polled } from "../data/poll";
+import { Nothing, Panel } from "./Panel";
+import { type Column, ContextLink, Table } from "./Table";
 
+const COLUMNS: Column<Happening>[] = [
+  { title: "Time", cell: ({ at }) => <time>{clock(at)}</time> },
+  { title: "What", cell: ({ kind }) => <span class={`tag ${kind}`}>{kind}</span> },
+  { title: "Nodes", cell: ({ subject, detail }) => <span title={subject}>{detail}</span> },
+  {
+    title: "Subtrees",
+    cell: ({ touched, more }) =>
+      touched && (
+        <span class="paths">
+          {touched.map((path) => (
+            <ContextLink path={path} />
+          ))}
+          {!!more && <span class="quiet">and {exact(more)} more</span>}
+        </span>
+      ),
+  },
+];
 const SHOWN = 100;
 
-export function Activity({ happenings, select }: { happenings: Happening[]; select: (path: string) => void }) {
-  const [withMoves, setWithMoves] = useState(true);
-  const shown = happenings.filter(({ kind }) => withMoves || kind !== "move").slice(0, SHOWN);
+export function Activity({ polled, hidesMoves }: { polled: Polled<Feed>; hidesMoves: boolean }): JSX.Element {
+  const rows = polled.value?.happenings.filter(({ kind }) => !hidesMoves || kind !== "move") ?? [];
+  const tools = (
+    <>
+      {rows.length > SHOWN && <span class="quiet">the latest {SHOWN}</span>}
+      <span class="choice">
+        <a href={linkTo({ moves: hidesMoves ? undefined : "hidden" })}>{hidesMoves ? "show" : "hide"} moves</a>
+      </span>
+    </>
+  );
   return (
-    <section class="activity" aria-label="Moves and failovers">
-      <header>
-        <h2 class="grow">Moves and failovers</h2>
-        <span class="toggle">
-          <button aria-pressed={!withMoves} onClick={() => setWithMoves(!withMoves)}>
-            hide moves
-          </button>
-        </span>
-      </header>
-      <ol class="scrolls">
-        {shown.map(({ kind, at, subject, detail }) => (
-          <li key={`${kind} ${at} ${subject}`}>
-            <time class="quiet">{clock(at)}</time>
-            <span class={`tag ${kind}`}>{kind}</span>
-            <span>
-              {kind === "move" ? (
-                <button class="link" onClick={() => select(subject)}>
-                  {subject}
-                </button>
-              ) : (
-                <code>{subject}</code>
-              )}{" "}
-              <span class="quiet">{detail}</span>
-            </span>
-          </li>
-        ))}
-        {shown.length === 0 && <p class="quiet">None yet.</p>}
-      </ol>
-    </section>
+    <Panel title="Failovers and moves" polled={polled} tools={tools}>
+      {rows.length ? (
+        <Table columns={COLUMNS} rows={rows.slice(0, SHOWN)} keyOf={(row) => `${row.kind} ${row.at} ${row.subject}`} />
+      ) : (
+        <Nothing polled={polled}>None yet.</Nothing>
+      )}
+    </Panel>
   );
 }

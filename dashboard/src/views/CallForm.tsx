@@ -5,8 +5,8 @@ import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { api } from "../data/api";
 import { closeId, type EventId, openId } from "../data/eventIds";
 import { eventsAt, fieldsOf, readArgs, type Schema } from "../data/schema";
+import { LongText } from "./LongText";
 
-export const SHOWN_CHARACTERS = 20_000;
 const NO_REPLY = "No reply came. Press Call to ask again: the event will not run twice.";
 
 interface Sent {
@@ -22,6 +22,7 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
   const [name, setName] = useState(names.find((name) => events[name]!.read_only) ?? names[0] ?? "");
   const [outcome, setOutcome] = useState<{ kind: string; text: string }>();
   const sent = useRef<Sent>(undefined);
+  const submitButton = useRef<HTMLButtonElement>(null);
   useLayoutEffect(() => () => void (sent.current = undefined), []);
   const event = events[name];
   if (!event) return <></>;
@@ -54,6 +55,7 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
   };
   // This sends nothing, so a double click on it is as harmless as one on Call.
   const startAnew = () => {
+    submitButton.current!.focus();
     if (sent.current) closeId(sent.current.call);
     clear();
   };
@@ -80,14 +82,14 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
             </option>
           ))}
         </select>
-        <button class="primary" aria-busy={outcome?.kind === "sending"}>
+        <button ref={submitButton} class="primary" aria-busy={outcome?.kind === "sending"}>
           Call
         </button>
       </div>
       {outcome && (
         <output>
           <span class={`tag ${outcome.kind}`}>{outcome.kind}</span>
-          <code>{outcome.text.slice(0, SHOWN_CHARACTERS)}</code>
+          <LongText text={outcome.text} />
           {sent.current && !event.read_only && outcome.kind !== "sending" && (
             <button type="button" class="quiet" title="Lets Call send the same as a second event" onClick={startAnew}>
               New event

@@ -1,114 +1,111 @@
 // The page, once a node has answered: it joins the panels and holds what they share.
 
-import { useMemo, useRef, useState } from "preact/hooks";
-import { changesOfState, fetchActivity, type Happening, merged } from "../data/activity";
-import type { Status } from "../data/api";
-import { byName, exact, millis, plural, rounded } from "../data/names";
-import { sparingly, usePoll } from "../data/poll";
-import { combine, SAMPLED_NODES, Series, sum } from "../data/series";
-import logo from "../logo.svg";
+import type { JSX } from "preact";
+import { useMemo, useRef } from "preact/hooks";
+import { type Activity as Feed, changesOfState, fetchActivity, type Happening, merged } from "../data/activity";
+import { linkTo, usePlace } from "../data/address";
+import { api } from "../data/api";
+import { exact, millis, rounded } from "../data/names";
+import { type NodeState, outdated, type Overview } from "../data/overview";
+import { type Polled, sparingly, usePoll } from "../data/poll";
+import { fetchHistory } from "../data/series";
 import { Activity } from "./Activity";
-import { Chart } from "./Chart";
+import { Chart, type Line } from "./Chart";
 import { paletteFor } from "./colours";
 import { Demo, demoPort } from "./Demo";
 import { HeatMap } from "./HeatMap";
 import { Inspector } from "./Inspector";
 import { Nodes } from "./Nodes";
+import { BUSIEST, COSTS, LIMITS, Ranking } from "./Rankings";
+import { useRoving } from "./roving";
+import { SetAside } from "./SetAside";
 import { Slowest } from "./Slowest";
+import { Top } from "./Top";
 
-export function Cluster({ status, stale }: { status: Status; stale: boolean }) {
-  const [selected, select] = useState("/");
-  const [picked, pick] = useState<string>();
-  const nodes = useMemo(() => status.nodes.toSorted((a, b) => byName(a.name, b.name)), [status]);
+const EVENT_LINES: Line[] = [
+  { label: "all", colour: "#5cc8ff", figure: "events_per_s" },
+  { label: "busiest node", colour: "#c39bff", figure: "busiest_events_per_s" },
+];
+const LATENCY_LINES: Line[] = [
+  { label: "worst p99", colour: "#ffb454", figure: "p99_ms" },
+  { label: "p50", colour: "#7d89a8", figure: "p50_ms" },
+];
+
+export function Cluster({ status }: { status: Polled<Overview> & { value: Overview } }): JSX.Element {
+  const place = usePlace();
+  const overview = status.isOld ? outdated(status.value) : status.value;
+  const { nodes } = overview;
   const names = nodes.map((node) => node.name);
   const palette = useMemo(() => paletteFor(names), [names.join()]);
-  const happenings = useHappenings(status);
-  const [series] = useState(() => new Series());
-  const [blank] = useState(() => combine([], Math.floor(Date.now() / 1000)));
-  const curves = usePoll("series", 1000, () => series.refresh(status)).value ?? blank;
-
-  const up = nodes.filter((node) => node.state !== "down");
-  const p99 = curves.p99.at(-1);
-  const [mood, health] = healthOf(status, stale);
-  const advice = status.advice?.join(" ");
+  const everyMs = sparingly(nodes.length);
+  const feed = useFeed(status.value, everyMs);
+  const history = usePoll("history", everyMs / 2, fetchHistory);
+  const marks = feed.value?.happenings ?? [];
   const port = demoPort();
+
+  const views: { name: string; title: string; count?: number; panel: JSX.Element }[] = [
+    { name: "map", title: "Map", panel: <HeatMap nodes={nodes} palette={palette} place={place} everyMs={everyMs} /> },
+    { name: "busiest", title: "Busiest", panel: <Ranking of={BUSIEST} sort={place.sort} everyMs={everyMs} /> },
+    { name: "cost", title: "Cost", panel: <Ranking of={COSTS} sort={place.sort} everyMs={everyMs} /> },
+    { name: "slow", title: "Slow calls", panel: <Slowest everyMs={everyMs} /> },
+    {
+      name: "failovers",
+      title: "Failovers",
+      count: marks.filter(({ kind }) => kind === "failover").length,
+      panel: <Activity polled={feed} hidesMoves={!!place.moves} />,
+    },
+    {
+      name: "limits",
+      title: "Limits",
+      count: overview.nearly_full.length,
+      panel: <Ranking of={LIMITS} everyMs={everyMs} />,
+    },
+    {
+      name: "dead-letters",
+      title: "Dead letters",
+      count: overview.dead_letters,
+      panel: <SetAside key="dead-letters" endpoint="dead-letters" everyMs={everyMs} />,
+    },
+    {
+      name: "tasks",
+      title: "Parked tasks",
+      count: overview.parked_tasks,
+      panel: <SetAside key="tasks" endpoint="tasks" everyMs={everyMs} />,
+    },
+  ];
+  const view = views.find(({ name }) => name === place.view) ?? views[0]!;
   return (
     <>
-      <header class="top">
-        <h1>
-          <img src={logo} alt="" /> Loom
-        </h1>
-        <span class={`health ${mood}`} role="status">
-          {health}
-        </span>
-        <span class="quiet">seen from {status.node}</span>
-        <span class="hint grow" title={advice}>
-          {status.ready && advice}
-        </span>
-        <Figure label="nodes up" value={`${up.length} / ${nodes.length}`} />
-        <Figure label="contexts" value={exact(sum(up.map((node) => node.contexts)))} />
-        <Figure label="events/s" value={exact(sum(up.map((node) => node.events_per_s)))} />
-        <Figure label="p99" value={p99 == null ? "–" : millis(p99)} />
-      </header>
-      {!status.ready && advice && <p class="advice">{advice}</p>}
-      {port && <Demo port={port} node={picked} unpick={() => pick(undefined)} />}
-      <main class={stale ? "stale" : ""}>
-        <Chart
-          title="Events/s"
-          seconds={curves.seconds}
-          show={rounded}
-          marks={happenings}
-          lines={[
-            { label: "all", colour: "#5cc8ff", values: curves.events },
-            { label: "busiest node", colour: "#c39bff", values: curves.busiest },
-          ]}
-        />
-        <Chart
-          title={nodes.length > SAMPLED_NODES ? `Latency, ${SAMPLED_NODES} busiest nodes` : "Latency"}
-          seconds={curves.seconds}
-          show={millis}
-          logarithmic
-          marks={happenings}
-          lines={[
-            { label: "worst p99", colour: "#ffb454", values: curves.p99 },
-            { label: "p50", colour: "#7d89a8", values: curves.p50 },
-          ]}
-        />
-        <Slowest nodes={nodes.length} />
-        <HeatMap status={status} palette={palette} node={picked} selected={selected} select={select} />
+      <Top status={status} history={history} />
+      {port && <Demo port={port} nodes={nodes} picked={place.node} />}
+      <main>
+        <Chart title="Events/s" history={history} lines={EVENT_LINES} show={rounded} marks={marks} />
+        <Chart title="Latency" history={history} lines={LATENCY_LINES} show={millis} marks={marks} logarithmic />
+        <div class="views">
+          <nav class="choice" aria-label="Views" {...useRoving()}>
+            {views.map(({ name, title, count }) => (
+              <a href={linkTo({ view: name, sort: undefined })} aria-current={name === view.name}>
+                {title} {!!count && !status.isOld && <span class="count">{exact(count)}</span>}
+              </a>
+            ))}
+          </nav>
+          {view.panel}
+        </div>
         <aside>
-          <Nodes nodes={nodes} palette={palette} picked={picked} pick={pick} />
-          <Activity happenings={happenings} select={select} />
-          <Inspector path={selected} select={select} />
+          <Nodes status={status} nodes={nodes} palette={palette} picked={place.node} />
+          <Inspector selected={place.context} everyMs={everyMs} />
         </aside>
       </main>
     </>
   );
 }
 
-function useHappenings(status: Status) {
-  const reported = usePoll<Happening[]>("activity", sparingly(status.nodes.length), fetchActivity).value;
-  const seen = useRef<{ status?: Status; changes: Happening[] }>({ changes: [] });
+function useFeed(overview: Overview, everyMs: number): Polled<Feed> {
+  const reported = usePoll("activity", everyMs, fetchActivity);
+  const seen = useRef({ states: new Map<string, NodeState>(), changes: [] as Happening[] }).current;
   return useMemo(() => {
-    const changes = merged(seen.current.changes, changesOfState(seen.current.status, status, Date.now()));
-    seen.current = { status, changes };
-    return merged(changes, reported ?? []);
-  }, [status, reported]);
-}
-
-function healthOf({ ready, founded, tolerates, tolerate }: Status, stale: boolean) {
-  if (stale) return ["bad", "No answer, trying other nodes"];
-  if (!founded) return ["poor", "Not founded yet: run loom init"];
-  if (!ready) return ["bad", "Some contexts are not served"];
-  const spare = tolerates ? `can lose ${plural(tolerates, "machine")}` : "no machine to spare";
-  return tolerates < tolerate ? ["poor", `Serving · ${spare}`] : ["good", `Healthy · ${spare}`];
-}
-
-function Figure({ label, value }: { label: string; value: string }) {
-  return (
-    <span class="figure">
-      <b>{value}</b>
-      <span class="quiet">{label}</span>
-    </span>
-  );
+    seen.changes = merged(seen.changes, changesOfState(seen.states, overview.nodes, api.clusterTime()));
+    const { value } = reported;
+    return { ...reported, value: value && { ...value, happenings: merged(seen.changes, value.happenings) } };
+  }, [overview, reported]);
 }

@@ -1,39 +1,47 @@
 // The tree, two levels at a time: a tile for each child of the chosen context, and a cell for each grandchild.
 
+import type { JSX } from "preact";
 import { useEffect, useMemo, useRef, useState } from "preact/hooks";
-import { api, type Status, type Tree } from "../data/api";
-import { lastSegment, lineage, plural, rounded } from "../data/names";
-import { sparingly, usePoll } from "../data/poll";
-import { absorb, type Level } from "../data/tree";
+import { go, linkTo, type Place } from "../data/address";
+import type { Tree } from "../data/answers";
+import { api } from "../data/api";
+import { exact, isPath, lastSegment, lineage, parentOf, plural, rounded } from "../data/names";
+import type { KnownNode } from "../data/overview";
+import { usePoll } from "../data/poll";
+import { absorb, type Cell, type Group, type Level } from "../data/tree";
+import { Choice, chosenOf } from "./Choice";
 import { HEAT_SHADES, type Palette, scaleFor } from "./colours";
-import { Layout, type Look, paint } from "./paint";
+import { Layout, paint } from "./paint";
+import { Nothing, Panel } from "./Panel";
 import { useSize } from "./size";
 
+const COLOURINGS = ["load", "node"] as const;
+const TIP = { width: 250, height: 56 };
+
 interface Props {
-  status: Status;
+  nodes: KnownNode[];
   palette: Palette;
-  node?: string;
-  selected: string;
-  select: (path: string) => void;
+  place: Place;
+  everyMs: number;
 }
 
-export function HeatMap({ status, palette, node, selected, select }: Props) {
-  const [root, setRoot] = useState("/");
-  const [by, setBy] = useState<Look["by"]>("load");
+export function HeatMap({ nodes, palette, place, everyMs }: Props): JSX.Element {
+  const root = place.map && isPath(place.map) ? place.map : "/";
+  const by = chosenOf(COLOURINGS, place.colour);
+  const node = palette.has(place.node ?? "") ? place.node : undefined;
   const [pointer, setPointer] = useState<{ x: number; y: number }>();
+  /** The tile that the keyboard is at. */
+  const [cursor, setCursor] = useState<number>();
   const [frame, { width, height }] = useSize();
   const canvas = useRef<HTMLCanvasElement>(null);
 
-  const { value: level, error } = usePoll<Level>(root, sparingly(status.nodes.length), async (last) => {
-    const tree = await api.get<Tree>(`/v1/tree?context=${encodeURIComponent(root)}&depth=2`);
-    return absorb(last, root, tree, Date.now());
-  });
+  const polled = usePoll<Level>(root, everyMs, async (last) =>
+    absorb(last, root, await api.get<Tree>("tree", { context: root, depth: 2 }), Date.now()),
+  );
+  const level = polled.value;
   const layout = useMemo(() => new Layout(level?.groups ?? [], width, height), [level, width, height]);
-  const hottest = useMemo(() => {
-    const shown = level?.groups.flatMap((group) => (group.cells.length ? group.cells : [group])) ?? [];
-    return scaleFor(shown.reduce((most, entry) => Math.max(most, entry.events_per_s), 0));
-  }, [level]);
-  const down = status.nodes.filter((node) => node.state === "down").map((node) => node.name);
+  const { count, unknown, hottest } = useMemo(() => tally(level?.groups ?? []), [level]);
+  const down = nodes.filter(({ state }) => state === "down" || state === "cut off").map(({ name }) => name);
 
   useEffect(() => {
     if (!width || !height) return;
@@ -42,72 +50,106 @@ export function HeatMap({ status, palette, node, selected, select }: Props) {
     element.height = height * devicePixelRatio;
     const pen = element.getContext("2d")!;
     pen.scale(devicePixelRatio, devicePixelRatio);
-    paint(pen, layout, { by, hottest, palette, down: new Set(down), node, selected });
-  }, [layout, by, palette, down.join(), node, selected]);
+    paint(pen, layout, { by, hottest, palette, down: new Set(down), node, selected: place.context });
+  }, [layout, by, palette, down.join(), node, place.context]);
 
-  const open = (path: string) => {
-    setRoot(path);
-    select(path);
-  };
-  const click = (event: MouseEvent) => {
+  const choose = ({ context, cells }: Group): void => go(cells.length ? { map: context } : { context });
+  const click = (event: MouseEvent): void => {
     const hit = layout.at(event.offsetX, event.offsetY);
-    if (hit?.cell && !hit.tiny) select(hit.cell.context);
-    else if (hit) (hit.group.cells.length ? open : select)(hit.group.context);
+    setCursor(undefined);
+    if (hit?.cell && !hit.tiny) go({ context: hit.cell.context });
+    else if (hit) choose(hit.group);
+  };
+  const tile = layout.tiles[cursor ?? -1];
+  const press = (event: KeyboardEvent): void => {
+    const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -layout.columns, ArrowDown: layout.columns }[event.key];
+    if (step && !event.altKey && !event.metaKey) {
+      if (!tile || layout.tiles[cursor! + step]) setCursor(tile ? cursor! + step : 0);
+    } else if (event.key === "Enter" && tile) {
+      if (tile.group.cells.length) setCursor(0);
+      choose(tile.group);
+    } else if (event.key === "Backspace") {
+      setCursor(0);
+      go({ map: parentOf(root) });
+    } else return;
+    event.preventDefault();
+    setPointer(undefined);
   };
   const hit = pointer && layout.at(pointer.x, pointer.y);
-  const hovered = hit?.cell ?? hit?.group;
+  const hovered = hit ? (hit.cell ?? hit.group) : tile?.group;
+  const anchor = hit ? pointer : tile?.box;
 
+  const tools = (
+    <>
+      <nav class="paths" aria-label="Owners">
+        {lineage(root).map((path) => (
+          <a class="path" href={linkTo(path === root ? { context: path } : { map: path })}>
+            {lastSegment(path)}
+          </a>
+        ))}
+      </nav>
+      <span class="quiet summary">
+        {level && `${level.truncated ? "the busiest " : ""}${plural(count, "context")}`}
+        {unknown > 0 && <span class="trouble"> · {exact(unknown)} not answering</span>}
+      </span>
+      {by === "load" && (
+        <span class="quiet scale">
+          0 <i style={{ background: `linear-gradient(to right, ${HEAT_SHADES.join()})` }} /> {rounded(hottest)}/s
+        </span>
+      )}
+      <Choice label="Colour" part="colour" options={COLOURINGS} chosen={by} />
+    </>
+  );
   return (
-    <section class="map" aria-label="Contexts">
-      <header>
-        <h2>Contexts</h2>
-        <nav class="crumbs">
-          {lineage(root).map((path) => (
-            <button disabled={path === root} onClick={() => open(path)}>
-              {lastSegment(path)}
-            </button>
-          ))}
-        </nav>
-        <span class="quiet grow">
-          {level && `${level.truncated ? "the busiest " : ""}${plural(level.known.size, "context")}`}
-          {error && level && " · not up to date"}
-        </span>
-        {by === "load" && (
-          <span class="quiet scale">
-            0 <i style={{ background: `linear-gradient(to right, ${HEAT_SHADES.join()})` }} /> {rounded(hottest)}/s
-          </span>
-        )}
-        <span class="toggle" role="group" aria-label="Colour by">
-          {(["load", "node"] as const).map((mode) => (
-            <button aria-pressed={by === mode} onClick={() => setBy(mode)}>
-              by {mode}
-            </button>
-          ))}
-        </span>
-      </header>
+    <Panel title="Contexts" class="map" polled={polled} tools={tools}>
       <div class="frame" ref={frame}>
         <canvas
           ref={canvas}
-          role="img"
-          aria-label={`Heat map of the contexts beneath ${root}`}
+          role="application"
+          tabIndex={0}
+          aria-label={`Map of the contexts beneath ${root}. The arrow keys move, Enter opens, and Backspace goes up.`}
           onMouseMove={(event) => setPointer({ x: event.offsetX, y: event.offsetY })}
           onMouseLeave={() => setPointer(undefined)}
           onClick={click}
+          onKeyDown={press}
+          onFocus={(event) => event.currentTarget.matches(":focus-visible") && setCursor(0)}
+          onBlur={() => setCursor(undefined)}
         />
-        {!level?.groups.length && (
-          <p class="empty">{level ? "No context here has been busy yet." : (error?.message ?? "Asking the nodes…")}</p>
-        )}
-        {pointer && hovered && (
-          <div
-            class="tip"
-            role="tooltip"
-            style={{ left: `${Math.min(pointer.x + 14, width - 250)}px`, top: `${pointer.y + 16}px` }}
-          >
-            <code>{hovered.context}</code>
-            {rounded(hovered.events_per_s)} events/s on {hovered.node}
-          </div>
-        )}
+        {!level?.groups.length && <Nothing polled={polled}>No context here has been busy yet.</Nothing>}
+        {tile && <i class="cursor" style={pixels(tile.box.x, tile.box.y, tile.box)} />}
+        <div aria-live="polite">
+          {anchor && hovered && (
+            <div
+              class="tip"
+              role="tooltip"
+              style={pixels(Math.min(anchor.x + 14, width - TIP.width), Math.min(anchor.y + 16, height - TIP.height))}
+            >
+              <code>{hovered.context}</code>
+              {hovered.node
+                ? `${rounded(hovered.events_per_s)} events/s on ${hovered.node}`
+                : "Its shard does not answer."}
+            </div>
+          )}
+        </div>
       </div>
-    </section>
+    </Panel>
   );
+}
+
+function pixels(left: number, top: number, size?: { width: number; height: number }): string {
+  return `left: ${left}px; top: ${top}px;${size ? `width: ${size.width}px; height: ${size.height}px` : ""}`;
+}
+
+function tally(groups: Group[]): { count: number; unknown: number; hottest: number } {
+  let [count, unknown, most] = [0, 0, 0];
+  const add = (cell: Cell, isPainted: boolean): void => {
+    count += 1;
+    unknown += Number(cell.node === null);
+    if (isPainted) most = Math.max(most, cell.events_per_s);
+  };
+  for (const group of groups) {
+    add(group, group.cells.length === 0);
+    for (const cell of group.cells) add(cell, true);
+  }
+  return { count, unknown, hottest: scaleFor(most) };
 }

@@ -1,108 +1,126 @@
-// One context: where it lives, its state, and a form to call it.
+// One context: where it lives, its state, why its calls were slow, and a form to call it.
 
-import { useState } from "preact/hooks";
-import { api, Refusal } from "../data/api";
-import { byName, isPath } from "../data/names";
+import type { JSX } from "preact";
+import { useEffect, useState } from "preact/hooks";
+import { linkTo } from "../data/address";
+import type { Inspection } from "../data/answers";
+import { api } from "../data/api";
+import { sight, type Sighting } from "../data/contexts";
+import { byName, exact, isPath, lastSegment, parentOf } from "../data/names";
 import { usePoll } from "../data/poll";
 import { kindIn, type Schema } from "../data/schema";
-import { CallForm, SHOWN_CHARACTERS } from "./CallForm";
+import { CallForm } from "./CallForm";
+import { LongText } from "./LongText";
+import { Panel } from "./Panel";
+import { useRoving } from "./roving";
+import { Matches } from "./Search";
+import { Slowest } from "./Slowest";
+import { ContextLink } from "./Table";
 
 const STATE_MS = 2000;
 /** The schema changes only with an upgrade. */
 const SCHEMA_MS = 60_000;
 const SHOWN_CHILDREN = 12;
 
-export function Inspector({ path, select }: { path: string; select: (path: string) => void }) {
+/** Without a selected context, it shows the root. */
+export function Inspector({ selected, everyMs }: { selected?: string; everyMs: number }): JSX.Element {
+  const path = selected ?? "/";
   const [calls, setCalls] = useState(0);
-  const [draft, setDraft] = useState<{ of: string; text: string }>();
-  const typed = draft?.of === path ? draft.text : path;
-  const query = `?context=${encodeURIComponent(path)}`;
-  const schema = usePoll("schema", SCHEMA_MS, () => api.get<Schema>("/v1/schema")).value;
-  const where = usePoll(path, STATE_MS, () => api.get<{ node: string; copies: string[] }>(`/v1/where${query}`)).value;
-  const { value: state, error } = usePoll(`${path} ${calls}`, STATE_MS, () =>
-    api.get<{ fields: Record<string, unknown> }>(`/v1/inspect${query}`, { exact: true }),
-  );
-  const gone = error instanceof Refusal && error.status === 404;
+  const [trail, setTrail] = useState<{ from: string; to: string }>();
+  const schema = usePoll("schema", SCHEMA_MS, () => api.get<Schema>("schema")).value;
+  const polled = usePoll<Sighting>(path, STATE_MS, (last) => sight(path, last), calls);
+  const seen = polled.value && "inspection" in polled.value ? polled.value : undefined;
 
-  const go = (event: Event) => {
-    event.preventDefault();
-    setDraft(undefined);
-    if (isPath(typed)) select(typed);
-  };
+  const present = seen?.inspection.context ?? path;
+  useEffect(() => {
+    if (present === path) return;
+    setTrail({ from: path, to: present });
+    location.replace(linkTo({ context: present }));
+  }, [present, path]);
+
+  const tools = selected && (
+    <span class="choice">
+      {path !== "/" && <a href={linkTo({ context: parentOf(path) })}>its owner</a>}
+      <a href={linkTo({ context: undefined })}>close</a>
+    </span>
+  );
   return (
-    <section class="inspector" aria-label="Context">
-      <form onSubmit={go}>
-        <input
-          aria-label="Path"
-          aria-invalid={!isPath(typed)}
-          spellcheck={false}
-          value={typed}
-          onInput={(event) => setDraft({ of: path, text: event.currentTarget.value })}
-        />
-      </form>
-      <p class="quiet">{where ? `on ${where.node}, with replicas on ${where.copies.join(", ")}` : "\u00a0"}</p>
-      <div class="scrolls">
-        {error && <p class="trouble">{error.message}</p>}
-        <dl aria-label="State">
-          {Object.entries((!gone && state?.fields) || {}).map(([name, value]) => {
-            const kind = schema && kindIn(schema, path, name);
-            return (
-              <div key={name}>
-                <dt>{name}</dt>
-                <dd>
-                  {kind && Array.isArray(value) ? (
-                    <Children
-                      key={path}
-                      prefix={`${path === "/" ? "" : path}/${kind}:`}
-                      names={value}
-                      select={select}
-                    />
-                  ) : (
-                    <Value value={value} />
-                  )}
-                </dd>
-              </div>
-            );
-          })}
-        </dl>
-        {schema && <CallForm key={path} schema={schema} path={path} called={() => setCalls((calls) => calls + 1)} />}
+    <Panel title="Context" class={`inspector ${selected ? "selected" : ""}`} polled={polled} tools={tools}>
+      <div class="scrolls" key={path}>
+        <h3>{path}</h3>
+        <p class="quiet">
+          {seen && `on ${seen.inspection.node}`}
+          {seen?.replicas && `, with replicas on ${seen.replicas.join(", ")}`}
+        </p>
+        {trail?.to === path && <p class="quiet">It has changed owner, and was at {trail.from}.</p>}
+        {polled.value && "namesakes" in polled.value && (
+          <>
+            <p class="trouble">No context is at this path.</p>
+            <Matches name={lastSegment(path)} found={polled.value.namesakes} />
+          </>
+        )}
+        {seen && <State inspection={seen.inspection} schema={schema} />}
+        {schema && <CallForm schema={schema} path={path} called={() => setCalls((calls) => calls + 1)} />}
+        {selected && <Slowest context={path} everyMs={everyMs} />}
       </div>
-    </section>
+    </Panel>
   );
 }
 
-/** A button for each child. A very long list ends in a remark on how many the node left out, which is no name. */
-function Children({ prefix, names, select }: { prefix: string; names: string[]; select: (path: string) => void }) {
+function State({ inspection, schema }: { inspection: Inspection; schema?: Schema }): JSX.Element {
+  const { context, fields, truncated = {}, upgrade_error } = inspection;
+  return (
+    <dl aria-label="State">
+      {upgrade_error && <p class="trouble">Its upgrade fails, so this is its stored form: {upgrade_error}</p>}
+      {Object.entries(fields).map(([name, value]) => {
+        const kind = schema && kindIn(schema, context, name);
+        return (
+          <div key={name}>
+            <dt>{name}</dt>
+            <dd>
+              {!!truncated[name] && <p class="caveat">{exact(truncated[name])} more are left out.</p>}
+              {kind && Array.isArray(value) ? (
+                <Children prefix={`${context === "/" ? "" : context}/${kind}:`} names={value} />
+              ) : (
+                <Value value={value} />
+              )}
+            </dd>
+          </div>
+        );
+      })}
+    </dl>
+  );
+}
+
+/** A link to each child. A very long list ends in a remark on how many the node left out, which is no name. */
+function Children({ prefix, names }: { prefix: string; names: string[] }): JSX.Element {
   const [isWhole, setWhole] = useState(false);
   const children = names.filter((name) => isPath(prefix + name)).sort(byName);
   const shown = isWhole ? children : children.slice(0, SHOWN_CHILDREN);
   return (
-    <span class="children">
+    <span class="paths" {...useRoving<HTMLSpanElement>()}>
       {shown.map((name) => (
-        <button key={name} title={prefix + name} onClick={() => select(prefix + name)}>
+        <ContextLink key={name} path={prefix + name}>
           {name}
-        </button>
+        </ContextLink>
       ))}
-      {shown.length < children.length ? (
-        <button class="quiet" onClick={() => setWhole(true)}>
-          more…
-        </button>
-      ) : (
-        <span class="quiet">{names.length ? names.slice(children.length) : "none"}</span>
+      {shown.length < children.length && (
+        <button onClick={() => setWhole(true)}>{exact(children.length - shown.length)} more…</button>
       )}
+      {!names.length && <span class="quiet">none</span>}
     </span>
   );
 }
 
-function Value({ value }: { value: unknown }) {
+function Value({ value }: { value: unknown }): JSX.Element {
   const line = JSON.stringify(value);
   if (line.length <= 60) return <code>{line}</code>;
   return (
     <details>
       <summary>
-        <code>{line.slice(0, 80)}</code>
+        <code>{line.slice(0, 60)}…</code>
       </summary>
-      <pre>{JSON.stringify(value, null, 2).slice(0, SHOWN_CHARACTERS)}</pre>
+      <LongText text={JSON.stringify(value, null, 2)} />
     </details>
   );
 }

@@ -1,50 +1,75 @@
 // The nodes and their load. A large cluster is a square for each node, above a list of the few that matter.
 
-import type { NodeStatus } from "../data/api";
-import { exact, plural, rounded } from "../data/names";
-import { ALARM, heatColour, type Palette } from "./colours";
+import type { JSX } from "preact";
+import { useState } from "preact/hooks";
+import { go } from "../data/address";
+import { api } from "../data/api";
+import { bytes, percent, plural, rounded } from "../data/names";
+import { isRunning, type KnownNode } from "../data/overview";
+import type { Polled } from "../data/poll";
+import { ALARM, heatColour, type Palette, UNKNOWN } from "./colours";
+import { type Action, Confirm } from "./Confirm";
+import { Panel } from "./Panel";
+import { useRoving } from "./roving";
 
 const LISTED_IN_FULL = 16;
-const LISTED_OF_MANY = 5;
+const LISTED_OF_MANY = 10;
+/** A node answers a drain within two minutes. */
+const DRAIN_MS = 125_000;
 
 interface Props {
-  nodes: NodeStatus[];
+  status: Polled<object>;
+  nodes: KnownNode[];
   palette: Palette;
   /** The node whose contexts are picked out on the map. */
   picked?: string;
-  pick: (name?: string) => void;
 }
 
-export function Nodes({ nodes, palette, picked, pick }: Props) {
+export function Nodes({ status, nodes, palette, picked }: Props): JSX.Element {
+  const [filter, setFilter] = useState("");
   const many = nodes.length > LISTED_IN_FULL;
-  const urgency = (node: NodeStatus) => (node.name === picked ? 2 : node.state === "up" ? 0 : 1);
+  const load = (node: KnownNode) => (node.hasFigures ? node.events_per_s : 0);
+  const urgency = ({ name, state }: KnownNode) => (name === picked || name === filter ? 2 : state === "up" ? 0 : 1);
   const listed = many
-    ? nodes.toSorted((a, b) => urgency(b) - urgency(a) || b.events_per_s - a.events_per_s).slice(0, LISTED_OF_MANY)
+    ? nodes
+        .filter((node) => node.name.includes(filter))
+        .sort((a, b) => urgency(b) - urgency(a) || load(b) - load(a))
+        .slice(0, LISTED_OF_MANY)
     : nodes;
-  const load = (node: NodeStatus) => (node.state === "down" ? 0 : node.events_per_s);
   const busiest = Math.max(1, ...nodes.map(load));
-  const toggle = (name: string) => pick(name === picked ? undefined : name);
+  const toggle = (name: string) => go({ node: name === picked ? undefined : name });
+  const trouble = ({ state }: KnownNode) => (isRunning(state) ? undefined : state === "unknown" ? UNKNOWN : ALARM);
+  const chosen = nodes.find((node) => node.name === picked);
 
+  const tools = many ? (
+    <>
+      <span class="quiet">coloured by CPU</span>
+      <input
+        aria-label="Find a node"
+        placeholder="Find a node"
+        autocapitalize="none"
+        onInput={(event) => setFilter(event.currentTarget.value.trim())}
+      />
+    </>
+  ) : (
+    <span class="quiet">pick one to see it on the map, or to drain it</span>
+  );
   return (
-    <section class="nodes" aria-label="Nodes">
-      <header>
-        <h2 class="grow">Nodes</h2>
-        <span class="quiet">{many ? "coloured by CPU; " : ""}click one to find it on the map</span>
-      </header>
-      {many && (
-        <div class="squares" style={{ "--side": nodes.length > 300 ? "7px" : "16px" }}>
+    <Panel title="Nodes" class="nodes" polled={status} tools={tools}>
+      {many && !filter && !chosen && (
+        <div class="squares" style={{ "--side": nodes.length > 150 ? "6px" : "16px" }}>
           {nodes.map((node) => (
             <i
               key={node.name}
-              class={node.state}
-              title={`${node.name}: ${node.state}, ${exact(load(node))} events/s`}
-              style={{ background: node.state === "down" ? ALARM : heatColour(node.cpu ?? 0) }}
+              class={node.state === "up" || node.state === "unknown" ? "" : "marked"}
+              title={`${node.name}: ${node.state}`}
+              style={{ background: trouble(node) ?? heatColour(node.cpu) }}
               onClick={() => toggle(node.name)}
             />
           ))}
         </div>
       )}
-      <div class="scrolls">
+      <div class="scrolls" {...useRoving<HTMLDivElement>()}>
         <div class="node quiet">
           <span />
           <span />
@@ -53,30 +78,52 @@ export function Nodes({ nodes, palette, picked, pick }: Props) {
           <span>contexts</span>
         </div>
         {listed.map((node) => (
-          <button
-            key={node.name}
-            class={`node ${node.state}`}
-            aria-pressed={node.name === picked}
-            title={`${node.address}, ${plural(Math.round((node.resident_bytes ?? 0) / 1e6), "megabyte")} of state`}
-            onClick={() => toggle(node.name)}
-          >
-            <b>
-              <i class="dot" style={{ background: node.state === "down" ? ALARM : palette.get(node.name) }} />{" "}
-              {node.name}
+          <button key={node.name} class="node" aria-pressed={node.name === picked} onClick={() => toggle(node.name)}>
+            <b title={node.name}>
+              <i class="dot" style={{ background: trouble(node) ?? palette.get(node.name) }} /> {node.name}
             </b>
             {node.state === "up" ? (
               <span class="bar">
-                <i style={{ width: `${(100 * load(node)) / busiest}%`, background: palette.get(node.name) }} />
+                <i style={{ width: percent(load(node) / busiest), background: palette.get(node.name) }} />
               </span>
             ) : (
               <span class={`tag ${node.state}`}>{node.state}</span>
             )}
-            <span>{node.state === "down" ? "–" : rounded(node.events_per_s)}</span>
-            <span>{node.state === "down" ? "–" : `${Math.round(100 * (node.cpu ?? 0))}%`}</span>
-            <span>{node.state === "down" ? "–" : rounded(node.contexts)}</span>
+            <span>{node.hasFigures ? rounded(node.events_per_s) : "–"}</span>
+            <span>{node.hasFigures ? percent(node.cpu) : "–"}</span>
+            <span>{node.hasFigures ? rounded(node.contexts) : "–"}</span>
           </button>
         ))}
       </div>
-    </section>
+      {chosen ? <Details node={chosen} /> : picked && <p class="trouble">No node is named “{picked}”.</p>}
+    </Panel>
+  );
+}
+
+function Details({ node }: { node: KnownNode }): JSX.Element {
+  const [action, setAction] = useState<Action>();
+  const { name, state } = node;
+  const drain: Action = {
+    name: `Drain ${name}`,
+    consequence: `Other nodes take over its contexts and replicas. ${name} takes no work until it is restarted.`,
+    run: async () => {
+      const { copies } = await api.post<{ copies: number }>("drain", { node: name }, DRAIN_MS);
+      const kept = ` No other machine could take ${plural(copies, "replica")} of it, so fewer losses are tolerated then.`;
+      return `${name} may be stopped.${copies ? kept : ""}`;
+    },
+  };
+  const mayDrain = state === "up" || state === "draining";
+  return (
+    <div class="row">
+      <p class="quiet grow">
+        <b>{name}</b> {node.address} on {node.machine}
+        {isRunning(state) && ` · leads ${plural(node.leads, "shard")} · ${plural(node.copies, "replica")}`}
+        {node.hasFigures && ` · ${bytes(node.resident_bytes)} of state`}
+      </p>
+      <button aria-disabled={!mayDrain} onClick={() => mayDrain && setAction(drain)}>
+        Drain…
+      </button>
+      {action && <Confirm action={action} close={() => setAction(undefined)} />}
+    </div>
   );
 }

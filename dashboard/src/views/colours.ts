@@ -19,18 +19,19 @@ export const HEAT_SHADES = Array.from({ length: SHADES }, (_, shade) => {
 });
 
 export const ALARM = "#ff5d6c";
+export const UNKNOWN = "#4a5470";
 
 /** From 0 to 1, logarithmic: one room may be a thousand times as busy as its neighbours. */
-export function warmth(load: number, hottest: number) {
+export function warmth(load: number, hottest: number): number {
   return Math.min(1, Math.log1p(load) / Math.log1p(hottest));
 }
 
 /** The top of the scale: a power of ten, so that it seldom changes. */
-export function scaleFor(load: number) {
+export function scaleFor(load: number): number {
   return Math.max(10_000, 10 ** Math.ceil(Math.log10(load || 1)));
 }
 
-export function heatColour(warm: number) {
+export function heatColour(warm: number): string {
   return HEAT_SHADES[Math.round(Math.max(0, Math.min(1, warm)) * (SHADES - 1))]!;
 }
 

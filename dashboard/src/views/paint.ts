@@ -1,6 +1,6 @@
 // Lays out and paints the heat map. It is a canvas because 60,000 elements would not scroll, let alone update.
 
-import type { TreeEntry } from "../data/api";
+import type { TreeEntry } from "../data/answers";
 import { labelsAmong, lastSegment, rounded } from "../data/names";
 import { type Box, Grid, type Group } from "../data/tree";
 import { ALARM, heatColour, type Palette, warmth } from "./colours";
@@ -20,7 +20,7 @@ export interface Look {
   down: Set<string>;
   /** If set, what other nodes serve is dimmed. */
   node?: string;
-  selected: string;
+  selected?: string;
 }
 
 const SHARE_BAR = 4;
@@ -44,6 +44,10 @@ export class Layout {
     });
   }
 
+  get columns(): number {
+    return this.grid.columns;
+  }
+
   /** Cells too small to aim at stand for their group. */
   at(x: number, y: number): { group: Group; cell?: TreeEntry; tiny: boolean } | undefined {
     const tile = this.tiles[this.grid.indexAt(x, y) ?? -1];
@@ -53,30 +57,31 @@ export class Layout {
   }
 }
 
-export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Look) {
+export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Look): void {
   const labelOfTile = labelsAmong(tiles.map((tile) => tile.group.context));
   const scale = pen.getTransform().a;
   const stripes = alarmStripes(pen);
   const snap = (value: number) => Math.round(value * scale) / scale;
   const fill = (entry: TreeEntry, { x, y, width, height }: Box, label: (path: string) => string) => {
     const warm = warmth(entry.events_per_s, look.hottest);
-    const down = look.down.has(entry.node);
+    const node = entry.node ?? "";
+    const down = !node || look.down.has(node);
     const gap = width > 14 ? 2 : width > TINY_CELL ? 1 : 0;
-    pen.fillStyle = down ? stripes : look.by === "load" ? heatColour(warm) : (look.palette.get(entry.node) ?? "gray");
+    pen.fillStyle = down ? stripes : look.by === "load" ? heatColour(warm) : (look.palette.get(node) ?? "gray");
     pen.globalAlpha =
       look.node && look.node !== entry.node ? 0.15 : look.by === "node" && !down ? 0.45 + 0.55 * warm : 1;
     pen.fillRect(snap(x), snap(y), snap(x + width) - snap(x) - gap, snap(y + height) - snap(y) - gap);
     const bright = pen.globalAlpha > 0.2 && !down && (look.by === "node" || warm > 0.75);
     const ink = bright ? "#14101c" : "#eef1fb";
     pen.globalAlpha = 1;
-    if (width > 44 && height > 24) write(pen, label(entry.context), x + 5, y + 14, 10, ink, width - 10);
-    if (width > 50 && height > 40) {
+    if (width > 36 && height > 24) write(pen, label(entry.context), x + 5, y + 14, 10, ink, width - 10);
+    if (node && width > 36 && height > 36) {
       // Large cells name their node, so that one view shows both the heat and its spread.
       pen.fillStyle = "#0b0e17b0";
       pen.beginPath();
-      pen.roundRect(x + 3, y + height - 19, Math.min(width - 8, 10 + 6 * entry.node.length), 14, 4);
+      pen.roundRect(x + 3, y + height - 19, Math.min(width - 8, 10 + 6 * node.length), 14, 4);
       pen.fill();
-      write(pen, entry.node, x + 8, y + height - 8.5, 10, look.palette.get(entry.node) ?? "gray", width - 18);
+      write(pen, node, x + 8, y + height - 8.5, 10, look.palette.get(node) ?? "gray", width - 18);
     }
     if (entry.context === look.selected) {
       pen.strokeStyle = "white";
@@ -106,8 +111,8 @@ export function paint(pen: CanvasRenderingContext2D, { tiles }: Layout, look: Lo
   }
 }
 
-/** For what lives on a dead node. Plain red would pass for heat. */
-function alarmStripes(pen: CanvasRenderingContext2D) {
+/** For what lives on a dead node, or on a shard that does not answer. Plain red would pass for heat. */
+function alarmStripes(pen: CanvasRenderingContext2D): CanvasPattern {
   const swatch = new OffscreenCanvas(6, 6);
   const brush = swatch.getContext("2d")!;
   brush.fillStyle = ALARM;
@@ -116,11 +121,11 @@ function alarmStripes(pen: CanvasRenderingContext2D) {
 }
 
 /** The group's name and load, over a bar that shows which nodes carry that load. */
-function paintCaption(pen: CanvasRenderingContext2D, { group, box, caption }: Tile, look: Look, label: string) {
+function paintCaption(pen: CanvasRenderingContext2D, { group, box, caption }: Tile, look: Look, label: string): void {
   const name = lastSegment(group.context);
   if (caption < 20) return write(pen, label, box.x, box.y + 9, 9, "#8792ad", box.width);
 
-  const shares = new Map<string, number>();
+  const shares = new Map<string | null, number>();
   for (const cell of group.cells) shares.set(cell.node, (shares.get(cell.node) ?? 0) + cell.events_per_s + 1e-6);
   const total = [...shares.values()].reduce((a, b) => a + b);
   let x = box.x;
@@ -135,7 +140,7 @@ function paintCaption(pen: CanvasRenderingContext2D, { group, box, caption }: Ti
   const spread = box.width > 220 ? ` on ${shares.size === 1 ? [...shares.keys()][0] : `${shares.size} nodes`}` : "";
   write(
     pen,
-    `${rounded(group.events_per_s)}/s${spread}`,
+    group.node && !shares.has(null) ? `${rounded(group.events_per_s)}/s${spread}` : "load unknown",
     box.x + box.width - 2,
     box.y + 12,
     11,
@@ -153,7 +158,7 @@ function write(
   size: number,
   colour: string,
   most: number,
-) {
+): void {
   pen.font = `500 ${size}px Inter, system-ui, sans-serif`;
   pen.fillStyle = colour;
   pen.fillText(text, x, y, most);

@@ -1,8 +1,9 @@
 // Canvases are drawn in pixels, so they must be told their size.
 
+import type { RefObject } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 
-export function useSize() {
+export function useSize(): [RefObject<HTMLDivElement | null>, { width: number; height: number }] {
   const frame = useRef<HTMLDivElement>(null);
   const [size, setSize] = useState({ width: 0, height: 0 });
   useLayoutEffect(() => {
@@ -11,5 +12,5 @@ export function useSize() {
     observer.observe(element);
     return () => observer.disconnect();
   }, []);
-  return [frame, size] as const;
+  return [frame, size];
 }
