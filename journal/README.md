@@ -121,6 +121,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Four clients, one suite](decisions/four-clients.md): C# on a game's thread, Python, generated bindings, and the scripts that keep them alike.
 - [The ends of subscriptions](decisions/ends-of-subscriptions.md): telling a context from the next one at its path.
 - [Reconnect storms](decisions/reconnect-storms.md): thousands of sockets on a starved network, and the gaps that they got.
+- [A dashboard for a sick cluster](decisions/dashboard-for-a-sick-cluster.md): every figure has a source and an age.
 - [The dashboard](decisions/dashboard-heat-map.md): a heat map for 60,000 rooms, and charts without a collector.
 - [Packages](decisions/packages.md): the node as a feature, and a project that holds its own copy of Loom.
 - [Subjects as names, and unique names](decisions/identity.md): a hash that no subject can pose as, and letters to a name.

@@ -10,7 +10,7 @@ two pixels square each.
 The first screenshot of 800 nodes showed one mistake: rooms on a dead node were red, which looked like heat. They are
 now striped. Colour is logarithmic, and the few hottest cells get a ring while they are too small to see.
 
-**The charts.** No node knows the cluster's latency, and a collector would be one more thing to fail. The page asks each
+**The charts** ([since replaced](dashboard-for-a-sick-cluster.md)). No node knows the cluster's latency, and a collector would be one more thing to fail. The page asks each
 node for its own history, the 16 busiest at most. Percentiles can't be added, so it shows the worst node's p99, and says
 so. Above 16 nodes the total comes from `status`, so that curve starts when the page is opened.
 

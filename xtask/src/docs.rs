@@ -19,6 +19,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/guarantees.md", 3020),
     ("docs/known-issues.md", 2260),
     ("docs/protocol.md", 4000),
+    ("docs/dashboard.md", 480),
     ("docs/operations.md", 2430),
     ("docs/recovery.md", 2600),
     ("docs/configuration.md", 1880),
