@@ -70,3 +70,7 @@ By the profiles, explaining slow calls went from 0.6 µs to 0.2, polling the rep
 - With lazy followers at 40 ms, three scripts failed that had passed before: a bystander's wait after two kills, a move on slow disks, and a full disk that never recovered. The last two passed again at 20.
 - Reading clients once a period was expected to halve their system calls. It gained nothing that showed, and cost 4 ms.
 - The log's files were suspected of not being reused on real disks, where a flush of a new file took 0.5 to 1.0 ms and one of an old file 0.2 to 0.3. A profile showed that they are.
+
+## A busy period of 4 ms
+It was tried again, to win back the latency of efc0df5e. In three runs of `hot-move` on six nodes, side by side, the first 10 s had a p99 of 11, 12 and 8 ms, against 16, 17 and 13 with 8 ms. The windows with moves showed no gain, and one step festival of three failed `moves`, against none.
+The runs of the game's mix at 300,000 events/s were void, since two at once filled the machine. The period stays at 8 ms, which saves an eighth of the CPU by the first table.
