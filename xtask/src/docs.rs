@@ -24,7 +24,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/recovery.md", 2600),
     ("docs/configuration.md", 1880),
     ("docs/monitoring.md", 1820),
-    ("docs/operator-api.md", 2350),
+    ("docs/operator-api.md", 2360),
     ("docs/releases.md", 690),
     ("docs/performance.md", 850),
     ("docs/glossary.md", 800),

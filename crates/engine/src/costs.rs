@@ -8,7 +8,6 @@ use std::ops::{AddAssign, Sub};
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_pages::same_key;
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, Random};
 use serde::{Deserialize, Serialize};
@@ -34,7 +33,7 @@ const BUCKETS: usize = 256;
 pub struct Costs {
     accounts: Vec<Account>,
     /// Places in `accounts`, by [`bucket_of`] their method.
-    buckets: Box<[SmallVec<[u16; 4]>; BUCKETS]>,
+    buckets: Box<[Vec<u16>; BUCKETS]>,
     /// The period before, and the present one.
     periods: [Period; 2],
     /// Apart from the engine's own, so that timing changes no event's seed.
@@ -159,8 +158,9 @@ impl CostOrder {
 }
 
 struct Account {
-    kind: CompactString,
-    method: CompactString,
+    /// With the slash before it, as [`stem_of`] a path ends.
+    kind: Box<str>,
+    method: Box<str>,
     /// Never [`Trigger::Query`], since only a run shows that.
     trigger: Trigger,
     is_query: bool,
@@ -197,6 +197,7 @@ pub(crate) struct Ticket {
 }
 
 impl Ticket {
+    #[inline]
     pub(crate) fn is_timed(self) -> bool {
         self.weight > 0
     }
@@ -213,7 +214,7 @@ impl Costs {
     pub fn new(now: Moment) -> Self {
         Self {
             accounts: Vec::new(),
-            buckets: Box::new(std::array::from_fn(|_| SmallVec::new())),
+            buckets: Box::new(std::array::from_fn(|_| Vec::new())),
             periods: std::array::from_fn(|_| Period { began: now, ..Period::default() }),
             random: Random(0),
         }
@@ -222,12 +223,14 @@ impl Costs {
     #[inline]
     pub(crate) fn begin_run(&mut self, to: &Path, method: &str, trigger: Trigger) -> Ticket {
         let stem = stem_of(to);
-        let is_it = |&place: &u16| self.accounts[usize::from(place)].is_of(stem, method, trigger);
-        let known = self.buckets[bucket_of(method)].iter().copied().find(is_it);
-        let place = known.unwrap_or_else(|| self.open_account(to, method, trigger));
-        let account = &mut self.accounts[usize::from(place)];
-        account.runs_left -= 1;
-        Ticket { account: place, weight: if account.runs_left == 0 { account.gap } else { 0 } }
+        for &place in &self.buckets[bucket_of(method)] {
+            let account = &mut self.accounts[usize::from(place)];
+            if account.is_of(stem, method, trigger) {
+                return account.ticket(place);
+            }
+        }
+        let place = self.open_account(to, method, trigger);
+        self.accounts[usize::from(place)].ticket(place)
     }
 
     /// Adds all of a run's cost but its time.
@@ -330,25 +333,34 @@ impl Costs {
 impl Account {
     fn new(kind: &str, method: &str, trigger: Trigger) -> Self {
         let (total, marks) = Default::default();
-        Self { kind: kind.into(), method: method.into(), trigger, is_query: false, total, marks, gap: 1, runs_left: 1 }
+        Self {
+            kind: format!("/{kind}").into(),
+            method: method.into(),
+            trigger,
+            is_query: false,
+            total,
+            marks,
+            gap: 1,
+            runs_left: 1,
+        }
     }
 
     #[inline]
     fn is_of(&self, stem: &[u8], method: &str, trigger: Trigger) -> bool {
-        let kind = self.kind.as_bytes();
-        let Some((owner, its_kind)) = stem.len().checked_sub(kind.len()).map(|start| stem.split_at(start)) else {
-            return false;
-        };
-        self.trigger == trigger
-            && same_key(self.method.as_bytes(), method.as_bytes())
-            && owner.last() == Some(&b'/')
-            && same_key(its_kind, kind)
+        let its_kind = &stem[stem.len().saturating_sub(self.kind.len())..];
+        self.trigger == trigger && *self.method == *method && its_kind == self.kind.as_bytes()
+    }
+
+    #[inline]
+    fn ticket(&mut self, place: u16) -> Ticket {
+        self.runs_left -= 1;
+        Ticket { account: place, weight: if self.runs_left == 0 { self.gap } else { 0 } }
     }
 
     fn name(&self) -> EventName {
         let method = self.method.trim_start_matches('^');
         EventName {
-            kind: if self.kind.is_empty() { "/".into() } else { self.kind.clone() },
+            kind: if &*self.kind == "/" { "/" } else { &self.kind[1..] }.into(),
             event: if method.is_empty() { UPKEEP } else { method }.into(),
             trigger: if self.is_query && method != OTHERS { Trigger::Query } else { self.trigger },
         }

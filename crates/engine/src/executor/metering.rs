@@ -39,7 +39,7 @@ impl Executor {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn stop_meter(&mut self, core: &Core) {
         let Some(ticket) = self.meter.ticket.take() else { return };
         let cost = Cost {

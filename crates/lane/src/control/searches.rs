@@ -1,4 +1,4 @@
-//! A lane's part of operators' searches for a name. They take turns, and together get about an eighth of the lane's time.
+//! A lane's part of operators' searches for a name. They take turns, in short steps between which the lane serves.
 
 use std::collections::VecDeque;
 use std::time::Duration;
