@@ -141,6 +141,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 
 ### Testing and measuring
 - [The folders, a quick check, and overflow checks](decisions/layout-and-overflow-checks.md): where tests live, cycles between modules, and 2% more instructions.
+- [Cost by event](decisions/cost-by-event.md): exact counts, and times that are sampled by what each event takes.
+- [What operators are told](decisions/what-operators-are-told.md): a search for any name, gaps in the history, and contexts near a limit.
 - [What an event costs](decisions/cost-of-an-event.md): waits for memory rather than instructions, and memory against CPU.
 - [The worst window](decisions/the-worst-window.md): repair that hurt more than the failure, and the gaps between turns.
 - [The checker](decisions/checker-conflicts-and-cycles.md): what it calls a conflict, and how it finds cycles.
