@@ -192,6 +192,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The health checks passed at a node that was cut off, and with no machine to spare](bugs/health-1-health-2-checks-that-passed.md) (health-1, health-2)
 - [Handshakes from many addresses made health checks fail](bugs/known-3-health-checks-in-a-flood.md) (known-3)
 - [A full lane in a warm cluster got no relief](bugs/promises-2-promises-8-a-full-lane-in-a-warm-cluster.md) (promises-2, promises-8)
+- [Bystanders wait over 500 ms in a festival, and as a cut heals](bugs/bystanders-of-a-festival-and-of-a-healing-cut.md)
 - [A `move` that was asked for twice left its first caller without an answer](bugs/promises-5-the-same-move-twice.md) (promises-5)
 - [A move on slow disks pauses its context for over 300 ms](bugs/promises-6-moves-on-slow-disks.md) (promises-6)
 - [After some moves, the redirects for a path went round in a circle](bugs/redirects-1-a-circle-of-redirects.md) (redirects-1)

@@ -35,3 +35,13 @@ A node and the four before it are the same five machines as the first of them an
 Two lost machines now leave a survivor two shards at most, apart from the two without an heir. The shuffled rings would do better only where two lost machines are near each other, which is rare in a large cluster and can't be helped in a small one.
 
 **What it costs.** A cluster with more than four lanes a node moves half of its shards' replicas once, after the upgrade.
+
+## A cheaper cold start, which failed
+Commit cc311875 has side jobs build the pages of a cold leader's inherited tail while it serves. Five nodes of two cores had 300,000 players and 90,000 events/s, and two nodes were paused. In each run one shard of the four started cold.
+
+| three runs each, in turn | p99 of those 10 s, ms | longest wait, ms | the cold shard's tail, MB |
+| --- | --- | --- | --- |
+| the lane builds each page as it is needed | 385, 283, 262 | 1,047, 835, 764 | 20, 10, 12 |
+| one side job builds them ahead | 446, 418, 356 | 1,387, 1,180, 1,093 | 21, 27, 23 |
+
+It showed no gain, and was not kept. Its runs had longer tails by chance, and larger nodes were not tried. The cold shard began to serve 130 to 380 ms after the warm ones, since its followers first leave the heir its head start and then read the tail.
