@@ -26,15 +26,16 @@ const fn on_eight_cpus(name: &'static str, load: Load, play: &'static str) -> Wo
     Workload { name, play, load, node_cpus: 8, environment: &[] }
 }
 
+const fn whole_world(name: &'static str, play: &'static str) -> Workload {
+    let environment = &[("LOOM_DISK_MIB", "8400"), ("LOOM_MEMORY_MIB", "9000")];
+    Workload { name, play, load: Load::Paced, node_cpus: 24, environment }
+}
+
 pub(super) const ALL: &[Workload] = &[
-    Workload {
-        name: "world",
-        play: "full-peak.toml --nodes 6 --cores 4 --max-open 4",
-        load: Load::Paced,
-        node_cpus: 24,
-        environment: &[("LOOM_DISK_MIB", "8400"), ("LOOM_MEMORY_MIB", "9000")],
-    },
+    whole_world("world", "full-peak.toml --nodes 6 --cores 4 --max-open 4"),
+    whole_world("world-1m", "full-peak.toml --nodes 6 --cores 4 --max-open 4 --rate-scale 0.6667"),
     on_eight_cpus("trades-full", Load::Excessive, "trade.toml --rate-scale 3.33"),
+    on_eight_cpus("trades-300k", Load::Paced, "trade.toml --rate-scale 0.5"),
     on_eight_cpus("trades-450k", Load::Paced, "trade.toml --rate-scale 0.75"),
     on_eight_cpus("trades-600k", Load::Paced, "trade.toml"),
     on_eight_cpus("trades-750k", Load::Paced, "trade.toml --rate-scale 1.25"),
