@@ -69,7 +69,7 @@ No rule in the gateway can do better. Take a client that reads its replies and r
 If it is, the second client may next send the refused call to a new build, which must then know not to apply it. That build looks for a call's record only at its home, and the old build can't work out the home of an event that it lacks.
 So a fix has to store refusals where every build looks, such as at the target, and have calls whose homes are on other shards ask there first. That changes what is stored and adds a hop to such calls, and was not built.
 
-The simulator's `rollouts::nor_does_it_if_both_are_sent_again_and_again_meanwhile` plays the second client, and demands the right order. It sends what the first one sends, so it guards against any rule in the gateway that would let that one pass.
+The simulator's `rollouts::a_call_does_not_overtake_one_whose_refusal_is_lost_if_both_are_sent_again_and_again` plays the second client, and demands the right order. It sends what the first one sends, so it guards against any rule in the gateway that would let that one pass.
 Nor would it help to close the connection, since both clients begin the next in the same way, or to delay replies at random, since the first may repeat its batch by the clock too.
 
 ## A second opinion on refusals out of order

@@ -14,7 +14,7 @@
 Simply to drop the source's entry would not do. A third shard's stale entry may lead there, and the way on from the root may lead through that third shard, in a circle. A first version also dropped an entry that had others
 beneath it, and a random model of the maps found such a circle in 2 of 24,000 runs. With those kept, it found none in 48,000.
 
-**Tests.** `vacancies::deleted_contexts_give_their_places_up_…` in the simulator's scripts, and `the_redirects_still_do_when_entries_are_absorbed_however_late` in `engine/src/state/map.rs`.
+**Tests.** `vacancies::deleted_contexts_give_their_places_up_…` in the simulator's scripts, and `redirects_lead_to_the_owner_however_late_entries_are_absorbed` in `engine/src/state/map.rs`.
 
 **Cost.** One more move for each deleted context. A new message and a new reason for a move, within peer protocol 7. A lane that still has a route to the old place of a context that has been created again waits for that
 shard's election if it is silent, since its map no longer has the entry by which to pass it.
@@ -32,11 +32,11 @@ one more entry where the source fails over just after such a move. Test: `that_a
 **Fix.** A shard remembers, beside an entry, which shards have given it that subtree, and with which epoch. When the entry goes, it passes `Absorbed` on to each, and names the entry which that one made then. The receiver's rules are as before:
 it absorbs only that very entry, and only if it is newer than its last survey. One rule is wider. An entry for the root of the siblings may now be newer than the absorbed one, if it is the same as the message's.
 
-**Tests.** `an_address_that_returns_from_a_second_shard_leaves_no_entry`, and the scripts `nor_is_one_whose_owner_had_moved` and `nor_is_one_that_had_moved_more_often`, were expected to fail, and pass. Both random models now pass the message on too.
+**Tests.** `an_address_that_returns_from_a_second_shard_leaves_no_entry`, and the scripts `a_deleted_context_whose_owner_had_moved_is_in_no_map` and `a_deleted_context_that_had_moved_several_times_is_in_no_map`, were expected to fail, and pass. Both random models now pass the message on too.
 A copy of each was run with 100,000 seeds, and found no circle. In two of the seeds without salvages, a random walk took over 200 redirects though a way existed. So did one without this change.
 The original reproduction was not run again.
 
-`nor_is_one_that_had_moved_more_often` could not have passed. The balancer leaves alone for ten minutes what an operator has moved, and the script waited five, so the address never returned. It now waits those ten out before the deletion,
+`a_deleted_context_that_had_moved_several_times_is_in_no_map` could not have passed. The balancer leaves alone for ten minutes what an operator has moved, and the script waited five, so the address never returned. It now waits those ten out before the deletion,
 and still allows five after it. Without the fix it then finds one entry left, as does the script with the owner.
 
 **Cost.** One message for each earlier holder, and a little memory for each entry. No message has changed, and nothing new is stored.
@@ -45,7 +45,7 @@ and still allows five after it. Without the fix it then finds one entry left, as
 so only an entry that a shard has made itself is known to be later than its survey.
 
 **What remains.** An entry stays if its shard has changed leader since it made it, and then so do those of the holders before it. One also stays for a context that went back to its owner's shard while it lived, or that had parts elsewhere.
-The script `nor_is_one_whose_earlier_holder_has_restarted` is expected to fail.
+The script `a_deleted_context_whose_earlier_holder_has_restarted_is_in_no_map` is expected to fail.
 
 ## A second opinion
 
@@ -60,8 +60,8 @@ The test is `a_lane_with_a_stale_route_to_the_owner_of_an_absorbed_address_finds
 The runs with salvages assume that no `Relocated` outlives a salvage and its survey, and that no epoch is used twice. Without these the model finds circles and second owners, also if nothing is ever absorbed. By reading, the first would take a message from a replica that is since lost, which stays unread through an operator's salvage and two rounds of its survey,
 while its receiver answers those rounds. No run has tried either on a cluster. The first has [since been guarded against](#word-of-a-move-that-a-salvage-has-undone).
 
-**The changed script.** `nor_is_one_that_had_moved_more_often` was wrong, since it did not outlast the balancer's hold, and its demand is the same. But it no longer deleted the context within the hold.
-`nor_is_one_that_was_deleted_while_the_balancer_still_left_it_alone` does.
+**The changed script.** `a_deleted_context_that_had_moved_several_times_is_in_no_map` was wrong, since it did not outlast the balancer's hold, and its demand is the same. But it no longer deleted the context within the hold.
+`a_context_that_was_deleted_while_the_balancer_still_left_it_alone_is_in_no_map` does.
 
 `cluster_memory_dead_contexts` was run before the mend of the lanes, and found no entry left of 8,000.
 

@@ -26,8 +26,8 @@ let pages go now waits for no more loads.
 
 ## Test
 
-`room::small_writes_to_a_world_that_is_larger_than_memory_keep_few_pages_resident` and
-`room::one_event_reads_a_world_that_is_larger_than_memory_a_part_at_a_time` in the simulator's scripts. Both fail at f884216.
+`full_disks::small_writes_to_a_world_that_is_larger_than_memory_keep_few_pages_resident` and
+`full_disks::one_event_reads_a_world_that_is_larger_than_memory_a_part_at_a_time` in the simulator's scripts. Both fail at f884216.
 
 Afterwards `cluster_memory_cold_writes` gives "300 events in 7 s; with --memory-mib 128 the node took 111 MB", and `cluster_memory_wide_read` takes 117 MB.
 

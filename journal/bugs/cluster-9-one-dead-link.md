@@ -6,7 +6,7 @@
 
 **Cause.** Shards talk from leader to leader. Both leaders keep their quorums, so neither is replaced.
 
-**Fix.** A *detour* through one other node (`lane/src/detours.rs`). When a shard has been silent for half a second and its leader has answered no lookup, the router also probes that leader through the shard's other replicas in turn,
+**Fix.** A *detour* through one other node (`lane/src/network/detours.rs`). When a shard has been silent for half a second and its leader has answered no lookup, the router also probes that leader through the shard's other replicas in turn,
 or through any node if none answers. If the echo comes while the shard is still silent, both lanes wrap their engines' and gateways' packets for the node in between, and send again what is open. Each pings the other directly twice a
 second, and ends its detour at the first answer. If the node in between fails, the shard is silent again, and another is found. Only probes begin a detour: if any packet did, two lanes would keep handing one back and forth.
 

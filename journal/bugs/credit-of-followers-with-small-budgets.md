@@ -21,8 +21,8 @@ Two smaller findings of the review of replication.
 
 ## Test
 
-`room::followers_with_far_less_memory_than_their_leader_are_sent_images_while_events_go_on` in the replica's group tests, and
-`room::a_follower_whose_own_log_has_used_up_its_credit_is_sent_a_snapshot` in the simulator's scripts. Both fail at f884216.
+`full_disks::followers_with_far_less_memory_than_their_leader_are_sent_images_while_events_go_on` in the replica's group tests, and
+`full_disks::a_follower_whose_own_log_has_used_up_its_credit_is_sent_a_snapshot` in the simulator's scripts. Both fail at f884216.
 
 ## Cost
 

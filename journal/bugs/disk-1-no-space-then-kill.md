@@ -35,7 +35,7 @@ already forgotten which replicas were removed, and a later one would bring them 
 
 `log::failure_tests` writes, trims and purges a small log, and makes each of its calls fail in turn: alone, four in a row, with only the calls that need space
 failing, and with flushes that fail but have written. After the failure it starts from what a power loss would leave, and compares everything with a model.
-`nor_does_a_moment_without_space` fails with "the log was taken for damaged" when the engine is given the write's error as it was before.
+`no_moment_without_space_loses_a_batch_or_passes_for_damage` fails with "the log was taken for damaged" when the engine is given the write's error as it was before.
 
 | check | before | after |
 | --- | --- | --- |

@@ -46,5 +46,5 @@ A split vote while another replica stands in for a healthy preferred leader also
 had not served 40 s after the reads worked again. Followers judged by the cluster's record of who is healthy, which a leader that can't read does not renew. The group test told them at once.
 
 So the tries are no longer staggered. After five, a replica says in its acknowledgements that it has a bad sector. The leader lets one at a time give up, itself first, and only while the other voters make a healthy quorum.
-`they_do_so_even_if_the_cluster_goes_on_taking_all_for_healthy` failed before. In three more runs of the same outage two replicas gave up, and the shard served again by itself.
+`reads_that_fail_everywhere_leave_a_quorum_even_if_the_cluster_takes_all_for_healthy` failed before. In three more runs of the same outage two replicas gave up, and the shard served again by itself.
 It costs a byte in each `append` and `ack`.

@@ -25,7 +25,7 @@ Clearing all entries whenever they disagree with the checkpoint, as was proposed
 ## Test
 
 These were seen to fail without the fix: `entries_that_were_copied_and_then_trimmed_do_not_come_back` on real files, and the group tests
-`trimmed_entries_that_come_back_make_no_replica_stale` and `nor_do_those_that_had_been_overwritten`. `a_log_from_before_its_checkpoint_is_stale_even_after_a_reboot` guards
+`trimmed_entries_that_come_back_make_no_replica_stale` and `overwritten_entries_that_come_back_make_no_replica_stale`. `a_log_from_before_its_checkpoint_is_stale_even_after_a_reboot` guards
 what must still be noticed. The simulator's disk brings entries back with `Harm::TrimmedEntriesReturn`, which one script uses and no seed draws.
 
 `disk_restart_idle_shard` served 0 of 4 shelves for the checking model, with 20 of 25 replicas stale. Now it serves 4 of 4, and none is stale.
@@ -41,6 +41,6 @@ a later term, and the last state was written before that index was known to be c
 
 One thing broke. A salvage gives up committed entries, so "the state had it committed" does not prove that an entry was the checkpoint's. A log from before a salvage, put back beside a later page store
 after a reboot, came up unverified and not stale, with the entries that had been given up. Now the next entry's term must not be earlier than the checkpoint's.
-`so_is_one_whose_committed_entries_a_salvage_has_given_up` failed before.
+`a_log_whose_committed_entries_a_salvage_has_given_up_is_stale` failed before.
 
 The case that is left in format 4 was not tried. It needs overwritten entries and costs only the rebuilding of that replica, and nothing on its disk tells it from a log that was rewound.

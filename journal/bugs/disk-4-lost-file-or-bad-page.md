@@ -13,7 +13,7 @@ recovery could cut off half a minute of good batches.
 
 ## Fix
 
-`storage/src/log_extent.rs` keeps how far the log reaches.
+`storage/src/log/extent.rs` keeps how far the log reaches.
 
 - `FLUSHED` has the first live file of each queue, and is flushed before purged files are removed. Any missing file from there on is damage.
 - It is also flushed with the first batch of each new file, so a missing last file is noticed too.

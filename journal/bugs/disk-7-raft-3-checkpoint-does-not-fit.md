@@ -34,8 +34,8 @@ budget does not have. They are not needed once the checkpoint fits.
 
 ## Test
 
-`room::small_writes_to_pages_that_take_a_third_of_the_disk_go_on_through_failovers` in the simulator's scripts, with many small events and with one
-that changes every page; and `room::the_segments_of_a_checkpoint_go_when_its_term_ends_without_a_manifest` in the replica's group tests.
+`full_disks::small_writes_to_pages_that_take_a_third_of_the_disk_go_on_through_failovers` in the simulator's scripts, with many small events and with one
+that changes every page; and `full_disks::the_segments_of_a_checkpoint_go_when_its_term_ends_without_a_manifest` in the replica's group tests.
 
 Afterwards `disk_full_checkpoint` gives "after 30 rounds, pages take 53 and the log 27 of 128 MiB, and it serves", and `raft_checkpoint_room` gives
 "240000 of 240000 events were applied".

@@ -32,7 +32,7 @@ The reproduction passes, but it ends too soon. With two lanes and 128 MiB, the s
 Dead copies took up to 17 MiB, because the engine counts them and does not weigh them. And the spare files counted as log, though nothing would remove them.
 
 Now a lane that asks for room also has the log shrunk: `Log::shrink` removes the spares, and has the engine copy its live copies anew. Both runs then answer all of 200 writes.
-`so_are_their_copies_beside_many_small_ones_that_live_on` failed before. The test of `usage.rs` asserts the same figures as it did.
+`copies_of_large_entries_are_purged_beside_many_small_ones_that_live_on` failed before. The test of `usage.rs` asserts the same figures as it did.
 
 It costs up to a tenth of the page stores' thread, only while the disk is full or the log takes over a quarter of it, and checkpoints wait for each copy. It needs the engine's feature `internals`, whose call panics
 if a write fails. That is caught and the log is recovered, but a file system that is really full can put such a panic into the node's own log.

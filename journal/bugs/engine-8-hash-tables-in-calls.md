@@ -42,4 +42,4 @@ a run, so an event that makes dozens of calls with one each can still be rejecte
 
 **A third opinion.** Keep the change. By reading, the loop ends, since a sorted map stays sorted, and arguments are only replaced by ones that pass the same comparison, so no receiver sees another value or order. Calls with exact arguments and calls on
 one shard do no more than before. The test of a hundred small tables depends on chance within each run, but has 1,024 runs to agree in, and passed 150 times in 150. The README and the guide had dropped the case of many calls with a small map each.
-They have it again, and `so_can_a_small_one_in_each_of_many_calls` is expected to fail. It shows only if the calls write. More readings would make it rarer, but every flattened struct would pay for them. Both tests of the fix were seen to fail without it.
+They have it again, and `a_small_hash_table_can_be_passed_to_another_shard_in_each_of_many_calls` is expected to fail. It shows only if the calls write. More readings would make it rarer, but every flattened struct would pay for them. Both tests of the fix were seen to fail without it.

@@ -52,7 +52,7 @@ and then overwritten. Calls ran in contexts while the world was still being load
 
 **Fix.** It closes what any other restore closes: `/` from its first note until all is loaded, and each context from its first part until it is woken. Restored timers and follow-ups slept already, and restored tasks are parked.
 
-**Tests.** `nor_does_it_if_the_whole_world_is_restored` in `restores.rs`, and `nor_does_that_of_the_whole_world` and `no_call_meets_a_context_of_a_whole_world_that_is_being_loaded` in `subtrees.rs`. Each failed before the fix.
+**Tests.** `a_timer_of_the_empty_root_adds_nothing_to_a_whole_restored_world` in `restores.rs`, and `nor_does_that_of_the_whole_world` and `no_call_meets_a_context_of_a_whole_world_that_is_being_loaded` in `subtrees.rs`. Each failed before the fix.
 
 **Cost.** One more event for each 128 contexts, or for each 256 KiB of them if they are larger. [It adds 15 to 20%](#a-second-opinion-on-that) to the time. A restored follow-up that meets a receiver which has yet to be woken is postponed, for 250 ms at first.
 A restore that stops after its first note leaves `/` closed. Nothing new is stored or sent.

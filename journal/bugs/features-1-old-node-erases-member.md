@@ -102,7 +102,7 @@ So nothing is compared to find an item again, or to tell a copy from what was th
 all used to run on an old node, and now wait. They are rejected if no node of the new build is up, which is the one test that is still expected to fail. An old build can't run those events rightly, so it can only refuse them, or let them wait for good.
 The answer to a call between shards no longer has hashes of cells, which changes the unreleased peer protocol 7.
 
-**One test was changed.** `it_keeps_those_of_the_parts_that_it_leaves_unchanged` had the old build reverse a list and add an item, which can't be told from adding a changed copy. It now expects that to be refused with no effect, and the new build to do it.
+**One test was changed.** `an_old_build_keeps_the_new_members_of_the_parts_that_it_leaves_unchanged` had the old build reverse a list and add an item, which can't be told from adding a changed copy. It now expects that to be refused with no effect, and the new build to do it.
 The purses of these tests also have the same default in both builds now.
 
 The names were still matched as text, which [lost data](#renamed-members).
@@ -115,7 +115,7 @@ The cost outlasts a rollout that is turned back, or a member's removal by `--for
 And an `update` that an author's own trait gives to another sort of field, such as a `Counter`, no longer compiles with a closure of this form. No application here has one.
 
 **The changed test is as strict as the old one.** It ends in the same state, after the same changes, and now also checks the state between them and that the refused event had no effect. The old one required the old build
-to confirm a write that it can't tell from `nor_does_a_changed_copy_within_the_same_value`, so both could not pass. That the old build no longer does it is the cost that is recorded above.
+to confirm a write that it can't tell from `no_changed_copy_within_the_same_value_lacks_the_new_members_of_its_original`, so both could not pass. That the old build no longer does it is the cost that is recorded above.
 
 ## Renamed members
 Names misled the check in three ways, and each lost a confirmed member. `runtime/tests/api/renamed_members.rs` has the tests, which failed before.
@@ -192,7 +192,7 @@ the names that are only written, if there are as many, and each is taken to read
 A view takes a value with such a key to be unreadable, so its mirror gets `unavailable` at that node.
 
 **Tests.** `the_aliases_of_a_struct_that_is_derived_by_hand_count_too` was expected to fail, and passes. New in `renamed_members.rs` are `the_alias_under_which_a_variant_or_a_member_of_any_struct_was_written_may_not_be_dropped`, the two
-`nor_may_…` after it, and `an_old_build_does_not_take_a_member_to_be_missing_that_the_new_one_writes_under_an_alias`. So are `nor_does_its_view`, and the simulator's `an_old_nodes_mirror_does_not_show_a_member_as_missing_that_is_written_under_an_alias`.
+`nor_may_…` after it, and `an_old_build_does_not_take_a_member_to_be_missing_that_the_new_one_writes_under_an_alias`. So are `an_old_builds_view_does_not_take_a_member_to_be_missing_that_is_written_under_an_alias`, and the simulator's `an_old_nodes_mirror_does_not_show_a_member_as_missing_that_is_written_under_an_alias`.
 All were seen to fail with the fix switched off.
 
 **Cost.** A node describes its application a third time when it starts. An application with such names gets a new schema id. A variant without contents that has other names is a new sort of type in the record, which an earlier checkout
@@ -201,8 +201,8 @@ when writing and another when reading. In a rollout that begins to write under a
 
 ### An unchanged application is not refused
 After a deploy that was turned back or forced, a build is let in only because a node runs its schema, so each gain of the schema needed `--force-schema` once. `Build::ids` now looks among the remembered kinds for those that have this build's
-form, apart from names, ranges of keys, and what the first release did not record (`protocol/src/schema/likeness.rs`). A build that is made of those counts as this one, if this one can take it over, and drops no alias under which any
-remembered build may have stored something. The tests are `an_application_follows_itself_though_an_earlier_checkout_recorded_less_of_it` and the one after it in `stored_schema.rs`, and the simulator's `so_is_one_that_has_only_changed_an_alias`. All three fail with the former ids.
+form, apart from names, ranges of keys, and what the first release did not record (`protocol/src/schema/equivalence.rs`). A build that is made of those counts as this one, if this one can take it over, and drops no alias under which any
+remembered build may have stored something. The tests are `an_application_follows_itself_though_an_earlier_checkout_recorded_less_of_it` and the one after it in `stored_schema.rs`, and the simulator's `a_build_that_has_only_changed_an_alias_is_let_in_though_a_deploy_was_turned_back`. All three fail with the former ids.
 
 ### What no decoder tells
 Each of these has a test in `renamed_members.rs` that is expected to fail.
@@ -218,7 +218,7 @@ The test is `a_name_that_the_old_build_reads_holds_up_no_view_though_its_member_
 
 **What was run.** Three nodes of f931de4a wrote directories and backups, for Emberfall, `archive`, `guild`, and an application with aliases, integer keys and a member for a `home`, whose schema id changes. The last two were also tried after a deploy that was
 turned back. Each directory opened twice and each backup was restored, with no `--force-schema`, and a retry got its first stamp. `features_new_member` passes, with programs that were not built for release.
-`awkward_decoders.rs` describes recursive, panicking and forgiving types. `nor_does_an_event_that_only_reads_get_it_as_missing_from_another_shard` covers results and arguments, and was not run with the check switched off.
+`awkward_decoders.rs` describes recursive, panicking and forgiving types. `an_event_that_only_reads_does_not_get_an_aliased_member_as_missing_from_another_shard` covers results and arguments, and was not run with the check switched off.
 
 **By reading.** The questioning of a decoder ends, since each step is used up and wrappers are counted. A decoder that panics is survived, but its message is printed when the node starts. One with side effects has them then too.
 

@@ -24,7 +24,7 @@ it is late, which is a whole window. Other calls with those dates are still refu
 
 ## Test
 
-`a_restore_goes_on_when_its_backup_expires_the_present` in `crates/engine/src/records/tests.rs`. It fails without the fix.
+`a_restore_goes_on_when_its_backup_expires_the_present` in `crates/engine/src/retry_records/tests.rs`. It fails without the fix.
 
 ## Cost
 

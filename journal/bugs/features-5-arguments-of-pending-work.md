@@ -33,7 +33,7 @@ To lift the second case, the root shard's log would have to record and gossip th
 Those could not be compared, and so could be retyped under pending work. Now nothing can store one: a follow-up, a timer or a task with such a type does not compile, and a deploy that takes an argument's schema away is refused. An owner's
 call still needs none, so a `Parcel` passes as before. The cost is a `derive` in applications that sent such types.
 
-The test that was expected to fail retyped an argument that nothing could now have stored. It is replaced by the `compile_fail` example of `Carries` in `runtime/src/post.rs`, and by `an_argument_that_may_be_stored_may_not_lose_its_schema`.
+The test that was expected to fail retyped an argument that nothing could now have stored. It is replaced by the `compile_fail` example of `Carries` in `runtime/src/cx/post.rs`, and by `an_argument_that_may_be_stored_may_not_lose_its_schema`.
 [The integer keys in an argument](narrowed-integer-keys.md) are compared too. What earlier checkouts did not record, no check can compare.
 
 The replacement was checked by another model, and is as strict: the old test's two builds can no longer store the argument at all. The changelog and the guide name the new bound, and the template of `loom new` stores no argument that lacks a schema.

@@ -12,7 +12,7 @@ that called a context each ended three nodes of five (`engine_huge_allocation`, 
 3. A run is suspended by unwinding. A destructor that also had to wait unwound a second time, and Rust aborts on that.
 
 ## Fix
-1. **The thread that aborts is held** (`node/src/aborts.rs`). A handler of SIGABRT notes what the thread was running, and sleeps. At its next poll the watchdog poisons that call, and restarts the node.
+1. **The thread that aborts is held** (`node/src/supervision/aborts.rs`). A handler of SIGABRT notes what the thread was running, and sleeps. At its next poll the watchdog poisons that call, and restarts the node.
    The signal needs a larger stack of its own, since after an overflow it comes on top of a SIGSEGV. The thread may hold a lock that the watchdog needs, so it lets the abort go on after 10 s.
    A try of a task is watched likewise. Its fingerprint is that of its key, and a node that has it in quarantine gives the task up, which parks it.
 2. **The whole event is poisoned.** Its fingerprint travels with its calls. A *suspicion* still names only the branch, or a callee that is merely slow would hold up its own coordinator.
@@ -52,8 +52,8 @@ The three tests on real processes were seen to fail without the signal's handler
 | --- | --- | --- | --- |
 | **Where peers have host names, an overflow stopped all three nodes of three.** A node that listens on all addresses advertises its host's name. | The standard library aborts while it holds a lock that every new thread needs, and a name is looked up on a new thread once the last has been idle for 10 s. So nobody was told. | The watchdog keeps one such thread from ending. | `an_overflow_stops_only_one_node_where_peers_have_host_names` |
 | A node whose handler overflowed while it wrote to standard error did not restart. | The watchdog waited for the same lock, as it would for a handler that hangs there. | Other threads write its lines, and it waits 3 s at most. | `a_node_restarts_itself_though_its_handler_overflowed_or_hung_while_writing_to_the_log` |
-| A destructor aborted, so that a good call was poisoned, if its shard had no room for its task, | That refusal still unwound. | It is noted, like a total. | `room::a_destructor_that_finds_no_room_for_its_task_has_its_call_refused` |
-| or if it deleted a partly read child during a rollout, | The same. | The same. | `rollouts::it_refuses_just_the_same_if_destructors_copy_and_delete` |
+| A destructor aborted, so that a good call was poisoned, if its shard had no room for its task, | That refusal still unwound. | It is noted, like a total. | `full_disks::a_destructor_that_finds_no_room_for_its_task_has_its_call_refused` |
+| or if it deleted a partly read child during a rollout, | The same. | The same. | `rollouts::an_old_build_refuses_to_lose_new_members_if_destructors_copy_and_delete` |
 | or if it called a method that returns an `Address`. | The made-up text was no path. | An address makes itself up. | `a_destructor_calls_a_method_that_returns_an_address` |
 
 The cost is one more idle thread or a few, and a line in the log that can be lost.
@@ -66,9 +66,9 @@ Those five changes were read once more, and not run. No fault was found: a destr
 ## Access rules, views, timers that come again, and memory
 An overflow in an access rule or in a view's code blamed nothing, so each node that a client tried ended. A timer's quarantine lapsed, so it stopped a node after each retry window. A handler that filled the memory was killed with its node.
 
-- **Rules and views are watched** (`node/src/guarded.rs`). Nothing is copied. The thread leaves a pointer to the input, and the signal's handler hashes that. A poisoned rule forbids, like one that panics.
+- **Rules and views are watched** (`node/src/supervision/guarded.rs`). Nothing is copied. The thread leaves a pointer to the input, and the signal's handler hashes that. A poisoned rule forbids, like one that panics.
   A poisoned value counts as unreadable and not as hidden, since a failed allocation may blame a good value, and a mirror must be exact.
-- **Bans** (`node/src/quarantines.rs`). What has no client, and so stays, is banned at its first stack overflow. After anything else it gets one more try, since it may only have been slow or unlucky. A ban lasts until the node is started
+- **Bans** (`node/src/supervision/quarantines.rs`). What has no client, and so stays, is banned at its first stack overflow. After anything else it gets one more try, since it may only have been slow or unlucky. A ban lasts until the node is started
   from outside, so both a deploy and a restart lift it. It names its program by length and checksum, or in a rollout an old node would ban a timer on the nodes that have the fix.
 - **Memory.** A handler is poisoned if under a quarter of the memory is left, and less than it has taken since the watchdog first saw that run. Of several, it is the one that has taken most.
 

@@ -10,10 +10,10 @@ from about 2 s after that event had been answered. If the old address's shard he
 A forwarding address was dated by its event's time, which is fixed when the event first arrives. The sweep drops those that are a window old.
 
 ## Fix
-The shard dates such a cell anew when it commits the write (`log_renewed` in `engine/src/background/forwarding.rs`). That is the first moment at which anybody can use it.
+The shard dates such a cell anew when it commits the write (`log_renewed` in `engine/src/background/follow_ups/forwarding.rs`). That is the first moment at which anybody can use it.
 
 ## Test
-`a_forwarding_address_lasts_a_retry_window_though_its_event_waited_for_another_shard` and `so_it_does_if_its_shard_hears_late_of_the_decision`, in the simulator's `follow_ups` scripts. Both failed before the fix.
+`a_forwarding_address_lasts_a_retry_window_though_its_event_waited_for_another_shard` and `a_forwarding_address_lasts_a_retry_window_if_its_shard_hears_late_of_the_decision`, in the simulator's `follow_ups` scripts. Both failed before the fix.
 
 ## Cost
 A change of owner decodes and encodes one more small cell for each context, and logs no more than before. A forwarding address that a namesake displaces is dated anew once, and so may last for two windows.

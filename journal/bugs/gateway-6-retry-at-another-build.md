@@ -47,7 +47,7 @@ Two things had become open to any player, since no access rule is asked about an
 
 The commit stays. It stores nothing for the caller, and is shared with the shard's other calls. `SECURITY.md` names it.
 
-The gap then had a test that was expected to fail, `nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere`. Only the root shard's log knows every build, so a denial would have to be confirmed there.
+The gap then had a test that was expected to fail, `a_leader_that_has_not_heard_of_the_new_build_does_not_deny_an_event_whose_home_is_elsewhere`. Only the root shard's log knows every build, so a denial would have to be confirmed there.
 That would bring every malformed call to one shard, and was not built at first.
 
 Those two changes were read once more, and not run. No fault was found.
@@ -59,7 +59,7 @@ the gateway has heard of the build. The answer waits for a commit, so that a dep
 
 **A second way to the same denial** needed no lost gossip. A build that lacks an event can find its home only if that is an argument or a member of one, and for `home = bells[0]` it looked at the target. It now answers `unavailable`.
 
-The scripts are `nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere` and `nor_does_one_that_cannot_work_out_its_home`. Both fail without the change. Both also check that an event of no build is still denied.
+The scripts are `a_leader_that_has_not_heard_of_the_new_build_does_not_deny_an_event_whose_home_is_elsewhere` and `nor_does_one_that_cannot_work_out_its_home`. Both fail without the change. Both also check that an event of no build is still denied.
 
 It costs a second round trip and commit for each such error, which now waits while the root shard is down. If no running build has an event that once had a home, a call in which that home can't be found gets `unavailable`
 until it expires, and its session's later calls wait behind it. Requests between nodes have one more purpose, in the unreleased peer protocol 7. A build that `--force-schema` lets in does not ask the root shard, which knows it only by gossip.

@@ -22,7 +22,7 @@ replaces it. A root whose upgrade creates children is not empty.
 ## Test
 
 In `crates/runtime/tests/api/restores.rs`: `a_context_at_the_limit_of_its_state_is_restored_with_its_tasks`, `the_longest_value_that_an_event_can_write_is_restored` and
-`a_root_that_was_only_read_is_still_empty_whatever_its_upgrade_wrote`. In `crates/engine/src/records/tests.rs`: `a_long_value_is_logged_only_twice_when_it_is_restored`. Each fails without the fix.
+`a_root_that_was_only_read_is_still_empty_whatever_its_upgrade_wrote`. In `crates/engine/src/retry_records/tests.rs`: `a_long_value_is_logged_only_twice_when_it_is_restored`. Each fails without the fix.
 
 ## Cost
 

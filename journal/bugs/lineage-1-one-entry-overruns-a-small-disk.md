@@ -28,7 +28,7 @@ There were three ways past the budget, and one mistake in the script.
 ## Test
 
 In the simulator's scripts: `budgets::retry_records_that_outgrow_their_page_do_not_overrun_a_small_disk` (263,898 bytes without 1)
-and `room::a_follower_keeps_to_its_budget_though_one_entry_and_one_block_are_larger`
+and `full_disks::a_follower_keeps_to_its_budget_though_one_entry_and_one_block_are_larger`
 (450,683 of 409,600 without 3; it was not run without 2). The seeds 1 to 100 of the script's shape all pass.
 
 ## Attempts that failed
@@ -47,7 +47,7 @@ Three of those twelve seeds still failed, by up to 2,627 bytes on a disk of 204,
 
 It broke. With the leader or the follower restarted amid the large entry, or all powered off, 4 of 20 runs went over the budget, by up to 67,366 bytes of 409,600. A chunk counted from its submission only until the disk was next
 measured. If it was still being written then, its room was promised again. Each measure now counts the chunks that the lane's replicas are writing, and none of 200 such runs goes over.
-`room::a_follower_keeps_to_its_budget_when_nodes_restart_amid_an_entry_that_is_larger` fails without that. A chunk may count twice for 20 ms. The three seeds above were not run again.
+`full_disks::a_follower_keeps_to_its_budget_when_nodes_restart_amid_an_entry_that_is_larger` fails without that. A chunk may count twice for 20 ms. The three seeds above were not run again.
 
 ## A third opinion, on that measure
 

@@ -32,7 +32,7 @@ Follow a context from its creation to the earliest change that has not arrived. 
 restore takes a name only if it has no entry, so that it now waits for such changes too. For a kind that is findable but not unique the directory remains a hint that may be behind, as the guide says.
 
 ## Test
-In the simulator's `names` scripts, `so_it_does_if_the_directory_hears_late_of_a_round_trip_of_the_last_holder` was the expected failure, and `so_it_does_if_the_last_holder_came_by_a_detour_to_where_it_was_said_to_go` is new.
+In the simulator's `names` scripts, `a_follow_up_reaches_a_names_next_holder_if_the_directory_hears_late_of_a_round_trip_of_the_last` was the expected failure, and `a_follow_up_reaches_a_names_next_holder_if_the_last_came_by_a_detour_to_where_it_was_said_to_go` is new.
 Both now also check what `loom.find` says, and that the name is freed. Both failed before the fix, with a returned letter and a wrong path.
 
 With the fix, all scripts and seeds passed, as did the tests of the runtime's API and of the command, and `upheaval`'s `identity` and `finding` on real nodes. No data directory of an earlier build was opened.

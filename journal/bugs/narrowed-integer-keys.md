@@ -52,7 +52,7 @@ The two tests that were expected to fail pass, and so does `nor_may_those_beneat
 **Cost.** What is stored keeps its format, but a build's schema may now have a range that it lacked, and so another id.
 
 **What remains.** A name does not show the integer inside a key such as `Slot(u64)`, and no macro of Loom's sees the fields of a type that is derived by hand. A transparent type, a flattened field and one with `with` can't be marked without
-changing their schema, or not at all. Those keys are still found by trying, with the gaps above. `nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there` is expected to fail.
+changing their schema, or not at all. Those keys are still found by trying, with the gaps above. `wrapped_integer_keys_beneath_a_key_with_a_check_may_not_narrow` is expected to fail.
 
 ## A fourth opinion
 Keep 3ab9de09. This is by reading only. The array's header and its items agree for every length from 1 to 32. The visited item comes first, so a complaint about it is heard even if the example after it is refused.
@@ -72,7 +72,7 @@ Emberfall and the three examples have the same schema ids as at a5562a9. The thr
 
 ## Keys by asking the decoder
 A map asks its deserializer for a key and a value at once, so [one that only asks](features-1-old-node-erases-member.md#asking-the-decoders) can go into either without making up a key. At the key, the decoder names the integer that it wants,
-through any wrapper. That fills the gaps that trying and names have left, and changes no range that they have found. `nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there` was expected to fail, and passes,
+through any wrapper. That fills the gaps that trying and names have left, and changes no range that they have found. `wrapped_integer_keys_beneath_a_key_with_a_check_may_not_narrow` was expected to fail, and passes,
 and `nor_may_those_in_a_type_that_is_transparent_or_derived_by_hand_there` is new. Both fail without the change. A schema that gains a range gets a new id, which [no longer needs force](features-1-old-node-erases-member.md#an-unchanged-application-is-not-refused).
 
 **What remains** lies in serde's own buffer, for untagged, internally tagged and flattened types. A decoder gets there only with a valid key above it, or valid members beside it, and those can't be guessed.

@@ -20,7 +20,7 @@ Now only a batch with writes counts, and that seed passes.
 
 ## Test
 
-`room::a_snapshot_is_not_paced_while_no_event_runs` in the replica's group tests.
+`full_disks::a_snapshot_is_not_paced_while_no_event_runs` in the replica's group tests.
 
 ## Cost
 
@@ -50,7 +50,7 @@ segment, which is found later and mended. The test of an interrupted snapshot wa
 
 ## Why followers on full disks get one snapshot after another
 The simulator sets `retained_log_bytes` to 2 KB, to provoke snapshots. A full disk makes several checkpoints a second, each of which logs more than that. So the leader trims at once, while
-a follower that thrifty replication feeds late is still three to five entries behind. `room::an_event_that_would_grow_another_full_shard_waits_and_holds_up_no_read_or_deletion` has 8 snapshots, and none with the default of 1 GiB.
+a follower that thrifty replication feeds late is still three to five entries behind. `full_disks::an_event_that_would_grow_another_full_shard_waits_and_holds_up_no_read_or_deletion` has 8 snapshots, and none with the default of 1 GiB.
 
 Waiting for a follower that keeps up, whatever that retains, also left none. It was not kept: it only overrides that setting, and with the changed timing both scripts of promises-6 in `open_bugs` failed. The control
 `slow_disks_pause_no_room_for_300_ms` saw 340 ms, and the move of the other did not succeed in time. They pass by the draw, since a simulated flush "of 80 ms" takes 40 to 320 ms.

@@ -13,7 +13,7 @@ The placer took only a snapshot for headway.
 
 ## Fix
 
-A lag below the least since the replica's snapshot, or since it was last healthy, is headway too (`cluster/src/placer/conduct.rs`). A replica that gets entries but loses ground
+A lag below the least since the replica's snapshot, or since it was last healthy, is headway too (`cluster/src/placer/peer_history.rs`). A replica that gets entries but loses ground
 sets no new least, and is given up as before.
 
 ## Test

@@ -4,7 +4,7 @@
 
 ## The suspicion
 A player might foresee an event's random numbers. By reading, he can, if the application shows him all 64 bits of one. Each step from a leader's generator to an event's seed, and from there to a draw, can be
-undone (`engine/src/run/draws.rs`). He then knows that leader's later seeds, and must only guess how many others have drawn meanwhile. Enough smaller results would tell him the same, with more work.
+undone (`engine/src/run/random.rs`). He then knows that leader's later seeds, and must only guess how many others have drawn meanwhile. Enough smaller results would tell him the same, with more work.
 
 ## Why it is no bug
 The documents promise that the numbers are the same in every run of an event and in every placement (P25), and no more. `Cx::random` has always said "Not for secrets".

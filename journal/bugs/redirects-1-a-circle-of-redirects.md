@@ -9,6 +9,6 @@ straight back. The entry that leads on then lies between the two, and was never 
 
 **Fix.** A redirect names, by chance, any entry that is newer than all beneath it (`Map::redirect`).
 
-**Tests.** `a_redirect_may_name_an_entry_between_the_longest_and_the_newest`, and the random test that found it, `the_redirects_still_do_when_entries_are_absorbed_however_late`.
+**Tests.** `a_redirect_may_name_an_entry_between_the_longest_and_the_newest`, and the random test that found it, `redirects_lead_to_the_owner_however_late_entries_are_absorbed`.
 
 **Cost.** With three such entries or more, a call may take a few more hops.

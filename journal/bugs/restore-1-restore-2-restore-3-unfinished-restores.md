@@ -50,7 +50,7 @@ The tests are in `crates/cli/tests/commands/subtrees.rs`. They run the command b
 
 - **A restore of `/` that was paused after its vetting overwrote what was confirmed since a second one had ended.** Every restore now notes a first stage before it takes any name. At `/` that note checks again that the root is empty.
   From then on it keeps other restores out, and a restore also asks its root's owners for their notes. One that is refused releases its names and removes its note. A whole world's still can't be resumed, since its contexts are open to calls.
-  `a_restore_of_the_root_that_was_paused_overwrites_nothing` and `nor_does_one_of_the_root` failed before. `one_that_stops_at_its_names_is_resumed_or_leaves_nothing` and `none_begins_within_a_restore_that_is_unfinished` cover the new steps.
+  `a_restore_of_the_root_that_was_paused_overwrites_nothing` and `a_restore_of_the_root_does_not_begin_over_what_was_stored_since_the_vetting` failed before. `one_that_stops_at_its_names_is_resumed_or_leaves_nothing` and `none_begins_within_a_restore_that_is_unfinished` cover the new steps.
 - **A command that was paused near its end opened a later restore of its subtree too soon,** once another had resumed its own. Its wakes, its listings at the owners and its last note named no run. They do now, and a run that resumes marks the owners too.
   An address also remembered only the last restore that was resumed there, so a later one let the first one's imports in again. It now has a cell for each.
   `a_command_that_was_paused_near_its_end_leaves_a_later_restore_alone` failed before, at the wakes. It pauses at each of these four steps.
@@ -76,7 +76,7 @@ This costs one more note for each restore, a read for each name and owner, and a
 
 **The tests.** With the fix of each taken out of the command, these failed: `none_begins_within_a_restore_that_is_unfinished`, both halves of `one_that_stops_at_its_names_is_resumed_or_leaves_nothing`, and the pauses at the last note and at the listing.
 The pause at the import did not fail when the first command's parts were let in, since they were the same as the later restore's. `one_that_was_paused_at_its_parts_loads_none_after_a_later_restore_was_resumed` does.
-The only older test that changed, `nor_does_one_of_the_root`, lost its mark as expected to fail and kept its assertion. A player who calls `loom.restore.supersede` is `forbidden`, which `testing/system/tests/client.rs` now checks.
+The only older test that changed, `a_restore_of_the_root_does_not_begin_over_what_was_stored_since_the_vetting`, lost its mark as expected to fail and kept its assertion. A player who calls `loom.restore.supersede` is `forbidden`, which `testing/system/tests/client.rs` now checks.
 By reading, f884216 left neither notes nor runs, and the events still take the arguments of its command.
 
 ## A third opinion on restores that overlap
@@ -134,7 +134,7 @@ A command that is still loading does not notice such a deletion. Such a deletion
 A garbled record of over 64 KiB was still found only by the import (restore-3), since the vetting stores nothing and so never had it whole. But only a record's key, its first bytes and its length decide whether it can be read.
 The vetting now hands the command the first 128 bytes and the length of a value that a part leaves unfinished, gets them back with the next part, and at the last reads them as the import will. It refuses split floors, which no backup has.
 
-`so_is_one_that_is_split_between_parts` was expected to fail, and passes. `so_is_a_long_one_that_lacks_a_stretch_though_it_is_sound_with_all` is new.
+`a_garbled_retry_record_that_is_split_between_parts_is_found_before_anything_is_written` was expected to fail, and passes. `a_long_retry_record_that_lacks_a_stretch_is_found_though_it_is_sound_with_all` is new.
 
 It changes `unfinished` and `continued` of `loom.restore.vet`, so a backup with a long value needs a command and nodes that both have this change. Backups are as they were.
 

@@ -25,8 +25,8 @@ A small write owes a whole page only because the engine keeps that page, and the
 A disk whose free space swings causes few elections. Pages are kept only up to a sixth of the room, so the room must fall to a sixth each time.
 
 ## Test
-In the simulator's scripts, `room::disks_that_shrink_below_what_a_checkpoint_owes_serve_reads_and_deletions` was the expected failure. It now also leaves the disks from a quarter to three times of what they hold.
-`room::disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions` shrinks them once images are being written. Both fail without the fix, and the second also without its last part alone. It was not run on real nodes.
+In the simulator's scripts, `full_disks::disks_that_shrink_below_what_a_checkpoint_owes_serve_reads_and_deletions` was the expected failure. It now also leaves the disks from a quarter to three times of what they hold.
+`full_disks::disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions` shrinks them once images are being written. Both fail without the fix, and the second also without its last part alone. It was not run on real nodes.
 
 ## Cost
 One election for each such shard, in which its open calls are repeated. It may cut short a handover from a full disk that takes longer than a heartbeat. No format or message has changed.
@@ -38,7 +38,7 @@ The same holds for many writes to few pages if the kept pages are under twice wh
 The shard could put its checkpoint off and spend the room on reads and deletions. But each of those is logged too, so that would only delay the stop, and it would never recover by itself. With no free space at all
 nothing can commit. A fix needs room that is allocated beforehand, which no other program can take, and that is a change to how the log and the page store get their files. It was not tried.
 
-`room::disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions` is expected to fail. It also demands that the shard goes on once there is room, and has lost nothing.
+`full_disks::disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions` is expected to fail. It also demands that the shard goes on once there is room, and has lost nothing.
 
 ## A second opinion
 No way was found to make it cause needless or endless elections.
@@ -48,10 +48,10 @@ No way was found to make it cause needless or endless elections.
 - These seeds passed: 7000050000..7000051500, 9300000000..9300001200 and 40000000..40000800. So did 200 dense orchards, every sixteenth seed from 9500000000. In 12 of those a leader left a checkpoint, at most three times in a run,
   and only in runs whose disks had been shrunk.
 - In scripts that were not kept, 1, 3 and 5 nodes with disks of 2 MiB and up to 540 leaves answered every one of 40 events that changed up to 450 pages. Shards of one and of three replicas served after their disks, or only the leader's, had shrunk.
-- `room::the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks` now holds a sole replica to one election.
+- `full_disks::the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks` now holds a sole replica to one election.
 
 The author's tests were not run again without the fix.
 
 ## The reserve, in the simulator
-Added on 2027-01-08. `room::disks_that_another_program_fills_just_after_new_data_serve_reads_and_deletions` leaves each disk [its reserve](../decisions/more-accidents.md), without rounding that up to a MiB as a node does.
+Added on 2027-01-08. `full_disks::disks_that_another_program_fills_just_after_new_data_serve_reads_and_deletions` leaves each disk [its reserve](../decisions/more-accidents.md), without rounding that up to a MiB as a node does.
 With four times the log it passed with 160 KiB free, and failed with none. The reserve is now eight times the log, and both pass. The older script takes the reserve too, and is still expected to fail.

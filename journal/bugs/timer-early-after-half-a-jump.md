@@ -29,7 +29,7 @@ A model that did not write the fix saw its test, as it now stands, fail without 
 
 **A repeating timer that was overdue counted the jump as missed periods.** If its period had ended by the later clock too, as after a restart, it rightly fired, but counted by the earlier clock alone:
 82,816 periods of a second in 16 s. Its wait by the later clock moved on as far, and so guarded it no longer. `Timer::missed_periods` now counts no more than have passed by either clock.
-`nor_does_a_repeating_timer_that_is_overdue_count_such_a_jump_as_missed_periods` fails without that.
+`an_overdue_repeating_timer_does_not_count_the_jump_of_a_wrong_clock_as_missed_periods` fails without that.
 
 The rest was by reading, and found only the lateness under Cost:
 - Several jumps fire nothing early, since the wait by the later clock is kept until the time itself reaches it. After a jump to near the truth, the timer is due at the end of that wait, whatever follows.
@@ -51,7 +51,7 @@ The cost is one note in memory for each timer that comes due with such a wait. N
 ### What remains, and why
 The note goes with its leader, and the next one counts anew. In the test's run the clocks show 0 and 30 s when the timer is set, and the later then loses 20 s. A new leader that starts 25 s later reads 25 and 35 s.
 It would read the same 5 s after the timer was set, if the later clock were right and the earlier had jumped by 20 s. Then the timer must not fire yet. To store what a leader has seen would not close that gap,
-since it may fail before it has stored anything. `such_a_timer_is_no_later_if_both_nodes_restart_meanwhile` is expected to fail.
+since it may fail before it has stored anything. `a_timer_whose_later_clock_steps_back_is_no_later_if_both_nodes_restart_meanwhile` is expected to fail.
 
 Each period of a repeating timer is a wait of its own. So each may be put off by up to a period, until the timer has fallen behind by as much as it did before this fix.
 

@@ -13,7 +13,7 @@ nodes log `a link broke`, and all four froze until the pipe was read again, 30 s
 | --- | --- |
 | A bounded queue behind the logger | It misses a panic's report, a handler's `println!`, the last error, and an application's own logger. Not built. |
 | Making the descriptors non-blocking | The flag is shared with the supervisor, `println!` panics on it, and it does nothing for a file on a stuck disk. Not built. |
-| Replacing both descriptors by pipes that a thread always empties | Chosen: `crates/node/src/relay.rs`. In the same accident the next call took under 0.1 s. |
+| Replacing both descriptors by pipes that a thread always empties | Chosen: `crates/node/src/os/stdio.rs`. In the same accident the next call took under 0.1 s. |
 
 The price is that output leaves a moment later, so each way of ending must wait for it: `exit`, an abort, and the watchdog's `exec`.
 Each waits at most a second. A SIGKILL loses what is still queued.

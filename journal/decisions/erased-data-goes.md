@@ -36,7 +36,7 @@ A value is in no segment after 3E/8. The first draft stopped there, which was wr
 path, while an older segment still has the page. Such a copy now counts as a change, so the next renewal takes it, after 3E/4. The rest is for the log.
 
 Any write counted as a change at first. But every batch writes the shard's totals, so each renewal called for the next, and no shard came to rest.
-`idle::nor_does_one_that_has_renewed_its_segments` showed that.
+`idle::an_idle_shard_that_has_renewed_its_segments_writes_nothing` showed that.
 
 Outputs are aged by readings of the shard's clock against the leader's monotonic one. A comparison of stamps with the wall clock was drafted
 first. One jump ahead would have dropped fresh outputs, and stamps that a wrong clock had raised would have kept them for years.

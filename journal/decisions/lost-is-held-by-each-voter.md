@@ -38,7 +38,7 @@ It deletes the challenge, the ages in gossip, the saved lives and versions, and 
 
 ## Tests
 
-`a_declaration_is_not_held_against_a_return_that_all_have_forgotten` and `nor_is_one_that_arrives_late` in `crates/replica/tests/group/lineages.rs` are the third run of
+`a_declaration_is_not_held_against_a_return_that_all_have_forgotten` and `a_late_declaration_is_not_held_against_a_return_that_all_have_forgotten` in `crates/replica/tests/group/lineages.rs` are the third run of
 that proof, and `testing/sim/tests/scripts/losses.rs` has it on whole nodes, with clocks that jump. They replace the membership's tests of ages, three of which were expected to fail.
 
 ## An attempt to break it

@@ -15,7 +15,7 @@ from .wire import BROKEN, http
 ROOMS = 3000  # In each flooded region, so that an audit is dear.
 BEARABLE, DEEP = 2.5, 8  # Seconds of open work: half of that at which the bound on waits ends, and well beyond it.
 KILL_AT, AWAY, SECONDS = 15, 4, 30
-LONGEST_PAUSE = 60
+MAX_PAUSE = 60
 GAIN = 2  # A manner that is served this many times as often as a heedful one has gained something.
 HTTP_CALLERS = 8
 VICTIM = "n0"
@@ -110,7 +110,7 @@ class Flood(Crowd):
         if reply["error"]["code"] == "overloaded":
             pause = (reply["error"].get("after_ms") or 0) / 1000
             self.pauses.append(pause)
-            limit = min(LONGEST_PAUSE, time.time() - self.began + 1)
+            limit = min(MAX_PAUSE, time.time() - self.began + 1)
             self.drill.expect(f"the pause of {reply} is within {limit:.1f} s", True, pause <= limit)
 
     def client(self, name, lie=0):

@@ -13,7 +13,7 @@ ROOT = HERE.parents[1]
 BINARIES = Path(os.environ.get("CARGO_TARGET_DIR", ROOT / "target")) / "debug"
 LOOM = BINARIES / "loom"
 # Nothing that a client or a node does may take longer.
-LONGEST_WAIT = 10
+MAX_WAIT = 10
 
 DRIVERS = {
     "rust": [BINARIES / "loom-client-driver"],
@@ -32,7 +32,7 @@ def expect(is_true, complaint):
         raise Failure(complaint)
 
 
-async def take(queue, what, wait=LONGEST_WAIT):
+async def take(queue, what, wait=MAX_WAIT):
     try:
         return await asyncio.wait_for(queue.get(), wait)
     except TimeoutError:
@@ -78,7 +78,7 @@ class Driver:
     def signal(self, number):
         self._process.send_signal(number)
 
-    async def report(self, label, wait=LONGEST_WAIT):
+    async def report(self, label, wait=MAX_WAIT):
         return await take(self.reports[label], f"report of `{label}`", wait)
 
     async def ask(self, action, **fields):

@@ -19,7 +19,7 @@ import urllib.request
 from http import HTTPStatus
 from pathlib import Path
 
-from .driving import LONGEST_WAIT, LOOM, Driver, Failure, driver, expect, run
+from .driving import LOOM, MAX_WAIT, Driver, Failure, driver, expect, run
 from .real import EMBERFALL, TURNS, check_play, free_address, once_up, trust_in
 
 NODES = 5
@@ -165,7 +165,7 @@ async def through_haproxy(languages: list[str]) -> None:
                     site.kill("proxy")
                     site.start_proxy()
         await check_play(players)
-        expect(max(waits.values()) < LONGEST_WAIT, f"some calls waited too long: {waits}")
+        expect(max(waits.values()) < MAX_WAIT, f"some calls waited too long: {waits}")
         expect(site.status_with(old_key.token("a", 60)) == HTTPStatus.UNAUTHORIZED, "the withdrawn key still counts")
         print("the longest waits behind HAProxy:", ", ".join(f"{wait:.2f} s in {it}" for it, wait in waits.items()))
 

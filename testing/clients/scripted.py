@@ -15,7 +15,7 @@ from dataclasses import dataclass, field
 from websockets.asyncio.server import serve
 from websockets.exceptions import ConnectionClosed
 
-from .driving import HERE, LONGEST_WAIT, Failure, driver, expect
+from .driving import HERE, MAX_WAIT, Failure, driver, expect
 
 # The nodes' clock is this far ahead of the machine's, so a client that uses its own is caught.
 CLOCK_OFFSET = 86_400
@@ -215,7 +215,7 @@ class Stage:
 
     async def receive(self, name, op):
         """The next message on a connection. A name that is new is given to one that has none yet."""
-        deadline = time.monotonic() + LONGEST_WAIT
+        deadline = time.monotonic() + MAX_WAIT
         while True:
             for entry in list(self.heard):
                 socket, arrival, message = entry
@@ -249,7 +249,7 @@ class Stage:
         return message
 
     async def await_view(self, label, wanted):
-        deadline = time.monotonic() + LONGEST_WAIT
+        deadline = time.monotonic() + MAX_WAIT
         while (seen := await self.driver.ask("look", at=label))["stamp"] < wanted["stamp"]:
             expect(time.monotonic() < deadline, f"the mirror stays at {seen}")
             await asyncio.sleep(0.02)

@@ -38,8 +38,10 @@ const SLOW_SCRIPTS: &[&str] = &[
     "hot_cells::",
     "many_nodes::",
     "operations::tolerates_falls_",
-    "room::disks_that_",
-    "vacancies::nor_is_one_",
+    "full_disks::disks_that_",
+    "vacancies::a_context_that_was_deleted_while_",
+    "vacancies::a_deleted_context_that_had_moved_several_",
+    "vacancies::a_deleted_context_whose_",
 ];
 const SEEDS: &str = "0..20";
 

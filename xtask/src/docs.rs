@@ -38,7 +38,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/internals/testing.md", 1460),
 ];
 
-const MOST_WORDS_IN_KNOWN_ISSUE: usize = 60;
+const MAX_WORDS_IN_KNOWN_ISSUE: usize = 60;
 
 /// What belongs in the journal and not in the manual, with a pattern that finds it.
 const HISTORY: &[(&str, &str)] = &[
@@ -144,9 +144,9 @@ fn faults_of_manual_page(name: &str, text: &str) -> Result<Vec<String>> {
         for (event, range) in Parser::new(text).into_offset_iter() {
             // The first word of an item is its bullet.
             let words = Vec::from_iter(text[range].split_whitespace().skip(1));
-            if event == Event::Start(Tag::Item) && words.len() > MOST_WORDS_IN_KNOWN_ISSUE {
+            if event == Event::Start(Tag::Item) && words.len() > MAX_WORDS_IN_KNOWN_ISSUE {
                 let start = words[..5].join(" ");
-                faults.push(format!("{name}: \"{start}\" has over {MOST_WORDS_IN_KNOWN_ISSUE} words"));
+                faults.push(format!("{name}: \"{start}\" has over {MAX_WORDS_IN_KNOWN_ISSUE} words"));
             }
         }
     }

@@ -17,7 +17,7 @@ use serde_json::Value;
 use crate::{cargo, output_of, run};
 
 /// How many packages an application's rules may need. It is here so that someone notices when the number grows.
-const MOST_PACKAGES_FOR_RULES: usize = 70;
+const MAX_PACKAGES_FOR_RULES: usize = 70;
 
 const TYPESCRIPT_CALL: &str = r#"
 import { Client } from "loom-client";
@@ -102,7 +102,7 @@ fn build(project: &Path, built: &Path) -> Result<()> {
     let tree = output_of(&mut in_project("tree --no-default-features --prefix none --no-dedupe"))?;
     let needed = BTreeSet::from_iter(tree.lines()).len();
     println!("An application's rules need {needed} packages.");
-    ensure!(needed <= MOST_PACKAGES_FOR_RULES, "that is over {MOST_PACKAGES_FOR_RULES}");
+    ensure!(needed <= MAX_PACKAGES_FOR_RULES, "that is over {MAX_PACKAGES_FOR_RULES}");
 
     let guide = fs::read_to_string(project.join("vendor/loom/loom-runtime/guide.md"))?;
     let application = guide.split("```rust,no_run\n").nth(1).and_then(|rest| rest.split("```").next());

@@ -12,12 +12,12 @@ from typing import Any
 TokenSource = str | Callable[[], Awaitable[str]]
 
 # The source of tokens is asked no more often than this, even if it fails or gives expired ones.
-SHORTEST_USE = 0.5
+MIN_USE = 0.5
 FETCH_TIMEOUT = 10.0
 # A token that can't be replaced is given up this long before it expires, so that no call arrives after that.
 LAST_USE = 1.0
 # If this machine's two clocks part by more than this, it has slept or its wall clock was set.
-LARGEST_DRIFT = 2.0
+MAX_DRIFT = 2.0
 
 
 class Clock:
@@ -35,7 +35,7 @@ class Clock:
     def has_slept(self) -> bool:
         """Whether the machine has slept since this was last asked. The steady clock stands still then."""
         earlier, self._wall_offset = self._wall_offset, time.time() - monotonic()
-        return self._wall_offset - earlier > LARGEST_DRIFT
+        return self._wall_offset - earlier > MAX_DRIFT
 
 
 class Tokens:
@@ -57,7 +57,7 @@ class Tokens:
         """A token with at least half its life left, if the source gives one; or else the last one while it lasts."""
         async with self._lock:
             life_left = 0 if self._is_refused else self._expires_at - self._clock.now()
-            if monotonic() - self._asked_at >= max(life_left, SHORTEST_USE):
+            if monotonic() - self._asked_at >= max(life_left, MIN_USE):
                 await self._fetch()
         if self._fault and self._is_nearly_over():
             raise ConnectionError(f"no token could be had: {self._fault}")

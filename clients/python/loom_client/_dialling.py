@@ -21,7 +21,7 @@ LOOK_UP_TIMEOUT = 30.0
 LOOK_UP_GRACE = 0.05
 # How long an address is tried before the next is tried beside it. It doubles, since the network may just be slow.
 FIRST_HEAD_START = 0.25
-LONGEST_HEAD_START = 1.0
+MAX_HEAD_START = 1.0
 
 Handshake = Callable[[socket.socket], Awaitable[ClientConnection]]
 
@@ -55,7 +55,7 @@ class Dialler:
                 wait = head_start if untried else None
                 ended, _ = await asyncio.wait(attempts, timeout=wait, return_when=asyncio.FIRST_COMPLETED)
                 if not ended:
-                    head_start = min(2 * head_start, LONGEST_HEAD_START)
+                    head_start = min(2 * head_start, MAX_HEAD_START)
                 for task in ended:
                     host = attempts.pop(task)
                     fault = task.exception()

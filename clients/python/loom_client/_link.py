@@ -33,7 +33,7 @@ TOKEN_CHECK_INTERVAL = 0.25
 # A frame takes no further message once it has this many characters.
 FULL_FRAME_LENGTH = 64 << 10
 # A result of 64 MiB may be many times as long in JSON.
-LARGEST_FRAME_BYTES = 1 << 30
+MAX_FRAME_BYTES = 1 << 30
 
 log = logging.getLogger("loom_client")
 
@@ -151,7 +151,7 @@ class Link:
                     proxy=None,
                     compression=None,
                     ping_interval=None,
-                    max_size=LARGEST_FRAME_BYTES,
+                    max_size=MAX_FRAME_BYTES,
                 )
                 round_trip = (monotonic() - began_at) / (2 if owner.tls else 1)
                 self._vigil.note_round_trip(round_trip * BEATS_PER_SILENCE / owner.silence)

@@ -33,17 +33,17 @@ MAX_ROUTES = 1 << 16
 # Routes are looked for among so many of a context's lineage. All of a long path's would take quadratic time.
 ROUTE_DEPTH = 4
 # With more routes than this, they don't follow feeds. A server would stall, looking through all for each feed.
-MOST_ROUTES_TO_FOLLOW = 1024
+MAX_ROUTES_TO_FOLLOW = 1024
 TICK = 0.05
 # While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
 # doubles with each further dial that is under way, since it is then more likely the network that is slow.
 FIRST_HEDGE = 0.2
-LONGEST_HEDGE = 2.0
+MAX_HEDGE = 2.0
 # While a dial of a given address hangs, another begins after this long. The first may be of a network that is gone.
 DIAL_AGAIN_AFTER = 1.5
 # The wait before dialling a node again doubles from the first to the last of these.
 FIRST_REDIAL = 0.1
-LONGEST_REDIAL = 1.5
+MAX_REDIAL = 1.5
 # After retryable errors and nothing else for this long, a node may be cut off from the others.
 PATIENCE = 2.0
 # Such a node is avoided for this long.
@@ -60,7 +60,7 @@ UNUSED_LIFETIME = 60.0
 STRAIN_LASTS = 10.0
 PATIENCE_UNDER_STRAIN = 4
 # After so many times the allowed silence, a connection is closed even if there is no other.
-LONGEST_SILENCE = 7
+MAX_SILENCE = 7
 # A connection has *stalled* if it falls silent before an answer would be overdue, unless it had settled.
 # After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
 # that has stalled and come back, and so is more likely slow to reach than failing.
@@ -251,7 +251,7 @@ class Pool:
     def _handle_feed_via(self, address: str, context: str) -> None:
         """A node has said where to watch `context`. Calls within it go there too, until a reply says otherwise."""
         self.handle_via(address, context)
-        if len(self._routes) <= MOST_ROUTES_TO_FOLLOW:
+        if len(self._routes) <= MAX_ROUTES_TO_FOLLOW:
             self._routes.update({target: address for target in self._routes if target.startswith(f"{context}/")})
         if len(self._feed_routes) == MAX_ROUTES:
             self._feed_routes.clear()
@@ -282,10 +282,10 @@ class Pool:
     def handle_closed(self, link: Link, why: str) -> None:
         now = monotonic()
         node = self._nodes[link.address]
-        if now - link.opened_at > LONGEST_REDIAL:
+        if now - link.opened_at > MAX_REDIAL:
             node.failures = 0
         # The jitter keeps a dead node's clients from all coming back at once.
-        wait = min(FIRST_REDIAL * 2 ** min(node.failures, 8), LONGEST_REDIAL)
+        wait = min(FIRST_REDIAL * 2 ** min(node.failures, 8), MAX_REDIAL)
         node.redial_at = now + wait * random.uniform(0.5, 1)
         node.failures += 1
         node.links.remove(link)
@@ -293,7 +293,7 @@ class Pool:
         if link.opened_at == math.inf:
             self._note_failed_dial(node, link)
         # A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
-        if link is self.primary or (link in self._candidates and now - link.dialled_at < LONGEST_HEDGE):
+        if link is self.primary or (link in self._candidates and now - link.dialled_at < MAX_HEDGE):
             self._next_hedge = self._next_hint_hedge = now
         self._candidates.discard(link)
         self._choose_primary()
@@ -317,7 +317,7 @@ class Pool:
         self.notice_waking()
         links = self._links()
         has_choice = any(self.is_responsive(link) for link in links)
-        allowed = self.patience() if has_choice else LONGEST_SILENCE
+        allowed = self.patience() if has_choice else MAX_SILENCE
         self._follow_feeds()
         for link in links:
             lifetime = UNUSED_LIFETIME if link.fed_at is None else LEFT_LIFETIME
@@ -380,7 +380,7 @@ class Pool:
             node = next((due[it] for it in reversed(self._stalled) if it in due and not due[it].links), node)
         self._candidates.add(self._dial(node))
         first_wait = FIRST_HEDGE * self.patience()
-        wait = min(first_wait * (1 << min(under_way, 8)), LONGEST_HEDGE)
+        wait = min(first_wait * (1 << min(under_way, 8)), MAX_HEDGE)
         if not is_given:
             self._next_hint_hedge = now + wait
             return

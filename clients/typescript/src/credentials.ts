@@ -3,12 +3,12 @@
 import type { Options } from "./options.js";
 
 /** The source of tokens is asked no more often than this, even if it fails or gives expired ones. */
-const SHORTEST_USE_MS = 500;
+const MIN_USE_MS = 500;
 const FETCH_TIMEOUT_MS = 10_000;
 /** A token that can't be replaced is given up this long before it expires, so that no call arrives after that. */
 const LAST_USE_MS = 1000;
 /** If this machine's two clocks part by more than this, it has slept or its wall clock was set. */
-const LARGEST_DRIFT_MS = 2000;
+const MAX_DRIFT_MS = 2000;
 
 /** The latest `hello`, carried forward on the steady clock. */
 export class Clock {
@@ -27,7 +27,7 @@ export class Clock {
   hasSlept(): boolean {
     const earlier = this.wallOffset;
     this.wallOffset = Date.now() - performance.now();
-    return this.wallOffset - earlier > LARGEST_DRIFT_MS;
+    return this.wallOffset - earlier > MAX_DRIFT_MS;
   }
 }
 
@@ -48,7 +48,7 @@ export class Tokens {
 
   /** A token with at least half its life left, if the source gives one; or else the last one while it lasts. */
   async get(): Promise<string> {
-    const lifeLeft = Math.max(this.isRefused ? 0 : this.expiresAt - this.clock.now(), SHORTEST_USE_MS);
+    const lifeLeft = Math.max(this.isRefused ? 0 : this.expiresAt - this.clock.now(), MIN_USE_MS);
     if (performance.now() - this.askedAt >= lifeLeft) {
       await (this.fetching ??= this.fetch().finally(() => (this.fetching = undefined)));
     }

@@ -22,7 +22,7 @@ const BROWSER_LOOK_UP_MS = 10_000;
 const LOOK_UP_GRACE_MS = 50;
 /** How long an address is tried before the next is tried beside it. It doubles, since the network may just be slow. */
 const FIRST_HEAD_START_MS = 250;
-const LONGEST_HEAD_START_MS = 1000;
+const MAX_HEAD_START_MS = 1000;
 
 export interface DialListener {
   /** This socket is the first to have brought a frame. Its handlers are now the listener's to set. */
@@ -87,7 +87,7 @@ export class Dialler {
       };
       if (untried.length === 0) return wait(OPENING_TIMEOUT_MS + extraMs, () => fail("no `hello` came"));
       wait(headStartMs, () => {
-        headStartMs = Math.min(2 * headStartMs, LONGEST_HEAD_START_MS);
+        headStartMs = Math.min(2 * headStartMs, MAX_HEAD_START_MS);
         tryNext();
       });
     };

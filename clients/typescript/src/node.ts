@@ -6,12 +6,12 @@ import WebSocket from "ws";
 import { type Socket, platform } from "./dialler.js";
 
 /** A result of 64 MiB may be many times as long in JSON. */
-const LARGEST_FRAME_BYTES = 1 << 30;
+const MAX_FRAME_BYTES = 1 << 30;
 
 platform.lookUp = async (host) => (await lookup(host, { all: true })).map(({ address }) => address);
 
 platform.openSocket = (url, subprotocol, { ca }, ip) => {
-  const options = { ca, maxPayload: LARGEST_FRAME_BYTES, lookup: ip === undefined ? undefined : leadingTo(ip) };
+  const options = { ca, maxPayload: MAX_FRAME_BYTES, lookup: ip === undefined ? undefined : leadingTo(ip) };
   return new WebSocket(url, subprotocol, options) as unknown as Socket;
 };
 

@@ -11,10 +11,10 @@ const MAX_OPEN_CALLS = 4096;
 /** A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent. */
 const WIDEST_WINDOW = 256;
 /** A timer can't be set for longer. */
-const LONGEST_TIMER_MS = 2 ** 31 - 1;
+const MAX_TIMER_MS = 2 ** 31 - 1;
 /** The wait before sending again doubles from the first to the last of these, unless the node asks for longer. */
 const FIRST_WAIT_MS = 10;
-const LONGEST_WAIT_MS = 200;
+const MAX_WAIT_MS = 200;
 /** After retryable errors and nothing else for this long, the session tries another node. */
 const PATIENCE_MS = 2000;
 /** A node answers every call within 5 s. After this long the call is taken as lost. */
@@ -78,7 +78,7 @@ export class Outbox {
       const call: OpenCall = { copies: 0, deadline: performance.now() + deadlineMs, to, fields, resolve, reject };
       this.open.push(call);
       this.send();
-      if (!call.id && deadlineMs <= LONGEST_TIMER_MS) call.timer = setTimeout(() => this.giveUp(call), deadlineMs);
+      if (!call.id && deadlineMs <= MAX_TIMER_MS) call.timer = setTimeout(() => this.giveUp(call), deadlineMs);
     });
   }
 
@@ -170,7 +170,7 @@ export class Outbox {
       }
       this.send();
     };
-    this.wait = setTimeout(resend, Math.max(afterMs, Math.min(FIRST_WAIT_MS * 2 ** this.setbacks++, LONGEST_WAIT_MS)));
+    this.wait = setTimeout(resend, Math.max(afterMs, Math.min(FIRST_WAIT_MS * 2 ** this.setbacks++, MAX_WAIT_MS)));
   }
 
   /** Starts afresh on a connection: whatever is unanswered will be sent there, lowest first. */

@@ -23,19 +23,19 @@ const MAX_ROUTES = 1 << 16;
 /** Routes are looked for among so many of a context's lineage. All of a long path's would take quadratic time. */
 const ROUTE_DEPTH = 4;
 /** With more routes than this, they don't follow feeds. A server would stall, looking through all for each feed. */
-const MOST_ROUTES_TO_FOLLOW = 1024;
+const MAX_ROUTES_TO_FOLLOW = 1024;
 const TICK_MS = 200;
 /**
  * While there is no home, another node is dialled at the first tick after this long, without waiting for the earlier
  * ones. The wait doubles with each further dial that is under way, since it is then more likely the network that is slow.
  */
 const FIRST_HEDGE_MS = 190;
-const LONGEST_HEDGE_MS = 2000;
+const MAX_HEDGE_MS = 2000;
 /** While a dial of a given address hangs, another begins after this long. The first may be of a network that is gone. */
 const DIAL_AGAIN_AFTER_MS = 1400;
 /** The wait before dialling a node again doubles from the first to the last of these. */
 const FIRST_REDIAL_MS = 100;
-const LONGEST_REDIAL_MS = 1500;
+const MAX_REDIAL_MS = 1500;
 /** So many dials take some three seconds, in which a node can fetch an issuer's keys. */
 const DIALS_WHILE_PUT_OFF = 5;
 /** A node that only gives retryable errors may be cut off from the others. It is avoided for this long. */
@@ -52,7 +52,7 @@ const LEFT_LIFETIME_MS = 6000;
 const STRAIN_LASTS_MS = 10_000;
 const PATIENCE_UNDER_STRAIN = 4;
 /** After so many times the allowed silence, a connection is closed even if there is no other. */
-const LONGEST_SILENCE = 7;
+const MAX_SILENCE = 7;
 /** A node answers within 5 s. A connection that falls silent this soon, and has not settled, has *stalled*. */
 const STALL_MS = 6000;
 /**
@@ -160,7 +160,7 @@ export class Pool implements LinkOwner {
     this.handleVia(address, context);
     const node = this.nodes.get(address);
     if (!node) return;
-    if (this.routes.size <= MOST_ROUTES_TO_FOLLOW) {
+    if (this.routes.size <= MAX_ROUTES_TO_FOLLOW) {
       for (const target of this.routes.keys()) if (target.startsWith(`${context}/`)) this.routes.set(target, node);
     }
     if (this.feedRoutes.size === MAX_ROUTES) this.feedRoutes.clear();
@@ -278,15 +278,15 @@ export class Pool implements LinkOwner {
   handleClosed(link: Link, why: string): void {
     if (this.isClosed) return;
     const node = this.nodeOf(link);
-    if (performance.now() - link.openedAt > LONGEST_REDIAL_MS) node.failures = 0;
+    if (performance.now() - link.openedAt > MAX_REDIAL_MS) node.failures = 0;
     // The jitter keeps a dead node's clients from all coming back at once.
-    const wait = Math.min(FIRST_REDIAL_MS * 2 ** node.failures++, LONGEST_REDIAL_MS) * (1 - Math.random() / 2);
+    const wait = Math.min(FIRST_REDIAL_MS * 2 ** node.failures++, MAX_REDIAL_MS) * (1 - Math.random() / 2);
     node.redialAt = performance.now() + wait;
     node.links = node.links.filter((other) => other !== link);
     if (!link.wasPutOff || node.failures > DIALS_WHILE_PUT_OFF) node.lastFault = why;
     if (link.openedAt === Infinity) this.noteFailedDial(node, link);
     // A lost home or a refused dial is followed by another dial at once. A dial that ran out of time is not.
-    const wasRefused = this.candidates.delete(link) && performance.now() - link.dialledAt < LONGEST_HEDGE_MS;
+    const wasRefused = this.candidates.delete(link) && performance.now() - link.dialledAt < MAX_HEDGE_MS;
     if (wasRefused || link === this.home) this.nextHedge = this.nextHintHedge = 0;
     this.seekHome();
     this.user.review();
@@ -340,7 +340,7 @@ export class Pool implements LinkOwner {
     if (!node) return;
     this.candidates.add(this.dial(node));
     const firstWait = FIRST_HEDGE_MS * this.patience();
-    this[next] = now + Math.min(firstWait * 2 ** underWay, LONGEST_HEDGE_MS);
+    this[next] = now + Math.min(firstWait * 2 ** underWay, MAX_HEDGE_MS);
     // A given address has a head start, unless it has just failed.
     if (isGiven && !node.lastDial) this.nextHintHedge = Math.max(this.nextHintHedge, now + firstWait);
   }
@@ -392,7 +392,7 @@ export class Pool implements LinkOwner {
 
   private leaveSilentNodes(): void {
     const hasChoice = this.links().some((link) => this.isResponsive(link));
-    const allowed = hasChoice ? this.patience() : LONGEST_SILENCE;
+    const allowed = hasChoice ? this.patience() : MAX_SILENCE;
     for (const link of this.links().filter((link) => link.silences >= allowed)) {
       if (performance.now() < this.graceUntil(link)) continue;
       this.countStall(link);

@@ -78,14 +78,14 @@ fn with_trouble(shard: &Value) -> Value {
 
 /// What the cluster could lose, beyond what its replicas allow for.
 fn reserves(status: &Value) -> String {
-    let room = status["capacity"]["spare_machines"].as_u64().map(|spare| match spare {
+    let headroom = status["capacity"]["spare_machines"].as_u64().map(|spare| match spare {
         0 => "If a machine fails, the others have no room for its load.".into(),
         1 => "The others have room for the load of 1 machine.".into(),
         more => format!("The others have room for the load of {more} machines."),
     });
     let zone =
         status["tolerates_zone"].as_bool().map(|may| if may { "A zone may be lost." } else { "No zone may be lost." });
-    let sentences = room.into_iter().chain(zone.map(String::from));
+    let sentences = headroom.into_iter().chain(zone.map(String::from));
     sentences.filter(|_| status["ready"] == true && rows(&status["nodes"]).len() > 1).collect::<Vec<_>>().join(" ")
 }
 

@@ -9,13 +9,13 @@ use crate::connection::Connection;
 use crate::screen::{Column, Form, Screen, count, rows, table, text};
 
 /// Smaller parts of the slowest calls' time are left to `--json`.
-const LEAST_SHARE: f64 = 0.01;
+const MIN_SHARE: f64 = 0.01;
 /// Of more lanes than this, those with the least idle time are shown.
 const MAX_LANES: usize = 12;
 /// How many calls are followed, each the one that the call before waited for.
 const MAX_CHAIN: usize = 8;
 /// As far back as the nodes remember.
-const LONGEST_LOOK_BACK: &str = "300";
+const MAX_LOOK_BACK: &str = "300";
 
 #[derive(Args)]
 pub(crate) struct WhyArgs {
@@ -53,7 +53,7 @@ async fn follow(operator: &Operator, client: &str, seq: u64) -> Result<Value> {
     let mut wanted = vec![("client", client.to_owned()), ("seq", seq.to_string())];
     while chain.len() < MAX_CHAIN {
         let mut query: Vec<_> = wanted.iter().map(|(name, value)| (*name, value.as_str())).collect();
-        query.push(("seconds", LONGEST_LOOK_BACK));
+        query.push(("seconds", MAX_LOOK_BACK));
         let mut answer: Value = operator.get("why", &query).await?;
         missing = answer["missing"].take();
         let Some(call) = rows(&answer["calls"]).iter().find(|call| !chain.contains(call)) else { break };
@@ -132,7 +132,7 @@ fn render_causes(causes: &[Value]) -> String {
         Column("MEAN", "mean_ms", Form::Milliseconds),
         Column("", "meaning", Form::Text),
     ];
-    let shown = causes.iter().take_while(|cause| number(&cause["share"]) >= LEAST_SHARE).count();
+    let shown = causes.iter().take_while(|cause| number(&cause["share"]) >= MIN_SHARE).count();
     table(&causes[..shown.max(causes.len().min(3))], &columns, "")
 }
 

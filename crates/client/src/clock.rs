@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use loom_units::Moment;
 
 /// If this machine's two clocks part by more than this, it has slept or its wall clock was set.
-const LARGEST_DRIFT: Duration = Duration::from_secs(2);
+const MAX_DRIFT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Clock {
     start: Instant,
@@ -63,7 +63,7 @@ impl Clock {
     fn latest(&self) -> MutexGuard<'_, Reading> {
         let mut latest = self.latest.lock().expect("nothing panics with the lock");
         let drift = latest.wall.elapsed().unwrap_or_default().saturating_sub(latest.steady.elapsed());
-        if drift > LARGEST_DRIFT {
+        if drift > MAX_DRIFT {
             latest.wall += drift;
             latest.wakings += 1;
         }

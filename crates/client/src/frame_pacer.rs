@@ -12,7 +12,7 @@ use loom_units::Moment;
 const FRAMES_IN_FLIGHT: u32 = 3;
 /// Beside so many calls, the frame itself costs little.
 const AMPLE_CALLS: u32 = 32;
-const LONGEST_GAP: Duration = Duration::from_millis(3);
+const MAX_GAP: Duration = Duration::from_millis(3);
 
 /// Paces the frames of one connection.
 ///
@@ -32,8 +32,8 @@ impl FramePacer {
     /// Whether a frame of so many `calls` leaves now. They are among the connection's `unanswered` ones.
     #[inline]
     pub fn releases(&mut self, now: Moment, calls: u32, unanswered: u32) -> bool {
-        let waits = (1..AMPLE_CALLS.min(unanswered / FRAMES_IN_FLIGHT)).contains(&calls)
-            && now - self.last_release < LONGEST_GAP;
+        let waits =
+            (1..AMPLE_CALLS.min(unanswered / FRAMES_IN_FLIGHT)).contains(&calls) && now - self.last_release < MAX_GAP;
         if !waits {
             self.last_release = now;
         }

@@ -25,7 +25,7 @@ const OPENING_TIMEOUT: Duration = Duration::from_secs(5);
 /// When this many frames wait to be written, the hub holds calls back.
 const QUEUED_FRAMES: usize = 64;
 /// A result of 64 MiB may be many times as long in JSON.
-const LARGEST_FRAME_BYTES: usize = 1 << 30;
+const MAX_FRAME_BYTES: usize = 1 << 30;
 const TOKEN_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Even a busy connection asks for the time, once in so many times the allowed silence.
 const SILENCES_PER_CLOCK_CHECK: u32 = 4;
@@ -146,8 +146,8 @@ impl Link {
         }
         let config = WebSocketConfig::default()
             .read_buffer_size(16 << 10)
-            .max_frame_size(Some(LARGEST_FRAME_BYTES))
-            .max_message_size(Some(LARGEST_FRAME_BYTES));
+            .max_frame_size(Some(MAX_FRAME_BYTES))
+            .max_message_size(Some(MAX_FRAME_BYTES));
         let asked_at = Instant::now();
         let handshake = client_async_with_config(request, stream, Some(config)).await;
         if let Err(tungstenite::Error::Http(response)) = &handshake

@@ -13,7 +13,7 @@ const WIDEST_WINDOW: u16 = 256;
 
 /// The wait before sending again doubles from the first to the last of these, unless the node asks for longer.
 const FIRST_WAIT: Duration = Duration::from_millis(10);
-const LONGEST_WAIT: Duration = Duration::from_millis(200);
+const MAX_WAIT: Duration = Duration::from_millis(200);
 
 /// The `seq` of an event that has never been sent. It gets its own only then, so giving it up leaves no hole.
 const UNSENT: u64 = u64::MAX;
@@ -230,7 +230,7 @@ impl<T> Outbox<T> {
         if self.resend_at().is_some() && !begins_pause {
             return None;
         }
-        let backoff = (FIRST_WAIT * (1 << self.setbacks.min(8))).min(LONGEST_WAIT);
+        let backoff = (FIRST_WAIT * (1 << self.setbacks.min(8))).min(MAX_WAIT);
         let wait = backoff.max(Duration::from_millis(error.after_ms.unwrap_or(0).into()));
         self.wait_until = self.wait_until.max(now + wait);
         self.is_paused = error.is_declined;

@@ -14,7 +14,7 @@ use crate::clock::Clock;
 pub(crate) type TokenSource = Arc<dyn Fn() -> BoxFuture<'static, Result<String, String>> + Send + Sync>;
 
 /// The source is asked no more often than this, even if it fails or gives expired tokens.
-const SHORTEST_USE_MS: u64 = 500;
+const MIN_USE_MS: u64 = 500;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 /// A token that can't be replaced is given up this long before it expires, so that no call arrives after that.
 const LAST_USE_MS: u64 = 1000;
@@ -41,7 +41,7 @@ struct State {
 impl State {
     fn is_due(&self, clock: &Clock) -> bool {
         let life_left_ms = if self.is_refused { 0 } else { self.expires_ms.saturating_sub(clock.unix_ms()) };
-        self.asked_at.is_none_or(|at| at.elapsed().as_millis() as u64 >= life_left_ms.max(SHORTEST_USE_MS))
+        self.asked_at.is_none_or(|at| at.elapsed().as_millis() as u64 >= life_left_ms.max(MIN_USE_MS))
     }
 
     fn is_nearly_over(&self, clock: &Clock) -> bool {

@@ -270,10 +270,10 @@ impl Capacity {
 /// How many of the machines with these `capacities` could fail before `work` took the others past the balancer's edge.
 fn spare_machines(mut capacities: Vec<f32>, work: f32) -> usize {
     capacities.sort_by(f32::total_cmp);
-    let mut room = 0.0;
+    let mut headroom = 0.0;
     let last_needed = capacities.iter().position(|capacity| {
-        room += capacity * SETTINGS.edge;
-        room >= work
+        headroom += capacity * SETTINGS.edge;
+        headroom >= work
     });
     last_needed.map_or(0, |at| capacities.len() - 1 - at)
 }

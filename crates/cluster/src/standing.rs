@@ -36,7 +36,7 @@ pub struct ShardStanding {
 
 /// Why two nodes must not work together.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Estrangement {
+pub enum ClusterMismatch {
     /// They belong to clusters with different ids.
     OtherCluster,
     /// See [`Kinship::Contested`]. This may pass.
@@ -73,19 +73,19 @@ impl Standing {
     }
 
     /// Compares another node's excerpt with the `cluster` and the shards of this node's `own`.
-    pub fn estrangement_from<'a>(
+    pub fn mismatch_with<'a>(
         &self,
         cluster: Option<ClusterId>,
         own: impl Fn(ShardId) -> Option<&'a ShardStanding>,
-    ) -> Option<Estrangement> {
+    ) -> Option<ClusterMismatch> {
         if cluster.zip(self.cluster).is_some_and(|(ours, theirs)| ours != theirs) {
-            return Some(Estrangement::OtherCluster);
+            return Some(ClusterMismatch::OtherCluster);
         }
         let kinships = self.shards.iter().filter_map(|(&shard, theirs)| Some((own(shard)?.kinship(theirs), shard)));
         match kinships.max()? {
             (Kinship::Shared | Kinship::Ahead, _) => None,
-            (Kinship::Contested, shard) => Some(Estrangement::Contested(shard)),
-            (Kinship::Diverged, shard) => Some(Estrangement::Diverged(shard)),
+            (Kinship::Contested, shard) => Some(ClusterMismatch::Contested(shard)),
+            (Kinship::Diverged, shard) => Some(ClusterMismatch::Diverged(shard)),
         }
     }
 

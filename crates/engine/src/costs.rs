@@ -15,9 +15,9 @@ use smallvec::SmallVec;
 
 const TIMED_EVERY: Duration = Duration::from_micros(100);
 /// At least one run in so many is timed, on average.
-const LONGEST_STRIDE: u64 = 64;
+const MAX_STRIDE: u64 = 64;
 /// So many runs of an event are timed in the recent periods, if it has had that many.
-const LEAST_TIMED_RUNS: u64 = 1024;
+const MIN_TIMED_RUNS: u64 = 1024;
 /// Rates cover the present period and the one before.
 const PERIOD: Duration = Duration::from_secs(3);
 /// A server may call any name. Those beyond this many are counted together, as [`OTHERS`].
@@ -374,7 +374,7 @@ impl Account {
     fn stride(&self) -> u64 {
         let recent = self.recent();
         let for_its_cost = TIMED_EVERY.as_nanos() as u64 / (recent.nanos / recent.runs.max(1)).max(1);
-        for_its_cost.min(recent.runs / LEAST_TIMED_RUNS).clamp(1, LONGEST_STRIDE)
+        for_its_cost.min(recent.runs / MIN_TIMED_RUNS).clamp(1, MAX_STRIDE)
     }
 }
 

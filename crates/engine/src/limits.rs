@@ -41,10 +41,10 @@ pub const DEAD_LETTER_SHARE_BYTES: usize = 64 << 10;
 /// From here on it sends none for any caller. That is more than one caller can leave, with all that may be on its way.
 pub const ALL_DEAD_LETTER_BYTES: usize = 256 << 20;
 /// The tasks that one context has started and that have not ended, parked ones included. From half of that on, what the
-/// events of one player or of one other context may have of them is halved again and again, down to [`LEAST_TASKS`].
+/// events of one player or of one other context may have of them is halved again and again, down to [`MIN_TASKS`].
 pub const TASKS: i128 = 100_000;
 /// A caller may have so many tasks at a context, for as long as that and its shard have any room for tasks.
-pub const LEAST_TASKS: u64 = 4;
+pub const MIN_TASKS: u64 = 4;
 /// The bytes of one record of a feed.
 pub const FACT_BYTES: usize = 1 << 20;
 /// The bytes of a task's input, and of its result. A task with a longer result is parked.

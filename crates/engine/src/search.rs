@@ -8,9 +8,9 @@ use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
 use crate::background::Journey;
+use crate::scheduling::time_slice::TimeSlice;
 use crate::state::layout::{EXISTS, FORWARDING, Key, identity_of, parse_page_key};
 use crate::state::{Page, Scan, Slot, State};
-use crate::time_slice::TimeSlice;
 
 /// The clock is read once for so many pages.
 const PAGES_AT_ONCE: usize = 256;

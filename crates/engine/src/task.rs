@@ -123,7 +123,7 @@ pub enum TryEnding {
         /// For people.
         why: String,
         /// The pause is to be at least so long.
-        least_pause: Duration,
+        min_pause: Duration,
     },
     /// Without one, for a reason that waiting won't mend. The task is to be parked.
     GaveUp(String),
@@ -132,7 +132,7 @@ pub enum TryEnding {
 impl TryEnding {
     /// A failure that calls for the usual pause.
     pub fn failed(why: impl Into<String>) -> Self {
-        Self::Failed { why: why.into(), least_pause: Duration::ZERO }
+        Self::Failed { why: why.into(), min_pause: Duration::ZERO }
     }
 }
 

@@ -20,7 +20,7 @@ use crate::{folder, tls, token};
 const FETCH_INTERVAL: Duration = Duration::from_secs(300);
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 /// Anybody can cause a fetch by presenting a token with an unknown key.
-const SHORTEST_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_INTERVAL: Duration = Duration::from_secs(2);
 /// It allows for a slow name server.
 const FETCH_LIMIT: Duration = Duration::from_secs(30);
 const MAX_SET_BYTES: u64 = 1 << 20;
@@ -133,7 +133,7 @@ impl KeySource {
         }
         self.fetch_soon();
         let state = self.state.lock();
-        state.fault.is_some() || state.fetched.is_none_or(|fetched| fetched.elapsed() >= SHORTEST_INTERVAL)
+        state.fault.is_some() || state.fetched.is_none_or(|fetched| fetched.elapsed() >= MIN_INTERVAL)
     }
 
     fn parse(&self, text: &str) -> anyhow::Result<(Vec<Key>, usize)> {
@@ -204,7 +204,7 @@ fn keep_fetching(source: &Weak<KeySource>, woken: &Receiver<()>) {
         let interval = if state.fault.is_some() { RETRY_INTERVAL } else { FETCH_INTERVAL };
         drop(state);
         drop(source);
-        std::thread::sleep(SHORTEST_INTERVAL);
+        std::thread::sleep(MIN_INTERVAL);
         if woken.recv_timeout(interval) == Err(RecvTimeoutError::Disconnected) {
             return;
         }

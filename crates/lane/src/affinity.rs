@@ -13,8 +13,8 @@ use loom_units::Moment;
 const FIRST_PATIENCE: Duration = Duration::from_millis(500);
 /// The patience doubles with each handover, or try at one, that comes within so many times the patience of the last.
 const SETTLED_AFTER: u32 = 8;
-const LONGEST_PATIENCE: Duration = Duration::from_secs(32);
-const LEAST_LEAD: u32 = 4;
+const MAX_PATIENCE: Duration = Duration::from_secs(32);
+const MIN_LEAD: u32 = 4;
 /// With this many calls a second, a connection's hops cost the candidate more than its socket would.
 const DENSE_RATE: f32 = 4000.0;
 
@@ -47,7 +47,7 @@ impl Affinity {
             Some(lane) if lane != self.candidate => self.lead -= 1,
             Some(_) => {
                 self.lead = self.lead.saturating_add(1);
-                if self.lead >= LEAST_LEAD && now - self.leads_since >= self.patience {
+                if self.lead >= MIN_LEAD && now - self.leads_since >= self.patience {
                     return self.elect(now, is_busy);
                 }
             }
@@ -60,7 +60,7 @@ impl Affinity {
         if rate < DENSE_RATE && is_busy(self.candidate) {
             return None;
         }
-        self.patience = if now < self.settled_at { (2 * self.patience).min(LONGEST_PATIENCE) } else { FIRST_PATIENCE };
+        self.patience = if now < self.settled_at { (2 * self.patience).min(MAX_PATIENCE) } else { FIRST_PATIENCE };
         self.settled_at = now + SETTLED_AFTER * self.patience;
         Some(self.candidate)
     }

@@ -7,7 +7,7 @@ use loom_cluster::Membership;
 use loom_engine::{BetweenShards, Builds};
 use loom_protocol::schema::{Build, Kind};
 
-use crate::packet::Authors;
+use crate::network::packet::Authors;
 
 pub(crate) struct KnownBuilds {
     pub(crate) builds: Rc<Builds>,

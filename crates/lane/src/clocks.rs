@@ -22,7 +22,7 @@ const FIRST_READING_WITHIN: Duration = Duration::from_secs(2);
 /// Where late packets could explain that most clocks are behind the time, it is set back only once that has lasted this long.
 const OUTVOTED_AFTER: Duration = Duration::from_secs(5);
 /// A packet may be late by as long as this node has run, since the node may have been paused, and by this much more.
-const LONGEST_TRANSIT: Duration = Duration::from_secs(60);
+const MAX_TRANSIT: Duration = Duration::from_secs(60);
 /// A node that hears no other believes a step of its own clock once that has lasted this long.
 const STEP_BELIEVED_AFTER: Duration = Duration::from_secs(600);
 /// Clocks that are closer than this agree.
@@ -198,7 +198,7 @@ impl Clocks {
     fn plausible_lateness(&self, now: Moment, own: Offset) -> Offset {
         // This node's own reading is never late. If it agrees with theirs, it would have to be wrong by just their delay.
         let is_backed_by_own = (own - self.ceiling).abs() < TOLERANCE;
-        let lateness = if is_backed_by_own { READINGS_LAST } else { now - self.started + LONGEST_TRANSIT };
+        let lateness = if is_backed_by_own { READINGS_LAST } else { now - self.started + MAX_TRANSIT };
         lateness.as_micros() as Offset
     }
 
@@ -290,7 +290,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_do_those_that_have_waited_through_a_long_pause_whatever_the_own_clock_says() {
+    fn packets_that_have_waited_through_a_long_pause_do_not_set_the_time_back_whatever_the_own_clock_says() {
         for own in [-DAY, 0, DAY] {
             assert_eq!(after(&[(700, &[own, 0, 0]), (4, &[own, -600_000, -600_000])])[1], 0);
         }

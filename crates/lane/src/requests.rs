@@ -9,7 +9,7 @@ use loom_engine::{FromGateway, Incoming, Request};
 use loom_protocol::{Call, CallError, Caller};
 use loom_units::{Now, ShardId};
 
-use crate::packet::Peer;
+use crate::network::packet::Peer;
 use crate::timing::{Activity, Receipt};
 use crate::{ConnectionId, Lane};
 
@@ -21,7 +21,7 @@ pub(crate) struct RequestRun {
 }
 
 /// A run ends at this length, so that its requests are still in the cache when they start.
-const LONGEST_RUN: usize = 64;
+const MAX_RUN: usize = 64;
 
 impl Lane {
     /// A client's call, in whose place an earlier one is left, for its memory. The first message of a connection opens it, and
@@ -61,7 +61,7 @@ impl Lane {
     /// Adds a request to the run, which must be [delivered](Self::deliver_requests) before any other envelope is handled.
     #[inline]
     pub(crate) fn add_request(&mut self, now: Now, from: Peer, receipt: Receipt, shard: ShardId, request: Rc<Request>) {
-        if self.run.shard != Some(shard) || self.run.requests.len() == LONGEST_RUN {
+        if self.run.shard != Some(shard) || self.run.requests.len() == MAX_RUN {
             self.deliver_requests(now, from, receipt);
             self.run.shard = Some(shard);
         }

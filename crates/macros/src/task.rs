@@ -10,7 +10,7 @@ use syn::parse::Parser;
 use syn::spanned::Spanned;
 use syn::{Error, FnArg, Ident, ItemFn, LitInt, LitStr, Result, ReturnType, Type};
 
-const LONGEST_MS: u64 = 3653 * 86_400_000;
+const MAX_MS: u64 = 3653 * 86_400_000;
 
 pub(crate) fn expand(options: TokenStream, function: &ItemFn) -> Result<TokenStream> {
     let (signature, ident, visibility) = (&function.sig, &function.sig.ident, &function.vis);
@@ -81,7 +81,7 @@ pub(crate) fn expand(options: TokenStream, function: &ItemFn) -> Result<TokenStr
 fn duration(constant: &TokenStream, meta: &ParseNestedMeta<'_>) -> Result<TokenStream> {
     let text: LitStr = meta.value()?.parse()?;
     let ms = humantime::parse_duration(&text.value()).ok().and_then(|it| u64::try_from(it.as_millis()).ok());
-    let Some(ms @ 1..=LONGEST_MS) = ms else {
+    let Some(ms @ 1..=MAX_MS) = ms else {
         return Err(Error::new_spanned(
             text,
             "write a time from 1 ms to 10 years, such as \"250ms\", \"10s\" or \"1h\"",

@@ -6,7 +6,7 @@ use std::task::{Context, Waker};
 use crate::clients::websocket::{Reader, Violation};
 use crate::peer_protocol::frame::{BadFrame, Frame};
 use crate::peer_protocol::handshake::Hello;
-use crate::socket::Carry;
+use crate::transport::socket::Carry;
 
 /// What a client sends after the upgrade. How the bytes were cut into reads must make no difference.
 pub fn websocket(bytes: &[u8], read_bytes: usize) {
@@ -47,5 +47,5 @@ pub fn peer_handshake(bytes: &[u8]) {
 
 /// The file of calls whose handlers never returned.
 pub fn poisoned(bytes: &[u8]) {
-    crate::poisoned::decode(bytes);
+    crate::supervision::poisoned::decode(bytes);
 }

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::limits::{Errand, Permit};
-use crate::socket::Socket;
+use crate::transport::socket::Socket;
 
 pub(crate) enum Input {
     /// A packet for this lane.

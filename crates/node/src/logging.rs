@@ -13,7 +13,8 @@ use rustix::process::{Resource, getrlimit};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
-use crate::{NodeArgs, clock, relay};
+use crate::NodeArgs;
+use crate::os::{clock, stdio};
 
 /// Raft and the log store report each routine step as information.
 const DEFAULT_FILTER: &str = "info,raft=warn,raft_engine=warn";
@@ -28,7 +29,7 @@ thread_local! {
 pub(crate) fn start(args: &NodeArgs) -> anyhow::Result<()> {
     let filter = filter(args.log.as_deref().unwrap_or_default())?;
     let is_terminal = std::io::stderr().is_terminal();
-    relay::start().context("can't start the log; check the node's limits on threads, open files and memory")?;
+    stdio::start().context("can't start the log; check the node's limits on threads, open files and memory")?;
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     let _already_set =
         if args.log_json { log.json().flatten_event(true).try_init() } else { log.with_ansi(is_terminal).try_init() };

@@ -23,7 +23,8 @@ use tokio::time::timeout;
 
 use crate::inbox::{Inbox, Input};
 use crate::logging::Throttle;
-use crate::{aborts, clock};
+use crate::os::clock;
+use crate::supervision::aborts;
 
 /// Tasks mostly wait.
 const LANES_PER_THREAD: usize = 4;
@@ -107,7 +108,7 @@ impl Drop for TaskExecutor {
 fn start_threads(count: usize) -> Option<Runtime> {
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(count).max_blocking_threads(MAX_THREADS).thread_name("tasks").enable_all();
-    builder.thread_stack_size(aborts::STACK_BYTES).on_thread_start(crate::affinity::unpin);
+    builder.thread_stack_size(aborts::STACK_BYTES).on_thread_start(crate::os::affinity::unpin);
     // `tokio` panics if it gets no thread.
     catch_unwind(AssertUnwindSafe(|| builder.build())).ok()?.ok()
 }

@@ -8,7 +8,7 @@
 //! A handler that never returns stops its lane, so another replica takes over the shard, the client retries there, and without help
 //! one node after another would stop. So the watchdog names the call to the other nodes before they can elect a
 //! leader: first as suspected, which they put off, and then as poisoned, which they reject. A thread can't be killed,
-//! so the process then starts itself again. A handler or a task that [aborts](crate::aborts) is poisoned at once, and so is
+//! so the process then starts itself again. A handler or a task that [aborts](crate::supervision::aborts) is poisoned at once, and so is
 //! a handler that is about to use up the memory, since the kill that would follow can't be told from any other.
 //! An access rule and a view's code have that limit too, and as much again for each MiB of their input.
 //! They are never suspected, and their lane is vouched for until then.
@@ -24,10 +24,12 @@ use std::time::Duration;
 use loom_engine::{Culprit, ProbeSample, Quarantine};
 use loom_units::Moment;
 
-use crate::kernel::{MachineSample, ThreadProbe, ThreadState};
-use crate::memory_limit::Usage;
 use crate::node::{LaneHandle, Node, Notice};
-use crate::{aborts, clock, guarded, memory_limit, peers, poisoned, quarantines};
+use crate::os::kernel::{MachineSample, ThreadProbe, ThreadState};
+use crate::os::memory_limit::Usage;
+use crate::os::{clock, memory_limit};
+use crate::peers;
+use crate::supervision::{aborts, guarded, poisoned, quarantines};
 
 /// How often the lanes are looked at: usually, and while one is in a handler or a long turn.
 const IDLE_POLL: Duration = Duration::from_millis(125);
@@ -47,7 +49,7 @@ const LONG_TURN: Duration = Duration::from_millis(25);
 /// A turn is vouched for from this age on, and then this often. It is a heartbeat's interval.
 const VOUCH_INTERVAL: Duration = Duration::from_millis(100);
 /// For so long beyond the handler limit at most, in case Loom itself should go round in circles.
-const LONGEST_OWN_WORK: Duration = Duration::from_secs(30);
+const MAX_OWN_WORK: Duration = Duration::from_secs(30);
 
 /// What has been seen of one long turn of a lane.
 struct WatchedTurn {
@@ -72,7 +74,7 @@ impl WatchedTurn {
             }
             _ => run.is_none_or(|run| !run.is_loading),
         };
-        let is_due = now - self.vouched >= VOUCH_INTERVAL && now - self.began < limit.saturating_add(LONGEST_OWN_WORK);
+        let is_due = now - self.vouched >= VOUCH_INTERVAL && now - self.began < limit.saturating_add(MAX_OWN_WORK);
         let vouches = is_due && (is_working || self.vouched == self.began);
         if vouches {
             (self.vouched, self.thread) = (now, thread);
@@ -374,7 +376,7 @@ fn restart(node: &Node) -> std::io::Error {
     let name = arguments.next().unwrap_or_default();
     // During an upgrade the running file may have been replaced, and then only its name leads to a program.
     let program = std::env::current_exe().ok().filter(|path| path.exists()).map_or(name.clone(), Into::into);
-    if let Err(error) = crate::relay::stop() {
+    if let Err(error) = crate::os::stdio::stop() {
         return error;
     }
     Command::new(program).arg0(name).args(arguments).env(quarantines::BANS_VARIABLE, node.quarantines.bequest()).exec()

@@ -149,8 +149,8 @@ impl Batch {
     /// The encoded batch, for [`items`]. The next one goes on with the same numbering, unless that is nearly used up.
     pub fn take_and_keep_numbering(&mut self) -> Vec<u8> {
         self.open_run = None;
-        let room = (self.bytes.len() + self.bytes.len() / 4).min(1 << 20);
-        let bytes = std::mem::replace(&mut self.bytes, Vec::with_capacity(room));
+        let space = (self.bytes.len() + self.bytes.len() / 4).min(1 << 20);
+        let bytes = std::mem::replace(&mut self.bytes, Vec::with_capacity(space));
         if self.defined >= PAGES_IN_NUMBERING {
             self.end_numbering();
         }

@@ -103,7 +103,7 @@ impl Timeouts {
     }
 
     /// The shortest pause that comes with a call that a shard declines.
-    pub fn shortest_pause(self) -> Duration {
+    pub fn min_pause(self) -> Duration {
         self.queue_limit() / 4
     }
 

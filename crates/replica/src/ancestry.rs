@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{FlushMark, RecoveryStatus};
 
 /// The ancestry is written with every append, at about seven bytes for each lineage.
-const MOST_LINEAGES: usize = 8;
+const MAX_LINEAGES: usize = 8;
 
 /// The last flush mark of each lineage that this disk has had before its present one, oldest first, but for those that no
 /// guard was told of. A lineage is known by its lower half.
@@ -30,7 +30,7 @@ impl Ancestry {
 
     /// The lineage has ended at this mark.
     pub(crate) fn add(&mut self, mark: FlushMark) {
-        if self.0.len() >= MOST_LINEAGES {
+        if self.0.len() >= MAX_LINEAGES {
             self.0.remove(0);
         }
         self.0.push((name(mark), mark.serial));

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::budget::{Fullness, Room};
+use crate::budget::{Fullness, Headroom};
 use crate::history::Tip;
 use crate::lineages::Rejoined;
 use crate::log::Position;
@@ -219,12 +219,12 @@ pub(crate) struct Ack {
     /// How many bytes it takes beyond `flushed`.
     pub(crate) credit: u64,
     /// How many it would take if nothing waited for its disk.
-    pub(crate) most_credit: usize,
+    pub(crate) max_credit: usize,
     pub(crate) fullness: Fullness,
     /// Whether its own log has used up its credit, so that it can't be sent the manifest which would trim that.
     pub(crate) wants_snapshot: bool,
     /// What its disk can take of checkpoints.
-    pub(crate) room: Room,
+    pub(crate) headroom: Headroom,
 }
 
 /// A replica's account of itself: a request to rejoin, and what a recovery election is planned from.

@@ -13,9 +13,9 @@ use crate::message::{Body, Message, NO_GENERATION};
 use crate::{Members, RecoveryStatus};
 
 /// Beyond this many contacts, the longest silent one that is not a member is forgotten.
-const MOST_CONTACTS: usize = 16;
+const MAX_CONTACTS: usize = 16;
 /// Beyond this many votes waiting for a slow disk, the oldest is dropped.
-const MOST_AWAITING_FLUSH: usize = 32;
+const MAX_AWAITING_FLUSH: usize = 32;
 
 pub(crate) struct Outbox {
     pub(crate) generation: GenerationId,
@@ -93,7 +93,7 @@ impl Outbox {
         }
         let strangers = self.contacts.iter().filter(|contact| !members.contains(contact.node));
         let evicted =
-            strangers.min_by_key(|contact| contact.liveness.heard()).filter(|_| self.contacts.len() >= MOST_CONTACTS);
+            strangers.min_by_key(|contact| contact.liveness.heard()).filter(|_| self.contacts.len() >= MAX_CONTACTS);
         let evicted = evicted.map(|contact| contact.node);
         self.contacts.retain(|contact| contact.node != node && Some(contact.node) != evicted);
         self.contacts.push(Contact {
@@ -133,7 +133,7 @@ impl Outbox {
 
     /// Sends once everything that this replica has decided so far is durable.
     pub(crate) fn send_after_flush(&mut self, to: NodeId, term: Term, body: Body) {
-        if self.awaiting_flush.len() == MOST_AWAITING_FLUSH {
+        if self.awaiting_flush.len() == MAX_AWAITING_FLUSH {
             self.awaiting_flush.pop_front();
         }
         self.awaiting_flush.push_back((None, Envelope { to, to_generation: self.generation_of(to), term, body }));

@@ -12,8 +12,8 @@ use mimalloc::MiMalloc;
 
 /// The alignment of cached blocks, and the size of the smallest.
 const ALIGN: usize = 16;
-const LARGEST_CACHED: usize = 4096;
-const CLASSES: usize = Class::of_size(LARGEST_CACHED).index + 1;
+const MAX_CACHED: usize = 4096;
+const CLASSES: usize = Class::of_size(MAX_CACHED).index + 1;
 /// What one thread keeps of each class. That is about what a lane allocates of one for a batch.
 const BYTES_IN_CLASS: usize = 48 << 10;
 
@@ -37,7 +37,7 @@ struct Class {
 struct Stack {
     top: Cell<*mut u8>,
     /// How many more bytes it may take. That is none before the thread has a [`Closer`], and after that has been dropped.
-    room: Cell<usize>,
+    space: Cell<usize>,
 }
 
 /// Empties its thread's stacks as the thread ends.
@@ -45,7 +45,7 @@ struct Closer;
 
 thread_local! {
     static STACKS: [Stack; CLASSES] =
-        const { [const { Stack { top: Cell::new(ptr::null_mut()), room: Cell::new(0) } }; CLASSES] };
+        const { [const { Stack { top: Cell::new(ptr::null_mut()), space: Cell::new(0) } }; CLASSES] };
     static HAS_OPENED: Cell<bool> = const { Cell::new(false) };
     static CLOSER: Closer = const { Closer };
 }
@@ -53,7 +53,7 @@ thread_local! {
 impl Class {
     #[inline(always)]
     fn of(size: usize, align: usize) -> Option<Self> {
-        (size <= LARGEST_CACHED && align <= ALIGN).then(|| Self::of_size(size))
+        (size <= MAX_CACHED && align <= ALIGN).then(|| Self::of_size(size))
     }
 
     #[inline(always)]
@@ -74,11 +74,11 @@ impl Class {
     #[inline(always)]
     fn pop(self) -> Option<*mut u8> {
         STACKS.with(|stacks| {
-            let Stack { top, room } = &stacks[self.index];
+            let Stack { top, space } = &stacks[self.index];
             let block = Some(top.get()).filter(|block| !block.is_null())?;
             // SAFETY: `push` wrote this address, and the block has been the stack's since.
             top.set(unsafe { block.cast::<*mut u8>().read() });
-            room.set(room.get() + self.bytes);
+            space.set(space.get() + self.bytes);
             // A batch's blocks are freed together, and may have left the cache by the next batch.
             // SAFETY: the top is null or a block of the stack's, which starts with an address.
             unsafe { top.get().cast::<usize>().as_ref() }.into_iter().for_each(loom_pages::prefetch);
@@ -93,9 +93,9 @@ impl Class {
     #[inline(always)]
     unsafe fn push(self, block: *mut u8) -> bool {
         STACKS.with(|stacks| {
-            let Stack { top, room } = &stacks[self.index];
-            let Some(left) = room.get().checked_sub(self.bytes) else { return false };
-            room.set(left);
+            let Stack { top, space } = &stacks[self.index];
+            let Some(left) = space.get().checked_sub(self.bytes) else { return false };
+            space.set(left);
             // SAFETY: every class has the size and the alignment for an address.
             unsafe { block.cast::<*mut u8>().write(top.replace(block)) };
             true
@@ -106,7 +106,7 @@ impl Class {
     fn allocate(self) -> *mut u8 {
         // The flag comes first, in case that registering a destructor allocates.
         if !HAS_OPENED.replace(true) && CLOSER.try_with(|_| {}).is_ok() {
-            STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.room.set(BYTES_IN_CLASS)));
+            STACKS.with(|stacks| stacks.iter().for_each(|stack| stack.space.set(BYTES_IN_CLASS)));
         }
         // SAFETY: no class is empty.
         unsafe { MiMalloc.alloc(self.layout()) }
@@ -115,12 +115,12 @@ impl Class {
 
 impl Drop for Closer {
     fn drop(&mut self) {
-        for class in (ALIGN..=LARGEST_CACHED).step_by(ALIGN).map(Class::of_size) {
+        for class in (ALIGN..=MAX_CACHED).step_by(ALIGN).map(Class::of_size) {
             while let Some(block) = class.pop() {
                 // SAFETY: it was allocated with this layout.
                 unsafe { MiMalloc.dealloc(block, class.layout()) };
             }
-            STACKS.with(|stacks| stacks[class.index].room.set(0));
+            STACKS.with(|stacks| stacks[class.index].space.set(0));
         }
     }
 }
@@ -251,7 +251,7 @@ mod tests {
 
     #[test]
     fn sizes_share_an_index_only_if_they_share_a_class() {
-        for size in 2..=LARGEST_CACHED {
+        for size in 2..=MAX_CACHED {
             let (below, class) = (Class::of_size(size - 1), Class::of_size(size));
             assert!((size..size + ALIGN.max(size / 4)).contains(&class.bytes));
             assert_eq!(class.index, below.index + usize::from(class.bytes != below.bytes));

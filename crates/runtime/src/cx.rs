@@ -1,14 +1,19 @@
 //! A handler's view of its event.
 
+mod named;
+pub(crate) mod post;
+mod receivers;
+pub(crate) mod retirement;
+pub(crate) mod shared_tables;
+
 use std::marker::PhantomData;
 
 use loom_engine::{FieldId, Scope};
 use loom_protocol::{Caller, Path};
 
+use crate::finding::{self, unique};
 use crate::link::Link;
-use crate::{
-    Address, Beneath, Context, Field, Finishes, FollowUp, Name, Ref, Root, TaskKind, Timer, Unique, finding, unique,
-};
+use crate::{Address, Beneath, Context, Field, Finishes, FollowUp, Name, Ref, Root, TaskKind, Timer, Unique};
 
 /// The event that is running: its time, its randomness, its caller, and what it may send.
 ///

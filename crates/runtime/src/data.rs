@@ -10,6 +10,7 @@ mod standard;
 #[cfg(test)]
 mod tests;
 mod types;
+pub(crate) mod values;
 mod walk;
 
 use loom_protocol::schema::Type;

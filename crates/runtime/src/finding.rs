@@ -14,10 +14,11 @@
 //!
 //! What the directory says is a hint, a moment old. A client confirms it with [`HERE`], and follows `moved_to`.
 //!
-//! A [unique](crate::unique) name also has an *alias*: an address beneath its bucket, which forwards follow-ups to one of
+//! A [unique](self::unique) name also has an *alias*: an address beneath its bucket, which forwards follow-ups to one of
 //! the entry's paths. If the context has left that path, they go after it from there, as any follow-up does.
 
 pub(crate) mod leads;
+pub(crate) mod unique;
 pub(crate) mod walk;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,7 +34,7 @@ use crate::context::FieldVisitor;
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
 use crate::invocation::Invocation;
 use crate::link::{Link, call_here};
-use crate::unable::fail;
+use crate::wrong_build::fail;
 use crate::{Context, Name};
 
 /// The root's event that asks the directory.

@@ -1,5 +1,7 @@
 //! Describes an application's contexts and events with JSON Schema, for generated clients and for tools.
 
+pub(crate) mod stored;
+
 use loom_engine::{FieldId, Scope};
 use schemars::{Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};

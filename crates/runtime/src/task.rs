@@ -9,7 +9,7 @@ use loom_protocol::{CallError, ErrorCode, Path, Payload};
 
 use crate::Data;
 use crate::encoding::{decode, encode, recode};
-use crate::unable::check_arguments;
+use crate::wrong_build::check_arguments;
 
 /// A kind of task. Written by [`#[loom::task]`](macro@crate::task), for a type that has the function's name.
 ///
@@ -121,7 +121,7 @@ impl Task {
 pub struct Retry {
     why: String,
     /// None if it is not to be tried again.
-    least_pause: Option<Duration>,
+    min_pause: Option<Duration>,
 }
 
 impl Retry {
@@ -132,12 +132,12 @@ impl Retry {
 
     /// The same, but no sooner than after `pause`, as for a `Retry-After` header.
     pub fn after(pause: Duration, why: impl Display) -> Self {
-        Self { why: why.to_string(), least_pause: Some(pause) }
+        Self { why: why.to_string(), min_pause: Some(pause) }
     }
 
     /// The task is parked at once, and tried again only when an operator says so.
     pub fn by_operator(why: impl Display) -> Self {
-        Self { why: why.to_string(), least_pause: None }
+        Self { why: why.to_string(), min_pause: None }
     }
 }
 
@@ -221,8 +221,8 @@ fn try_once<T: TaskKind>(task: TaskRef, input: Vec<u8>) -> TaskFuture {
 pub(crate) fn ending<T: TaskKind>(result: Result<T::Output, Retry>) -> TryEnding {
     match result {
         Ok(output) => TryEnding::Finished(encode_part(&output)),
-        Err(Retry { why, least_pause: Some(least_pause) }) => TryEnding::Failed { why, least_pause },
-        Err(Retry { why, least_pause: None }) => TryEnding::GaveUp(why),
+        Err(Retry { why, min_pause: Some(min_pause) }) => TryEnding::Failed { why, min_pause },
+        Err(Retry { why, min_pause: None }) => TryEnding::GaveUp(why),
     }
 }
 

@@ -20,11 +20,12 @@ pub use serde_json::{Value, json};
 
 pub use self::tasks::OpenTask;
 pub use self::visits::OpenVisit;
+use crate::cx::post::Post;
 use crate::data::Exact;
 use crate::encoding::decode;
 use crate::invocation::Mode;
-use crate::post::Post;
-use crate::{Address, Context, Root, application, stored};
+use crate::schema::stored;
+use crate::{Address, Context, Root, application};
 
 /// Where the fake clock starts: the first moment of 2030, in Unix ms.
 pub const START_MS: u64 = 1_893_456_000_000;
@@ -281,7 +282,7 @@ pub struct Checked<'a> {
     caller: Caller,
 }
 
-impl<T> crate::post::Carries<T> for Checked<'_> {}
+impl<T> crate::cx::post::Carries<T> for Checked<'_> {}
 
 impl Post for Checked<'_> {
     type Answer<T> = Result<T, Declined>;
@@ -314,7 +315,7 @@ impl Direct<'_> {
     }
 }
 
-impl<T> crate::post::Carries<T> for Direct<'_> {}
+impl<T> crate::cx::post::Carries<T> for Direct<'_> {}
 
 impl Post for Direct<'_> {
     type Answer<T> = T;

@@ -1,5 +1,7 @@
 //! One lane's handle on the node's storage.
 
+mod submitted;
+
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,11 +14,11 @@ use loom_replica::{
 };
 use loom_units::{LogIndex, ShardId};
 
+use self::submitted::SubmittedLogs;
 use crate::log::Job;
 use crate::shared::Shared;
-use crate::side_jobs::SideJobs;
-use crate::store_writer::Request;
-use crate::submitted::SubmittedLogs;
+use crate::threads::side_jobs::SideJobs;
+use crate::threads::store_writer::Request;
 
 /// A lane's [`Disk`]. Its driver calls [`Self::dispatch`] after every turn of the lane.
 ///

@@ -17,8 +17,8 @@ use loom_units::{LogIndex, NodeId, ShardId, Term};
 
 use crate::damage::{classify, classify_read};
 use crate::data_directory::{self, shard_of, unless_missing};
+use crate::log::extent::SPARE;
 use crate::log::{Log, LoggedReplica};
-use crate::log_extent::SPARE;
 use crate::provenance::Fork;
 use crate::set_aside::{self, SetAsideDirectory};
 use crate::{rollback_guard, store};

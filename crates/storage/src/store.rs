@@ -8,6 +8,8 @@
 //!
 //! A shard may have thousands of segments, so a file is kept open only from a write until its flush, and while it is often read.
 
+mod open_segments;
+
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -20,10 +22,10 @@ use bytes::Bytes;
 use loom_replica::{DiskError, Place, SegmentId, SegmentPart};
 use loom_units::{ShardId, Term};
 
+use self::open_segments::OpenSegments;
 use crate::damage::{classify, classify_read, seal, unseal};
 use crate::data_directory::{flush_listing, shard_of, unless_missing};
 use crate::landmarks::Landmarks;
-use crate::open_segments::OpenSegments;
 use crate::set_aside::SetAsideDirectory;
 
 const RECORD: &str = "manifest";

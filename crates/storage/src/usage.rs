@@ -2,6 +2,8 @@
 //!
 //! Writes are counted as they are made. Whoever removes files looks at their directory again.
 
+mod reserve;
+
 use std::collections::HashMap;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,12 +13,12 @@ use std::sync::{Mutex, PoisonError};
 use loom_replica::Space;
 use loom_units::ShardId;
 
+use self::reserve::Reserve;
 use crate::data_directory::shard_of;
-use crate::reserve::Reserve;
 
 pub(crate) struct Usage {
     directory: PathBuf,
-    most_bytes: u64,
+    max_bytes: u64,
     log_bytes: AtomicU64,
     /// What the log may take even when it is empty.
     kept_log_bytes: u64,
@@ -28,8 +30,8 @@ pub(crate) struct Usage {
 }
 
 impl Usage {
-    /// Measures a data directory, which may take `most_bytes` if its file system has them.
-    pub(crate) fn new(directory: &Path, most_bytes: u64, kept_log_bytes: u64) -> Self {
+    /// Measures a data directory, which may take `max_bytes` if its file system has them.
+    pub(crate) fn new(directory: &Path, max_bytes: u64, kept_log_bytes: u64) -> Self {
         let mut store_bytes = HashMap::new();
         for entry in fs::read_dir(directory.join("pages")).into_iter().flatten().flatten() {
             if let Some(shard) = entry.file_name().to_str().and_then(shard_of) {
@@ -38,7 +40,7 @@ impl Usage {
         }
         let usage = Self {
             directory: directory.to_owned(),
-            most_bytes,
+            max_bytes,
             log_bytes: AtomicU64::new(0),
             kept_log_bytes,
             set_aside_bytes: AtomicU64::new(0),
@@ -55,8 +57,8 @@ impl Usage {
         let free_bytes = self.free_in_file_system()?.saturating_add(self.reserve.bytes());
         let log_bytes = self.log_bytes.load(Relaxed);
         let used = log_bytes + self.store_bytes.lock().unwrap_or_else(PoisonError::into_inner).values().sum::<u64>();
-        let most_bytes = self.most_bytes.saturating_sub(self.set_aside_bytes.load(Relaxed));
-        let bytes = used.saturating_add(free_bytes).min(most_bytes);
+        let max_bytes = self.max_bytes.saturating_sub(self.set_aside_bytes.load(Relaxed));
+        let bytes = used.saturating_add(free_bytes).min(max_bytes);
         // Files that were sized for a larger budget can't be given back, and must not pass for a log that has outrun this one.
         let oversize = self.kept_log_bytes.min(log_bytes).saturating_sub(bytes / 16 * 3);
         Some(Space { bytes, free_bytes: bytes.saturating_sub(used), log_bytes: log_bytes.saturating_sub(oversize) })

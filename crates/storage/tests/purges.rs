@@ -225,7 +225,7 @@ fn a_few_large_entries_are_purged_like_many_small_ones() {
 }
 
 #[test]
-fn so_are_their_copies_beside_many_small_ones_that_live_on() {
+fn copies_of_large_entries_are_purged_beside_many_small_ones_that_live_on() {
     let machine = Machine::new();
     let node = Running::new(Options { log_files_per_lane: 16, budget_bytes: 32 << 20, ..machine.options() });
     log_idle(&node, append(1..=30, 1, 1));

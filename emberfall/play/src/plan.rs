@@ -27,7 +27,7 @@ const EVENTS_PER_THREAD: f64 = 250_000.0;
 const SOCKETS_PER_THREAD: f64 = 2_500.0;
 const CROWD_SOCKETS_PER_THREAD: f64 = 500.0;
 /// The players who start in one room are a crowd if they are more than this.
-const LARGEST_UNSPLIT: usize = 500;
+const MAX_UNSPLIT: usize = 500;
 
 /// One of several load machines, written `i/n` with `i` from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -149,7 +149,7 @@ impl Plan {
     }
 
     fn is_split(&self, room: RoomId) -> bool {
-        self.scenario.watch.socket_per_player && self.starters(room).len() > LARGEST_UNSPLIT
+        self.scenario.watch.socket_per_player && self.starters(room).len() > MAX_UNSPLIT
     }
 
     fn split_rooms(&self) -> impl Iterator<Item = RoomId> {

@@ -26,7 +26,7 @@ const SPARE_FILES: u64 = 500;
 /// At the height of a check, with what the packed history takes.
 const BYTES_PER_CHECKED_EVENT: f64 = 100.0;
 /// The checker numbers events in 31 bits.
-const MOST_CHECKED_EVENTS: f64 = 2e9;
+const MAX_CHECKED_EVENTS: f64 = 2e9;
 /// Where the system does not say how much memory there is.
 const ASSUMED_MEMORY: u64 = 8 << 30;
 
@@ -151,8 +151,7 @@ fn set_up(args: &PlayArgs, plan: &Arc<Plan>, stage: &Stage) -> Result<Crew> {
     let began = clock::now();
     eprintln!("Setting up {} regions and {} players, with {} load threads…", plan.regions, plan.players, plan.threads);
     let fitting = machine::available_bytes().unwrap_or(ASSUMED_MEMORY) as f64 / BYTES_PER_CHECKED_EVENT;
-    let each_checks =
-        args.check_millions.map_or(fitting, |millions| f64::from(millions) * 1e6).min(MOST_CHECKED_EVENTS);
+    let each_checks = args.check_millions.map_or(fitting, |millions| f64::from(millions) * 1e6).min(MAX_CHECKED_EVENTS);
     let settings = Settings {
         addresses: stage.addresses(),
         dialer: Dialer::new(args.clients.encoding, stage.access.as_ref())?,

@@ -17,7 +17,7 @@ const GENTLE: [Fault; 4] = [Fault::FailingReads, Fault::HangingReads, Fault::Unt
 const WILD: [Fault; 4] = [Fault::LongTurns, Fault::HangingFlushes, Fault::ShrinkingDisk, Fault::ShrinkingDisks];
 
 /// The least that a lane has for views. Two may not fit in it.
-pub(crate) const LEAST_VIEW_BYTES: usize = 16 << 10;
+pub(crate) const MIN_VIEW_BYTES: usize = 16 << 10;
 
 /// What holds from the first fault to the end of a run. Healing does not undo it.
 #[derive(Debug)]
@@ -116,7 +116,7 @@ fn draw_other_tuning(usual: &Tuning, windows_differ: bool, random: &mut Random) 
     vary(&mut tuning.memory.queues, &[16 << 10, 256 << 10]);
     vary(&mut tuning.memory.open_calls, &[16 << 10, 256 << 10]);
     vary(&mut tuning.memory.snapshot_reads, &[4 << 10, 256 << 10]);
-    vary(&mut tuning.memory.views, &[LEAST_VIEW_BYTES, 256 << 10]);
+    vary(&mut tuning.memory.views, &[MIN_VIEW_BYTES, 256 << 10]);
     // Parked tasks keep their room until an operator acts, so with less a call may rightly be refused for good.
     vary(&mut tuning.memory.tasks, &[4 << 20]);
     tuning.is_balancing_off = random.one_in(4);

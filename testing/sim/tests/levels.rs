@@ -165,7 +165,7 @@ fn cost_of_refusing(home: &str, former_builds: u32, is_known: bool) -> (isize, u
 }
 
 #[test]
-fn nor_does_it_if_the_call_has_many_addresses() {
+fn to_find_the_home_of_a_call_with_many_addresses_takes_no_more_memory_than_the_call() {
     for (home, is_known) in [("from", true), ("from", false), ("pick(from)", true), ("pick(from)", false)] {
         let (taken, _) = cost_of_refusing(home, 1, is_known);
         assert!(taken <= MAX_CALL_BYTES.cast_signed(), "it took {taken} bytes with `home = {home}`");

@@ -12,9 +12,9 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt, WriteMultipart};
 use tempfile::NamedTempFile;
 
-const LEAST_UPLOAD_PART_BYTES: u64 = 8 << 20;
+const MIN_UPLOAD_PART_BYTES: u64 = 8 << 20;
 /// S3's own limit.
-const MOST_UPLOAD_PARTS: u64 = 10_000;
+const MAX_UPLOAD_PARTS: u64 = 10_000;
 const UPLOADS_AT_ONCE: usize = 8;
 /// Begins the name of a file that is being written. Its writer has it locked.
 const PARTIAL: &str = ".loom-partial-";
@@ -122,7 +122,7 @@ impl Place {
             }
             Self::Bucket(bucket) => {
                 let bytes = partial.seek(io::SeekFrom::End(0))?;
-                let part_bytes = bytes.div_ceil(MOST_UPLOAD_PARTS).max(LEAST_UPLOAD_PART_BYTES);
+                let part_bytes = bytes.div_ceil(MAX_UPLOAD_PARTS).max(MIN_UPLOAD_PART_BYTES);
                 partial.rewind()?;
                 let mut next_part = || {
                     let mut part = Vec::new();

@@ -23,9 +23,9 @@ use super::file::Reader;
 use super::place::{Entry, Place};
 
 /// A series takes no further backup once it is so old. It can then be removed, with all that has been erased since it began.
-const LONGEST_SERIES: Duration = Duration::from_hours(7 * 24);
+const MAX_SERIES: Duration = Duration::from_hours(7 * 24);
 /// A restore has all files of a series open, and some systems let a process open only 256.
-const MOST_BACKUPS: usize = 200;
+const MAX_BACKUPS: usize = 200;
 /// The clocks of the cluster and of this command may differ by so much.
 const SKEW: Duration = Duration::from_hours(1);
 
@@ -48,8 +48,8 @@ impl Series {
         backups.retain(|(_, entry)| Some(&entry.folder) == folder.as_ref());
         // A restore reads all files of its series, which so come to little more than twice the first.
         let goes_on = backups.split_first().is_some_and(|((began, first), later)| {
-            now < *began + LONGEST_SERIES
-                && backups.len() < MOST_BACKUPS
+            now < *began + MAX_SERIES
+                && backups.len() < MAX_BACKUPS
                 && later.iter().map(|(_, entry)| entry.bytes).sum::<u64>() < first.bytes
         });
         let names = BTreeSet::from_iter(entries.iter().map(|entry| (&entry.folder, &entry.name)));

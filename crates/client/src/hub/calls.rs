@@ -287,7 +287,7 @@ impl Calls {
         let unix_ms = clock.unix_ms();
         for (&node, turns) in &mut self.turns {
             while !turns.is_empty() && !nodes.is_window_full(node) {
-                if !nodes.has_room(now, node) {
+                if !nodes.has_capacity(now, node) {
                     next = next.min(now + CONGESTION_WAIT);
                     break;
                 }

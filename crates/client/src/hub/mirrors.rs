@@ -169,8 +169,8 @@ impl Mirrors {
 
     fn ask_if_due(&mut self, now: Moment, name: u64, nodes: &mut Nodes) {
         let mirror = self.mirrors.get_mut(&name).expect("only a mirror is asked for");
-        let has_room = mirror.end.updates.capacity() > mirror.end.updates.max_capacity() / 2;
-        let is_due = mirror.request.is_none() && has_room && now >= mirror.not_before;
+        let has_capacity = mirror.end.updates.capacity() > mirror.end.updates.max_capacity() / 2;
+        let is_due = mirror.request.is_none() && has_capacity && now >= mirror.not_before;
         let Some(node) = nodes.node_for_feed(now, &mirror.end.context).filter(|_| is_due) else { return };
         if mirror.caller.as_ref() != nodes.caller(node) {
             mirror.caller = nodes.caller(node).cloned();

@@ -40,12 +40,12 @@ const FULL_FRAME_BYTES: usize = 64 << 10;
 /// While there is no primary, another node is dialled after this long, without waiting for the earlier ones. The wait
 /// doubles with each further dial that is under way, since it is then more likely the network that is slow.
 const FIRST_HEDGE: Duration = Duration::from_millis(200);
-const LONGEST_HEDGE: Duration = Duration::from_secs(2);
+const MAX_HEDGE: Duration = Duration::from_secs(2);
 /// While a dial of a given address hangs, another begins after this long. The first may be of a network that is gone.
 const DIAL_AGAIN_AFTER: Duration = Duration::from_millis(1500);
 /// The wait before dialling a node again doubles from the first to the last of these.
 const FIRST_REDIAL: Duration = Duration::from_millis(100);
-const LONGEST_REDIAL: Duration = Duration::from_millis(1500);
+const MAX_REDIAL: Duration = Duration::from_millis(1500);
 /// A node that only gives retryable errors may be cut off from the others. It is avoided for this long.
 const SUSPICION: Duration = Duration::from_secs(5);
 const UNUSED_LIFETIME: Duration = Duration::from_secs(60);
@@ -54,7 +54,7 @@ const UNUSED_LIFETIME: Duration = Duration::from_secs(60);
 const STRAIN_LASTS: Duration = Duration::from_secs(10);
 const PATIENCE_UNDER_STRAIN: u32 = 4;
 /// After so many times the allowed silence, a connection is closed even if there is no other.
-const LONGEST_SILENCE: u32 = 7;
+const MAX_SILENCE: u32 = 7;
 /// A connection that falls silent no later than this after it has opened has *stalled*, unless it had settled.
 const STALL: Duration = loom_protocol::Timeouts::STANDARD.overdue();
 /// After so many stalls in a row, silence is borne for a while. That doubles with each further one, but only for a node
@@ -447,16 +447,16 @@ impl Nodes {
         }
         let state = std::mem::take(&mut self.nodes[index].state);
         // A lost primary or a refused dial is followed by another dial at once. A dial that ran out of time is not.
-        if self.primary == Some(index) || matches!(state, State::Candidate { since } if now - since < LONGEST_HEDGE) {
+        if self.primary == Some(index) || matches!(state, State::Candidate { since } if now - since < MAX_HEDGE) {
             (self.next_hedge, self.next_hint_hedge) = (now, now);
         }
         let first = self.first_of(index);
         let first = &mut self.nodes[first];
-        if matches!(state, State::Open { since, .. } if now - since > LONGEST_REDIAL) {
+        if matches!(state, State::Open { since, .. } if now - since > MAX_REDIAL) {
             first.failures = 0;
         }
         // The jitter keeps a dead node's clients from all coming back at once.
-        let wait = (FIRST_REDIAL * (1 << first.failures.min(8))).min(LONGEST_REDIAL);
+        let wait = (FIRST_REDIAL * (1 << first.failures.min(8))).min(MAX_REDIAL);
         first.redial_at = now + wait.mul_f64(rand::random_range(0.5..1.0));
         first.failures = first.failures.saturating_add(1);
         first.last_fault = Some(why);
@@ -523,7 +523,7 @@ impl Nodes {
         self.dial(entry, State::Candidate { since: now });
         let first_wait = FIRST_HEDGE * self.patience(now);
         let next = if is_given { &mut self.next_hedge } else { &mut self.next_hint_hedge };
-        *next = now + (first_wait * (1 << under_way.min(8))).min(LONGEST_HEDGE);
+        *next = now + (first_wait * (1 << under_way.min(8))).min(MAX_HEDGE);
         // A given address has a head start, unless it has just failed.
         if is_given && self.nodes[first].last_dial.is_none() {
             self.next_hint_hedge = self.next_hint_hedge.max(now + first_wait);
@@ -562,7 +562,7 @@ impl Nodes {
     }
 
     /// Whether the node's connection can take another call now.
-    pub(super) fn has_room(&mut self, now: Moment, node: NodeIndex) -> bool {
+    pub(super) fn has_capacity(&mut self, now: Moment, node: NodeIndex) -> bool {
         if self.nodes[node].frame.len() >= FULL_FRAME_BYTES && self.flush_one(now, node) {
             self.unflushed.retain(|other| *other != node);
         }
@@ -597,9 +597,9 @@ impl Nodes {
     fn flush_one(&mut self, now: Moment, node: NodeIndex) -> bool {
         let node = &mut self.nodes[node];
         if let State::Open { link, .. } = &node.state {
-            let Ok(room) = link.frames.try_reserve() else { return false };
+            let Ok(space) = link.frames.try_reserve() else { return false };
             self.transport.settings.encoding.close_frame(FrameStart(0), &mut node.frame);
-            room.send(Frame { bytes: node.frame.clone(), calls: node.calls_in_frame });
+            space.send(Frame { bytes: node.frame.clone(), calls: node.calls_in_frame });
             node.used_at = now;
         }
         node.frame.clear();
@@ -629,7 +629,7 @@ impl Nodes {
 
     fn leave_silent_nodes(&mut self, now: Moment) {
         let has_choice = self.whole_nodes().any(|node| self.is_responsive(now, node));
-        let allowed = if has_choice { self.patience(now) } else { LONGEST_SILENCE };
+        let allowed = if has_choice { self.patience(now) } else { MAX_SILENCE };
         for node in 0..self.nodes.len() {
             if let State::Open { silences, since, .. } = self.nodes[node].state
                 && silences >= allowed
@@ -637,7 +637,7 @@ impl Nodes {
             {
                 self.nodes[node].state = State::Changing;
                 self.count_stall(now, node, since, silences);
-                if now - since > LONGEST_REDIAL {
+                if now - since > MAX_REDIAL {
                     let first = self.first_of(node);
                     self.nodes[first].failures = 0;
                 }

@@ -17,13 +17,13 @@ pub(crate) struct Settings {
     /// A starved lane hands its shard to an heir whose lane has so many times its capacity.
     pub(crate) better_host: f32,
     /// A lane that is idle for less than this share of its time is full.
-    pub(super) least_idle: f32,
+    pub(super) min_idle: f32,
     /// The same for one whose shard holds its clients back. Narrow windows leave a lane with gaps.
-    pub(super) least_idle_if_narrowed: f32,
+    pub(super) min_idle_if_narrowed: f32,
     /// A full lane's clients are taken to want so many times what they get.
     pub(super) hidden_demand: f32,
     /// A shard that has been short of time for this long is overloaded, and not just catching up.
-    pub(super) longest_catching_up: Duration,
+    pub(super) max_catching_up: Duration,
     /// The time constant of a shard's present work.
     pub(super) present_over: Duration,
     /// That of its usual work, against which a stall and the catching up after it are measured.
@@ -60,13 +60,13 @@ pub(crate) struct Settings {
     /// How a surge is told, and how a slow rise.
     pub(super) horizons: [Horizon; 2],
     /// The share by which each period's events must exceed those of the one before, on either horizon.
-    pub(super) least_rise: f32,
+    pub(super) min_rise: f32,
     /// The share by which they must have grown in three such periods.
-    pub(super) least_growth: f32,
+    pub(super) min_growth: f32,
     /// A sample is taken early if events have become more frequent by this share.
     pub(super) surprise: f32,
     /// A lane that is full, or soon will be, seeks so many times the room that it seems to need.
-    pub(super) room_for_growth: f32,
+    pub(super) headroom_for_growth: f32,
     /// How many other lanes it looks at.
     pub(super) lanes_considered: usize,
     /// A subtree with less than this share of its shard's work is worth a move only where such crumbs add up.
@@ -137,10 +137,10 @@ pub(crate) const SETTINGS: Settings = Settings {
     starved: 0.4,
     starvation_samples: 9,
     better_host: 1.6,
-    least_idle: 0.02,
-    least_idle_if_narrowed: 0.08,
+    min_idle: 0.02,
+    min_idle_if_narrowed: 0.08,
     hidden_demand: 1.25,
-    longest_catching_up: Duration::from_secs(10),
+    max_catching_up: Duration::from_secs(10),
     present_over: Duration::from_millis(200),
     usual_over: Duration::from_secs(3),
     borne_over: Duration::from_secs(15),
@@ -162,10 +162,10 @@ pub(crate) const SETTINGS: Settings = Settings {
         Horizon { period: Duration::ZERO, foresight: Duration::from_millis(600) },
         Horizon { period: Duration::from_secs(1), foresight: Duration::from_secs(2) },
     ],
-    least_rise: 0.04,
-    least_growth: 0.2,
+    min_rise: 0.04,
+    min_growth: 0.2,
     surprise: 0.2,
-    room_for_growth: 3.0,
+    headroom_for_growth: 3.0,
     lanes_considered: 64,
     smallest_share: 0.001,
     bound_to_owner: 0.2,

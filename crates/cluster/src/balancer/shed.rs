@@ -44,7 +44,7 @@ impl Round {
     }
 
     /// Uses as many destinations as have room for so many times the excess.
-    pub(super) fn seek_room(&mut self, factor: f32) {
+    pub(super) fn seek_capacity(&mut self, factor: f32) {
         let mut wanted = self.excess() * self.capacity * factor;
         while wanted > 0.0
             && let Some((_, load)) = self.destinations.get(self.in_use)

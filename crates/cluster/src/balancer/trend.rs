@@ -73,10 +73,10 @@ impl Rates {
         let rates = [first, second, third, self.events / seconds];
         let lengths = [self.lengths[0], self.lengths[1], self.lengths[2], seconds];
         let slope_to = |at: usize| {
-            let has_risen = is_more(rates[at] * lengths[at], rates[at - 1] * lengths[at], SETTINGS.least_rise);
+            let has_risen = is_more(rates[at] * lengths[at], rates[at - 1] * lengths[at], SETTINGS.min_rise);
             if has_risen { (rates[at] - rates[at - 1]) / lengths[at] } else { 0.0 }
         };
-        let has_grown = rates[3] > first * (1.0 + SETTINGS.least_growth);
+        let has_grown = rates[3] > first * (1.0 + SETTINGS.min_growth);
         let growth = if has_grown { slope_to(1).min(slope_to(2)).min(slope_to(3)) / rates[3] } else { 0.0 };
         let ([_, latest @ ..], [_, lengths @ ..]) = (rates, lengths);
         *self = Self { latest, lengths, growth, ..Self::default() };

@@ -23,7 +23,7 @@ const PATIENCE: Duration = Silence::Down.after();
 /// Nothing urgent waits for it: elections and `tolerates` go by Raft's own watch.
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(10);
 /// Patience doubles up to this for a neighbour that keeps refuting us, which means that only our link to it is bad.
-const LONGEST_PATIENCE: Duration = Duration::from_secs(60);
+const MAX_PATIENCE: Duration = Duration::from_secs(60);
 /// How long we keep talking to a node that isn't our neighbour, after it last asked or we greeted it.
 const VISIT: Duration = Duration::from_secs(2);
 /// How often a node that has others to search among visits the next of them.
@@ -162,7 +162,7 @@ impl Neighbours {
         }
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.on_ring) {
             let steady_for = now - state.directory.steady_since(id).unwrap_or(now);
-            let patience = patience(state).saturating_mul(2u32.saturating_pow(peer.accusations)).min(LONGEST_PATIENCE);
+            let patience = patience(state).saturating_mul(2u32.saturating_pow(peer.accusations)).min(MAX_PATIENCE);
             if peer.link.liveness.silence(now).min(steady_for) > patience && state.directory.is_up(id) {
                 peer.accusations += 1;
                 state.accuse(now, id, Health::Down);

@@ -42,7 +42,7 @@ impl ReplicaPlacer {
 
     /// The heir, if its lane has no guest yet, and would have less load with this shard than this lane has.
     fn better_host(&self, own: &Load, directory: &Directory) -> Option<NodeId> {
-        let heir = self.heir.node.filter(|&heir| self.conduct.vouch(heir).is_some())?;
+        let heir = self.heir.node.filter(|&heir| self.peer_history.vouch(heir).is_some())?;
         let mut led = self.led_by(heir, directory);
         let (Some(theirs), None) = (led.next(), led.next()) else { return None };
         let is_better = theirs.load.capacity > own.capacity * SETTINGS.better_host

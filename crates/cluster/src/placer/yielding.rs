@@ -66,7 +66,13 @@ impl ReplicaPlacer {
                 && self.record.members.iter().any(|&member| self.is_busy(member, directory))
                 && directory.shards().filter(is_ahead).count() >= CATCH_UPS
         };
-        self.record.members.iter().copied().filter(|&id| self.conduct.vouch(id).is_none()).filter(must_wait).collect()
+        self.record
+            .members
+            .iter()
+            .copied()
+            .filter(|&id| self.peer_history.vouch(id).is_none())
+            .filter(must_wait)
+            .collect()
     }
 
     /// Whether the shard would swamp its heir.

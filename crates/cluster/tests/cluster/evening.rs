@@ -71,6 +71,6 @@ fn no_lane_falls_behind_in_an_evening_at_50_percent() {
 }
 
 #[test]
-fn nor_at_70_percent() {
+fn no_lane_falls_behind_in_an_evening_at_70_percent() {
     play_the_evening(0.7, 3);
 }

@@ -4,14 +4,18 @@
 //! other: the cell's key gives the `seq`, retry records make it apply once, and each names the one before it. The cell
 //! is removed when the outcome is known, which for a rejection is in the event that tells the sender.
 //!
-//! A follow-up whose receiver has changed owner is [redirected](super::forwarding). Its cell keeps its place, and notes
+//! A follow-up whose receiver has changed owner is [redirected](self::forwarding). Its cell keeps its place, and notes
 //! where it goes next. Only cells that go to the same place are in flight together, from the first on, and a receiver
 //! runs none whose predecessor it has redirected. So none is applied before all earlier ones have their final outcomes.
 //!
 //! The cell also holds the call's date, which changes only when the receiver has logged it as expired. So a duplicate,
 //! however late, has either an expired date or the one with which it was applied, just as a client's has.
 
+pub(super) mod dead_letters;
+pub(super) mod forwarding;
+mod in_flight;
 mod pacing;
+pub(super) mod pending;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -22,22 +26,22 @@ use loom_pages::Write;
 use loom_protocol::{Call, Caller, Encoding, ErrorCode, Outcome, Path, Payload, Rejection, Role};
 use loom_units::{Moment, ShardId};
 
-use super::dead_letters::DeadLetters;
-use super::forwarding::Redirect;
-use super::in_flight::InFlight;
-use super::pending::{FollowUp, Pending, Undelivered, queue_key, split_key};
+use self::dead_letters::DeadLetters;
+use self::forwarding::Redirect;
+use self::in_flight::InFlight;
+use self::pending::{FollowUp, Pending, Undelivered, queue_key, split_key};
 use super::postponed::{Postponed, Work};
 use super::timers::TimerEntry;
 use crate::core::Core;
 use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
-use crate::records::restored_client;
+use crate::retry_records::restored_client;
 use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT, Key, join, read_counter, write_counter};
 use crate::state::{Slot, State};
 
 /// The most follow-ups in flight from one queue.
 const MAX_WINDOW: usize = 128;
 const RESEND_AFTER: Duration = Duration::from_millis(500);
-const MOST_DOUBLINGS: u32 = 2;
+const MAX_DOUBLINGS: u32 = 2;
 const RETRY_AFTER: Duration = Duration::from_millis(10);
 /// The most queues that are served in one turn, and the most senders whose pages are searched.
 const QUEUES_PER_TURN: usize = 512;
@@ -569,7 +573,7 @@ impl FollowUps {
                 self.in_flight.stop_counting(request);
                 queue.window.note_outcome();
                 queue.doublings =
-                    MOST_DOUBLINGS.min(queue.doublings + u32::from(std::mem::take(&mut queue.has_timed_out)));
+                    MAX_DOUBLINGS.min(queue.doublings + u32::from(std::mem::take(&mut queue.has_timed_out)));
                 queue.deadline = resend_at(core, queue.doublings);
                 self.active.push(id);
             }
@@ -653,7 +657,7 @@ impl FollowUps {
 
 /// When what is sent now is overdue. Its answer takes a commit here and one there.
 fn resend_at(core: &Core, doublings: u32) -> Moment {
-    core.now.moment + (RESEND_AFTER * (1 << doublings)).max(core.commit_latency.allowance(0))
+    core.now.moment + (RESEND_AFTER * (1 << doublings)).max(core.commit_latency.attempt_timeout(0))
 }
 
 /// Changes how many follow-ups the sender at `slot` has pending.

@@ -15,22 +15,22 @@ use loom_units::Moment;
 
 use crate::core::Core;
 use crate::state::Map;
-use crate::wait::Wait;
+use crate::wait_report::Wait;
 
 /// The pause before the next try is a quarter of the wait so far, within these bounds.
-const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+const MIN_PAUSE: Duration = Duration::from_millis(250);
+const MAX_PAUSE: Duration = Duration::from_secs(30);
 /// A try that has not been postponed again after this long is taken to have got through.
 const TRY_LASTS: Duration = Duration::from_secs(3);
 const RESUMED_PER_TURN: usize = 512;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The one reason that is not the build's.
-const NO_ROOM_FOR_TASKS: &str = Overload::TASKS;
+const NO_CAPACITY_FOR_TASKS: &str = Overload::TASKS;
 
 fn awaited(reason: &str) -> &'static str {
     // A follow-up's reason begins with its sender.
-    if reason.ends_with(NO_ROOM_FOR_TASKS) { "room for a task" } else { "a build that can run it" }
+    if reason.ends_with(NO_CAPACITY_FOR_TASKS) { "room for a task" } else { "a build that can run it" }
 }
 
 /// Something that can be postponed.
@@ -101,7 +101,7 @@ impl<T: Work> Postponed<T> {
             self.by_time.remove(&(earlier.until, work.clone()));
             since = earlier.since;
         }
-        let until = now + ((now - since) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let until = now + ((now - since) / 4).clamp(MIN_PAUSE, MAX_PAUSE);
         self.by_time.insert((until, work.clone()));
         self.entries.insert(work, Entry { context, method, reason, since, is_being_tried: false, until });
     }

@@ -11,12 +11,12 @@ use loom_protocol::Path;
 use loom_units::Moment;
 use serde::{Deserialize, Serialize};
 
-use super::ageing::life_of_outputs;
-use super::forwarding::{Forwarding, forget_earlier};
-use super::incarnations::Incarnations;
+use super::follow_ups::forwarding::{Forwarding, forget_earlier};
+use super::outputs::ageing::life_of_outputs;
+use super::outputs::incarnations::Incarnations;
 use super::outputs::{Outputs, has_full_chunks};
 use crate::core::{Core, Growth};
-use crate::records::{Effort, Reclaimer};
+use crate::retry_records::{Effort, Reclaimer};
 use crate::state::layout::{
     CLIENT, DORMANT, EARLIER_FORWARDINGS, END, FORWARDING, RECORD_POINTER, SENDER, SWEEP_PAGE, decode, encode,
     is_record_page, page_key, parse_page_key,

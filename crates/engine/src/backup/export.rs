@@ -212,20 +212,20 @@ pub(crate) fn copy_cells(
     cells: &Cells,
     extent: &Extent,
     (first, mut offset): Place,
-    room: &mut usize,
+    space: &mut usize,
     part: &mut Part,
 ) -> Option<Place> {
     for (key, value) in cells.scan_from(&first).filter(|(key, _)| is_backed_up(extent, key)) {
         let rest = value.get(offset..).unwrap_or_default();
-        let taken = &rest[..rest.len().min(*room)];
+        let taken = &rest[..rest.len().min(*space)];
         let is_last = taken.len() == rest.len();
         // A cell is split only if no chunk could hold it whole.
-        if *room > 0 && (is_last || value.len() > CHUNK_BYTES / 2) {
+        if *space > 0 && (is_last || value.len() > CHUNK_BYTES / 2) {
             let fragment = layout::encode(&Fragment { key, value: taken, is_last });
             part.cells.extend_from_slice(&fragment);
             part.exists |= key == EXISTS;
             part.sleeps |= key.starts_with(TIMER) || key.starts_with(FOLLOW_UP);
-            (*room, offset) = (room.saturating_sub(fragment.len()), offset + taken.len());
+            (*space, offset) = (space.saturating_sub(fragment.len()), offset + taken.len());
             if is_last {
                 offset = 0;
                 continue;
@@ -253,12 +253,12 @@ mod tests {
         whole.iter().for_each(|(key, value)| cells.put(key, value, |_| {}));
         cells.put(OUTPUTS, b"left out", |_| {});
 
-        for first_room in [0, 1, 999, CHUNK_BYTES] {
-            let (mut next, mut room) = (Some(Place::default()), first_room);
+        for first_space in [0, 1, 999, CHUNK_BYTES] {
+            let (mut next, mut space) = (Some(Place::default()), first_space);
             let (mut read, mut staged) = (Vec::new(), Vec::new());
             while let Some(from) = next {
                 let mut part = Part { context: Path::root(), exists: false, sleeps: false, cells: ByteBuf::new() };
-                next = copy_cells(&cells, &Extent::default(), from, &mut room, &mut part);
+                next = copy_cells(&cells, &Extent::default(), from, &mut space, &mut part);
                 assert!(part.cells.len() < CHUNK_BYTES + 100);
                 let mut rest = &part.cells[..];
                 while let Ok((Fragment { key, value, is_last }, later)) = postcard::take_from_bytes(rest) {
@@ -266,7 +266,7 @@ mod tests {
                     read.extend(is_last.then(|| (key.to_vec(), std::mem::take(&mut staged))));
                     rest = later;
                 }
-                room = CHUNK_BYTES;
+                space = CHUNK_BYTES;
             }
             assert!(read == whole);
         }

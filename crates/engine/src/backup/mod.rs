@@ -29,7 +29,7 @@ use crate::state::layout::{
     ORPHANED_TASK, RESTORING, TASK, TIMER,
 };
 use crate::task::TaskKey;
-use crate::{limits, records};
+use crate::{limits, retry_records};
 
 /// The version of [`Fragment`] and of the cells within. A release that raises it must still import the earlier ones.
 pub(crate) const LAYOUT: u32 = 5;
@@ -91,7 +91,7 @@ impl Fragment<'_> {
 /// Whether this cell has the retry records of a sender outside the extent. That sender is not restored with it, and
 /// would number its follow-ups from a lower clock.
 fn is_from_outside(extent: &Extent, key: &[u8]) -> bool {
-    records::sender_of(key).is_some_and(|sender| !extent.contains(sender))
+    retry_records::sender_of(key).is_some_and(|sender| !extent.contains(sender))
 }
 
 /// Whether this cell of `owner` lists a child that the extent leaves out.

@@ -27,7 +27,7 @@ impl Executor {
             if self.runner.footprint.wide && job.history.breadth == Breadth::Narrow {
                 job.widen(Breadth::Wide);
             }
-            let (attempt, deadline) = (core.new_attempt(), core.now.moment + job.allowance(core));
+            let (attempt, deadline) = (core.new_attempt(), core.now.moment + job.attempt_timeout(core));
             self.jobs.join_attempt(core.now.moment, job, attempt, deadline);
         }
         job.send_round(core, round);
@@ -257,7 +257,7 @@ impl Executor {
         if job.attempt.is_none() {
             let (core, timeouts) = (&mut parts.core, job.history.timeouts);
             let attempt = core.new_attempt();
-            let deadline = core.now.moment + job.allowance(core).min(barrier_limit(core, timeouts));
+            let deadline = core.now.moment + job.attempt_timeout(core).min(barrier_limit(core, timeouts));
             self.jobs.join_attempt(core.now.moment, &mut job, attempt, deadline);
             let step = if job.mode == Mode::DryRun { Step::DryRun } else { Step::Drain };
             let (prefix, is_backup) = (job.to.clone(), job.admin_op() == Some(&AdminOp::Backup));

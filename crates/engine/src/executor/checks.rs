@@ -9,7 +9,7 @@ use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
 use crate::message::{Mode, PrepareResult, Response};
 use crate::parts::Parts;
-use crate::records::{self, Known};
+use crate::retry_records::{self, Known};
 use crate::state::layout::is_closed;
 use crate::state::{Blocker, Slot, Stops};
 use crate::txn::SnapshotStatus;
@@ -32,9 +32,9 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
         return Err(Stop::Lost);
     }
     let earliest_ms = parts.core.earliest_ms();
-    let has_room_on_disks = parts.core.has_room_on_disks();
+    let has_disk_capacity = parts.core.has_disk_capacity();
     let state = &mut parts.core.state;
-    if state.log.is_full() || !has_room_on_disks {
+    if state.log.is_full() || !has_disk_capacity {
         return Err(Stop::Wait(Blocker::Batch));
     }
     if let Some(mover) = state.frozen_by(job.home().as_str()) {
@@ -123,7 +123,7 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         Outcome::from(CallError { is_early: true, ..error })
     };
     let digest = call.digest.map(|digest| (digest, call.at));
-    let Ok(known) = records::look_up(&mut core.state, slot, &call.client, call.seq, digest) else {
+    let Ok(known) = retry_records::look_up(&mut core.state, slot, &call.client, call.seq, digest) else {
         core.state.damaged = true;
         return Err(Stop::Over);
     };
@@ -132,18 +132,18 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         Known::Outcome(outcome) if crate::planted::hides_record(core, &outcome) => return Ok(()),
         Known::Outcome(outcome) => {
             // A retry needs no room, but its `ack` may be what frees the subject.
-            background.reclaimer.make_room_for_record(core, slot, call);
+            background.reclaimer.reclaim_for_record(core, slot, call);
             outcome
         }
-        Known::Reused => records::refuse_reused_id().into(),
+        Known::Reused => retry_records::refuse_reused_id().into(),
         // Only a restored sender awaits the answer: it was backed up just before it learnt the outcome.
-        Known::GivenUp if records::is_follow_up(&call.client) => {
+        Known::GivenUp if retry_records::is_follow_up(&call.client) => {
             Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
         }
         // To refuse it for good, its client's floor would have to be kept until that date.
         Known::GivenUp if call.at > core.latest_at() => too_early(),
         Known::GivenUp => {
-            let noted = records::keep_expired(&mut core.state, slot, &call.client, call.at);
+            let noted = retry_records::keep_expired(&mut core.state, slot, &call.client, call.at);
             core.state.checked(noted);
             expired("the client has acknowledged this event")
         }
@@ -158,25 +158,25 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             expired(TOO_OLD)
         }
         // A follow-up keeps the date that it got while the cluster's clocks were ahead.
-        Known::Nothing(_) if call.at > core.latest_at() && !records::is_follow_up(&call.client) => too_early(),
+        Known::Nothing(_) if call.at > core.latest_at() && !retry_records::is_follow_up(&call.client) => too_early(),
         Known::Nothing(_) if let Some(refusal) = &call_of(job).refusal => CallError::clone(refusal).into(),
         Known::Nothing(_)
             if is_closed(&core.state.pages[slot].cells) && !is_restore_event(&job.facts.caller, &job.method) =>
         {
-            if records::is_follow_up(&call.client) {
+            if retry_records::is_follow_up(&call.client) {
                 job.respond_now(core, &Response::Postponed("its receiver is being restored".into()));
                 return Err(Stop::Over);
             }
             CallError::new(ErrorCode::Unavailable, "the context is being restored").into()
         }
-        Known::Nothing(_) if !background.reclaimer.make_room_for_record(core, slot, call) => {
+        Known::Nothing(_) if !background.reclaimer.reclaim_for_record(core, slot, call) => {
             background.reclaimer.refuse_at_bound(core).into()
         }
         Known::Nothing(vacancy) => {
             let Origin::Call(call) = &mut job.origin else { unreachable!("only a call has a retry record") };
             call.id.vacancy = Some(vacancy);
             call.after.take_if(|after| {
-                after.home.is_none() && !records::is_follow_up(&call.id.client) && vacancy.follows(after.seq)
+                after.home.is_none() && !retry_records::is_follow_up(&call.id.client) && vacancy.follows(after.seq)
             });
             return if call.after.is_none() { Ok(()) } else { check_predecessor(core, jobs, job, slot) };
         }
@@ -191,13 +191,13 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
     let call = call_of(job);
     let Some(after) = &call.after else { return Ok(()) };
     let its_home = core.state.open(after.home.as_ref().unwrap_or(job.home()));
-    if !records::is_follow_up(&call.id.client)
-        && its_home.is_some_and(|home| records::has_ended(&mut core.state, home, &call.id.client, after.seq))
+    if !retry_records::is_follow_up(&call.id.client)
+        && its_home.is_some_and(|home| retry_records::has_ended(&mut core.state, home, &call.id.client, after.seq))
     {
         forget_predecessor(job);
         return Ok(());
     }
-    let known = its_home.map(|slot| records::look_up(&mut core.state, slot, &call.id.client, after.seq, None));
+    let known = its_home.map(|slot| retry_records::look_up(&mut core.state, slot, &call.id.client, after.seq, None));
     match known {
         Some(Ok(Known::Outcome(outcome))) if Redirect::from_outcome(&outcome).is_some() => {
             // The predecessor is still on its way, so this follow-up may go after it, and must not end here.

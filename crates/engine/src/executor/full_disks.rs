@@ -25,7 +25,7 @@ fn recorded_bytes(job: &Job, footprint: &Footprint, result: &RunResult) -> usize
 
 /// Whether the room that the caller's role has for retry records takes that of a run which has finished.
 #[inline]
-pub(super) fn has_room_for_record(parts: &mut Parts, job: &Job, home: Slot, result: &RunResult) -> bool {
+pub(super) fn has_capacity_for_record(parts: &mut Parts, job: &Job, home: Slot, result: &RunResult) -> bool {
     let Origin::Call(call) = &job.origin else { return true };
     let bytes = match result {
         Ok(result) => result.len(),
@@ -33,7 +33,7 @@ pub(super) fn has_room_for_record(parts: &mut Parts, job: &Job, home: Slot, resu
         Err(Failure::Unable(reason)) => reason.len(),
         Err(Failure::Refused(_) | Failure::Outdated) => return true,
     };
-    parts.background.reclaimer.has_room_for_outcome(&mut parts.core, home, &call.id, bytes)
+    parts.background.reclaimer.has_capacity_for_outcome(&mut parts.core, home, &call.id, bytes)
 }
 
 impl Executor {

@@ -3,8 +3,8 @@
 use crate::background::raise_floor;
 use crate::core::Core;
 use crate::job::Job;
+use crate::message::shared_tables::Sharing;
 use crate::message::{AdminOp, BetweenShards};
-use crate::sharing::Sharing;
 
 /// Brings a job and its shard to the later of their revisions. False if the job's attempt must start over for that.
 #[cold]

@@ -13,8 +13,8 @@ use crate::lent::Lent;
 use crate::message::{Mode, Priority};
 use crate::parts::Parts;
 use crate::state::Blocker;
-use crate::wait::Wait;
 use crate::wait_log::WaitedFor;
+use crate::wait_report::Wait;
 
 /// A job that holds nothing can't be part of a deadlock by itself, so it first gives the holder time to finish.
 const WOUND_AFTER: Duration = Duration::from_millis(20);
@@ -90,7 +90,7 @@ impl Executor {
             let is_about_to_run = job.is_ready() && can_run && job.calls.are_all_answered();
             job.attempt.as_ref().is_some_and(|attempt| now >= attempt.deadline) && !is_about_to_run
         };
-        let usual = parts.core.commit_latency.allowance(0);
+        let usual = parts.core.commit_latency.attempt_timeout(0);
         let may_wound = |job: &Job| match job.blocked() {
             Some((Blocker::Intent(_) | Blocker::Barrier(_), since)) => {
                 now - since >= WOUND_AFTER && (now - since < usual || job.has_claims())
@@ -100,7 +100,7 @@ impl Executor {
         let due = self.jobs.iter_timed().filter(|job| now >= job.expires || is_late(job) || may_wound(job));
         let mut due: Vec<_> = due.map(|job| (job.priority, job.id)).collect();
         if now >= self.next_expiry {
-            self.next_expiry = now + parts.core.timeouts.shortest_pause();
+            self.next_expiry = now + parts.core.timeouts.min_pause();
             let ended = self.jobs.iter().filter(|job| now >= job.expires || job.is_crowded_out(&parts.core));
             due.extend(ended.map(|job| (job.priority, job.id)));
         }

@@ -1,6 +1,6 @@
 //! Forecasts how long calls wait for room in the log.
 //!
-//! The [meter](super::meter) knows only what calls cost the lane. While commits are slow, they wait far longer than that.
+//! The [meter](super::cost_meter) knows only what calls cost the lane. While commits are slow, they wait far longer than that.
 
 use std::time::Duration;
 
@@ -22,10 +22,10 @@ pub(super) struct Stall {
 impl Stall {
     /// So much time has passed, for some of which there may have been a queue that `stood`.
     #[inline]
-    pub(super) fn note_time(&mut self, elapsed: Duration, stood: Option<Duration>, log_had_room: bool) {
+    pub(super) fn note_time(&mut self, elapsed: Duration, stood: Option<Duration>, log_had_capacity: bool) {
         self.stood = match stood {
             None => Duration::ZERO,
-            Some(stood) if log_had_room => self.stood.saturating_sub(stood),
+            Some(stood) if log_had_capacity => self.stood.saturating_sub(stood),
             Some(stood) => self.stood + stood,
         };
         if self.stood.is_zero() {

@@ -33,7 +33,7 @@ impl WarmUp {
     pub(super) fn follow(&mut self, core: &Core) {
         if self.pages_read != core.state.pages_read() {
             self.pages_read = core.state.pages_read();
-            self.cold_until = core.now.moment + core.timeouts.shortest_pause();
+            self.cold_until = core.now.moment + core.timeouts.min_pause();
         }
     }
 

@@ -10,10 +10,10 @@ use loom_units::{Moment, ShardId};
 
 use super::calls::Round;
 use super::{Attempt, Breadth, Job};
-use crate::commit_latency::time_to_send;
 use crate::core::Core;
 use crate::message::{BetweenShards, CallRef, EventFacts, Mode, Prepare, PrepareResult, Returned};
 use crate::routes::Route;
+use crate::scheduling::commit_latency::time_to_send;
 use crate::txn::IDLE_PATIENCE;
 
 /// How long an attempt that holds nothing waits for its first answer, unless commits are slow.
@@ -51,33 +51,33 @@ impl Job {
     }
 
     /// How long the job waits for an answer, in its present mode.
-    pub(crate) fn allowance(&self, core: &Core) -> Duration {
+    pub(crate) fn attempt_timeout(&self, core: &Core) -> Duration {
         let for_waiting = match self.mode {
-            Mode::Locking => core.commit_latency.allowance(self.history.timeouts),
+            Mode::Locking => core.commit_latency.attempt_timeout(self.history.timeouts),
             Mode::DryRun => DRY_RUN_PERIOD,
             // Reading a snapshot stops nobody, so this can be long.
             Mode::Snapshot(_) => IDLE_PATIENCE / 4 * (1 << self.history.timeouts.min(5)),
         };
-        for_waiting + self.history.run_times.allowance()
+        for_waiting + self.history.run_times.attempt_timeout()
     }
 
     /// The snapshot has been cut at `stamp`, and the handler can now read it.
     pub(crate) fn begin_reading(&mut self, core: &Core, stamp: Stamp) {
         self.mode = Mode::Snapshot(stamp);
-        self.attempt_mut().deadline = core.now.moment + self.allowance(core);
+        self.attempt_mut().deadline = core.now.moment + self.attempt_timeout(core);
     }
 
     /// Keeps a branch for a while longer, since it is getting on or its caller has been heard from.
     pub(crate) fn renew_branch(&mut self, core: &Core) {
-        let patience = IDLE_PATIENCE.max(2 * core.commit_latency.allowance(self.history.timeouts));
-        self.expires = core.now.moment + patience + self.history.run_times.allowance();
+        let patience = IDLE_PATIENCE.max(2 * core.commit_latency.attempt_timeout(self.history.timeouts));
+        self.expires = core.now.moment + patience + self.history.run_times.attempt_timeout();
     }
 
     /// Sends the calls that the job's last run added.
     pub(crate) fn send_round(&mut self, core: &mut Core, round: &Round) {
         // A branch has no deadline until it makes calls of its own.
         if self.mode == Mode::Locking && self.attempt_mut().deadline == Moment::NEVER {
-            self.attempt_mut().deadline = core.now.moment + self.allowance(core);
+            self.attempt_mut().deadline = core.now.moment + self.attempt_timeout(core);
         }
         if round.has_diverged && !self.history.protects_reads {
             // Only from here on are its reads protected, so it must be given the time to make its calls again.
@@ -98,7 +98,7 @@ impl Job {
         if self.mode == Mode::DryRun {
             return;
         }
-        let deadline = core.now.moment + self.allowance(core);
+        let deadline = core.now.moment + self.attempt_timeout(core);
         let attempt = self.attempt_mut();
         attempt.deadline = attempt.deadline.max(deadline);
         attempt.has_progressed = true;
@@ -160,7 +160,7 @@ impl Job {
         }
         // Until now it held nothing, and could wait for as long as it liked.
         if self.mode == Mode::Locking && self.calls.is_none_answered() && !self.history.protects_reads {
-            self.attempt_mut().deadline = core.now.moment + self.allowance(core);
+            self.attempt_mut().deadline = core.now.moment + self.attempt_timeout(core);
         }
         let should_run = self.calls.set_answer(index, returned, is_final, &mut core.random);
         for index in self.calls.take_unsent() {
@@ -178,7 +178,7 @@ impl Job {
         attempt.carried_bytes += bytes;
         if attempt.carried_bytes >= BURST_BYTES && self.calls.open().next().is_some() {
             self.note_progress(core);
-            let deadline = core.now.moment + self.allowance(core) / 2;
+            let deadline = core.now.moment + self.attempt_timeout(core) / 2;
             let attempt = self.attempt_mut();
             (attempt.deadline, attempt.carried_bytes, attempt.is_in_burst) = (deadline, 0, true);
         }
@@ -224,11 +224,11 @@ impl Job {
         let now = core.now.moment;
         if std::mem::take(&mut self.attempt_mut().is_in_burst) || self.mode == Mode::DryRun {
             self.note_progress(core);
-            self.attempt_mut().deadline = now + self.allowance(core);
+            self.attempt_mut().deadline = now + self.attempt_timeout(core);
             self.resend(core, None);
             return true;
         }
-        let usual = core.commit_latency.allowance(0) + self.history.run_times.allowance();
+        let usual = core.commit_latency.attempt_timeout(0) + self.history.run_times.attempt_timeout();
         let max_silence = MAX_SILENCE.max(3 * usual);
         let began = self.attempt_mut().began;
         let waited = now - began;

@@ -64,7 +64,7 @@ impl Job {
     /// A holder that has taken this long probably needs a silent shard, and that wait must not spread through queues.
     /// The time doubles whenever the job has had to let others pass, or it would starve where every holder takes that long.
     fn holder_is_slow(&self, core: &Core, participant: &Participant, holder: AttemptId) -> bool {
-        let allowed: Duration = core.commit_latency.allowance(self.history.lapses.min(MAX_DOUBLINGS));
+        let allowed: Duration = core.commit_latency.attempt_timeout(self.history.lapses.min(MAX_DOUBLINGS));
         core.now.moment - participant.last_active(holder) >= allowed
     }
 

@@ -6,7 +6,7 @@
 
 use loom_units::HashMap;
 
-use crate::records::CallId;
+use crate::retry_records::CallId;
 use crate::state::layout::Key;
 
 /// All are forgotten when there are more.

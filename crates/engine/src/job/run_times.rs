@@ -40,7 +40,7 @@ impl RunTimes {
     }
 
     /// What to add to a wait. Twice the time covers a callee's commit, which grows with its work, and a slower run.
-    pub(crate) fn allowance(&self) -> Duration {
+    pub(crate) fn attempt_timeout(&self) -> Duration {
         self.longest_step.saturating_mul(2)
     }
 }

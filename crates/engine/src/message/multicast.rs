@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{Feed, GatewayId, ToGateway};
-use crate::view_stream::{News, ViewFeed};
+use crate::message::view_stream::{News, ViewFeed};
 
 /// A feed, with the gateways that are still to get it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,12 +8,12 @@ use std::time::Duration;
 use loom_units::Moment;
 
 use crate::core::Core;
-use crate::time_slice::{SLICE, TimeSlice};
+use crate::scheduling::time_slice::{SLICE, TimeSlice};
 
 /// A longer gap between turns is a stall, and says nothing of the next.
-const LONGEST_TURN: Duration = Duration::from_millis(60);
+const MAX_TURN: Duration = Duration::from_millis(60);
 /// Copying rests no longer than this, even if it has lost the core for a while.
-const LONGEST_REST: Duration = Duration::from_millis(40);
+const MAX_REST: Duration = Duration::from_millis(40);
 
 pub(super) struct Pace {
     pub(super) share: f32,
@@ -35,7 +35,7 @@ impl Default for Pace {
 impl Pace {
     pub(super) fn note_turn(&mut self, now: Moment) {
         let elapsed = self.last_turn.replace(now).map_or(Duration::ZERO, |last| now - last);
-        self.turn_length = (self.turn_length + elapsed.min(LONGEST_TURN)) / 2;
+        self.turn_length = (self.turn_length + elapsed.min(MAX_TURN)) / 2;
     }
 
     /// No move is under way.
@@ -59,7 +59,7 @@ impl Pace {
 
     fn book(&mut self, now: Moment, took: Duration) {
         self.spent += took;
-        self.paid_at = (self.paid_at.max(now) + took.div_f32(self.share)).min(now + took + LONGEST_REST);
+        self.paid_at = (self.paid_at.max(now) + took.div_f32(self.share)).min(now + took + MAX_REST);
     }
 }
 

@@ -15,11 +15,11 @@ use crate::background::{Background, index_sender};
 use crate::core::{Core, Growth, LogLimits};
 use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Resolution, Seal};
 use crate::routes::Route;
+use crate::scheduling::time_slice::TimeSlice;
 use crate::state::layout::{
     DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, is_record_page, page_key, parse_page_key,
 };
 use crate::state::{Barrier, Damaged, Scan, Stops, Subtree, read_table};
-use crate::time_slice::TimeSlice;
 use crate::txn::SnapshotReads;
 
 const MAX_MOVES: usize = 32;
@@ -40,7 +40,7 @@ const QUERY_EVERY: Duration = Duration::from_millis(100);
 pub(crate) struct IncomingMoves {
     moves: BTreeMap<AttemptId, IncomingMove>,
     /// Goes over the pages of the moves that have failed while the disks were short of space. The sweep would take minutes.
-    litter: Vec<Scan>,
+    garbage: Vec<Scan>,
     pace: Pace,
 }
 
@@ -64,9 +64,9 @@ struct Built {
 impl Built {
     /// The top page is built whatever the size: it lists every child and nearly every event needs it.
     fn apply(&mut self, path: &Path, is_top: bool, run: &[u8]) -> Option<()> {
-        let has_room = self.pages.len() < MAX_BUILT_PAGES && self.bytes < MAX_BUILT_BYTES;
+        let has_capacity = self.pages.len() < MAX_BUILT_PAGES && self.bytes < MAX_BUILT_BYTES;
         let may_grow = self.bytes < MAX_BUILT_BYTES && self.pages.contains_key(path);
-        if is_top || has_room || may_grow {
+        if is_top || has_capacity || may_grow {
             self.bytes += run.len();
             self.pages.entry_ref(path).or_default().apply_run(run).ok()?;
         } else {
@@ -97,7 +97,7 @@ fn barrier(owner: AttemptId, subtree: &Subtree) -> Barrier {
 
 impl IncomingMoves {
     pub(crate) fn load(core: &mut Core) -> Result<Self, Damaged> {
-        let mut moves = Self { moves: BTreeMap::new(), litter: Vec::new(), pace: Pace::default() };
+        let mut moves = Self { moves: BTreeMap::new(), garbage: Vec::new(), pace: Pace::default() };
         for (key, value) in read_table(&*core.state.committed, INCOMING_MOVES_PAGE)?.scan(&[]) {
             let (attempt, (subtree, seal)): (AttemptId, (Subtree, Seal)) = (decode(key)?, decode(value)?);
             core.state.barriers.push(barrier(attempt, &subtree));
@@ -107,7 +107,7 @@ impl IncomingMoves {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.moves.is_empty() && self.litter.is_empty()
+        self.moves.is_empty() && self.garbage.is_empty()
     }
 
     fn add(
@@ -168,7 +168,7 @@ impl IncomingMoves {
             return false;
         }
         self.pace.note_turn(core.now.moment);
-        let has_litter = self.erase_litter(core);
+        let has_garbage = self.erase_garbage(core);
         let may_clear = self.pace.is_paid(core.now.moment);
         let has_work = |incoming: &IncomingMove| match &incoming.phase {
             Phase::Clearing(scan) => may_clear && scan.is_ready(&core.state),
@@ -176,14 +176,14 @@ impl IncomingMoves {
             Phase::Inherited => false,
         };
         if !self.moves.values().any(has_work) {
-            return has_litter;
+            return has_garbage;
         }
         let mut pace = std::mem::take(&mut self.pace);
         let more = pace.spend(core, |core, slice| {
             (may_clear && self.accept_offers(core, slice)) | self.store_chunks(core, background, slice)
         });
         self.pace = pace;
-        more || has_litter
+        more || has_garbage
     }
 
     /// When it may accept further moves, if it rests.
@@ -243,16 +243,16 @@ impl IncomingMoves {
     }
 
     /// Returns whether there is more to erase at once.
-    fn erase_litter(&mut self, core: &mut Core) -> bool {
-        let Some(scan) = self.litter.last_mut().filter(|scan| scan.is_ready(&core.state)) else { return false };
+    fn erase_garbage(&mut self, core: &mut Core) -> bool {
+        let Some(scan) = self.garbage.last_mut().filter(|scan| scan.is_ready(&core.state)) else { return false };
         let keys: Vec<_> = std::iter::from_fn(|| scan.next(&mut core.state)).take(ERASE_BUDGET).collect();
         for (key, (path, _)) in keys.iter().filter_map(|key| Some((key, parse_page_key(key)?))) {
             core.state.erase_if_stray(&path, key);
         }
         if keys.len() < ERASE_BUDGET {
-            self.litter.pop();
+            self.garbage.pop();
         }
-        !self.litter.is_empty()
+        !self.garbage.is_empty()
     }
 
     pub(crate) fn handle_chunk(&mut self, core: &mut Core, background: &mut Background, chunk: Chunk) {
@@ -279,9 +279,9 @@ impl IncomingMoves {
         let incoming = self.moves.get_mut(&attempt).expect("only a move that is open has chunks");
         let Phase::Receiving { next, early, .. } = &mut incoming.phase else { return false };
         let LogLimits { growth, event_bytes, .. } = core.log_limits;
-        let has_room =
-            |chunk: &Chunk| core.has_room_on_disks() && growth == Growth::Any && chunk.batch.len() <= event_bytes;
-        let Some(first) = early.first_entry().filter(|first| first.key() == next && has_room(first.get())) else {
+        let has_capacity =
+            |chunk: &Chunk| core.has_disk_capacity() && growth == Growth::Any && chunk.batch.len() <= event_bytes;
+        let Some(first) = early.first_entry().filter(|first| first.key() == next && has_capacity(first.get())) else {
             return false;
         };
         *next += 1;
@@ -303,8 +303,8 @@ impl IncomingMoves {
 
     /// Whether a resolution must wait, since the log has no room for its remainder. The source is then asked for it again.
     pub(crate) fn put_off_if_log_is_full(&mut self, core: &Core, resolution: &Resolution) -> bool {
-        let lacks_room = resolution.remainder.is_some() && (core.state.log.is_full() || !core.has_room_on_disks());
-        let Some(incoming) = self.moves.get_mut(&resolution.attempt).filter(|_| lacks_room) else { return false };
+        let lacks_capacity = resolution.remainder.is_some() && (core.state.log.is_full() || !core.has_disk_capacity());
+        let Some(incoming) = self.moves.get_mut(&resolution.attempt).filter(|_| lacks_capacity) else { return false };
         incoming.query_at = core.now.moment;
         true
     }
@@ -321,7 +321,7 @@ impl IncomingMoves {
         core.note_activity();
         let was_held = matches!(&phase, Phase::Receiving { next, early, .. } if early.contains_key(next));
         if stamp.is_none() && (was_held || core.log_limits.growth < Growth::Any) {
-            self.litter.push(Scan::new(&core.state, page_key(&subtree.prefix)));
+            self.garbage.push(Scan::new(&core.state, page_key(&subtree.prefix)));
         }
         let (Some(mut seal), Some(stamp)) = (seal, stamp) else { return };
         let state = &mut *core.state;

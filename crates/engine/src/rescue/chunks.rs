@@ -9,12 +9,12 @@ use crate::backup::{CHUNK_BYTES, PAGES_PER_CHUNK, copy_cells};
 pub(super) struct Chunks {
     extent: Extent,
     parts: Vec<Part>,
-    room: usize,
+    space: usize,
 }
 
 impl Chunks {
     pub(super) fn new(extent: Extent) -> Self {
-        Self { extent, parts: Vec::new(), room: CHUNK_BYTES }
+        Self { extent, parts: Vec::new(), space: CHUNK_BYTES }
     }
 
     /// Adds a page, and gives `take` each chunk that this fills.
@@ -27,9 +27,9 @@ impl Chunks {
         let mut next = Some(Default::default());
         while let Some(from) = next {
             let mut part = Part { context: path.clone(), exists: false, sleeps: false, cells: Default::default() };
-            next = copy_cells(cells, &self.extent, from, &mut self.room, &mut part);
+            next = copy_cells(cells, &self.extent, from, &mut self.space, &mut part);
             if !part.cells.is_empty() {
-                self.room = self.room.saturating_sub(path.as_str().len());
+                self.space = self.space.saturating_sub(path.as_str().len());
                 self.parts.push(part);
             }
             if next.is_some() || self.parts.len() == PAGES_PER_CHUNK {
@@ -41,7 +41,7 @@ impl Chunks {
 
     /// Gives `take` the chunk that has been begun, if any.
     pub(super) fn flush<E>(&mut self, take: impl FnOnce(Vec<Part>) -> Result<(), E>) -> Result<(), E> {
-        self.room = CHUNK_BYTES;
+        self.space = CHUNK_BYTES;
         if self.parts.is_empty() { Ok(()) } else { take(std::mem::take(&mut self.parts)) }
     }
 }

@@ -39,7 +39,7 @@ impl Passing {
             *self = Self::default();
         }
         // A job is run again after each load that it waits for, and what its earlier runs have kept may not have left yet.
-        let most = state.most_resident_bytes;
+        let most = state.max_resident_bytes;
         self.from_bytes = state.resident_bytes.min(most).saturating_add(most / KEPT_SHARE);
     }
 
@@ -72,7 +72,7 @@ impl Run {
         }
         let passing = &mut self.passing;
         passing.loaded_bytes += bytes;
-        if passing.loaded_bytes > self.state.most_resident_bytes / PASSING_SHARE
+        if passing.loaded_bytes > self.state.max_resident_bytes / PASSING_SHARE
             && passing.pins.len() >= (2 * passing.pinned).max(self.state.write_set.mark() / EFFECTS_PER_PAGE)
         {
             self.let_pages_go();

@@ -80,8 +80,8 @@ impl Run {
         if is_limited && earlier + page.locks.pending().additions as i128 > limits::TASKS / 2 {
             // The verdict rests on open intents too. No share changes without this count.
             self.access_contended(slot, TASK_COUNT, Usage::Read);
-            let room = limits::TASKS as u64;
-            let share = fair_share(room, limits::LEAST_TASKS, earlier.max(0) as u64, room);
+            let space = limits::TASKS as u64;
+            let share = fair_share(space, limits::MIN_TASKS, earlier.max(0) as u64, space);
             self.check_total(of_caller <= i128::from(share), "TASKS");
         }
     }

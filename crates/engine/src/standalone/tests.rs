@@ -2,6 +2,7 @@
 
 mod backlogs;
 mod bench;
+mod capacity;
 mod heat;
 mod large_views;
 mod limits_of_a_context;
@@ -9,7 +10,6 @@ mod mirrors;
 mod old_salvages;
 mod outputs;
 mod restored_floors;
-mod room;
 mod snapshot_reads;
 
 use std::rc::Rc;

@@ -7,9 +7,9 @@ use loom_protocol::{CallError, Caller, ErrorCode, Path};
 use serde_json::Value;
 
 use super::{GATEWAY, Standalone};
+use crate::message::view_stream::ViewAsk;
 use crate::message::{FromGateway, Incoming, ToGateway};
-use crate::view::{Assembly, Litter, Viewer, Views};
-use crate::view_stream::ViewAsk;
+use crate::view::{Assembly, DeferredDrop, Viewer, Views};
 
 /// An upgrade that fails would otherwise hang the test.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -32,7 +32,7 @@ impl Standalone {
                 format!("some state in the view of {context} can't be upgraded"),
             ))
         };
-        self.ask_all(assembly.close(&mut Litter::default()));
+        self.ask_all(assembly.close(&mut DeferredDrop::default()));
         view
     }
 

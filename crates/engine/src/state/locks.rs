@@ -8,7 +8,7 @@ use std::ops::Bound;
 use serde::{Deserialize, Serialize};
 
 use super::layout::{Key, join};
-use super::stretches::Stretches;
+use super::read_ranges::Stretches;
 use super::subtree::Subtree;
 use crate::message::{AttemptId, IntentId, JobId, Priority};
 

@@ -40,13 +40,13 @@ impl Manifest {
         Self::from_cell(root.get(&MANIFEST.cell(&[])))
     }
 
-    /// A run that puts about `most_bytes` of the published cells after the key `after`, and whether those are the last.
-    pub(crate) fn piece(&self, root: &Cells, after: &[u8], most_bytes: usize) -> (Vec<u8>, bool) {
+    /// A run that puts about `max_bytes` of the published cells after the key `after`, and whether those are the last.
+    pub(crate) fn piece(&self, root: &Cells, after: &[u8], max_bytes: usize) -> (Vec<u8>, bool) {
         let (mut piece, start) = (Cells::default(), join(&[after, &[0]]));
         let fields = self.fields.iter().map(|field| (field, root.scan_from(start.as_slice().max(field.as_slice()))));
         let mut cells =
             fields.flat_map(|(field, onward)| onward.take_while(move |(key, _)| key.starts_with(field))).peekable();
-        while let Some((key, value)) = cells.next_if(|_| piece.bytes() < most_bytes) {
+        while let Some((key, value)) = cells.next_if(|_| piece.bytes() < max_bytes) {
             piece.apply(Write::Put(key, value));
         }
         let mut run = Vec::new();

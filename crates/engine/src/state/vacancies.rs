@@ -10,7 +10,7 @@ use super::layout::{DORMANT, EXISTS, page_key};
 /// So many pages are looked for in the store at one time.
 const READS_AT_ONCE: usize = 64;
 /// A longer page takes too long to build for this, and is taken to have a context.
-const LONGEST_READ: usize = 256 << 10;
+const MAX_READ: usize = 256 << 10;
 
 /// Whether the resident page with this key may leave memory for good, as after its context has travelled on.
 pub fn is_vacant_page(key: &[u8], cells: &Cells) -> bool {
@@ -55,6 +55,6 @@ impl State {
             return None;
         }
         let run = self.committed.read(&page_key(path)).ok()?;
-        Some(run.len() <= LONGEST_READ && Cells::from_run(&run).is_ok_and(|cells| is_vacant(&cells)))
+        Some(run.len() <= MAX_READ && Cells::from_run(&run).is_ok_and(|cells| is_vacant(&cells)))
     }
 }

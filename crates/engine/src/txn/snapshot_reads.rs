@@ -29,13 +29,13 @@ use crate::state::{Barrier, Stops, Subtree};
 
 /// The longest that a barrier stops anybody, whatever happens to its coordinator. See [`barrier_limit`].
 const USUAL_BARRIER: Duration = Duration::from_millis(200);
-const LONGEST_BARRIER: Duration = Duration::from_millis(1600);
+const MAX_BARRIER: Duration = Duration::from_millis(1600);
 const QUERY_AFTER: Duration = Duration::from_millis(250);
 
 /// A read that runs out of time although its dry runs get through has shards that are alive and slow, as on a link that
 /// loses packets. It would starve unless it were given longer. A silent shard never lets a dry run through.
 pub(crate) fn barrier_limit(core: &Core, timeouts: u32) -> Duration {
-    core.commit_latency.allowance(timeouts).clamp(USUAL_BARRIER, LONGEST_BARRIER)
+    core.commit_latency.attempt_timeout(timeouts).clamp(USUAL_BARRIER, MAX_BARRIER)
 }
 
 /// The coordinator's side of one snapshot read.

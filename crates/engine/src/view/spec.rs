@@ -10,9 +10,9 @@ use serde::Serialize;
 use smallvec::SmallVec;
 
 use crate::builds::{Builds, PassedOver, StoredMembers, has_key_among};
+use crate::message::view_stream::{KindPlan, Plan};
 use crate::state::FieldId;
 use crate::state::layout::Key;
-use crate::view_stream::{KindPlan, Plan};
 
 /// Any small value, by which entries and viewers find each other: a viewer sees an entry if they share a group.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -4,9 +4,10 @@ use loom_engine::ExportError;
 use loom_protocol::backup::{Keep, Read};
 use loom_units::{Moment, ShardId};
 
-use crate::control_message::{Row, TaskId};
-use crate::packet::Peer;
-use crate::{Lane, exports};
+use crate::Lane;
+use crate::hosted_shard::exports;
+use crate::network::control_message::{Row, TaskId};
+use crate::network::packet::Peer;
 
 impl Lane {
     pub(super) fn keep_backup(&mut self, now: Moment, Keep { snapshot, shards }: &Keep) -> Vec<Row> {

@@ -4,7 +4,7 @@ use loom_replica::Occasion;
 use loom_units::{Moment, NodeId, ShardId};
 
 use crate::Lane;
-use crate::control_message::Stance;
+use crate::network::control_message::Stance;
 
 impl Lane {
     /// Only the replicas that have an occasion are told. A follower that has a leader gives no answer.

@@ -7,7 +7,7 @@ use loom_cluster::Directory;
 use loom_units::{LaneKey, Moment, NodeId};
 
 use super::Effect;
-use crate::control_message::Message;
+use crate::network::control_message::Message;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A lane tells of it less often in a large cluster, since many disks may fail at once.

@@ -10,14 +10,14 @@ use loom_units::{LaneKey, NodeId, ShardId};
 use serde_json::{Value, json};
 
 use super::{Effect, rounded, top};
-use crate::control_message::{Message, Question, Row, TaskId};
 use crate::history;
+use crate::network::control_message::{Message, Question, Row, TaskId};
 use crate::timing::why;
 
 /// Bounds a tree, and each lane's part of it. The busiest entries are kept.
-pub(super) const LARGEST_TREE: usize = 100_000;
+pub(super) const MAX_TREE: usize = 100_000;
 /// Bounds a cluster-wide list of moves or failovers. The newest are kept.
-pub(super) const LONGEST_HISTORY: usize = 10_000;
+pub(super) const MAX_HISTORY: usize = 10_000;
 /// A search that may have missed its context is made so often at most.
 const MAX_ROUNDS: u8 = 3;
 

@@ -8,8 +8,8 @@ use loom_units::{Moment, ShardId, Term};
 
 use super::Effect;
 use crate::Lane;
-use crate::control_message::{Message, Row, TaskId};
-use crate::packet::Peer;
+use crate::network::control_message::{Message, Row, TaskId};
+use crate::network::packet::Peer;
 
 /// After this the node that asked has stopped waiting.
 pub(super) const SEARCH_LIMIT: Duration = Duration::from_secs(8);

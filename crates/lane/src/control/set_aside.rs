@@ -7,7 +7,7 @@ use loom_replica::RecoveryStatus;
 use loom_units::{LaneKey, Moment, ShardId};
 
 use crate::Lane;
-use crate::packet::Peer;
+use crate::network::packet::Peer;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 

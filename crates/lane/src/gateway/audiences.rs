@@ -10,13 +10,13 @@ use loom_cluster::Directory;
 use loom_protocol::Path;
 use loom_units::{HashMap, Moment, NodeId};
 
-use crate::census::Plan;
-use crate::packet::Peer;
+use crate::network::census::Plan;
+use crate::network::packet::Peer;
 
 /// A lane serves so many watchers of one context, unless all lanes have that many.
 const WATCHERS_PER_LANE: u64 = 256;
 /// A node with so many of a crowd keeps them. Moving them would cost more handshakes than its feed is worth.
-const SMALLEST_HOSTED: u64 = WATCHERS_PER_LANE / 4;
+const MIN_HOSTED: u64 = WATCHERS_PER_LANE / 4;
 /// Lanes tell their counts once a second. No plan is made until all have had time for that.
 const COMPLETE_AFTER: Duration = Duration::from_millis(1100);
 const COUNT_LASTS: Duration = Duration::from_millis(1500);
@@ -90,7 +90,7 @@ impl Audience {
             let mut others = Vec::from_iter(takes_work.map(|(id, node)| (id, node.lanes as u64)));
             others.sort_by_key(|&(id, _)| (watchers_at(id), id.0 ^ home.0));
             while let Some(host) =
-                others.pop_if(|(id, _)| lanes * WATCHERS_PER_LANE < overflow || watchers_at(*id) >= SMALLEST_HOSTED)
+                others.pop_if(|(id, _)| lanes * WATCHERS_PER_LANE < overflow || watchers_at(*id) >= MIN_HOSTED)
             {
                 lanes += host.1;
                 hosts.push(host);
@@ -98,16 +98,19 @@ impl Audience {
         }
         // The slack keeps a few arrivals from moving anybody.
         let quota = (overflow.div_ceil(lanes.max(1)) * 9 / 8).max(WATCHERS_PER_LANE);
-        let room = |&(id, lanes): &(NodeId, u64)| {
+        let headroom = |&(id, lanes): &(NodeId, u64)| {
             let capacity = lanes * quota + if id == home { kept } else { 0 };
-            Some((id, capacity.saturating_sub(watchers_at(id)))).filter(|&(_, room)| room > 0)
+            Some((id, capacity.saturating_sub(watchers_at(id)))).filter(|&(_, headroom)| headroom > 0)
         };
-        let with_room = Vec::from_iter(hosts.iter().filter_map(room));
-        let mut named = with_room.iter().copied().cycle();
+        let with_headroom = Vec::from_iter(hosts.iter().filter_map(headroom));
+        let mut named = with_headroom.iter().copied().cycle();
         for (&lane, _) in self.counts.iter().filter(|(_, count)| is_crowd || count.wants_plan) {
             let keep = if hosts.iter().any(|&(id, _)| id == lane.0) { quota } else { 0 };
             let keep = if lane == leader { kept } else { keep };
-            send(lane, Plan { is_crowd, keep, hosts: named.by_ref().take(with_room.len().min(NAMED_HOSTS)).collect() });
+            send(
+                lane,
+                Plan { is_crowd, keep, hosts: named.by_ref().take(with_headroom.len().min(NAMED_HOSTS)).collect() },
+            );
         }
     }
 }

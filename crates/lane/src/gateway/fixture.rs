@@ -4,9 +4,9 @@ use loom_cluster::{ClusterConfig, ClusterId, Directory, Record};
 use loom_units::{Moment, NodeId, ShardId, Term};
 
 use super::Uplink;
-use crate::outbox::Outbox;
-use crate::packet::LeaderInfo;
-use crate::router::Router;
+use crate::network::outbox::Outbox;
+use crate::network::packet::LeaderInfo;
+use crate::network::router::Router;
 use crate::timing::Timing;
 
 pub(super) const NODE: NodeId = NodeId(1);

@@ -11,14 +11,14 @@ use loom_protocol::{NodeMessage, Path};
 use loom_units::{HashMap, HashSet, Moment, NodeId, Random};
 
 use super::audiences::Audiences;
-use super::client_outbox::{ClientOutbox, Lure};
+use super::client_outbox::{ClientOutbox, LeaderHint};
 use super::mirrors::Mirrors;
 use super::pacing::Beat;
 use super::subscriptions::Subscriptions;
 use super::uplink::Uplink;
 use crate::ConnectionId;
-use crate::census::{Census, Plan};
-use crate::packet::Peer;
+use crate::network::census::{Census, Plan};
+use crate::network::packet::Peer;
 
 const COUNT_EVERY: Duration = Duration::from_secs(1);
 /// A watcher that has been sent away and has stayed, as behind a load balancer, is told again after this long.
@@ -28,7 +28,7 @@ pub(super) struct Guide {
     guided: HashSet<ConnectionId>,
     topics: HashMap<Path, Topic>,
     /// The topics that are part of a crowd, whose watchers' replies must not draw them away.
-    crowds: HashMap<Path, Rc<Lure>>,
+    crowds: HashMap<Path, Rc<LeaderHint>>,
     audiences: Audiences,
     next_count: Moment,
     random: Random,
@@ -101,8 +101,10 @@ impl Guide {
         }
         topic.carry_out(uplink, clients, &context, (from, &plan), &mut self.random);
         if plan.is_crowd {
-            let lure = self.crowds.entry(context).or_default();
-            clients.lures.extend(topic.watchers.keys().map(|&connection| (connection, Rc::downgrade(lure))));
+            let leader_hint = self.crowds.entry(context).or_default();
+            clients
+                .leader_hints
+                .extend(topic.watchers.keys().map(|&connection| (connection, Rc::downgrade(leader_hint))));
         } else {
             self.crowds.remove(&context);
         }
@@ -114,11 +116,11 @@ impl Guide {
         if self.topics.is_empty() && self.audiences.is_empty() {
             return Moment::NEVER;
         }
-        for (context, lure) in &self.crowds {
+        for (context, leader_hint) in &self.crowds {
             if let Some(shard) = uplink.owner(context) {
                 let via = uplink.via_leader(shard);
                 let lane = uplink.lane_of(shard, via.is_some());
-                *lure.borrow_mut() = (via, lane);
+                *leader_hint.borrow_mut() = (via, lane);
             }
         }
         if uplink.now() >= self.next_count {
@@ -145,11 +147,11 @@ impl Guide {
             !topic.watchers.is_empty()
         });
         self.crowds.retain(|context, _| self.topics.contains_key(context));
-        clients.lures.clear();
-        for (context, lure) in &self.crowds {
-            clients
-                .lures
-                .extend(self.topics[context].watchers.keys().map(|&connection| (connection, Rc::downgrade(lure))));
+        clients.leader_hints.clear();
+        for (context, leader_hint) in &self.crowds {
+            clients.leader_hints.extend(
+                self.topics[context].watchers.keys().map(|&connection| (connection, Rc::downgrade(leader_hint))),
+            );
         }
         self.audiences.plan(now, uplink.me(), uplink.directory(), |lane, context, plan| {
             uplink.send_census(lane, context, Census::Plan(plan));
@@ -203,9 +205,9 @@ impl Topic {
 /// The more room a host has, the more likely it is.
 fn draw_host(plan: &Plan, random: &mut Random) -> Option<NodeId> {
     let mut lot =
-        random.next_u64().checked_rem(plan.hosts.iter().map(|&(_, room)| room).fold(0, u64::saturating_add))?;
-    for &(host, room) in &plan.hosts {
-        let Some(rest) = lot.checked_sub(room) else { return Some(host) };
+        random.next_u64().checked_rem(plan.hosts.iter().map(|&(_, headroom)| headroom).fold(0, u64::saturating_add))?;
+    for &(host, headroom) in &plan.hosts {
+        let Some(rest) = lot.checked_sub(headroom) else { return Some(host) };
         lot = rest;
     }
     None

@@ -258,7 +258,7 @@ impl Roll {
         self.send_at = now + ASK_AGAIN_AFTER;
         let (call, _) = self.unanswered.get_or_insert_with(|| {
             self.last_number += 1;
-            let changed = std::iter::from_fn(|| self.changed.pop_first()).take(RollCall::MOST_VISITS);
+            let changed = std::iter::from_fn(|| self.changed.pop_first()).take(RollCall::MAX_VISITS);
             let changes = changed.map(|address| (address.clone(), self.visits.contains(&address))).collect();
             (RollCall { roll: self.id, number: self.last_number, changes }, now)
         });

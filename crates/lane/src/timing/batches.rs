@@ -110,7 +110,7 @@ impl CommittedBatch {
     /// From the seal until the turn began in which it was applied.
     pub(super) fn stages(&self, timing: &Timing) -> &Stages {
         self.stages.get_or_init(|| {
-            let (batch, until, mut stages) = (&self.batch, self.applied, Stages::with_room());
+            let (batch, until, mut stages) = (&self.batch, self.applied, Stages::with_spare_capacity());
             match self.decisive.map(|at| &batch.durable[at].1) {
                 Some(Durable::Here(flush)) => explain_flush(timing, &mut stages, batch.sealed, *flush, until),
                 Some(Durable::AtFollower(answer)) => batch.explain_follower(timing, &mut stages, answer, until),

@@ -11,7 +11,7 @@ use super::{Receipt, Stages, Timing, micros_between};
 /// A follower whose disk is stuck remembers no more appends than this.
 const MAX_UNFLUSHED: usize = 1024;
 /// No busy lane lets its input gather for longer.
-const LONGEST_REST: Duration = Duration::from_micros(2500);
+const MAX_REST: Duration = Duration::from_micros(2500);
 
 /// One write and flush of a node's log, as the log's thread saw it.
 #[derive(Clone, Copy, Debug)]
@@ -59,7 +59,7 @@ impl LogTimes {
     /// What to send with an acknowledgement, if it is the first since a flush.
     pub(crate) fn take_stages(&mut self, timing: &Timing) -> Option<Stages> {
         let (receipt, flush) = self.flushed.take()?;
-        let mut stages = Stages::with_room();
+        let mut stages = Stages::with_spare_capacity();
         timing.explain_receipt(&mut stages, &receipt);
         explain_flush(timing, &mut stages, receipt.at, flush, timing.turn_began);
         stages.condense();
@@ -87,7 +87,7 @@ pub(super) fn explain_flush(timing: &Timing, stages: &mut Stages, took: Moment, 
     }
     // A lane that is asleep when the flush ends has yet to be woken, or to end its rest.
     for (activity, micros) in timing.ledger.between(ended, until).parts() {
-        let asleep = if Duration::from_micros(micros) <= LONGEST_REST { Cause::Pacing } else { Cause::Paused };
+        let asleep = if Duration::from_micros(micros) <= MAX_REST { Cause::Pacing } else { Cause::Paused };
         stages.push(Span::new(Stage::Replicating, activity.cause().unwrap_or(asleep), timing.me, micros));
     }
 }

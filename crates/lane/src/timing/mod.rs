@@ -126,7 +126,7 @@ impl Timing {
     /// Explains the time from making an envelope for another lane until its answer was read.
     fn explain_round_trip(&self, sent: Moment, answer: &Answer) -> Stages {
         let Answer { stages: theirs, their_turn, receipt } = answer;
-        let mut stages = Stages::with_room();
+        let mut stages = Stages::with_spare_capacity();
         self.explain(&mut stages, Stage::Transit, sent, self.ledger.end_of_turn_at(sent).min(receipt.at));
         stages.append(theirs);
         add_usage(&mut stages, Stage::Writing, receipt.from, their_turn);

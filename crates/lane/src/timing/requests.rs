@@ -229,7 +229,7 @@ impl ShardPart {
         let started = self.engine_started.clamp(receipt.at, sealed);
         let opened = batch.map_or(sealed, CommittedBatch::opened).clamp(started, sealed);
 
-        let mut stages = Stages::with_room();
+        let mut stages = Stages::with_spare_capacity();
         // A request that repeats a waiting call takes over that call's waits.
         let mut explained = self.waits.first().map_or(Moment::NEVER, |(.., during)| during.start);
         if explained >= timing.ledger.start_of_turn_at(receipt.at) {

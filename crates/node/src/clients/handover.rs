@@ -14,7 +14,7 @@ use mio::Registry;
 
 use super::connection::Connection;
 use super::{Clients, OVER_HTTP, SessionCx};
-use crate::socket::Source;
+use crate::transport::socket::Source;
 
 /// A connection between two lanes.
 struct HandedOver {

@@ -11,7 +11,7 @@ use prometheus_client::metrics::MetricType;
 use crate::metrics::LaneMetrics;
 
 /// A node names so many of its fullest contexts, since each is a series of its own.
-const MOST_NAMED: usize = 10;
+const MAX_NAMED: usize = 10;
 
 /// Reads one figure of an event's cost.
 type Part = fn(&Cost) -> f64;
@@ -40,7 +40,7 @@ impl EventMetrics {
         }
         let mut fullest: Vec<_> = lanes.iter().flat_map(|lane| lane.gauges.nearly_full.iter().cloned()).collect();
         fullest.sort_by(|a, b| b.ratio().total_cmp(&a.ratio()));
-        fullest.truncate(MOST_NAMED);
+        fullest.truncate(MAX_NAMED);
         Self { costs, fullest }
     }
 }

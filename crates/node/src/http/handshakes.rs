@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 /// A handshake that has not begun by then would hardly end within the 5 s that Loom's clients allow a dial.
-const LONGEST_WAIT: Duration = Duration::from_secs(4);
+const MAX_WAIT: Duration = Duration::from_secs(4);
 /// So many addresses have their own queues. The first to ask keep them, since a flood's addresses could ask too.
 const MAX_CHECKERS: usize = 64;
 /// An address loses its queue to another once it has asked for no check for so long.
@@ -62,7 +62,7 @@ impl Handshakes {
         // `readable` may return although nothing has come.
         socket.peek(&mut [0]).await.ok()?;
         let turns = self.checkers.lock().get(&from).map_or(&self.turns, |(own, _)| own).clone();
-        let mut turn = Some(timeout(LONGEST_WAIT, turns.acquire()).await.ok()?);
+        let mut turn = Some(timeout(MAX_WAIT, turns.acquire()).await.ok()?);
         // The handshakes that are under way go first.
         tokio::task::yield_now().await;
         if has_hung_up(&socket) {

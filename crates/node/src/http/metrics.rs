@@ -13,10 +13,12 @@ use prometheus_client::registry::Registry;
 
 use super::event_metrics::EventMetrics;
 use crate::config::REFUSED_TOKENS;
+use crate::logging;
 use crate::metrics::{LaneMetrics, Latencies};
 use crate::node::Node;
-use crate::relay::DROPPED_LINES;
-use crate::{clock, logging, poisoned};
+use crate::os::clock;
+use crate::os::stdio::DROPPED_LINES;
+use crate::supervision::poisoned;
 
 pub(super) const CONTENT_TYPE: &str = prometheus_text::CONTENT_TYPE;
 

@@ -36,10 +36,11 @@ use tokio::time::timeout;
 use self::call::Names;
 use self::handshakes::Handshakes;
 use self::upgrade::Upgrade;
-use crate::limits::{BodyMemory, Meter, Permit, cost};
+use crate::limits::{BodyMemory, ByteMeter, Permit, cost};
 use crate::logging::Throttle;
 use crate::node::Node;
-use crate::{clock, stream};
+use crate::os::clock;
+use crate::transport::stream;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 /// How long a connection may take over a request's head, counted from the last response. Longer than common clients
@@ -65,7 +66,7 @@ struct Visit {
     /// Absent on an insecure node.
     by_address: Option<Permit>,
     /// Likewise.
-    meter: Option<Arc<Meter>>,
+    meter: Option<Arc<ByteMeter>>,
     has_had_request: AtomicBool,
     /// Set once a request was granted an upgrade.
     upgrade: Mutex<Option<Upgrade>>,
@@ -339,7 +340,7 @@ fn require_operator(sender: &Sender) -> Result<&Sender, CallError> {
 
 /// The body comes with what it counts for, which is to be kept until the request has its answer.
 async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<(Vec<u8>, BodyMemory), CallError> {
-    let meter = request.extensions().get::<Arc<Meter>>().cloned();
+    let meter = request.extensions().get::<Arc<ByteMeter>>().cloned();
     let read = async {
         let (mut incoming, mut body, mut length) = (request.into_body(), Ok(Vec::new()), 0);
         let mut memory = sender.permit.body_memory();

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use super::{Response, respond};
-use crate::clock;
 use crate::node::Node;
+use crate::os::clock;
 
 /// A lane that has published nothing for this long is stuck.
 const STUCK_AFTER: Duration = loom_units::Silence::Down.after();

@@ -2,8 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::key_watch;
 use crate::node::Node;
+use crate::transport::key_watch;
 
 pub(super) fn complete(node: &Node, status: &mut Value) {
     let unreachable = node.failed_dials.list();

@@ -10,7 +10,7 @@ use super::{Request, Response, Sender};
 use crate::inbox::{Input, NewWebSocket};
 use crate::limits::Permit;
 use crate::node::Node;
-use crate::stream::{self, Stream};
+use crate::transport::stream::{self, Stream};
 
 pub(super) struct Upgrade {
     pending: OnUpgrade,

@@ -85,7 +85,7 @@ impl Account {
     /// Charges work on the acceptor, and waits until the account has paid for it. Those who wait go on in order.
     pub(crate) async fn pay(&self, cost: u64) {
         if self.quota.rate.is_some() {
-            let now = crate::clock::moment();
+            let now = crate::os::clock::moment();
             self.charge(now, cost);
             let debt = self.debt(now);
             if !debt.is_zero() {

@@ -1,7 +1,8 @@
 //! Finds each caller's [`Account`] and counts its connections, so that none can crowd out the others.
 
 mod account;
-mod meter;
+pub(crate) mod banned_subjects;
+mod byte_meter;
 mod seats;
 mod strangers;
 
@@ -16,11 +17,11 @@ use parking_lot::Mutex;
 
 use self::account::{Account, BURST};
 pub(crate) use self::account::{Quota, cost};
-pub(crate) use self::meter::Meter;
+pub(crate) use self::byte_meter::ByteMeter;
 use self::seats::Seat;
 use self::strangers::Strangers;
 pub(crate) use self::strangers::{STRANGER_BYTES, Stranger};
-use crate::clock;
+use crate::os::clock;
 
 /// A connection's memory is counted in whole steps of this size, so that most messages change no shared count.
 const MEMORY_STEP_BYTES: usize = 4 << 10;
@@ -103,8 +104,8 @@ impl ConnectionLimits {
     }
 
     /// For an HTTP connection, which has this permit for its address.
-    pub(crate) fn meter(&self, by_address: &Permit) -> Meter {
-        Meter::new(by_address.account.clone(), &self.strangers)
+    pub(crate) fn meter(&self, by_address: &Permit) -> ByteMeter {
+        ByteMeter::new(by_address.account.clone(), &self.strangers)
     }
 
     /// For a WebSocket that has shown no token yet. `evict` is called if it must make way for newer ones.

@@ -10,7 +10,7 @@ use loom_units::Moment;
 use parking_lot::Mutex;
 
 /// Loom's clients speak at least once a second on a quiet connection.
-const LEAST_SILENCE: Duration = Duration::from_millis(1500);
+const MIN_SILENCE: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub(super) struct Seats(Mutex<Vec<Weak<Seat>>>);
@@ -34,7 +34,7 @@ impl Seats {
         let seats = self.0.lock();
         let heard_at = |seat: &Arc<Seat>| Moment(seat.heard_at.load(Relaxed));
         let kept = seats.iter().filter_map(Weak::upgrade).filter(|seat| !seat.is_lost());
-        let silent = kept.min_by_key(heard_at).filter(|seat| now - heard_at(seat) >= LEAST_SILENCE);
+        let silent = kept.min_by_key(heard_at).filter(|seat| now - heard_at(seat) >= MIN_SILENCE);
         silent.inspect(|seat| seat.is_lost.store(true, Relaxed)).is_some()
     }
 }

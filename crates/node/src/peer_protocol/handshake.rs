@@ -9,7 +9,7 @@ use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use loom_engine::Quarantine;
-use loom_lane::{Estrangement, Standing};
+use loom_lane::{ClusterMismatch, Standing};
 use loom_units::{GenerationId, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -44,7 +44,7 @@ pub(crate) struct Hello {
 /// Why a node will not work with another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Refusal {
-    Estranged(Estrangement),
+    Mismatched(ClusterMismatch),
     /// The process at this peer address holds the other's name, and has run for so long.
     Namesake {
         address: String,
@@ -67,7 +67,7 @@ pub(crate) enum Purpose {
     LaneLink(NodeId, u8),
     /// Only to say that this lane of the dialler's is in a long turn, and working.
     Busy { lane: usize },
-    /// Only to pass on a [ban](crate::quarantines).
+    /// Only to pass on a [ban](crate::supervision::quarantines).
     Ban { fingerprint: u64, program: u64 },
     /// Only to learn whether the holder of a name still runs. Nobody is judged.
     Probe,
@@ -152,7 +152,7 @@ mod tests {
         let (name, peer_address, lanes) = ("n1".into(), "a:1".into(), NonZeroUsize::MIN);
         let standing = Standing { cluster: Some(loom_lane::ClusterId(7)), ..Standing::default() };
         let (generation, purpose, uptime) = (GenerationId(9), Purpose::Greeting, Duration::from_secs(5));
-        let refusal = Some(Refusal::Estranged(Estrangement::Diverged(loom_units::ShardId(8))));
+        let refusal = Some(Refusal::Mismatched(ClusterMismatch::Diverged(loom_units::ShardId(8))));
         Hello { name, generation, peer_address, purpose, lanes, uptime, in_company: true, standing, refusal }
     }
 

@@ -6,18 +6,18 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use loom_lane::{ClusterId, Estrangement, Standing};
+use loom_lane::{ClusterId, ClusterMismatch, Standing};
 use loom_units::{Moment, NodeId};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use crate::acquaintance::Holder;
-use crate::clock;
 use crate::config::Config;
 use crate::inbox::Input;
+use crate::known_peers::identities::Holder;
 use crate::node::{Node, Notice};
+use crate::os::clock;
 use crate::peer_protocol::handshake::{BadHandshake, Hello, Purpose, Refusal, read_verdict, write_verdict};
-use crate::stream::{self, Stream};
+use crate::transport::stream::{self, Stream};
 
 /// How long the holder of a name has to answer. A node that has moved away from a dead machine waits this long.
 const PROBE_LIMIT: Duration = Duration::from_millis(1500);
@@ -35,7 +35,7 @@ pub(super) async fn introduce(
         give_way_if_claimant(node, refusal);
         return Err(part(node, &hello, refusal, false));
     }
-    let holder = node.acquaintance.holder(&hello);
+    let holder = node.peer_identities.holder(&hello);
     let verdict = judge(node, &hello, holder.as_ref(), dialled).await;
     write_verdict(stream, &verdict).await?;
     match verdict {
@@ -51,7 +51,7 @@ pub(super) async fn receive(node: &Node, stream: &mut Stream, hello: &Hello) -> 
         own.write(stream).await?;
         return Ok(false);
     }
-    let holder = node.acquaintance.holder(hello);
+    let holder = node.peer_identities.holder(hello);
     let refusal = match is_unvouched(node, hello) {
         true => Some(Refusal::Unvouched),
         false => judge(node, hello, holder.as_ref(), None).await,
@@ -79,16 +79,16 @@ pub(crate) async fn is_name_held_at(config: &Config, cluster: ClusterId, address
 /// addresses lead to its own. So it never follows a node that dials it from somewhere else, until those have told of that one.
 fn is_unvouched(node: &Node, dialler: &Hello) -> bool {
     node.address_of(NodeId::of(&dialler.name)).is_none_or(|known| known != dialler.peer_address)
-        && node.acquaintance.is_behind(&dialler.standing)
-        && node.acquaintance.estrangement(&dialler.standing).is_none()
+        && node.peer_identities.is_behind(&dialler.standing)
+        && node.peer_identities.cluster_mismatch(&dialler.standing).is_none()
 }
 
 async fn judge(node: &Node, hello: &Hello, holder: Option<&Holder>, dialled: Option<&str>) -> Option<Refusal> {
     let (identity, peer) = (&node.config.settings.identity, NodeId::of(&hello.name));
     if peer == node.id && hello.generation == identity.generation {
         return None;
-    } else if let Some(estrangement) = node.acquaintance.estrangement(&hello.standing) {
-        return Some(Refusal::Estranged(estrangement));
+    } else if let Some(cluster_mismatch) = node.peer_identities.cluster_mismatch(&hello.standing) {
+        return Some(Refusal::Mismatched(cluster_mismatch));
     } else if peer == node.id {
         return Some(Refusal::Namesake { address: identity.peer_address.clone(), uptime: uptime() });
     } else if holder.is_some_and(|holder| holder.generation == hello.generation) {
@@ -100,7 +100,7 @@ async fn judge(node: &Node, hello: &Hello, holder: Option<&Holder>, dialled: Opt
     let rival_at = async |address: Option<String>| {
         let found = probe(&node.config, &hello.name, &address.filter(|address| Some(&**address) != dialled)?).await?;
         let is_rival =
-            found.generation != hello.generation && node.acquaintance.estrangement(&found.standing).is_none();
+            found.generation != hello.generation && node.peer_identities.cluster_mismatch(&found.standing).is_none();
         is_rival.then_some(Refusal::Namesake { address: found.peer_address, uptime: found.uptime })
     };
     let (first, second) = tokio::join!(rival_at(met), rival_at(gossiped));
@@ -119,8 +119,8 @@ async fn probe(config: &Config, name: &str, address: &str) -> Option<Hello> {
 
 fn admit(node: &Node, hello: &Hello, judged_against: Option<Holder>) -> Result<(), BadHandshake> {
     if NodeId::of(&hello.name) != node.id {
-        if !node.acquaintance.admit(hello, judged_against.as_ref()) {
-            let refusal = node.acquaintance.estrangement(&hello.standing).map(Refusal::Estranged);
+        if !node.peer_identities.admit(hello, judged_against.as_ref()) {
+            let refusal = node.peer_identities.cluster_mismatch(&hello.standing).map(Refusal::Mismatched);
             return Err(refusal.map_or(BadHandshake::Overtaken, |refusal| part(node, hello, &refusal, true)));
         }
         node.refusals.forget(hello);
@@ -131,11 +131,11 @@ fn admit(node: &Node, hello: &Hello, judged_against: Option<Holder>) -> Result<(
 /// Reports a refusal, which `is_ours` or the other's, and ends any links that were made before its reason was known.
 fn part(node: &Node, hello: &Hello, refusal: &Refusal, is_ours: bool) -> BadHandshake {
     let why = node.refusals.note(hello, refusal, is_ours);
-    let is_final = matches!(refusal, Refusal::Estranged(Estrangement::OtherCluster | Estrangement::Diverged(_)));
-    if is_final && node.acquaintance.dismiss(hello) {
+    let is_final = matches!(refusal, Refusal::Mismatched(ClusterMismatch::OtherCluster | ClusterMismatch::Diverged(_)));
+    if is_final && node.peer_identities.dismiss(hello) {
         node.tell_lanes(|| Input::Unlink(NodeId::of(&hello.name), hello.generation));
     }
-    let other_cluster = matches!(refusal, Refusal::Estranged(Estrangement::OtherCluster));
+    let other_cluster = matches!(refusal, Refusal::Mismatched(ClusterMismatch::OtherCluster));
     BadHandshake::Refused { why, other_cluster: other_cluster.then_some((hello.in_company, hello.uptime)) }
 }
 
@@ -144,7 +144,7 @@ fn part(node: &Node, hello: &Hello, refusal: &Refusal, is_ours: bool) -> BadHand
 fn give_way_if_claimant(node: &Node, refusal: &Refusal) {
     if let Refusal::Namesake { address, uptime: holders } = refusal
         && uptime() < *holders
-        && !node.acquaintance.is_in_company()
+        && !node.peer_identities.is_in_company()
     {
         let name = &node.config.settings.identity.name;
         node.notify(Notice::Halt(format!(
@@ -156,8 +156,8 @@ fn give_way_if_claimant(node: &Node, refusal: &Refusal) {
 }
 
 async fn own_hello(node: &Node, purpose: Purpose) -> Hello {
-    let standing = node.acquaintance.excerpt().await;
-    Hello { standing, in_company: node.acquaintance.is_in_company(), ..bare_hello(&node.config, purpose) }
+    let standing = node.peer_identities.excerpt().await;
+    Hello { standing, in_company: node.peer_identities.is_in_company(), ..bare_hello(&node.config, purpose) }
 }
 
 /// One that says nothing of the cluster.

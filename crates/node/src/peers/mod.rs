@@ -6,9 +6,10 @@
 
 mod admission;
 mod dialling;
+mod handshake_slots;
 mod link;
 mod links;
-mod places;
+pub(crate) mod names;
 mod retransmission;
 
 pub(crate) use admission::is_name_held_at;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use loom_units::Moment;
 
-use crate::clock;
+use crate::os::clock;
 
 pub(super) struct CpuUse {
     measured: (Moment, Duration),

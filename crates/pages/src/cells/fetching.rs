@@ -9,10 +9,10 @@ use crate::prefetch::{Burst, prefetch};
 /// A page's only leaf is fetched whole up to this size.
 const SMALL_LEAF_BYTES: usize = 448;
 /// The list of a page's leaves is fetched up to this length. A search reads little of a longer one.
-const MOST_LISTED_LEAVES: usize = 24;
+const MAX_LISTED_LEAVES: usize = 24;
 /// So much is fetched of a value that may be long.
 const START_OF_VALUE_BYTES: usize = 128;
-const MOST_CELL_BYTES: usize = 1024;
+const MAX_CELL_BYTES: usize = 1024;
 
 impl Leaf {
     #[inline(always)]
@@ -33,7 +33,7 @@ impl Cells {
     pub fn prefetch(&self) {
         match &self.leaves {
             Leaves::One(only) => prefetch(only.first_fetched()),
-            Leaves::Few(leaves) if leaves.len() <= MOST_LISTED_LEAVES => prefetch(&leaves[..]),
+            Leaves::Few(leaves) if leaves.len() <= MAX_LISTED_LEAVES => prefetch(&leaves[..]),
             _ => {}
         }
     }
@@ -47,7 +47,7 @@ impl Cells {
         }
         match &self.leaves {
             Leaves::One(only) => burst.add(only.first_fetched()),
-            Leaves::Few(leaves) if (1..=MOST_LISTED_LEAVES).contains(&leaves.len()) => burst.add(&leaves[..]),
+            Leaves::Few(leaves) if (1..=MAX_LISTED_LEAVES).contains(&leaves.len()) => burst.add(&leaves[..]),
             _ => {}
         }
         !matches!(&self.leaves, Leaves::One(only) if only.is_small())
@@ -79,7 +79,7 @@ impl Cells {
             Some(onward) => {
                 // The cell's own length is in its header, which has yet to come.
                 let mean = leaf.live() / leaf.len();
-                let bytes = (mean + mean / 4 + 16).min(MOST_CELL_BYTES);
+                let bytes = (mean + mean / 4 + 16).min(MAX_CELL_BYTES);
                 burst.add(&onward[..onward.len().min(bytes)]);
             }
             None if may_be_added => burst.add(leaf.memory()),

@@ -78,8 +78,8 @@ impl Front {
     pub(super) fn set_value(&mut self, value: &[u8]) {
         self.rival.1 = 0;
         match self.inline[self.key_bytes.into()..].get_mut(..value.len()) {
-            Some(room) => {
-                room.copy_from_slice(value);
+            Some(space) => {
+                space.copy_from_slice(value);
                 (self.value_bytes, self.long) = (value.len() as u8, None);
             }
             None => self.long = Some(value.into()),

@@ -153,7 +153,7 @@ impl Cells {
             Write::Put(key, value).encode(run);
             if let Some((_, leaf)) = scan.leaf
                 && !scan.next.is_empty()
-                && run.len() + leaf.most_encoded_bytes() <= end
+                && run.len() + leaf.max_encoded_bytes() <= end
                 && is_wanted(leaf.key(scan.next.end - 1))
             {
                 leaf.encode(scan.next.clone(), run);

@@ -3,9 +3,9 @@
 //! A cluster remembers every [`Kind`] of every build that has joined it. Nodes, the `loom` command and the test kit all
 //! ask [`Build::differences`], so they can't disagree.
 
+mod equivalence;
 mod fields;
 mod key_parts;
-mod likeness;
 mod methods;
 mod types;
 

@@ -71,7 +71,7 @@ impl<Node> Default for Stages<Node> {
 
 impl<Node: Clone + PartialEq> Stages<Node> {
     /// No spans yet, but room for those of an ordinary call.
-    pub fn with_room() -> Self {
+    pub fn with_spare_capacity() -> Self {
         Self(Vec::with_capacity(24))
     }
 

@@ -196,13 +196,13 @@ impl Replica {
     fn end_of_cut(&self, cut: &Cut) -> Moment {
         let Some(since) = cut.outlived_since else { return cut.lease_end };
         // Events need the room more than a backup does, which has other replicas to read from.
-        let lacks_room = self.host.budget.fullness() >= if cut.is_read { Fullness::Full } else { Fullness::Tight };
-        if lacks_room && cut.segments.iter().any(|file| !self.store.saved().segments.contains(file)) {
+        let lacks_capacity = self.host.budget.fullness() >= if cut.is_read { Fullness::Full } else { Fullness::Tight };
+        if lacks_capacity && cut.segments.iter().any(|file| !self.store.saved().segments.contains(file)) {
             return since;
         }
         // What it keeps may have been erased since.
         let settings = &self.host.settings;
-        cut.lease_end.min(since + settings.longest_holdover().max(4 * settings.election_timeout))
+        cut.lease_end.min(since + settings.max_holdover().max(4 * settings.election_timeout))
     }
 
     /// Begins to copy a cut's writes out of the log, unless that has begun.

@@ -182,10 +182,10 @@ impl Disorder {
             19..=23 => Body::RecoveryVote,
             24..=33 => Body::Ack(Ack {
                 credit: 1 << 20,
-                most_credit: 1 << 20,
-                fullness: crate::Fullness::Roomy,
+                max_credit: 1 << 20,
+                fullness: crate::Fullness::Ample,
                 wants_snapshot: false,
-                room: crate::budget::Room::AMPLE,
+                headroom: crate::budget::Headroom::AMPLE,
                 agreed: self.index(),
                 flushed: self.index(),
                 has_bad_sector: false,

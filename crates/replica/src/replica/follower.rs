@@ -182,10 +182,10 @@ impl Replica {
                     reached: self.following.canvass.as_ref().map_or(Vec::new(), |canvass| canvass.reached.clone()),
                     disk_wait: self.disk_wait.longest(),
                     credit,
-                    most_credit: self.host.budget.most_credit(&self.host.settings),
+                    max_credit: self.host.budget.max_credit(&self.host.settings),
                     fullness: self.host.budget.fullness(),
                     wants_snapshot: self.host.budget.is_used_up_by(&self.host.settings, self.log_bytes()),
-                    room: self.host.budget.room(&self.host.settings),
+                    headroom: self.host.budget.headroom(&self.host.settings),
                 }),
             );
         }

@@ -4,7 +4,7 @@ use loom_units::{LogIndex, Moment};
 
 use super::Replica;
 use super::peer::Peer;
-use crate::budget::{Fullness, Room};
+use crate::budget::{Fullness, Headroom};
 
 /// Disks often fill together, and every follower tells of its own within so many ticks.
 const TICKS_TO_TELL: u32 = 3;
@@ -14,15 +14,15 @@ pub(super) struct QuorumDisks {
     /// Whether no commit could be made without a voter whose disk is full.
     needs_full_disk: bool,
     /// What the followers could take: those with the most room, and just enough of them to commit.
-    room: Room,
+    headroom: Headroom,
     fullness: Fullness,
     /// At how many ticks in a row the leader's disk was full, and enough others were not.
     ticks_worse: u32,
 }
 
 impl QuorumDisks {
-    pub(super) const ROOMY: Self =
-        Self { needs_full_disk: false, room: Room::AMPLE, fullness: Fullness::Roomy, ticks_worse: 0 };
+    pub(super) const ALL_AMPLE: Self =
+        Self { needs_full_disk: false, headroom: Headroom::AMPLE, fullness: Fullness::Ample, ticks_worse: 0 };
 
     pub(super) fn needs_full_disk(&self) -> bool {
         self.needs_full_disk
@@ -31,9 +31,9 @@ impl QuorumDisks {
 
 impl Replica {
     /// What both this leader's disk and a quorum's can take of its checkpoints.
-    pub(super) fn room(&self) -> Room {
-        let own = self.host.budget.room(&self.host.settings);
-        self.lead.as_ref().map_or(own, |lead| own.min(lead.disks.room))
+    pub(super) fn headroom(&self) -> Headroom {
+        let own = self.host.budget.headroom(&self.host.settings);
+        self.lead.as_ref().map_or(own, |lead| own.min(lead.disks.headroom))
     }
 
     /// How full this replica's disk is, or the fullest that its commits need if it leads.
@@ -44,8 +44,8 @@ impl Replica {
 
     /// Whether a handover would only make the next leader begin this checkpoint again, on disks that are about as full.
     pub(super) fn should_finish_checkpoint(&self) -> bool {
-        let own = self.host.budget.room(&self.host.settings).lane;
-        self.is_checkpointing() && self.lead.as_ref().is_some_and(|lead| lead.disks.room.lane / 2 < own)
+        let own = self.host.budget.headroom(&self.host.settings).lane;
+        self.is_checkpointing() && self.lead.as_ref().is_some_and(|lead| lead.disks.headroom.lane / 2 < own)
     }
 
     /// Is called at each tick. Returns whether the leader's disk is full, and enough others have had room since.
@@ -58,23 +58,23 @@ impl Replica {
 
     pub(super) fn review_disks(&mut self, now: Moment) {
         let lead = self.lead.as_mut().expect("only a leader ticks");
-        let (mut full, mut with_room) = (0, 0);
+        let (mut full, mut with_headroom) = (0, 0);
         for &node in &self.members.voters {
             let peer = lead.peer(node);
             if peer.map_or(self.host.budget.is_disk_full(), Peer::is_disk_full) {
                 full += 1;
             } else if peer.is_none_or(|peer| peer.answers(now)) {
-                with_room += 1;
+                with_headroom += 1;
             }
         }
-        lead.disks.needs_full_disk = full > 0 && with_room < self.members.quorum();
+        lead.disks.needs_full_disk = full > 0 && with_headroom < self.members.quorum();
 
         let mut voters: Vec<_> = lead.peers.iter().filter(|peer| self.members.voters.contains(&peer.node)).collect();
         voters.sort_by_key(|peer| {
-            (!peer.answers(now), peer.matched == LogIndex::NONE, peer.fullness, std::cmp::Reverse(peer.room.share))
+            (!peer.answers(now), peer.matched == LogIndex::NONE, peer.fullness, std::cmp::Reverse(peer.headroom.share))
         });
         let needed = voters.iter().take(self.members.quorum() - 1);
         lead.disks.fullness = needed.clone().map(|peer| peer.fullness).max().unwrap_or_default();
-        lead.disks.room = needed.map(|peer| peer.room).fold(Room::AMPLE, Room::min);
+        lead.disks.headroom = needed.map(|peer| peer.headroom).fold(Headroom::AMPLE, Headroom::min);
     }
 }

@@ -3,7 +3,10 @@
 //! A recovering replica may have forgotten entries and votes, so no majority that includes one proves anything. But as
 //! long as no more disks are lost than the group tolerates, *some* replica has each committed entry. So the candidate
 //! asks every replica and needs every answer, and commits nothing until all hold its first entry, or have
-//! [pledged](super::pledge) it.
+//! [pledged](self::pledge) it.
+
+pub(super) mod declarations;
+mod pledge;
 
 use loom_units::{LogIndex, Moment, NodeId, Silence, Term};
 
@@ -250,8 +253,8 @@ impl Replica {
             held_up += usize::from(!peer.is_fenced() && peer.is_held_up());
             stale += usize::from(self.outbox.recovery_status_of(peer.node) == Some(RecoveryStatus::Stale));
         }
-        let (with_room, quorum) = (self.members.voters.len() - held_up, self.members.quorum());
-        held_up > 0 && with_room >= quorum && with_room - fenced < quorum && stale <= self.members.tolerance()
+        let (with_headroom, quorum) = (self.members.voters.len() - held_up, self.members.quorum());
+        held_up > 0 && with_headroom >= quorum && with_headroom - fenced < quorum && stale <= self.members.tolerance()
     }
 
     /// A leader ends its term with a recovery election that names every voter. Its followers vote at once.

@@ -260,7 +260,7 @@ impl Replica {
         // A job wakes the disk's thread and then the lane, so images gather for up to a heartbeat, while that takes little credit.
         let Host { budget, settings, .. } = &self.host;
         let (enough, store) =
-            (settings.message_bytes.min(budget.most_credit(settings) / GATHERED_CREDIT_SHARE), &mut self.store);
+            (settings.message_bytes.min(budget.max_credit(settings) / GATHERED_CREDIT_SHARE), &mut self.store);
         // The page store must never be ahead of the flushed log: at a restart that would look like a rewound log.
         store.saving = store.unsaved.partition_point(|manifest| manifest.entry.index <= self.writer.flushed);
         if store.saving > 0 || store.unwritten_bytes > if now < store.gathers_until { enough } else { 0 } {
@@ -314,18 +314,18 @@ impl Replica {
             let allowed = self.host.budget.retained_log_bytes(&self.host.settings);
             let keeping_up = self.lead.as_ref().map_or(LogIndex::NONE, |lead| lead.recent_commits[0]);
             // The entries may hold what has been erased.
-            let is_overdue = now - *store.retained_since.get_or_insert(now) > self.host.settings.longest_holdover();
+            let is_overdue = now - *store.retained_since.get_or_insert(now) > self.host.settings.max_holdover();
             let is_wanted = self.lead.iter().flat_map(|lead| &lead.peers).any(|peer| {
                 let holds = peer.snapshot.as_ref().map_or(peer.matched, |snapshot| snapshot.base.covers.index);
                 // A checkpoint may end just after a snapshot has begun.
                 let due = peer.snapshot.as_ref().map_or(0, |snapshot| snapshot.base.bytes());
                 let with_snapshot =
                     |sent: u64| allowed.saturating_add(sent.max(due)).saturating_mul(SNAPSHOT_RETENTION);
-                let has_room =
+                let has_capacity =
                     self.host.budget.may_retain_log() && retained <= peer.snapshot_bytes.map_or(allowed, with_snapshot);
                 // Even without room it waits for a follower that is only a moment behind.
                 holds < index
-                    && (has_room || peer.matched >= keeping_up)
+                    && (has_capacity || peer.matched >= keeping_up)
                     && (!is_overdue || peer.snapshot.is_some())
                     && !peer.needs_snapshot()
             });

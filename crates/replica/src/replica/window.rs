@@ -16,9 +16,9 @@ impl Window {
     }
 
     /// Whether another message may follow so many bytes.
-    pub(super) fn admits(&self, in_flight_bytes: usize, least_window: usize) -> bool {
+    pub(super) fn admits(&self, in_flight_bytes: usize, min_window: usize) -> bool {
         let lately = self.acknowledged[0].max(self.acknowledged[1]);
-        (in_flight_bytes as u64) < self.credit && in_flight_bytes < least_window + lately
+        (in_flight_bytes as u64) < self.credit && in_flight_bytes < min_window + lately
     }
 
     /// How much of its credit is left beyond so many bytes.
@@ -34,9 +34,9 @@ impl Window {
         self.credit = credit;
     }
 
-    /// A long message may have taken many heartbeats to get there, so it counts for no more than `least_window`.
-    pub(super) fn note_acknowledged(&mut self, message_bytes: usize, least_window: usize) {
-        self.acknowledged[1] += message_bytes.min(least_window);
+    /// A long message may have taken many heartbeats to get there, so it counts for no more than `min_window`.
+    pub(super) fn note_acknowledged(&mut self, message_bytes: usize, min_window: usize) {
+        self.acknowledged[1] += message_bytes.min(min_window);
     }
 
     pub(super) fn tick(&mut self) {

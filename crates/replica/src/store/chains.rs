@@ -36,7 +36,7 @@ pub(crate) struct Chains {
     pages: Vec<Links>,
     index: Index,
     /// Beyond so many pages, the hand goes round and forgets one that has not been used since it last came by.
-    most_pages: usize,
+    max_pages: usize,
     hand: usize,
 }
 
@@ -73,7 +73,7 @@ impl Chains {
         memory_bytes: usize,
         delta_charge: usize,
     ) -> Result<Vec<(Vec<u8>, u64)>, DiskError> {
-        self.most_pages = (memory_bytes / (size_of::<Links>() + 4 * size_of::<u64>())).max(1);
+        self.max_pages = (memory_bytes / (size_of::<Links>() + 4 * size_of::<u64>())).max(1);
         self.forget_idle();
         let first_new = self.used_tags;
         self.tag(segments);
@@ -217,7 +217,7 @@ impl Chains {
         }
         let chain = Links { id, links: SmallVec::new(), is_complete: false, was_used: false, idle_checkpoints: 0 };
         let mut slot = self.pages.len();
-        if slot < self.most_pages {
+        if slot < self.max_pages {
             self.pages.push(chain);
         } else {
             loop {

@@ -13,7 +13,7 @@ use std::ops::Range;
 use loom_pages::{Malformed, Write, fold, squash, writes};
 
 use super::builder::Builder;
-use super::cleaning::{Fate, StepRoom};
+use super::cleaning::{Fate, StepBudget};
 use super::directory::Kind;
 use super::garbage::Garbage;
 use super::ledger::Ledger;
@@ -34,7 +34,7 @@ pub(super) struct Copying {
     /// What stands for each of the segments that have been dealt with. The first of several that were merged has all.
     successors: Vec<Vec<SegmentFile>>,
     long_chains: VecDeque<Vec<u8>>,
-    step_room: StepRoom,
+    step_budget: StepBudget,
     stage: Stage,
     /// Whether a folded page has left a tombstone, which names what was erased.
     pub(super) has_copied_keys: bool,
@@ -55,13 +55,13 @@ enum Stage {
 }
 
 impl Copying {
-    pub(super) fn new(fates: Vec<Fate>, long_chains: VecDeque<Vec<u8>>, step_room: StepRoom) -> Self {
-        Self { fates, successors: Vec::new(), long_chains, step_room, stage: Stage::Planned, has_copied_keys: false }
+    pub(super) fn new(fates: Vec<Fate>, long_chains: VecDeque<Vec<u8>>, step_budget: StepBudget) -> Self {
+        Self { fates, successors: Vec::new(), long_chains, step_budget, stage: Stage::Planned, has_copied_keys: false }
     }
 
     /// All segments stay, and nothing is read.
     pub(super) fn nothing(segments: &Segments) -> Self {
-        Self::new(vec![Fate::Stays; segments.iter().len()], VecDeque::new(), StepRoom::default())
+        Self::new(vec![Fate::Stays; segments.iter().len()], VecDeque::new(), StepBudget::default())
     }
 
     pub(super) fn is_folding(&self) -> bool {
@@ -156,7 +156,7 @@ impl Copying {
             ledger.tail.append_runs(place, &mut run);
         }
         let page = folded(run)?;
-        if !is_long && !self.step_room.take(page.len()) {
+        if !is_long && !self.step_budget.take(page.len()) {
             self.keep_stale_segments(&ledger.garbage);
             return Ok(());
         }

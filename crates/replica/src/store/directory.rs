@@ -8,7 +8,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 /// A directory has at most so many items, in every data format.
-pub(super) const MOST_ITEMS: usize = 256;
+pub(super) const MAX_ITEMS: usize = 256;
 /// What an item counts for beyond its key and its run, so that a bound in bytes also bounds tombstones.
 const ITEM_OVERHEAD_BYTES: u64 = 32;
 
@@ -125,7 +125,7 @@ impl Directory {
 
     fn from_columns(mut columns: Columns<'_>) -> Option<Self> {
         let key_bytes = columns.keys.iter().map(|&(shared, added)| shared as usize + added as usize).sum::<usize>();
-        let mut keys = Vec::with_capacity(key_bytes.min(MOST_ITEMS * columns.added.len()));
+        let mut keys = Vec::with_capacity(key_bytes.min(MAX_ITEMS * columns.added.len()));
         let (mut items, mut block_bounds) = (Vec::with_capacity(columns.kinds.len()), vec![columns.start]);
         let (mut rows, mut last_start) = (columns.kinds.into_iter().zip(columns.lengths).zip(columns.keys), 0);
         for (block, (length, count)) in (0..).zip(columns.blocks) {
@@ -159,6 +159,6 @@ impl Directory {
             item.key_start as usize + item.key_bytes as usize <= self.keys.len()
                 && item.block as usize + 1 < self.block_bounds.len()
         };
-        (1..=MOST_ITEMS).contains(&self.items.len()) && self.items.iter().all(fits) && self.block_bounds.is_sorted()
+        (1..=MAX_ITEMS).contains(&self.items.len()) && self.items.iter().all(fits) && self.block_bounds.is_sorted()
     }
 }

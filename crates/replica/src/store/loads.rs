@@ -14,7 +14,7 @@ use crate::side_job::{Pending, SideJobs};
 use crate::{Disk, DiskError, LogEntry, Reader, SegmentId};
 
 /// Beyond so many at once, a lane waits for the device after all. That slows the events that cause them.
-const MOST_LOADS: usize = 1024;
+const MAX_LOADS: usize = 1024;
 
 /// The loads that are under way, and the pages that they have built.
 pub(super) struct Loads {
@@ -51,7 +51,7 @@ impl Loads {
         mut segments: Segments,
         runs: Vec<u8>,
     ) -> Option<u64> {
-        if self.loads.len() >= MOST_LOADS {
+        if self.loads.len() >= MAX_LOADS {
             return None;
         }
         let wanted = key.to_vec();
@@ -95,12 +95,12 @@ impl Loads {
 }
 
 /// Fails the reads that would wait.
-pub(super) struct Impatient<'a> {
+pub(super) struct NonBlockingReader<'a> {
     disk: &'a dyn Disk,
     has_missed: Cell<bool>,
 }
 
-impl<'a> Impatient<'a> {
+impl<'a> NonBlockingReader<'a> {
     pub(super) fn new(disk: &'a dyn Disk) -> Self {
         Self { disk, has_missed: Cell::new(false) }
     }
@@ -110,7 +110,7 @@ impl<'a> Impatient<'a> {
     }
 }
 
-impl Reader for Impatient<'_> {
+impl Reader for NonBlockingReader<'_> {
     fn read_entries(&self, _: ShardId, _: Range<LogIndex>, _: usize) -> Result<Vec<LogEntry>, DiskError> {
         unreachable!("a leader has its tail in memory")
     }

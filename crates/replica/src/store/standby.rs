@@ -33,7 +33,7 @@ pub(crate) struct Standby {
 pub(crate) struct Limits {
     pub(crate) is_wanted: fn(&[u8]) -> bool,
     pub(crate) is_vacant: fn(&[u8], &Cells) -> bool,
-    pub(crate) most_bytes: usize,
+    pub(crate) max_bytes: usize,
 }
 
 impl Standby {
@@ -43,7 +43,7 @@ impl Standby {
             return Ok(());
         }
         if let Some((set, limits)) = &mut self.warm {
-            set.apply(now, &batch, limits.is_wanted, limits.most_bytes)?;
+            set.apply(now, &batch, limits.is_wanted, limits.max_bytes)?;
         }
         self.entries.push_back(entry);
         self.tail.add_logged(batch)
@@ -54,7 +54,7 @@ impl Standby {
         let set = match self.warm.take() {
             Some((set, _)) => set,
             None => self.tail.batches().iter().try_fold(WarmSet::default(), |mut set, batch| {
-                set.apply(now, batch, limits.is_wanted, limits.most_bytes).map(|()| set)
+                set.apply(now, batch, limits.is_wanted, limits.max_bytes).map(|()| set)
             })?,
         };
         self.warm = Some((set, limits));
@@ -72,16 +72,16 @@ impl Standby {
     ) -> Result<(), Malformed> {
         let has_trimmed = self.trim(covers)?;
         let (set, limits) = self.warm.as_mut().expect("only the pages that are tracked are built");
-        let most_pages = turns * PAGES_PER_TURN + if self.is_warm { FEW_PAGES } else { 0 };
+        let max_pages = turns * PAGES_PER_TURN + if self.is_warm { FEW_PAGES } else { 0 };
         // The slack spares a full set a sweep at every step.
-        if has_trimmed || set.bytes() > limits.most_bytes.saturating_add(limits.most_bytes / 16) {
-            set.sweep(now, limits.is_vacant, limits.most_bytes);
+        if has_trimmed || set.bytes() > limits.max_bytes.saturating_add(limits.max_bytes / 16) {
+            set.sweep(now, limits.is_vacant, limits.max_bytes);
         }
         let (mut built, mut read_bytes, mut from_segments) = (0, 0, 0);
-        while set.has_pages_to_build() && built < most_pages && read_bytes < turns.max(1) * BYTES_PER_TURN {
-            let has_room = set.bytes() < limits.most_bytes;
+        while set.has_pages_to_build() && built < max_pages && read_bytes < turns.max(1) * BYTES_PER_TURN {
+            let has_capacity = set.bytes() < limits.max_bytes;
             set.build_next(|key| {
-                has_room.then(|| built += 1)?;
+                has_capacity.then(|| built += 1)?;
                 // A page that can't be read stays cold. The engine's own read then finds out what is wrong.
                 let (mut run, deltas) = if self.tail.supersedes(key) {
                     Default::default()

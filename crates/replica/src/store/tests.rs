@@ -15,7 +15,7 @@ use crate::{DiskError, Fullness, LogEntry, Reader, SegmentId};
 
 const SIZES: Sizes = Sizes { block: 64, piece: 256, segment: 8 << 10 };
 const PERIOD: Duration = Duration::from_secs(1000);
-const ROOMY: Spare = Spare {
+const ALL_AMPLE: Spare = Spare {
     chain_bytes: 1 << 20,
     cleaning: 1 << 20,
     stale_segments: 0,
@@ -23,9 +23,9 @@ const ROOMY: Spare = Spare {
     whole_pages: 1 << 20,
     small_pages: 1 << 20,
     largest_item: 1 << 20,
-    room_for_garbage: Some(1 << 20),
+    headroom_for_garbage: Some(1 << 20),
     delta_charge: 256,
-    fullness: Fullness::Roomy,
+    fullness: Fullness::Ample,
 };
 
 #[derive(Default)]
@@ -142,18 +142,18 @@ fn pages_outlast_cleaning_new_leaders_and_failed_reads_and_renewals_leave_nothin
                 let others = [Write::Remove(key), Write::Clear(key), Write::ERASE, Write::SETTLE];
                 shard.write(page, others.get(random.below(10) as usize).copied().unwrap_or(Write::Put(key, &value)));
             }
-            let [chain_bytes, cleaning, copying, whole_pages, largest_item, room_for_garbage] =
+            let [chain_bytes, cleaning, copying, whole_pages, largest_item, headroom_for_garbage] =
                 [(); 6].map(|()| [3, 500, 3000, 1 << 20][random.below(4) as usize]);
-            let fullness = [Fullness::Roomy, Fullness::Roomy, Fullness::Full][random.below(3) as usize];
-            let spare = Spare { chain_bytes, cleaning, copying, whole_pages, largest_item, ..ROOMY };
+            let fullness = [Fullness::Ample, Fullness::Ample, Fullness::Full][random.below(3) as usize];
+            let spare = Spare { chain_bytes, cleaning, copying, whole_pages, largest_item, ..ALL_AMPLE };
             if random.below(8) == 0 {
                 shard.notes = None;
             }
             shard.files.reads_until_failure.set((random.below(8) == 0).then(|| random.below(60)));
             shard.now_ms += random.below(100_000);
-            shard.checkpoint(Spare { room_for_garbage: Some(room_for_garbage), fullness, ..spare });
+            shard.checkpoint(Spare { headroom_for_garbage: Some(headroom_for_garbage), fullness, ..spare });
         }
-        shard.renew(ROOMY);
+        shard.renew(ALL_AMPLE);
         shard.expected.retain(|_, page| !page.is_empty());
         for segment in &shard.segments {
             for (key, image) in Segments::new([segment.clone()]).read_all(&shard.files).unwrap() {
@@ -170,7 +170,7 @@ fn play_among_idle_pages(idle_pages: u64, term_length: u64) -> (u64, u64) {
     for number in 0..idle_pages {
         shard.write(&format!("/a:{number}/"), Write::Put(b"gold", &random.next_u64().to_le_bytes()));
     }
-    let spare = Spare { room_for_garbage: Some(4000), ..ROOMY };
+    let spare = Spare { headroom_for_garbage: Some(4000), ..ALL_AMPLE };
     shard.checkpoint(spare);
     shard.checkpoint(spare);
     let (mut most_garbage, mut random) = (0, Random(2));
@@ -204,14 +204,14 @@ fn a_step_of_a_renewal_fits_its_room_though_deltas_have_made_the_pages_large() {
     for page in &pages {
         shard.write(page, Write::Put(b"exists", b""));
     }
-    shard.checkpoint(ROOMY);
+    shard.checkpoint(ALL_AMPLE);
     for some in pages.chunks(4) {
         for page in some {
             shard.write(page, Write::Put(b"items", &[1; 2000]));
         }
-        shard.checkpoint(ROOMY);
+        shard.checkpoint(ALL_AMPLE);
     }
-    let steps = shard.renew(Spare { copying: 10_000, largest_item: 20_000, ..ROOMY });
+    let steps = shard.renew(Spare { copying: 10_000, largest_item: 20_000, ..ALL_AMPLE });
     assert!(steps.iter().all(|&bytes| bytes <= 20_000), "{steps:?}");
     assert!((200_000..300_000).contains(&steps.iter().sum::<usize>()), "{steps:?}");
 }
@@ -222,11 +222,11 @@ fn a_chunk_of_long_outputs_frees_its_room_once_the_last_has_aged() {
     for chunk in ["/a:1/#0", "/a:1/#/"] {
         let mut shard = Shard::new();
         (0..10).for_each(|output| shard.write(chunk, Write::Put(&[output], &[1; 2000])));
-        shard.checkpoint(ROOMY);
+        shard.checkpoint(ALL_AMPLE);
         (0..10).for_each(|output| shard.write(chunk, Write::Remove(&[output])));
-        shard.checkpoint(ROOMY);
+        shard.checkpoint(ALL_AMPLE);
         for _ in 0..3 {
-            shard.checkpoint(Spare { fullness: Fullness::Full, ..ROOMY });
+            shard.checkpoint(Spare { fullness: Fullness::Full, ..ALL_AMPLE });
         }
         assert_eq!(shard.segments.iter().map(|segment| segment.weight()).sum::<u64>(), 0);
     }

@@ -87,13 +87,13 @@ impl WarmSet {
     }
 
     /// Applies the next batch to the pages that are built. Those of its other pages that `is_wanted` picks are queued, while the
-    /// set takes less than `most_bytes`.
+    /// set takes less than `max_bytes`.
     pub(super) fn apply(
         &mut self,
         now: Moment,
         batch: &[u8],
         is_wanted: fn(&[u8]) -> bool,
-        most_bytes: usize,
+        max_bytes: usize,
     ) -> Result<(), Malformed> {
         let mut group = Vec::with_capacity(GROUP);
         for item in items(batch) {
@@ -104,7 +104,7 @@ impl WarmSet {
                 }
                 Item::Definition(key, _) if !is_wanted(key) => self.numbered.push(UNTRACKED),
                 Item::Definition(key, keeper) => {
-                    let place = self.define(now, key, keeper, self.bytes < most_bytes);
+                    let place = self.define(now, key, keeper, self.bytes < max_bytes);
                     self.numbered.push(place.map_or(UNTRACKED, |place| place as u32));
                 }
                 Item::Run(number, run) => {
@@ -156,9 +156,9 @@ impl WarmSet {
     }
 
     /// A numbering has begun to write to a page. Returns its place, if it is tracked.
-    fn define(&mut self, now: Moment, key: &[u8], keeper: Keeper, has_room: bool) -> Option<usize> {
+    fn define(&mut self, now: Moment, key: &[u8], keeper: Keeper, has_capacity: bool) -> Option<usize> {
         let place = self.find(key).or_else(|| {
-            if !has_room || self.left_out.contains(&table_hash(key)) {
+            if !has_capacity || self.left_out.contains(&table_hash(key)) {
                 self.left_out.insert(table_hash(key));
                 return None;
             }
@@ -173,7 +173,7 @@ impl WarmSet {
         match (&mut tracked.state, keeper) {
             (State::Built(page), Keeper::Writer) => (page.image_bytes, page.deltas) = (page.cells.bytes(), 0),
             (State::Built(page), Keeper::Store) => page.deltas += 1,
-            (State::Cold, _) if has_room => {
+            (State::Cold, _) if has_capacity => {
                 tracked.state = State::Queued;
                 self.queue.push(place as u32);
                 self.unsorted += 1;
@@ -200,14 +200,14 @@ impl WarmSet {
         self.bytes += tracked.cells().map_or(0, Cells::bytes);
     }
 
-    /// Forgets the pages that are cold, vacant or idle, and those that don't fit into `most_bytes`.
-    pub(super) fn sweep(&mut self, now: Moment, is_vacant: fn(&[u8], &Cells) -> bool, most_bytes: usize) {
+    /// Forgets the pages that are cold, vacant or idle, and those that don't fit into `max_bytes`.
+    pub(super) fn sweep(&mut self, now: Moment, is_vacant: fn(&[u8], &Cells) -> bool, max_bytes: usize) {
         let (mut new_places, mut kept) = (Vec::with_capacity(self.pages.len()), 0);
         self.bytes = 0;
         self.pages.retain(|page| {
             let is_useful =
                 page.cells().map_or(matches!(page.state, State::Queued), |cells| !is_vacant(&page.key, cells));
-            let stays = is_useful && now - page.written < IDLE_LIMIT && self.bytes + page.bytes() <= most_bytes;
+            let stays = is_useful && now - page.written < IDLE_LIMIT && self.bytes + page.bytes() <= max_bytes;
             new_places.push(if stays { kept } else { UNTRACKED });
             if stays {
                 (kept, self.bytes) = (kept + 1, self.bytes + page.bytes());

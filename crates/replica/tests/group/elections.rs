@@ -146,7 +146,7 @@ fn a_leader_commits_without_its_own_disk_until_it_hands_over() {
     world.write(5);
     assert_eq!(world.leader(), Some(0));
     (0..100).for_each(|_| world.propose(0));
-    assert!(!world.replica(0).has_room());
+    assert!(!world.replica(0).has_capacity());
     assert!(time_to_next_leader(&mut world) < Duration::from_secs(4));
 }
 

@@ -174,7 +174,7 @@ fn a_declaration_is_not_held_against_a_return_that_all_have_forgotten() {
 }
 
 #[test]
-fn nor_is_one_that_arrives_late() {
+fn a_late_declaration_is_not_held_against_a_return_that_all_have_forgotten() {
     let (mut world, occasions) =
         with_a_return_that_all_have_forgotten(|world| [0, 1, 2, 3].map(|node| world.replica(node).occasion()));
     for (node, occasion) in occasions.into_iter().enumerate() {

@@ -3,13 +3,13 @@
 mod copies;
 mod disk;
 mod elections;
+mod full_disks;
 mod lineages;
 mod pledges;
 mod random;
 mod repair;
 mod restarts;
 mod retention;
-mod room;
 mod standbys;
 mod stopped;
 mod storage;

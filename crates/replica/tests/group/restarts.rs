@@ -93,7 +93,7 @@ fn trimmed_entries_that_come_back_make_no_replica_stale() {
 }
 
 #[test]
-fn nor_do_those_that_had_been_overwritten() {
+fn overwritten_entries_that_come_back_make_no_replica_stale() {
     for later_writes in [0, 3] {
         let mut world = World::five();
         world.cut(&[0]);
@@ -132,7 +132,7 @@ fn a_log_from_before_its_checkpoint_is_stale_even_after_a_reboot() {
 }
 
 #[test]
-fn so_is_one_whose_committed_entries_a_salvage_has_given_up() {
+fn a_log_whose_committed_entries_a_salvage_has_given_up_is_stale() {
     let roomy = loom_replica::Settings { checkpoint_log_bytes: 1 << 20, tail_bytes: 1 << 30, ..small_settings() };
     let mut world = World::five_with(roomy);
     let before = ALL.map(|node| world.directory(node));
@@ -464,7 +464,7 @@ fn intact_disks_that_have_run_under_another_rollback_guard_are_not_taken_for_old
 }
 
 #[test]
-fn nor_is_one_that_keeps_restarting_under_two_guards_before_it_has_rejoined() {
+fn a_disk_that_keeps_restarting_under_two_guards_before_it_has_rejoined_is_not_taken_for_old() {
     let mut world = World::five();
     let guard = |world: &World| *world.nodes[2].disk.rollback_guard.borrow();
     let first = guard(&world);
@@ -487,7 +487,7 @@ fn nor_is_one_that_keeps_restarting_under_two_guards_before_it_has_rejoined() {
 /// It is still open: the new replica knows nothing of the old one's lineages.
 #[test]
 #[should_panic(expected = "guard-1")]
-fn nor_is_one_whose_replica_was_removed_and_made_again_under_another_guard() {
+fn a_disk_whose_replica_was_removed_and_made_again_under_another_guard_is_not_taken_for_old() {
     let mut world = World::five();
     let first = *world.nodes[2].disk.rollback_guard.borrow();
     reboot(&mut world, &[2]);

@@ -85,7 +85,7 @@ fn a_leader_keeps_entries_for_an_absent_follower_only_for_a_part_of_the_time_for
 }
 
 #[test]
-fn nor_the_segments_of_a_snapshot_that_stands_still() {
+fn a_leader_keeps_the_segments_of_a_stalled_snapshot_only_for_a_part_of_the_time_for_erasure() {
     let mut world = five_that_erase_soon();
     world.write(200);
     world.loses = Box::new(|_, _, name| name == "chunk");

@@ -64,8 +64,8 @@ fn a_warm_page_is_not_given_out_once_the_term_has_written_to_it() {
 fn a_warm_page_misses_no_write_under_a_number_that_was_given_while_it_did_not_fit() {
     let (mut world, mut batch) = (with_an_heir(), Batch::default());
     world.run(8000);
-    let mut commit = |batch: &mut Batch, most_warm_bytes| {
-        world.nodes[3].disk.budget.borrow().set_warm_bytes(most_warm_bytes, 0);
+    let mut commit = |batch: &mut Batch, max_warm_bytes| {
+        world.nodes[3].disk.budget.borrow().set_warm_bytes(max_warm_bytes, 0);
         world.replica(0).propose(&batch.take_and_keep_numbering()).unwrap();
         world.run(300);
     };

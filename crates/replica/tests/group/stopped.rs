@@ -52,7 +52,7 @@ fn a_disk_that_is_known_to_be_old_vouches_for_nothing() {
 }
 
 #[test]
-fn nor_does_one_whose_node_has_since_rejoined_with_another() {
+fn a_disk_whose_node_has_since_rejoined_with_another_vouches_for_nothing() {
     let mut world = World::five();
     let first = world.change_machine(2, Machine::default());
     world.settle();

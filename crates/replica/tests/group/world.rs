@@ -323,7 +323,7 @@ impl World {
 
     /// Proposes a marker that is never removed, and some churn, if this replica takes it.
     pub(crate) fn propose(&mut self, node: usize) {
-        let Some(replica) = self.nodes[node].replica.as_ref().filter(|replica| replica.has_room()) else { return };
+        let Some(replica) = self.nodes[node].replica.as_ref().filter(|replica| replica.has_capacity()) else { return };
         let Some(term) = replica.serving_term().filter(|_| !self.nodes[node].is_paused) else {
             return;
         };

@@ -19,7 +19,7 @@ use crate::cell::Cell;
 use crate::encoding::{EMPTY_MAP, decode, decode_arguments, encode};
 use crate::invocation::{Invocation, Mode};
 use crate::link::Link;
-use crate::unable::fail;
+use crate::wrong_build::fail;
 use crate::{Applicant, Name};
 
 const SEGMENT_KIND: &str = "loom.segment";
@@ -43,7 +43,7 @@ const SEGMENT_BYTES: u64 = 128 << 10;
 /// A segment takes records for so small a part of the time for which they are kept, since they all go together.
 const SEGMENTS_PER_KEEP: u64 = 16;
 /// The most segments that one event deletes. They hold more than the largest new one, so a feed that is too large shrinks.
-const MOST_DELETED: usize = 32;
+const MAX_DELETED: usize = 32;
 
 /// The feeds of an application.
 #[derive(Default)]
@@ -181,8 +181,9 @@ impl Archive<'_> {
     fn append(&self, chunk: &[u8]) {
         let (now_ms, Totals { next, bytes }) = (self.scope.now_ms(), self.totals());
         let span_ms = self.policy.map_or(u64::MAX, |policy| policy.keep_ms / SEGMENTS_PER_KEEP);
-        let has_room = |last: &Segment| last.bytes < SEGMENT_BYTES && now_ms.saturating_sub(last.begun_ms) < span_ms;
-        let open = self.segment(Bound::Unbounded, End::Back).filter(has_room);
+        let has_capacity =
+            |last: &Segment| last.bytes < SEGMENT_BYTES && now_ms.saturating_sub(last.begun_ms) < span_ms;
+        let open = self.segment(Bound::Unbounded, End::Back).filter(has_capacity);
         let mut segment = open.unwrap_or(Segment { first: next, bytes: 0, begun_ms: now_ms, ended_ms: now_ms });
         let is_new = segment.bytes == 0;
         if is_new {
@@ -209,11 +210,11 @@ impl Archive<'_> {
     /// Deletes the oldest segments while the feed is too large or they are `overdue`, and sets the timer for the next.
     fn delete_while(&self, is_overdue: impl Fn(&Segment, u64) -> bool) {
         let Some(policy) = self.policy else { return };
-        for deleted in 0..=MOST_DELETED {
+        for deleted in 0..=MAX_DELETED {
             let Some(segment) = self.segment(Bound::Unbounded, End::Front) else { return };
             let (Totals { next, bytes }, due_ms) = (self.totals(), segment.ended_ms.saturating_add(policy.keep_ms));
             let is_kept = !is_overdue(&segment, due_ms) && bytes - segment.bytes < policy.keep_bytes.max(1);
-            if is_kept || deleted == MOST_DELETED {
+            if is_kept || deleted == MAX_DELETED {
                 if due_ms < u64::MAX {
                     self.scope.set_timer(TRIM, &Timer::once(due_ms, TRIM, vec![EMPTY_MAP]));
                 }

@@ -16,8 +16,8 @@ use crate::access::{Admission, permit};
 use crate::context::{FieldVisitor, enter, unknown_event};
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
 use crate::invocation::{Invocation, Mode};
-use crate::unable::fail;
 use crate::view::{Audience, ViewBuilder, Visible};
+use crate::wrong_build::fail;
 use crate::{Applicant, Context, Data, Field, Map, Name};
 
 /// The method of a visit's timer.
@@ -32,7 +32,7 @@ const DISMISSALS: FieldId = FieldId::of("$dismissals");
 const DISMISSALS_KEPT: Duration = Duration::from_secs(600);
 /// The most visits that a player has to one context, and the most dismissals that are kept for one name. Each takes one of the
 /// context's timers, and a player must not be able to use those up.
-const MOST_FOR_ONE_NAME: usize = 100;
+const MAX_FOR_ONE_NAME: usize = 100;
 
 /// The visits that a context has now. Its `#[on_join]` method admits each, and its `#[on_leave]` method hears of each one's end.
 ///
@@ -160,7 +160,7 @@ impl Presence {
         let was_here = self.end(&visit.name, &visit.id, &Left::Dismissed(reason.clone()));
         if was_here {
             let dismissals = dismissals(&self.scope);
-            if let Some((oldest, _)) = dismissals.starting_with(&visit.name).nth_back(MOST_FOR_ONE_NAME - 1) {
+            if let Some((oldest, _)) = dismissals.starting_with(&visit.name).nth_back(MAX_FOR_ONE_NAME - 1) {
                 dismissals.remove(&oldest);
                 self.scope.cancel_timer(&forgetting(&oldest.1));
             }
@@ -308,7 +308,7 @@ pub fn join<C: Context, W: Welcome>(scope: &Scope, grace_ms: u64, handler: impl 
     let id: Name = ticket.parse().expect("digits make a name");
     let visit = Visit { id: id.clone(), name: Name::of_subject(&caller.subject), since_ms };
     if caller.role == Role::Player
-        && let Some((_, oldest)) = presence.visits.starting_with(&visit.name).nth_back(MOST_FOR_ONE_NAME - 1)
+        && let Some((_, oldest)) = presence.visits.starting_with(&visit.name).nth_back(MAX_FOR_ONE_NAME - 1)
     {
         presence.dismiss(&oldest, &crate::name!("too_many"));
     }

@@ -7,7 +7,7 @@ use loom_replica::{Completion, Disk, Outcome};
 use tempfile::TempDir;
 
 use super::*;
-use crate::log_files::faults::Faults;
+use crate::log::files::faults::Faults;
 use crate::{Options, Storage};
 
 const FILE_BYTES: u64 = 2000;
@@ -167,17 +167,17 @@ fn no_failed_call_loses_a_batch_or_passes_for_damage() {
 }
 
 #[test]
-fn nor_do_several_in_a_row() {
+fn no_run_of_failed_calls_loses_a_batch_or_passes_for_damage() {
     fail_each_call(|| Faults { failing: 4, ..Faults::default() });
 }
 
 #[test]
-fn nor_does_a_moment_without_space() {
+fn no_moment_without_space_loses_a_batch_or_passes_for_damage() {
     fail_each_call(|| Faults { failing: 3, lacks_space: true, ..Faults::default() });
 }
 
 #[test]
-fn nor_does_a_flush_that_fails_and_has_written_all_the_same() {
+fn no_flush_that_fails_after_writing_loses_a_batch_or_passes_for_damage() {
     fail_each_call(|| Faults { failing: 2, keeps_bytes: true, ..Faults::default() });
 }
 

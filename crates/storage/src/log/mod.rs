@@ -1,5 +1,8 @@
 //! The node's write-ahead log: every shard's entries and state, and the node metadata, in one `raft-engine`.
 
+pub(crate) mod extent;
+pub(crate) mod files;
+
 use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::ops::{Range, RangeInclusive};
@@ -14,9 +17,9 @@ use loom_units::{LogIndex, ShardId, Term};
 use raft_engine::{Command, Config, LogBatch, MessageExt, ReadableSize};
 use raft_proto::eraftpb::Entry;
 
+use self::extent::{APPEND, REWRITE};
+use self::files::LogFiles;
 use crate::damage::{classify, classify_read, close, contain};
-use crate::log_extent::{APPEND, REWRITE};
-use crate::log_files::LogFiles;
 use crate::set_aside::SetAsideDirectory;
 
 type Engine = raft_engine::Engine<LogFiles>;
@@ -35,7 +38,7 @@ const TRIMMED: &[u8] = b"trimmed";
 
 /// How often jobs that were put off are tried again, and how long the next copying waits for that at most.
 pub(crate) const PUT_OFF_INTERVAL: Duration = Duration::from_millis(2);
-const LONGEST_YIELD: Duration = Duration::from_secs(1);
+const MAX_YIELD: Duration = Duration::from_secs(1);
 
 /// A write that waits for the log's thread.
 pub(crate) enum Job {
@@ -362,7 +365,7 @@ impl Log {
     /// Lets the jobs that waited for the last copying go before the next.
     fn yield_to_writes(&self) {
         let began = Instant::now();
-        while self.has_put_off.load(Ordering::Relaxed) && began.elapsed() < LONGEST_YIELD {
+        while self.has_put_off.load(Ordering::Relaxed) && began.elapsed() < MAX_YIELD {
             std::thread::sleep(PUT_OFF_INTERVAL);
         }
     }

@@ -8,7 +8,7 @@ use loom_units::Random;
 
 use super::failure_tests::{Contents, contents, on_own_thread, temporary, until_done};
 use super::*;
-use crate::log_files::faults::Faults;
+use crate::log::files::faults::Faults;
 
 /// What the writer knows of one shard.
 #[derive(Clone, Default)]

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::periods::{Periods, PeriodsBy};
 use super::{Index, Run};
-use crate::history::{Header, LONGEST_WAIT};
+use crate::history::{Header, MAX_WAIT};
 use crate::parts::Part;
 use crate::{Client, Event, Fault, Move, Name, Record, Time};
 
@@ -35,7 +35,7 @@ pub(super) struct Disturbance {
 
 impl Disturbance {
     pub(super) fn of_fault(fault: &Fault, moves: &[Move]) -> Self {
-        let to = fault.until.unwrap_or(fault.from).plus(LONGEST_WAIT);
+        let to = fault.until.unwrap_or(fault.from).plus(MAX_WAIT);
         let contexts = fault.hosted.iter().flatten().map(Part::at).collect();
         // What was moving just then may have reached the node after its contexts were listed.
         let moving = moves
@@ -142,7 +142,7 @@ impl<'a> Timeline<'a> {
         let slow = select_by_header(run, &by_time, |record| record.wait() > least_limit / 4);
         let unexplained = select(run, &slow, |record| {
             let (from, to) = span(record);
-            let is_unexplained = all.meeting(from, to).next().is_none() || record.wait() + run.margin >= LONGEST_WAIT;
+            let is_unexplained = all.meeting(from, to).next().is_none() || record.wait() + run.margin >= MAX_WAIT;
             record.wait() > least_limit / 2 && is_unexplained
         });
         let late = select(run, &slow, |record| record.wait() > least_limit);
@@ -249,7 +249,7 @@ struct Criteria<'t, 'a> {
 
 impl<'t, 'a> Criteria<'t, 'a> {
     fn new(timeline: &'t Timeline<'a>, subject: &Disturbance, limit: Duration) -> Self {
-        let (earliest, latest) = (subject.from.minus(LONGEST_WAIT), subject.to.plus(LONGEST_WAIT));
+        let (earliest, latest) = (subject.from.minus(MAX_WAIT), subject.to.plus(MAX_WAIT));
         let criteria = Self { timeline, earliest, latest, limit, held: RefCell::default() };
 
         // A cluster that was slow before is not slow because of this. What explains the very first may be too early.

@@ -7,12 +7,12 @@ use rayon::prelude::*;
 
 use super::disturbance::{Disturbance, Timeline};
 use super::{Index, Patience, Run};
-use crate::history::LONGEST_WAIT;
+use crate::history::MAX_WAIT;
 use crate::parts::Part;
 use crate::{Check, Fault, Move, Time};
 
 /// "A move pauses its context for under 300 ms at p99."
-const LONGEST_PAUSE: Duration = Duration::from_millis(300);
+const MAX_PAUSE: Duration = Duration::from_millis(300);
 
 pub(super) fn check(run: &Run<'_>, patience: &Patience) -> [Check; 3] {
     let (faults, moves) = (&run.history.faults, &run.history.moves);
@@ -20,7 +20,7 @@ pub(super) fn check(run: &Run<'_>, patience: &Patience) -> [Check; 3] {
     let mut disturbances: Vec<_> = faults.iter().map(|fault| Disturbance::of_fault(fault, moves)).collect();
     disturbances.extend(moves.iter().map(Disturbance::of_move));
     disturbances
-        .extend(outages.iter().map(|&(from, to)| Disturbance::of_subtree(Part::World, from, to.plus(LONGEST_WAIT))));
+        .extend(outages.iter().map(|&(from, to)| Disturbance::of_subtree(Part::World, from, to.plus(MAX_WAIT))));
     let timeline = Timeline::new(run, disturbances, patience.beside_a_fault.min(patience.beside_a_move));
     [bound(run, &outages), bystanders(&timeline, faults, patience), pauses(&timeline, faults.len(), moves, patience)]
 }
@@ -46,8 +46,8 @@ fn bound(run: &Run<'_>, outages: &[(Time, Time)]) -> Check {
         outage.map_or(header.wait(), |&(_, to)| header.ended.since(to.plus(run.margin)))
     };
     let longest = run.all().into_par_iter().map(wait_of).max().unwrap_or_default();
-    if longest > LONGEST_WAIT {
-        for index in Vec::from_par_iter(run.all().into_par_iter().filter(|&index| wait_of(index) > LONGEST_WAIT)) {
+    if longest > MAX_WAIT {
+        for index in Vec::from_par_iter(run.all().into_par_iter().filter(|&index| wait_of(index) > MAX_WAIT)) {
             check.violate(|| format!("an event waited {:.1?}\n  {}", wait_of(index), run.record(index)));
         }
     }
@@ -113,7 +113,7 @@ fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Pat
         check.notes.push(format!("the pause at p99 was {:.1?}", moved.pause.max(*seen)));
     }
     for (Move { context, began, pause, .. }, seen, _) in &judged[spared..] {
-        if *pause.max(seen) >= LONGEST_PAUSE {
+        if *pause.max(seen) >= MAX_PAUSE {
             check.violate(|| {
                 format!("moving {context} at {began:?} paused it for {pause:.1?} as reported, {seen:.1?} as seen")
             });
@@ -131,7 +131,7 @@ fn pauses(timeline: &Timeline<'_>, faults: usize, moves: &[Move], patience: &Pat
 
 /// When the events were sent that can show a move's pause.
 fn surroundings(moved: &Move) -> (Time, Time) {
-    (moved.began.minus(LONGEST_PAUSE), moved.ended.plus(LONGEST_WAIT))
+    (moved.began.minus(MAX_PAUSE), moved.ended.plus(MAX_WAIT))
 }
 
 /// The longest time during a move that its context had events waiting and answered none. `events` are its own.

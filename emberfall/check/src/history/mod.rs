@@ -179,7 +179,7 @@ pub struct Move {
 }
 
 /// "No wait passes 10 s."
-pub const LONGEST_WAIT: Duration = Duration::from_secs(10);
+pub const MAX_WAIT: Duration = Duration::from_secs(10);
 
 impl History {
     /// An empty history. All that will be merged need the same focus.
@@ -213,7 +213,7 @@ impl History {
 
     /// Records an event once it has ended. Outside the focus, it is dropped unless it waited too long.
     pub fn record(&mut self, record: Record) {
-        if self.follows(&record.event) || record.ended.since(record.sent) > LONGEST_WAIT {
+        if self.follows(&record.event) || record.ended.since(record.sent) > MAX_WAIT {
             self.records.push(record);
         }
     }

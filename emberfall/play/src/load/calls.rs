@@ -10,7 +10,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
 use compact_str::CompactString;
-use emberfall_check::{Event, LONGEST_WAIT, Time};
+use emberfall_check::{Event, MAX_WAIT, Time};
 use loom_protocol::timing::Cause;
 use loom_protocol::{Call, CallError, ErrorCode, Outcome, Payload, Reply};
 use loom_units::HashMap;
@@ -27,7 +27,7 @@ use crate::scenario::{Kind, Scenario};
 const USUAL_WAIT: Duration = Duration::from_millis(50);
 /// The wait after a retryable error doubles while the client gets no event through, as the Rust client's does.
 const FIRST_BACKOFF: Duration = Duration::from_millis(10);
-const LONGEST_BACKOFF: Duration = Duration::from_millis(200);
+const MAX_BACKOFF: Duration = Duration::from_millis(200);
 /// A client changes link for free when nothing is open. One that is never idle does so after this many calls the long
 /// way round, at the price of sending its open calls again.
 const MAX_DETOURS: u8 = 32;
@@ -374,7 +374,7 @@ impl Calls {
             let call = &mut self.open[key as usize];
             call.copies = call.copies.saturating_sub(error.is_declined.into());
             // A decline that comes too late must not wipe out the wait for it.
-            call.keeps_sent |= error.is_declined && now.since(call.sent) > LONGEST_WAIT;
+            call.keeps_sent |= error.is_declined && now.since(call.sent) > MAX_WAIT;
             call.clock.note_retryable_error(now, reply, before != NONE, network);
             self.back_off(key, error, now, network);
         }
@@ -464,7 +464,7 @@ impl Calls {
         if client.waiting_until.is_some_and(|until| !error.is_declined || asked <= until) {
             return;
         }
-        let backoff = (FIRST_BACKOFF * (1 << client.setbacks.min(8))).min(LONGEST_BACKOFF);
+        let backoff = (FIRST_BACKOFF * (1 << client.setbacks.min(8))).min(MAX_BACKOFF);
         let until = asked.max(clock::after(now, backoff));
         client.waiting_until = Some(until);
         client.setbacks = client.setbacks.saturating_add(1);

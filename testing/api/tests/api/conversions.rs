@@ -151,7 +151,7 @@ fn a_build_may_go_on_from_one_that_a_deploy_was_turned_back_to() {
 }
 
 #[test]
-fn nor_is_that_of_a_member_or_of_a_field_that_an_earlier_release_let_a_version_drop() {
+fn the_name_of_a_member_or_field_that_an_earlier_release_let_a_version_drop_is_not_used_again() {
     root!(Second(version = 2, retired = ["bag.gems", "chests"]) { bag: Value<Pouch> }
         #[upgrade]
         fn upgrade(&self, _from: u32) {}

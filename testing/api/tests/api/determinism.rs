@@ -193,14 +193,14 @@ fn a_wrapped_hash_table_can_be_passed_to_another_shard() {
 }
 
 #[test]
-fn so_can_many_in_tagged_variants() {
+fn many_hash_tables_in_tagged_variants_can_be_passed_to_another_shard() {
     for (entries, port) in [(2, Sandbox::<Port>::together()), (2, Sandbox::new()), (20, Sandbox::new())] {
         assert_eq!(port.call("/", "moor", json!({"entries": entries})).unwrap(), json!(100 * entries));
     }
 }
 
 #[test]
-fn so_can_a_small_one_in_each_of_many_calls() {
+fn a_small_hash_table_can_be_passed_to_another_shard_in_each_of_many_calls() {
     assert_eq!(Sandbox::<Port>::together().call("/", "label_often", json!({})).unwrap(), json!(200));
     assert_eq!(Sandbox::<Port>::new().call("/", "label_often", json!({})).unwrap(), json!(200));
 }

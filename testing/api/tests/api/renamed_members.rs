@@ -501,7 +501,7 @@ fn the_alias_under_which_a_variant_or_a_member_of_any_struct_was_written_may_not
 }
 
 #[test]
-fn nor_may_that_of_a_member_of_a_struct_within_a_tagged_enum() {
+fn the_alias_under_which_a_member_within_a_tagged_enum_was_written_may_not_be_dropped() {
     let all = [
         verdicts!(Tagged<Thing>, [pub(super) struct] { lives: Option<u8>, age: u8 }),
         verdicts!(Tagged<Thing>, [pub(super) struct] { lives: u8 }),
@@ -555,7 +555,7 @@ fn an_alias_counts_in_a_struct_within_a_tagged_enum() {
 }
 
 #[test]
-fn nor_may_one_within_cfg_attr() {
+fn a_written_alias_within_cfg_attr_may_not_be_dropped() {
     macro_rules! thing {
         ($name:ident, $($attribute:tt)*) => {
             #[loom::data]
@@ -633,7 +633,7 @@ fn an_old_build_does_not_take_a_member_to_be_missing_that_the_new_one_writes_und
 }
 
 #[test]
-fn nor_does_its_view() {
+fn an_old_builds_view_does_not_take_a_member_to_be_missing_that_is_written_under_an_alias() {
     let camp = Sandbox::<unaware::Camp>::new();
     camp.call("/", "fill", json!({"lives": 9})).unwrap();
     let camp = camp.upgrade::<respelling::Camp>().force_upgrade::<unaware::Camp>();

@@ -646,7 +646,7 @@ fn a_restore_does_not_begin_if_its_subtree_has_come_to_exist_since_the_vetting()
 }
 
 #[test]
-fn nor_does_one_of_the_root() {
+fn a_restore_of_the_root_does_not_begin_over_what_was_stored_since_the_vetting() {
     assert_eq!(stored_after_a_paused_restore("/"), Ok(5));
 }
 
@@ -762,7 +762,7 @@ fn a_timer_of_the_empty_root_adds_nothing_to_what_is_restored() {
 }
 
 #[test]
-fn nor_does_it_if_the_whole_world_is_restored() {
+fn a_timer_of_the_empty_root_adds_nothing_to_a_whole_restored_world() {
     check_that_no_bell_rings_in_a_restore_without(&[]);
 }
 
@@ -808,7 +808,7 @@ fn a_garbled_retry_record_is_found_before_anything_is_written() {
 }
 
 #[test]
-fn so_is_one_that_is_split_between_parts() {
+fn a_garbled_retry_record_that_is_split_between_parts_is_found_before_anything_is_written() {
     let mut world = World::new("restorer");
     let stretch = |is_last: bool| [sized(b"\x10garbled"), sized(&[0xff]), vec![is_last.into()]].concat();
     let start = part("/town:a", &[]);
@@ -827,7 +827,7 @@ fn so_is_one_that_is_split_between_parts() {
 }
 
 #[test]
-fn so_is_a_long_one_that_lacks_a_stretch_though_it_is_sound_with_all() {
+fn a_long_retry_record_that_lacks_a_stretch_is_found_though_it_is_sound_with_all() {
     // A record in a cell of its own, whose header says that 400 bytes follow.
     let key = [&b"\x10..s\xfbc\xff"[..], &1_u64.to_be_bytes()].concat();
     let record = [&[1, 1, 1, 3, 1][..], &(400_u16 << 2 | 2).to_le_bytes(), &[0; 400]].concat();

@@ -380,7 +380,7 @@ fn chest(opened: u32, list: &[Value], counts: &Value) -> Value {
 }
 
 #[test]
-fn it_keeps_those_of_the_parts_that_it_leaves_unchanged() {
+fn an_old_build_keeps_the_new_members_of_the_parts_that_it_leaves_unchanged() {
     let (first, second) = (purse(2, 20, 3), purse(3, 30, 0));
     let packed = chest(0, &[first.clone(), second.clone()], &json!({"gems": 1, "keys": 2}));
     let inn = taken_over(&[("pack", json!({ "chest": packed }))]);
@@ -395,7 +395,7 @@ fn it_keeps_those_of_the_parts_that_it_leaves_unchanged() {
 }
 
 #[test]
-fn it_refuses_to_replace_or_move_a_value_unless_the_new_members_have_their_defaults() {
+fn an_old_build_refuses_to_replace_or_move_a_value_unless_the_new_members_have_their_defaults() {
     for how in ["set", "assign", "replace", "take", "remove", "hand_out", "take_all", "swap", "pop"] {
         let fill = |gems| {
             let chest = json!({"opened": 0, "best": purse(1, 0, 3), "list": [purse(2, gems, 3)], "named": {}, "weight": 0.5, "counts": {}});
@@ -408,7 +408,7 @@ fn it_refuses_to_replace_or_move_a_value_unless_the_new_members_have_their_defau
 }
 
 #[test]
-fn it_refuses_to_delete_a_context_out_of_which_it_has_read_a_value_without_its_new_members() {
+fn an_old_build_refuses_to_delete_a_context_out_of_which_it_has_read_a_value_without_its_new_members() {
     for world in [Sandbox::<new::Inn>::together, Sandbox::new] {
         let unwrap = |gems, how| {
             let inn = world();
@@ -425,7 +425,7 @@ fn it_refuses_to_delete_a_context_out_of_which_it_has_read_a_value_without_its_n
 }
 
 #[test]
-fn it_refuses_just_the_same_if_destructors_copy_and_delete() {
+fn an_old_build_refuses_to_lose_new_members_if_destructors_copy_and_delete() {
     for is_copy_first in [false, true] {
         let inn = Sandbox::<new::Inn>::together();
         inn.call("/", "wrap", json!({"purse": purse(1, 5, 3)})).unwrap();
@@ -567,7 +567,7 @@ fn no_copy_lacks_the_new_members_of_its_original() {
 }
 
 #[test]
-fn nor_does_a_changed_copy_within_the_same_value() {
+fn no_changed_copy_within_the_same_value_lacks_the_new_members_of_its_original() {
     let chest = json!({"opened": 0, "best": purse(2, 5, 3), "list": [], "named": {}, "weight": 0.5, "counts": {}});
     let inn = taken_over(&[("pack", json!({ "chest": chest }))]);
     let is_refused = inn.call("/", "copy", json!({"how": "changed within"})).is_err();

@@ -296,7 +296,7 @@ struct Colour(String);
 
 #[test]
 #[expect(unused_variables, reason = "these methods are only compared")]
-fn nor_may_those_beneath_a_key_with_a_check() {
+fn integer_keys_beneath_a_key_with_a_check_may_not_narrow() {
     type Dyed<K> = BTreeMap<Colour, (Item<BTreeMap<i8, u8>>, Option<Vec<HashMap<K, u8>>>, BTreeMap<u16, u8>)>;
 
     #[loom::data]
@@ -316,7 +316,7 @@ fn nor_may_those_beneath_a_key_with_a_check() {
 }
 
 #[test]
-fn nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there() {
+fn wrapped_integer_keys_beneath_a_key_with_a_check_may_not_narrow() {
     #[loom::data]
     #[derive(Eq, PartialOrd, Ord)]
     struct Slot<K>(K);
@@ -328,7 +328,7 @@ fn nor_may_those_that_are_wrapped_in_a_type_of_the_applications_own_there() {
 }
 
 #[test]
-fn nor_may_those_in_a_type_that_is_transparent_there() {
+fn integer_keys_in_a_transparent_type_beneath_a_key_with_a_check_may_not_narrow() {
     #[loom::data]
     struct Wardrobe<K: Ord> {
         dyed: BTreeMap<Colour, Hooks<K>>,
@@ -454,7 +454,7 @@ fn keys_may_not_narrow_however_they_are_wrapped_and_wherever_their_map_is() {
 }
 
 #[test]
-fn nor_may_keys_of_text_or_of_a_range() {
+fn keys_may_not_narrow_to_bounded_text_or_to_a_range() {
     assert_refused(verdict!(Value<BTreeMap<String, u8>> => Value<BTreeMap<Text<8>, u8>>), "was a map from text to u8");
     assert_refused(verdict!(Value<BTreeMap<u64, u8>> => Value<BTreeMap<Bounded<0, 9>, u8>>), "was a map from u64");
 }
@@ -527,7 +527,7 @@ fn an_application_follows_itself_though_an_earlier_checkout_recorded_less_of_it(
 }
 
 #[test]
-fn so_it_does_with_other_aliases_unless_something_may_be_stored_under_one_that_it_drops() {
+fn an_application_follows_itself_with_other_aliases_unless_something_may_be_stored_under_one_that_it_drops() {
     macro_rules! build {
         ($root:ident, $purse:ident, [$($gems:tt)*]) => {
             mod $purse {

@@ -131,7 +131,7 @@ fn a_member_that_no_build_has_declared_makes_its_value_unreadable() {
 }
 
 #[test]
-fn so_it_does_where_serde_reads_through_its_own_buffer() {
+fn an_undeclared_member_makes_its_value_unreadable_where_serde_reads_through_its_own_buffer() {
     let fails = |value| failure(&planted("internal", &json!([{"is": "Dog", "souls": 1}, value])), "internal").is_some();
     assert!(fails(json!({"is": "Cat", "lives": 9, "hat": 1})));
     assert!(fails(json!({"is": "Other", "age": 9, "hat": 1})));
@@ -139,7 +139,7 @@ fn so_it_does_where_serde_reads_through_its_own_buffer() {
 }
 
 #[test]
-fn so_it_does_though_another_struct_in_the_field_has_a_member_of_that_name() {
+fn an_undeclared_member_makes_its_value_unreadable_though_another_struct_in_the_field_has_its_name() {
     let why = failure(&planted("kennel", &json!({"souls": 1, "pet": {"age": 1, "souls": 9}})), "kennel");
     assert!(why.as_ref().is_some_and(|why| why.contains("`souls`")), "{why:?}");
     let why = failure(&planted("internal", &json!([{"is": "Cat", "lives": 1, "souls": 9}])), "internal");
@@ -231,13 +231,13 @@ fn a_member_that_another_build_has_declared_in_that_place_is_passed_over_by_even
 }
 
 #[test]
-fn so_do_keys_that_would_be_merged() {
+fn keys_that_would_be_merged_make_their_value_unreadable() {
     assert!(failure(&planted("tricks", &json!(["Sit", "Stay"])), "tricks").is_some());
     assert_eq!(failure(&planted("tricks", &json!(["Sit"])), "tricks"), None);
 }
 
 #[test]
-fn so_does_a_number_of_which_json_would_make_null() {
+fn a_number_of_which_json_would_make_null_makes_its_value_unreadable() {
     assert!(failure(&planted("notes", &Json::Null), "notes").is_some());
 }
 

@@ -15,7 +15,7 @@ const REDIAL_INTERVAL: Duration = ms(200);
 /// How often both ends are told of a long packet of replication that gets on.
 const PIECE_INTERVAL: Duration = ms(50);
 /// A packet is dropped if those before it will keep its link for this long.
-const LONGEST_QUEUE: Duration = ms(3000);
+const MAX_QUEUE: Duration = ms(3000);
 const GREETING_TIMEOUT: Duration = ms(1000);
 
 /// What befalls packets between nodes, each in parts of a thousand.
@@ -163,7 +163,7 @@ impl Cluster {
         if let Some(rate) = self.network.rate {
             let sent_at = self.network.sent_at.entry((from, from_lane, to, class as u8)).or_default();
             let begins = now.max(*sent_at);
-            if begins - now > LONGEST_QUEUE {
+            if begins - now > MAX_QUEUE {
                 return self.network.overflows += 1;
             }
             let takes = Duration::from_nanos(packet.bytes.len() as u64 * 1_000_000_000 / rate);

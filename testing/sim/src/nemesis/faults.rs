@@ -18,7 +18,7 @@ use crate::workloads::Workload;
 const MAX_WRONG_CLOCKS: usize = 2;
 const YEAR_MS: i64 = 365 * 24 * 3600 * 1000;
 /// A read or a flush that hangs outlasts the healing, so it must end well within the patience of the checks.
-const LONGEST_HANG: Duration = ms(8000);
+const MAX_HANG: Duration = ms(8000);
 const HARMS: [Harm; 8] =
     [Harm::Wipe, Harm::Wipe, Harm::Rewind, Harm::Rewind, Harm::TornLog, Harm::OldPages, Harm::BrokenStore, Harm::Rot];
 
@@ -130,9 +130,9 @@ impl<W: Workload> Nemesis<'_, W> {
                 cluster.fail_some_reads(node, Some(ReadFailures { chance, is_device }));
                 Sequel::MendReads(node)
             }
-            Fault::HangingReads => return cluster.hang_reads(node, lasts.min(LONGEST_HANG)),
+            Fault::HangingReads => return cluster.hang_reads(node, lasts.min(MAX_HANG)),
             Fault::HangingFlushes => {
-                cluster.slow_disk(node, Some(LONGEST_HANG / 4));
+                cluster.slow_disk(node, Some(MAX_HANG / 4));
                 Sequel::MendDisk(node)
             }
             Fault::ShrinkingDisk | Fault::ShrinkingDisks => {

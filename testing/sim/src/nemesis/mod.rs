@@ -23,7 +23,7 @@ use crate::workloads::Workload;
 
 /// Longer than a node remembers the clock of another.
 const ABSENCE: Duration = ms(12_000);
-const LONGEST_WAIT: Duration = ms(10_000);
+const MAX_WAIT: Duration = ms(10_000);
 
 pub(crate) struct Nemesis<'a, W: Workload> {
     simulation: &'a mut Simulation<W>,
@@ -182,8 +182,7 @@ impl<'a, W: Workload> Nemesis<'a, W> {
 
     fn check_waits(&self) -> Result<(), Violation> {
         let oldest = self.simulation.exchanges.iter().find(|exchange| exchange.ending.is_none());
-        oldest
-            .map_or(Ok(()), |oldest| demand("waits", self.now() - oldest.sent <= LONGEST_WAIT, || format!("{oldest}")))
+        oldest.map_or(Ok(()), |oldest| demand("waits", self.now() - oldest.sent <= MAX_WAIT, || format!("{oldest}")))
     }
 
     fn later(&mut self, wait: Duration, sequel: Sequel) {

@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::Uplink;
 use crate::cluster::{Cluster, VIEWERS};
 use crate::dice::{Dice, ms};
-use crate::strain::LEAST_VIEW_BYTES;
+use crate::strain::MIN_VIEW_BYTES;
 use crate::violation::{Violation, demand};
 
 /// How long it waits after its mirror was refused or ended.
@@ -89,7 +89,7 @@ impl Mirrorer {
             }
             let Some(node) = all[at].node(cluster) else { continue };
             let is_rival = |it: &Self| it.node(cluster) == Some(node) && it.sights.context != all[at].sights.context;
-            if cluster.view_bytes(node) <= LEAST_VIEW_BYTES && all.iter().any(is_rival) {
+            if cluster.view_bytes(node) <= MIN_VIEW_BYTES && all.iter().any(is_rival) {
                 all[at].uplink.hang_up(cluster);
             }
         }

@@ -27,7 +27,7 @@ use crate::dice::{Dice, ms};
 /// "A client leaves a node that has been silent for a second."
 const SILENCE: Duration = ms(1000);
 /// A gateway's interest in a context lapses 3 to 5 s after its last subscriber has left.
-const SHORTEST_ABSENCE: Duration = ms(3000);
+const MIN_ABSENCE: Duration = ms(3000);
 
 /// What a client asks for.
 #[derive(Clone, Debug)]
@@ -115,7 +115,7 @@ impl Uplink {
     fn perhaps_leave(&mut self, cluster: &mut Cluster, random: &mut Random) -> Option<Duration> {
         (self.connection.is_some() && random.one_in(150)).then(|| {
             self.hang_up(cluster);
-            SHORTEST_ABSENCE + ms(random.below(2200))
+            MIN_ABSENCE + ms(random.below(2200))
         })
     }
 

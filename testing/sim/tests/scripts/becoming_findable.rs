@@ -190,7 +190,7 @@ fn no_context_is_denied_amid_failovers_moves_and_changes_of_owner() -> Verdict {
 }
 
 #[test]
-fn nor_is_one_that_an_old_node_makes_or_moves_during_the_rollout() -> Verdict {
+fn no_context_is_denied_that_an_old_node_makes_or_moves_during_the_rollout() -> Verdict {
     let mut stage = town(1)?;
     let mut towers = Vec::from_iter((0..FLOORS).map(|floor| floor % 2));
     for node in 0..3 {
@@ -204,7 +204,7 @@ fn nor_is_one_that_an_old_node_makes_or_moves_during_the_rollout() -> Verdict {
 }
 
 #[test]
-fn nor_is_one_that_keeps_changing_owner_while_no_follow_up_arrives() -> Verdict {
+fn no_context_is_denied_that_keeps_changing_owner_while_no_follow_up_arrives() -> Verdict {
     let mut stage = town(1)?;
     let mut towers = Vec::from_iter((0..FLOORS).map(|floor| floor % 2));
     for node in 0..2 {

@@ -50,7 +50,7 @@ fn an_event_whose_calls_and_answers_overfill_a_link_ends() -> Verdict {
 }
 
 #[test]
-fn so_does_one_whose_callee_makes_those_calls() -> Verdict {
+fn an_event_whose_callees_calls_and_answers_overfill_a_link_ends() -> Verdict {
     check_wide_event("/branch:a", |step| Step::Call("c".into(), vec![step]))
 }
 

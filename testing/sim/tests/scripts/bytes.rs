@@ -48,29 +48,29 @@ fn cost_of_a_change(disk_bytes: Option<u64>, tune: impl FnOnce(&mut Shape)) -> R
     Ok(((after.written_bytes - before.written_bytes) / changes, (after.read_bytes - before.read_bytes) / changes))
 }
 
-const MOST_WRITTEN: u64 = LEAF_BYTES / 20;
+const MAX_WRITTEN: u64 = LEAF_BYTES / 20;
 
 #[test]
 fn a_small_change_costs_a_small_part_of_its_page_on_any_disk() -> Verdict {
     for disk_bytes in [None, Some(8 << 20), Some(1 << 30)] {
         let (written, read) = cost_of_a_change(disk_bytes, |_| {})?;
-        assert!(written <= MOST_WRITTEN && read <= MOST_WRITTEN, "{written} and {read} bytes on {disk_bytes:?}");
+        assert!(written <= MAX_WRITTEN && read <= MAX_WRITTEN, "{written} and {read} bytes on {disk_bytes:?}");
     }
     Ok(())
 }
 
 #[test]
-fn so_it_does_in_a_state_that_is_larger_than_memory() -> Verdict {
+fn a_small_change_costs_a_small_part_of_its_page_in_a_state_that_is_larger_than_memory() -> Verdict {
     let (written, read) = cost_of_a_change(Some(1 << 30), |shape| shape.tuning.resident_bytes = 256 << 10)?;
     assert!(read > LEAF_BYTES / 4, "the pages were in memory");
-    assert!(written <= MOST_WRITTEN, "{written} bytes");
+    assert!(written <= MAX_WRITTEN, "{written} bytes");
     Ok(())
 }
 
 #[test]
 fn whole_images_would_cost_several_times_as_much() -> Verdict {
     let (written, _) = cost_of_a_change(None, |shape| shape.tuning.replicas.delta_charge_bytes = 2 << 10)?;
-    assert!(written > 2 * MOST_WRITTEN, "{written} bytes");
+    assert!(written > 2 * MAX_WRITTEN, "{written} bytes");
     Ok(())
 }
 

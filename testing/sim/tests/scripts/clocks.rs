@@ -63,7 +63,7 @@ fn a_clock_that_jumps_does_no_harm_with_any_number_of_others() -> Verdict {
 }
 
 #[test]
-fn nor_does_one_that_is_wrong_when_its_node_starts_and_only_one_other_is_heard() -> Verdict {
+fn a_clock_that_is_wrong_when_its_node_starts_does_no_harm_if_only_one_other_is_heard() -> Verdict {
     for (nodes, tolerate, down) in [(2, 0, 0), (3, 1, 1)] {
         for restarts in [&[0][..], &[0, 1]] {
             for (node, skew_ms) in [(0, DAY_MS), (0, -DAY_MS), (1, DAY_MS), (1, -DAY_MS)] {
@@ -113,7 +113,7 @@ fn timers_that_are_set_while_a_lone_node_doubts_a_true_step_are_not_early() -> V
 
 /// Every clock is believed for several retry windows, so the records of calls from the future are really forgotten.
 #[test]
-fn nor_do_clocks_that_were_all_ahead_for_longer_than_the_retry_window() -> Verdict {
+fn clocks_that_were_all_ahead_for_longer_than_the_retry_window_expire_no_later_call() -> Verdict {
     for (nodes, tolerate) in [(1, 0), (3, 1)] {
         let mut shape = Shape { tolerate, ..Shape::of(nodes) };
         shape.tuning.retry_window = ms(15_000);
@@ -174,7 +174,7 @@ fn two_wrong_clocks_that_outvote_a_third_as_the_cluster_starts_make_no_later_tim
 }
 
 #[test]
-fn nor_do_most_clocks_that_were_ahead_for_a_moment_of_a_long_run() -> Verdict {
+fn no_later_timer_is_late_if_most_clocks_were_ahead_for_a_moment_of_a_long_run() -> Verdict {
     let mut town = town(&Shape { tolerate: 1, ..Shape::of(3) }, &[NORTH, SOUTH])?;
     town.run_for(ms(60_000))?;
     for skew_ms in [30_000, 0] {
@@ -235,7 +235,7 @@ fn a_timer_is_not_early_if_the_one_wrong_clock_of_two_jumps_most_of_the_way_forw
 }
 
 #[test]
-fn nor_does_a_repeating_timer_that_is_overdue_count_such_a_jump_as_missed_periods() -> Verdict {
+fn an_overdue_repeating_timer_does_not_count_the_jump_of_a_wrong_clock_as_missed_periods() -> Verdict {
     for node in 0..2 {
         let mut town = town_of(3, 1, 1)?;
         let restart = |town: &mut Town, skew_ms| {
@@ -311,7 +311,7 @@ fn a_timer_that_is_set_anew_after_it_was_put_off_waits_its_whole_delay() -> Verd
 /// It is still open: a new leader sees only the readings, which are also those of an earlier clock that has jumped forward.
 #[test]
 #[should_panic(expected = "timer-late")]
-fn such_a_timer_is_no_later_if_both_nodes_restart_meanwhile() {
+fn a_timer_whose_later_clock_steps_back_is_no_later_if_both_nodes_restart_meanwhile() {
     let mut town = town_whose_later_clock_steps_back(1, 10_000).unwrap();
     town.run_for(ms(25_000)).unwrap();
     (0..2).for_each(|node| town.cluster.kill(node));

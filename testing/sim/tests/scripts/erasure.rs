@@ -70,7 +70,7 @@ fn a_deleted_context_leaves_an_idle_shard_and_the_rest_stays() -> Verdict {
 }
 
 #[test]
-fn it_leaves_a_busy_shard_whose_leader_keeps_restarting() -> Verdict {
+fn a_deleted_context_leaves_a_busy_shard_whose_leader_keeps_restarting() -> Verdict {
     let mut stage = forgetful_stage()?;
     let shard = stage.shard_of(look(0))?;
     let [_, item] = erase_a_player(&mut stage, |_| {})?;
@@ -88,7 +88,7 @@ fn it_leaves_a_busy_shard_whose_leader_keeps_restarting() -> Verdict {
 }
 
 #[test]
-fn it_leaves_the_shard_that_it_has_moved_from() -> Verdict {
+fn a_deleted_context_leaves_the_shard_that_it_has_moved_from() -> Verdict {
     let mut stage = forgetful_stage()?;
     let [_, item] = erase_a_player(&mut stage, |stage| stage.place(&room_path(0), GATEWAY).unwrap())?;
     stage.run_for(ms(ERASE_WITHIN_MS + 3 * RETRY_WINDOW_MS))?;

@@ -23,7 +23,7 @@ enum Mishap {
 const MISHAPS: [Mishap; 6] =
     [Mishap::Lost, Mishap::Late, Mishap::SenderWiped, Mishap::SenderCutOff, Mishap::ReceiverRestarts, Mishap::Blackout];
 /// More than any of these exchanges has.
-const MOST_STEPS: u64 = 64;
+const MAX_STEPS: u64 = 64;
 
 /// A message to or from an engine, or an append that has entries.
 fn is_a_step(packet: &Packet) -> bool {
@@ -70,7 +70,7 @@ fn harm_every_step(begin: fn(&mut Stage)) {
         run(begin, step, mishap).map_err(|violation| format!("{mishap:?} at step {step}: {violation}"))
     };
     let (mut cases, mut failures) = (0, Vec::new());
-    for_each_seed(0..MOST_STEPS * kinds, 4, case, |result| {
+    for_each_seed(0..MAX_STEPS * kinds, 4, case, |result| {
         match result {
             Ok(true) => cases += 1,
             Ok(false) => return ControlFlow::Break(()),

@@ -86,7 +86,7 @@ fn a_later_one_does_not_overtake_when_the_receiver_comes_back() -> Verdict {
 }
 
 #[test]
-fn they_pass_a_namesake_who_has_taken_the_address_in_between() -> Verdict {
+fn follow_ups_pass_a_namesake_who_has_taken_the_address_in_between() -> Verdict {
     let (first, namesake) = (Seat(0, 0, 0), Seat(1, 0, 0));
     let (between, last) = (Seat(1, 1, 0), Seat(0, 0, 0));
     let mut stage = stage()?;
@@ -224,7 +224,7 @@ fn one_that_is_redirected_and_applied_while_a_backup_begins_is_restored_once() -
 }
 
 #[test]
-fn those_that_outwait_the_retry_window_arrive_once_however_late_their_duplicates_come() -> Verdict {
+fn follow_ups_that_outwait_the_retry_window_arrive_once_however_late_their_duplicates_come() -> Verdict {
     let mut shape = Shape::of(7);
     shape.tuning.retry_window = ms(2000);
     let mut stage = stage_in(&shape)?;
@@ -357,7 +357,7 @@ fn a_forwarding_address_lasts_a_retry_window_though_its_event_waited_for_another
 }
 
 #[test]
-fn so_it_does_if_its_shard_hears_late_of_the_decision() -> Verdict {
+fn a_forwarding_address_lasts_a_retry_window_if_its_shard_hears_late_of_the_decision() -> Verdict {
     let is_late = |packet: &Packet| packet.to == SPARE && carries!(packet, BetweenShards::Resolve(_));
     letters_follow_a_late_hop(is_late, 6000)
 }

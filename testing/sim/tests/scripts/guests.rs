@@ -10,7 +10,7 @@ const BRANCHES: [&str; 5] =
     ["/branch:b", "/branch:a/branch:c", "/branch:a/branch:d", "/branch:b/branch:c", "/branch:b/branch:d"];
 const CLIENTS_OF_A_BRANCH: usize = 40;
 /// A client that has so many events open gives further ones up unsent, as their deadlines would.
-const MOST_OPEN: usize = 3;
+const MAX_OPEN: usize = 3;
 
 /// What the clients of some branches have met.
 #[derive(Debug, Default)]
@@ -53,7 +53,7 @@ fn service_after_a_kill(busy_percent: u32, killed: &[usize]) -> Result<[Service;
         }
         for (node, branch) in BRANCHES.into_iter().enumerate() {
             let client = clients[node][step % CLIENTS_OF_A_BRANCH];
-            if open.iter().filter(|&&(_, other, _, _)| other == client).count() < MOST_OPEN {
+            if open.iter().filter(|&&(_, other, _, _)| other == client).count() < MAX_OPEN {
                 let call = grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Add(1)]));
                 open.push((node, client, call, grove.cluster.time()));
             } else {

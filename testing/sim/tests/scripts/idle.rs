@@ -29,7 +29,7 @@ fn an_idle_shard_writes_nothing() -> Verdict {
 }
 
 #[test]
-fn nor_does_one_that_has_renewed_its_segments() -> Verdict {
+fn an_idle_shard_that_has_renewed_its_segments_writes_nothing() -> Verdict {
     let mut shape = forgetful_shape();
     shape.tuning.replicas.erase_within = ms(16_000);
     assert_eq!(idle_writes(&mut Simulation::<Caravan>::found(&shape, 1)?)?, 0);

@@ -59,7 +59,7 @@ fn the_call_fails_until_every_replica_that_it_does_not_name_has_taken_it() -> Ve
 /// Node 4 is declared lost at every replica. It returns, commits with nodes 1 and 2 alone, and goes again. Those two are then rewound, so
 /// nothing that runs knows of its return.
 #[test]
-fn it_is_not_held_against_a_return_that_all_have_forgotten_whatever_the_clocks_say() -> Verdict {
+fn a_declaration_is_not_held_against_a_return_that_all_have_forgotten_whatever_the_clocks_say() -> Verdict {
     for skew_ms in [0, 3_600_000, -3_600_000] {
         let mut stage = five()?;
         stage.cluster.kill(4);

@@ -99,7 +99,7 @@ fn a_follow_up_by_name_reaches_the_next_holder_of_that_name() -> Verdict {
 }
 
 #[test]
-fn so_it_does_if_the_directory_hears_late_of_a_round_trip_of_the_last_holder() -> Verdict {
+fn a_follow_up_reaches_a_names_next_holder_if_the_directory_hears_late_of_a_round_trip_of_the_last() -> Verdict {
     let mut stage = with_a_holder(3)?;
     hold_follow_ups_from(&mut stage, &[FIRST, SECOND]);
     commit_all(&mut stage, &[ROUND_TRIP, RAZING].concat())?;
@@ -107,7 +107,7 @@ fn so_it_does_if_the_directory_hears_late_of_a_round_trip_of_the_last_holder() -
 }
 
 #[test]
-fn so_it_does_if_the_last_holder_came_by_a_detour_to_where_it_was_said_to_go() -> Verdict {
+fn a_follow_up_reaches_a_names_next_holder_if_the_last_came_by_a_detour_to_where_it_was_said_to_go() -> Verdict {
     let mut stage = with_a_holder(2)?;
     stage.place(&path("/region:0"), WORLD)?;
     hold_follow_ups_from(&mut stage, &[FIRST, SECOND]);

@@ -439,7 +439,7 @@ fn a_move_that_is_decided_and_has_not_arrived_is_finished() -> Verdict {
 }
 
 #[test]
-fn such_a_move_keeps_what_was_written_after_its_seal() -> Verdict {
+fn a_decided_move_that_has_not_arrived_keeps_what_was_written_after_its_seal() -> Verdict {
     let (mut scene, mut is_sealed) = (Scene::new()?, false);
     scene.town.cluster.hold(move |packet| {
         is_sealed |= carries!(packet, BetweenShards::Chunk(chunk) if chunk.is_last());
@@ -521,7 +521,7 @@ fn a_shard_that_has_lost_every_disk_takes_nothing_from_the_others() -> Verdict {
 }
 
 #[test]
-fn nor_does_the_root_shard_whose_children_are_listed_again() -> Verdict {
+fn a_lost_root_shard_takes_nothing_from_the_others_and_its_children_are_listed_again() -> Verdict {
     let mut restored = Scene::with(&["/"], &[NORTH])?.lose_every_disk()?;
     assert!(restored.has_found(Sort::Lost, "/") && restored.has_found(Sort::Relisted, NORTH));
     assert_eq!((restored.marks(ADA), restored.marks(BOB)), (Some(&[1][..]), None));

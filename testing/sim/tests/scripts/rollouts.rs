@@ -471,7 +471,7 @@ fn a_call_does_not_overtake_one_whose_refusal_is_lost_in_a_deploy() -> Verdict {
 
 /// This client reads no reply, and sends its overdue calls again. A node can't tell it from one that has read the refusal and repeats it.
 #[test]
-fn nor_does_it_if_both_are_sent_again_and_again_meanwhile() -> Verdict {
+fn a_call_does_not_overtake_one_whose_refusal_is_lost_if_both_are_sent_again_and_again() -> Verdict {
     for node in [0, 1] {
         let mut stage = stage(1)?;
         let first = call(&stage, "a", ("/", "buy", json!({"gems": 1})));
@@ -719,7 +719,7 @@ fn is_not_denied_away_from_its_home(
 }
 
 #[test]
-fn nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewhere() -> Verdict {
+fn a_leader_that_has_not_heard_of_the_new_build_does_not_deny_an_event_whose_home_is_elsewhere() -> Verdict {
     let (mut stage, ring, first) = is_not_denied_away_from_its_home(false, "ring", json!({ "bell": BELL }))?;
     stage.cluster.stop_holding();
     stage.run_for(ms(3000))?;
@@ -728,7 +728,7 @@ fn nor_does_a_leader_that_has_not_heard_of_it_deny_an_event_whose_home_is_elsewh
 }
 
 #[test]
-fn nor_does_one_that_has_heard_of_it() -> Verdict {
+fn a_leader_that_has_heard_of_the_new_build_does_not_deny_an_event_whose_home_is_elsewhere() -> Verdict {
     is_not_denied_away_from_its_home(true, "echo", json!({ "to": BELL, "from": BELL })).map(drop)
 }
 
@@ -1027,7 +1027,7 @@ fn a_build_that_has_only_gained_names_is_let_in_though_a_deploy_was_turned_back(
 }
 
 #[test]
-fn so_is_one_that_has_only_changed_an_alias() -> Verdict {
+fn a_build_that_has_only_changed_an_alias_is_let_in_though_a_deploy_was_turned_back() -> Verdict {
     with_gems!(respelled, [alias = "stones"], {});
 
     let mut stage = stage(1)?;
@@ -1098,7 +1098,7 @@ fn an_old_nodes_mirror_does_not_show_a_member_as_missing_that_is_written_under_a
 }
 
 #[test]
-fn nor_does_an_event_that_only_reads_get_it_as_missing_from_another_shard() -> Verdict {
+fn an_event_that_only_reads_does_not_get_an_aliased_member_as_missing_from_another_shard() -> Verdict {
     macro_rules! build {
         ($name:ident, $($gems:tt)*) => {
             #[allow(dead_code)]

@@ -115,7 +115,7 @@ fn a_deleted_context_that_had_moved_once_is_in_no_map() {
 }
 
 #[test]
-fn nor_is_one_that_had_moved_more_often() {
+fn a_deleted_context_that_had_moved_several_times_is_in_no_map() {
     assert_eq!(
         entries_left_after(&[FIRST, SECOND], false).unwrap(),
         0,
@@ -124,7 +124,7 @@ fn nor_is_one_that_had_moved_more_often() {
 }
 
 #[test]
-fn nor_is_one_that_was_deleted_while_the_balancer_still_left_it_alone() -> Verdict {
+fn a_context_that_was_deleted_while_the_balancer_still_left_it_alone_is_in_no_map() -> Verdict {
     let mut town = Town::found(&Shape::of(7), 1)?;
     town.run_for(ms(2000))?;
     let (tower, arguments) = (path("/tower:gone"), json!({"tower": "gone"}));
@@ -139,12 +139,12 @@ fn nor_is_one_that_was_deleted_while_the_balancer_still_left_it_alone() -> Verdi
 }
 
 #[test]
-fn nor_is_one_whose_owner_had_moved() {
+fn a_deleted_context_whose_owner_had_moved_is_in_no_map() {
     assert_eq!(entries_left_after(&[], true).unwrap(), 0, "cluster-10: its holder keeps its entry");
 }
 
 #[test]
-fn nor_is_one_whose_earlier_holder_has_restarted() {
+fn a_deleted_context_whose_earlier_holder_has_restarted_is_in_no_map() {
     let restart = |town: &mut Town| {
         (0..7).for_each(|node| town.cluster.kill(node));
         (0..7).for_each(|node| town.cluster.start(node));

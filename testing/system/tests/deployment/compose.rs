@@ -22,7 +22,7 @@ fn service(engine: &Engine, file: &Value, name: &str) -> Spec {
 }
 
 #[test]
-fn it_comes_up_goes_down_and_comes_up_with_its_data() {
+fn the_cluster_comes_up_goes_down_and_comes_up_with_its_data() {
     let file = &documents("compose.yaml")[0];
     let names: Vec<_> = list(&file["services"]["init"]["depends_on"]).iter().map(text).collect();
     let engine = Engine::new(names.clone());

@@ -84,7 +84,7 @@ fn rebuild(program: &Path, script: &str) {
 }
 
 #[test]
-fn its_data_outlives_it_if_asked() {
+fn a_dev_clusters_data_outlives_it_if_asked() {
     let folder = tempfile::tempdir().unwrap();
     let data = folder.path().join("world");
     let data = data.to_str().unwrap();
@@ -99,7 +99,7 @@ fn its_data_outlives_it_if_asked() {
 }
 
 #[test]
-fn it_outlives_its_program_refuses_a_broken_build_and_rolls_a_good_one_in() {
+fn a_dev_cluster_outlives_its_program_refuses_a_broken_build_and_rolls_a_good_one_in() {
     let folder = tempfile::tempdir().unwrap();
     let program = folder.path().join("guild");
     // A file that this process had open for writing could be inherited by another test's child, and then not be run.

@@ -165,7 +165,7 @@ fn one_wrong_clock_of_two_fires_no_timer_early_and_expires_no_call() {
 }
 
 #[test]
-fn nor_does_the_clock_of_a_lone_node() {
+fn the_wrong_clock_of_a_lone_node_fires_no_timer_early_and_expires_no_call() {
     check_a_wrong_clock(&Mishaps::start(1), 0);
 }
 

@@ -28,7 +28,7 @@ fn each_fires_once_and_never_early_though_its_context_also_changes_owner() {
 }
 
 #[test]
-fn so_does_one_whose_context_has_left_memory() {
+fn a_timer_whose_context_has_left_memory_fires_once_and_never_early() {
     check(&["--resident-mib", "0"]);
 }
 

@@ -14,7 +14,7 @@ const FEED_LASTS: Duration = Duration::from_secs(1);
 /// A connection whose feeds have left is closed once it has been unused for this long, by when its calls have been answered.
 const LEFT_LIFETIME: Duration = Timeouts::STANDARD.overdue();
 /// With more routes than this, they don't follow feeds. A server would stall, looking through all for each feed.
-const MOST_ROUTES_TO_FOLLOW: usize = 1024;
+const MAX_ROUTES_TO_FOLLOW: usize = 1024;
 
 impl Nodes {
     /// The connection on which to watch `context`, which is kept open for that.
@@ -40,7 +40,7 @@ impl Nodes {
             self.dial_if_allowed(now, node);
         }
         self.learn_route(context.clone(), node, None);
-        if self.routes.len() <= MOST_ROUTES_TO_FOLLOW {
+        if self.routes.len() <= MAX_ROUTES_TO_FOLLOW {
             self.routes.iter_mut().filter(|(target, _)| context.contains(target)).for_each(|(_, route)| *route = node);
         }
         if self.feed_routes.len() == MAX_ROUTES {

@@ -105,7 +105,7 @@ async fn dials_that_hang_are_followed_by_ever_fewer_and_the_silent_node_is_left_
     silent(&mut nodes, 1000, 0, 1);
     (1000..6000).step_by(50).for_each(|at| nodes.tick(ms(at)));
     assert_eq!(dials(&nodes), 5);
-    silent(&mut nodes, 7000, 0, LONGEST_SILENCE);
+    silent(&mut nodes, 7000, 0, MAX_SILENCE);
     assert!(!nodes.nodes[0].is_open());
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use loom_units::Moment;
 
 use super::{FollowUps, QueueId};
-use crate::background::pending::{Pending, queue_key};
+use crate::background::follow_ups::pending::{Pending, queue_key};
 use crate::core::Core;
 use crate::state::Slot;
 

@@ -7,7 +7,7 @@ use loom_units::Moment;
 use serde_bytes::ByteBuf;
 
 use super::{Outputs, output_counter, read_outputs};
-use crate::background::incarnations::Incarnations;
+use crate::background::outputs::incarnations::Incarnations;
 use crate::core::Core;
 use crate::message::{Existence, Feed, GatewayId, Incarnation, Multicast, ToGateway, Watch};
 use crate::outbox::Outbox;

@@ -7,10 +7,10 @@
 //! All else is derived from the cells, and ends with the term: which tasks are running, and which are pausing after a
 //! failure. A new leader finds the cells through the shard's index of the contexts that have any. Its entries are hints.
 
+mod forwarding;
 mod listing;
 mod queue;
 mod stored;
-mod strays;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -21,19 +21,19 @@ use loom_pages::Write;
 use loom_protocol::Path;
 use loom_units::{Moment, Random, stable_hash};
 
+use self::forwarding::ResultToForward;
 pub use self::listing::{ParkedTask, TaskListing};
 use self::queue::Queue;
 use self::stored::Need;
 pub(crate) use self::stored::StoredTask;
-use self::strays::Stray;
 use super::postponed::{Postponed, Work};
 use crate::core::Core;
 use crate::fair_share::fair_share;
 use crate::limits;
+use crate::scheduling::time_slice::SLICE;
 use crate::state::layout::TASK_INDEX_PAGE;
 use crate::state::{Damaged, Log, Slot, State, read_table};
 use crate::task::{TaskKey, TaskRef, TaskSpec, TaskTry, TryEnding, TryId};
-use crate::time_slice::SLICE;
 
 /// Bounds each sort of work in a turn.
 const PER_TURN: usize = 256;
@@ -86,8 +86,8 @@ pub(crate) struct Tasks {
     recorded: VecDeque<(u64, TaskRef)>,
     postponed: Postponed<TaskRef>,
     /// Results that are after their tasks, and those that wait for one to arrive.
-    strays: VecDeque<Stray>,
-    early_results: BTreeMap<TaskRef, Stray>,
+    strays: VecDeque<ResultToForward>,
+    early_results: BTreeMap<TaskRef, ResultToForward>,
 
     /// Contexts whose tasks are not known yet.
     unexamined: BTreeSet<Path>,
@@ -160,9 +160,9 @@ impl Tasks {
 
     /// How many tasks one caller may have at one context now, if all together may take so much memory.
     #[inline]
-    pub(crate) fn share_of_a_caller(&self, room_bytes: usize) -> u64 {
-        let (all, room) = (self.open_count() + self.parked_count(), (room_bytes / BYTES_PER_TASK) as u64);
-        fair_share(u64::MAX, limits::LEAST_TASKS, all, room)
+    pub(crate) fn share_of_a_caller(&self, capacity_bytes: usize) -> u64 {
+        let (all, capacity) = (self.open_count() + self.parked_count(), (capacity_bytes / BYTES_PER_TASK) as u64);
+        fair_share(u64::MAX, limits::MIN_TASKS, all, capacity)
     }
 
     pub(crate) fn awaits_move(&self) -> bool {
@@ -278,9 +278,9 @@ impl Tasks {
                 core.counts.task_failures += 1;
                 self.queue_step(task, TaskStep::Park(format!("it gave up: {why}")));
             }
-            TryEnding::Failed { why, least_pause } => {
+            TryEnding::Failed { why, min_pause } => {
                 core.counts.task_failures += 1;
-                let pause = pause_after(task.key, entry.failures, backoff).max(least_pause);
+                let pause = pause_after(task.key, entry.failures, backoff).max(min_pause);
                 let time_left = Duration::from_millis(deadline_ms.saturating_sub(core.earliest_ms()));
                 entry.failures = entry.failures.saturating_add(1);
                 entry.last_failure = why[..why.floor_char_boundary(FAILURE_BYTES)].into();
@@ -392,8 +392,8 @@ impl Tasks {
         if core.earliest_ms() >= deadline_ms {
             return self.park_at_deadline(&task);
         }
-        if let Some(novelty) = core.builds.novelty_in_task(&task.context, spec.name)
-            && let Some(lost) = (spec.recode)(stored.input).and_then(|knows| novelty.lost(stored.input, &knows))
+        if let Some(unknown_members) = core.builds.unknown_in_task(&task.context, spec.name)
+            && let Some(lost) = (spec.recode)(stored.input).and_then(|knows| unknown_members.lost(stored.input, &knows))
         {
             let why = format!("its input has `{lost}`, which this build does not know");
             return self.postpone(core.now.moment, &task, spec.name.into(), why);

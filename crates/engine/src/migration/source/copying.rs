@@ -6,9 +6,9 @@ use loom_protocol::Path;
 use super::{CHUNK_BYTES, OutgoingMove, Phase};
 use crate::core::Core;
 use crate::message::AttemptId;
+use crate::scheduling::time_slice::TimeSlice;
 use crate::state::layout::{CLIENT, Key, is_record_page, page_key, parse_page_key, puts};
 use crate::state::{Damaged, State};
-use crate::time_slice::TimeSlice;
 
 /// Bounds a turn in which few pages have anything to copy.
 const PAGES_PER_TURN: usize = 512;

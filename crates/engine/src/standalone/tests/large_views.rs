@@ -8,8 +8,8 @@ use serde_json::Value;
 
 use super::bench::*;
 use super::*;
+use crate::message::view_stream::{News, Record, Step, ViewFeed};
 use crate::view::{Assembly, Group, IsDeclared, KindView, Shown, ViewField, ViewShape, Viewer, Views};
-use crate::view_stream::{News, Record, Step, ViewFeed};
 
 const TILES: u64 = 50_000;
 

@@ -7,7 +7,7 @@ use serde_bytes::ByteBuf;
 use super::*;
 use crate::backup::Fragment;
 use crate::expiry::Floor;
-use crate::records::client_key;
+use crate::retry_records::client_key;
 
 #[test]
 fn a_restored_floor_holds_at_addresses_that_were_on_other_shards_already() {
@@ -16,7 +16,7 @@ fn a_restored_floor_holds_at_addresses_that_were_on_other_shards_already() {
 }
 
 #[test]
-fn so_do_restored_dates() {
+fn restored_dates_hold_at_addresses_that_were_on_other_shards_already() {
     check_that_it_expires_calls_everywhere(&[(
         layout::EXPIRED_STRETCHES,
         &layout::encode(&vec![0..1000_u64, 2000..3000]),
@@ -24,12 +24,12 @@ fn so_do_restored_dates() {
 }
 
 #[test]
-fn so_does_the_bound_of_a_backup_that_is_older_than_stretches() {
+fn the_bound_of_a_backup_that_is_older_than_stretches_holds_on_other_shards() {
     check_that_it_expires_calls_everywhere(&[(layout::EXPIRED_BEFORE, &layout::encode(&1000_u64))]);
 }
 
 #[test]
-fn so_do_all_three_in_one_part() {
+fn floors_dates_and_a_bound_that_are_restored_in_one_part_hold_on_other_shards() {
     let floors = vec![(ByteBuf::from(&client_key(&player(), "test")[..]), Floor { seq: 100, at: 0 })];
     check_that_it_expires_calls_everywhere(&[
         (layout::EXPIRED_BEFORE, &layout::encode(&0_u64)),

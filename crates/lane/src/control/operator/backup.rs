@@ -10,7 +10,7 @@ use serde_json::json;
 
 use super::{Progress, running_node};
 use crate::control::Effect;
-use crate::control_message::{Message, TaskId};
+use crate::network::control_message::{Message, TaskId};
 use crate::{OperatorRequestId, OperatorResponse};
 
 /// It doubles each time, since a slow link may still be carrying the answer.

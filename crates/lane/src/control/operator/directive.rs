@@ -10,7 +10,7 @@ use loom_cluster::{Directive, Membership, Record};
 use loom_units::{LaneKey, NodeId, Now};
 
 use crate::control::Effect;
-use crate::control_message::{Message, TaskId};
+use crate::network::control_message::{Message, TaskId};
 
 #[derive(Debug)]
 pub(super) struct DirectiveChange {

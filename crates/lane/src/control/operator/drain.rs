@@ -16,7 +16,7 @@ use serde_json::json;
 use super::Progress;
 use super::error::ApiError;
 use crate::control::{Effect, name_of};
-use crate::control_message::{Message, TaskId};
+use crate::network::control_message::{Message, TaskId};
 
 /// If no replica could be moved for this long, the drain has got as far as it will.
 const STUCK_AFTER: Duration = Duration::from_secs(8);

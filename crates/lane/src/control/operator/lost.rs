@@ -12,7 +12,7 @@ use serde_json::json;
 
 use super::{ApiError, Progress, known_node};
 use crate::control::{Effect, name_of};
-use crate::control_message::{Message, Stance, TaskId};
+use crate::network::control_message::{Message, Stance, TaskId};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// Lanes are asked less often in a large cluster.

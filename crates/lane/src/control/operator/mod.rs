@@ -25,8 +25,8 @@ use super::failing_disks::FailingDisks;
 use super::query::ClusterQuery;
 use super::searches::SEARCH_LIMIT;
 use super::{Effect, name_of};
-use crate::control_message::{Message, Question, Row, Stance, TaskId};
 use crate::history::{RECORDED_WITHIN_MS, REMEMBERED_MS};
+use crate::network::control_message::{Message, Question, Row, Stance, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use backup::BackupRead;
 use directive::DirectiveChange;
@@ -232,7 +232,7 @@ impl OperatorApi {
                     effects.push(Effect::Report(id, Box::new(move || survey.report(json!([])))));
                     return Ok(None);
                 }
-                let question = Question::NearlyFull { limit: status::MOST_NAMED };
+                let question = Question::NearlyFull { limit: status::MAX_NAMED };
                 (
                     Work::Status(Box::new(survey), ClusterQuery::begin(task_id, question, asked, directory, effects)),
                     NAMING_LIMIT,

@@ -16,17 +16,17 @@ use super::bans;
 use super::error::ApiError;
 use super::inspection::Target;
 use crate::OperatorRequest;
-use crate::control::query::{LARGEST_TREE, LONGEST_HISTORY};
-use crate::control_message::Question;
+use crate::control::query::{MAX_HISTORY, MAX_TREE};
+use crate::network::control_message::Question;
 use crate::timing::WhyQuestion;
 
 const DEFAULT_TOLERATE: u64 = 2;
 const DEFAULT_LIST: u64 = 20;
-const LONGEST_LIST: u64 = 1000;
+const MAX_LIST: u64 = 1000;
 const DEEPEST_TREE: u64 = 64;
 /// In seconds.
 const DEFAULT_LOOK_BACK: u64 = 60;
-const LONGEST_LOOK_BACK: u64 = 300;
+const MAX_LOOK_BACK: u64 = 300;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Request {
@@ -62,9 +62,9 @@ impl TryFrom<&OperatorRequest> for Request {
             return Err(ApiError::bad_request("the body must be a JSON object"));
         }
         let query = |question| Self::Query { question, whole_cluster: true };
-        let list_length = || arguments.number("limit", DEFAULT_LIST, LONGEST_LIST).map(|limit| limit as usize);
+        let list_length = || arguments.number("limit", DEFAULT_LIST, MAX_LIST).map(|limit| limit as usize);
         let history_length =
-            || arguments.number("limit", LONGEST_HISTORY as u64, LONGEST_HISTORY as u64).map(|limit| limit as usize);
+            || arguments.number("limit", MAX_HISTORY as u64, MAX_HISTORY as u64).map(|limit| limit as usize);
         let target = || arguments.path("context").map(|path| Target::new(path, arguments.is_set("follow")));
         Ok(match (request.changes, request.endpoint.as_str()) {
             (true, "init") => Self::Init {
@@ -126,7 +126,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "history") => Self::History { after_ms: arguments.number("since", 0, u64::MAX)? },
             (false, "waits") => query(Question::Waits { limit: list_length()? }),
             (false, "why") => query(Question::Why(WhyQuestion {
-                period: Duration::from_secs(arguments.number("seconds", DEFAULT_LOOK_BACK, LONGEST_LOOK_BACK)?),
+                period: Duration::from_secs(arguments.number("seconds", DEFAULT_LOOK_BACK, MAX_LOOK_BACK)?),
                 limit: list_length()?,
                 call: match arguments.text("client") {
                     Ok(client) => Some((client.into(), arguments.number("seq", 1, u64::MAX)?)),
@@ -139,7 +139,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "tree") => query(Question::Tree {
                 context: arguments.optional_path("context")?.unwrap_or_else(Path::root),
                 depth: arguments.number("depth", 1, DEEPEST_TREE)? as usize,
-                limit: arguments.number("limit", LARGEST_TREE as u64, LARGEST_TREE as u64)? as usize,
+                limit: arguments.number("limit", MAX_TREE as u64, MAX_TREE as u64)? as usize,
             }),
             (changes, endpoint) => {
                 let method = if changes { "POST" } else { "GET" };
@@ -235,8 +235,8 @@ impl Arguments<'_> {
     }
 
     fn dead_letters(&self, remedy: Remedy) -> Result<Request, ApiError> {
-        let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {LONGEST_LIST} dead letters of one sender"));
-        let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= LONGEST_LIST).ok_or_else(wrong)?;
+        let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {MAX_LIST} dead letters of one sender"));
+        let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= MAX_LIST).ok_or_else(wrong)?;
         let ids = ids.iter().map(dead_letter_id).collect::<Result<Vec<_>, _>>()?;
         let sender = within_limit("ids", ids.first().ok_or_else(wrong)?.sender.clone())?;
         if ids.iter().any(|id| id.sender != sender) {
@@ -246,8 +246,8 @@ impl Arguments<'_> {
     }
 
     fn tasks(&self, remedy: TaskRemedy) -> Result<Request, ApiError> {
-        let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {LONGEST_LIST} tasks of one context"));
-        let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= LONGEST_LIST).ok_or_else(wrong)?;
+        let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {MAX_LIST} tasks of one context"));
+        let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= MAX_LIST).ok_or_else(wrong)?;
         let ids = ids.iter().map(task_ref).collect::<Result<Vec<_>, _>>()?;
         let context = within_limit("ids", ids.first().ok_or_else(wrong)?.context.clone())?;
         if ids.iter().any(|id| id.context != context) {

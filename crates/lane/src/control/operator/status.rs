@@ -13,7 +13,7 @@ use super::drain::is_drained;
 use crate::control::{name_of, rounded};
 
 /// So many of the contexts that are nearly full are named.
-pub(super) const MOST_NAMED: usize = 20;
+pub(super) const MAX_NAMED: usize = 20;
 
 /// What a node knew when it was asked for `status`.
 #[derive(Debug)]
@@ -49,7 +49,7 @@ impl Survey {
 /// The nodes that lead the first few shards in which some context is nearly full.
 pub(super) fn leaders_near_a_limit(directory: &Directory) -> impl Iterator<Item = (NodeId, &NodeRecord)> {
     let shards = directory.shards().filter(|shard| shard.flags.near_a_limit && directory.is_up(shard.leader));
-    shards.filter_map(|shard| Some((shard.leader, directory.node(shard.leader)?))).take(MOST_NAMED)
+    shards.filter_map(|shard| Some((shard.leader, directory.node(shard.leader)?))).take(MAX_NAMED)
 }
 
 fn status(

@@ -114,9 +114,9 @@ impl Stretch {
         bytes
     }
 
-    /// Drops the batches that end by `wanted`, and the oldest of the others as far as they exceed `most_bytes`.
-    pub(super) fn trim(&mut self, wanted: u64, most_bytes: usize) {
-        while let Some(batch) = self.batches.pop_front_if(|it| it.end <= wanted || self.sealed_bytes > most_bytes) {
+    /// Drops the batches that end by `wanted`, and the oldest of the others as far as they exceed `max_bytes`.
+    pub(super) fn trim(&mut self, wanted: u64, max_bytes: usize) {
+        while let Some(batch) = self.batches.pop_front_if(|it| it.end <= wanted || self.sealed_bytes > max_bytes) {
             self.sealed_bytes -= batch.bytes + batch.receivers.bytes();
             self.first = batch.end;
         }

@@ -7,7 +7,7 @@ use loom_units::{HEARTBEAT, NodeId, Term};
 
 use super::*;
 use crate::gateway::fixture::{FakeLane, NODE, SHARD};
-use crate::packet::{Envelope, LeaderInfo};
+use crate::network::packet::{Envelope, LeaderInfo};
 
 /// The root has emitted the outputs before this one, and keeps them all.
 const NEXT: u64 = 2001;

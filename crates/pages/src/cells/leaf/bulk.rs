@@ -35,12 +35,14 @@ impl Draft {
 
     /// Adds a cell that sorts after the others. False if there is no room for it.
     pub(in crate::cells) fn push(&mut self, key: &[u8], value: &[u8]) -> bool {
-        let Some(room) = self.cells[self.end..].get_mut(..HEADER_BYTES + key.len() + value.len()) else { return false };
-        room[..HEADER_BYTES].copy_from_slice(&header(value.len(), 0));
-        room[HEADER_BYTES..][..key.len()].copy_from_slice(key);
-        room[HEADER_BYTES + key.len()..].copy_from_slice(value);
+        let Some(space) = self.cells[self.end..].get_mut(..HEADER_BYTES + key.len() + value.len()) else {
+            return false;
+        };
+        space[..HEADER_BYTES].copy_from_slice(&header(value.len(), 0));
+        space[HEADER_BYTES..][..key.len()].copy_from_slice(key);
+        space[HEADER_BYTES + key.len()..].copy_from_slice(value);
         self.slots.push(((self.end as u32) << TAG_BITS | Sought::new(key).tag()).to_ne_bytes());
-        self.end += room.len();
+        self.end += space.len();
         true
     }
 
@@ -87,7 +89,7 @@ impl Draft {
 impl Leaf {
     /// A bound on what [`Self::encode`] appends, and on what it writes beyond that.
     #[inline]
-    pub(in crate::cells) fn most_encoded_bytes(&self) -> usize {
+    pub(in crate::cells) fn max_encoded_bytes(&self) -> usize {
         self.live() + 4 * self.len() + WINDOW
     }
 
@@ -95,24 +97,27 @@ impl Leaf {
     pub(in crate::cells) fn encode(&self, cells: Range<usize>, run: &mut Vec<u8>) {
         let mut end = run.len();
         // The room after the cells saves growing the run for the few short ones that may follow.
-        run.reserve(self.most_encoded_bytes() + 4 * WINDOW);
-        run.resize(end + self.most_encoded_bytes(), 0);
-        let room = &mut run[..];
+        run.reserve(self.max_encoded_bytes() + 4 * WINDOW);
+        run.resize(end + self.max_encoded_bytes(), 0);
+        let space = &mut run[..];
         for slot in self.slots()[cells].iter().map(|&slot| u32::from_ne_bytes(slot)) {
             let key = Self::key_range(slot);
             if let key_bytes @ ..=PIECE = key.len()
                 && let Some(from) = self.buffer[key.start - HEADER_BYTES..].first_chunk::<WINDOW>()
                 && let value_bytes @ ..=PIECE = Self::read_header(from).0
             {
-                let to = room[end..].first_chunk_mut::<WINDOW>().expect("the bound allows for a window");
+                let to = space[end..].first_chunk_mut::<WINDOW>().expect("the bound allows for a window");
                 to[0] = Write::start_of_small_put(key_bytes);
                 to[1..][..PIECE].copy_from_slice(&from[HEADER_BYTES..][..PIECE]);
                 to[1 + key_bytes] = value_bytes as u8;
                 to[2 + key_bytes..][..PIECE].copy_from_slice(&from[HEADER_BYTES + key_bytes..][..PIECE]);
                 end += 2 + key_bytes + value_bytes;
             } else {
-                end +=
-                    Write::encode_put_into(&self.buffer[key], &self.buffer[self.value_range(slot).0], &mut room[end..]);
+                end += Write::encode_put_into(
+                    &self.buffer[key],
+                    &self.buffer[self.value_range(slot).0],
+                    &mut space[end..],
+                );
             }
         }
         run.truncate(end);

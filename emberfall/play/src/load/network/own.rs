@@ -16,8 +16,8 @@ use crate::load::socket::Socket;
 
 /// While a link is in trouble, the wait between its dials doubles from the first to the last of these.
 const FIRST_HEDGE: Duration = Duration::from_millis(200);
-const LONGEST_HEDGE: Duration = Duration::from_secs(2);
-const LONGEST_DIAL: Duration = Duration::from_secs(5);
+const MAX_HEDGE: Duration = Duration::from_secs(2);
+const MAX_DIAL: Duration = Duration::from_secs(5);
 
 /// How an own link seeks its next connection.
 #[derive(Default)]
@@ -57,14 +57,14 @@ impl Link {
 
     /// Ends the dials that have taken too long, and returns whether another is due.
     pub(super) fn review_dials(&mut self, now: Time) -> bool {
-        self.search.dials.retain(|dial| now.since(dial.since) < LONGEST_DIAL);
+        self.search.dials.retain(|dial| now.since(dial.since) < MAX_DIAL);
         self.is_in_trouble(now) && now >= self.search.next_dial
     }
 }
 
 impl Search {
     fn hedge(&self) -> Duration {
-        (FIRST_HEDGE * (1 << self.count.saturating_sub(1).min(8))).min(LONGEST_HEDGE)
+        (FIRST_HEDGE * (1 << self.count.saturating_sub(1).min(8))).min(MAX_HEDGE)
     }
 }
 

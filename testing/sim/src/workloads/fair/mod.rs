@@ -19,7 +19,7 @@ const TENTS: u64 = 3;
 const VISITORS: u64 = 6;
 const PEDLARS: u64 = 3;
 /// The records of so many sales fit one batch, so a single read gives the whole feed.
-const MOST_SALES: u64 = 400;
+const MAX_SALES: u64 = 400;
 /// With so much in each row, a revision takes two pieces.
 const BALLAST: usize = 11 << 10;
 
@@ -115,7 +115,7 @@ impl Workload for Fair {
         let random = &mut self.random;
         let (at, other, pedlar) = (random.below(TENTS), random.below(TENTS), random.below(PEDLARS));
         match random.below(100) {
-            choice @ 0..60 if self.sales < MOST_SALES => {
+            choice @ 0..60 if self.sales < MAX_SALES => {
                 self.sales += 1;
                 match choice {
                     0..40 => FairEvent::Sell(self.sales, [at, other]),

@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use super::*;
 use crate::view::cache::Audience;
-use crate::view::litter::Litter;
+use crate::view::deferred_drop::DeferredDrop;
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -42,7 +42,7 @@ fn shared_changes_give_each_viewer_exactly_what_it_may_see() {
         if random.below(4) == 0 {
             cache.set_seat(&[], NAMES[random.below(3) as usize], Some(some_groups(&mut random)));
         }
-        cache.publish(Moment(clock << 32), Stamp { clock, shard: 0 }, &mut Litter::default());
+        cache.publish(Moment(clock << 32), Stamp { clock, shard: 0 }, &mut DeferredDrop::default());
         mirrors.rotate_left(1);
         for (viewer, stamp, copy) in mirrors.iter_mut().filter(|_| random.below(3) == 0) {
             let changes = match cache.split_changes_since(viewer, *stamp) {

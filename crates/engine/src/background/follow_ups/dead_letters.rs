@@ -1,0 +1,391 @@
+//! Keeps the follow-ups that were rejected and that no handler took back, and the timers whose handlers failed, until an
+//! operator retries or discards them.
+//!
+//! A dead letter is a cell at its sender's address, so it fails over, moves and is backed up with the follow-ups. Its
+//! number is the `seq` that it had. A retry turns it back into a follow-up with a new number, in one batch, so
+//! repeating the request finds nothing to do.
+//!
+//! The shard's index has a page for each sender, so that it can be read a stretch at a time. Its entries are hints: one
+//! whose sender has moved away is dropped when a listing meets it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::str::FromStr;
+
+use loom_pages::{Cells, Write};
+use loom_protocol::{Path, Payload, Rejection};
+use serde::{Deserialize, Serialize};
+
+use super::pending::{FollowUp, Pending, RETURNED, Undelivered, split_key};
+use crate::core::Core;
+use crate::limits;
+use crate::message::Remedy;
+use crate::state::layout::{
+    DEAD_LETTER, DEAD_LETTER_PAGES, DEAD_LETTER_SHARE, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, Key, decode,
+    encode, join, page_key, parse_page_key,
+};
+use crate::state::{Damaged, Log, Slot, State, read_table};
+
+/// One listing looks at this many senders of a shard at most, and stops once it has opened this many bytes of pages.
+const SENDERS_PER_LISTING: usize = 128;
+const PAGE_BYTES_PER_LISTING: usize = 4 << 20;
+/// A listing leaves out longer arguments, and cuts longer messages.
+const LISTED_BYTES: usize = 4096;
+/// What is kept of each of a letter's two messages once its address has [`limits::DEAD_LETTER_BYTES`].
+const BRIEF_BYTES: usize = 128;
+// A letter is its follow-up, two messages and a little more. With all on their way, one caller's stay within the bound.
+const _: () = assert!(
+    limits::DEAD_LETTER_BYTES
+        + limits::PENDING_FOLLOW_UP_BYTES
+        + limits::EVENT_BYTES
+        + limits::PENDING_FOLLOW_UPS as usize * 3 * BRIEF_BYTES
+        < limits::ALL_DEAD_LETTER_BYTES
+);
+
+/// Names a dead letter, as `PATH@NUMBER`. Listings are in this order: a sender's dead letters as they were sent, and
+/// a subtree's senders together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeadLetterId {
+    /// The address from which the follow-up was sent.
+    pub sender: Path,
+    /// Never used again for that address.
+    pub number: u64,
+}
+
+impl Ord for DeadLetterId {
+    fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+        (page_key(&self.sender), self.number).cmp(&(page_key(&other.sender), other.number))
+    }
+}
+
+impl PartialOrd for DeadLetterId {
+    fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl fmt::Display for DeadLetterId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.sender, self.number)
+    }
+}
+
+impl FromStr for DeadLetterId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse =
+            |(sender, number): (&str, &str)| Some(Self { sender: sender.parse().ok()?, number: number.parse().ok()? });
+        text.rsplit_once('@').and_then(parse).ok_or("the id of a dead letter is `PATH@NUMBER`")
+    }
+}
+
+/// A dead letter, as it is listed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeadLetter {
+    /// Its name.
+    pub id: DeadLetterId,
+    /// The address to which it was sent.
+    pub to: Path,
+    /// The method that it was to run.
+    pub event: String,
+    /// Its arguments, unless they are long.
+    pub args: Option<Payload>,
+    /// The receiver's answer.
+    pub rejection: Rejection,
+    /// Why the sender did not take it back.
+    pub why: String,
+    /// When it was kept, in Unix ms.
+    pub at_ms: u64,
+}
+
+impl DeadLetter {
+    /// The form that the operator's API gives.
+    pub fn to_json(&self) -> serde_json::Value {
+        serde_json::json!({
+            "id": self.id.to_string(),
+            "sender": self.id.sender,
+            "to": self.to,
+            "event": self.event,
+            "args": self.args.as_ref().and_then(|args| args.to_json().ok()),
+            "code": self.rejection.code,
+            "message": self.rejection.message,
+            "why": self.why,
+            "at": self.at_ms,
+        })
+    }
+}
+
+/// A stretch of one shard's dead letters.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DeadLetterListing {
+    /// In the order of their ids.
+    pub letters: Vec<DeadLetter>,
+    /// How far the listing got, if there may be more.
+    pub stopped_at: Option<DeadLetterId>,
+}
+
+/// What a [`DEAD_LETTER`] cell holds. The digest of its follow-up's caller comes after it, but not in an older cell.
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    pending: Pending,
+    rejection: Rejection,
+    why: String,
+    at_ms: u64,
+}
+
+pub(crate) struct DeadLetters {
+    /// How many the shard owns.
+    count: u64,
+}
+
+impl DeadLetters {
+    pub(crate) fn load(state: &State) -> Result<Self, Damaged> {
+        let table = read_table(&*state.committed, DEAD_LETTER_PAGES)?;
+        Ok(Self { count: table.get(&[]).map(decode).transpose()?.unwrap_or(0) })
+    }
+
+    pub(crate) fn change(&mut self, removed: u64, added: u64, log: &mut Log) {
+        if removed != added {
+            self.count = self.count.saturating_add(added).saturating_sub(removed);
+            log.write_table(DEAD_LETTER_PAGES, Write::Put(&[], &encode(&self.count)));
+        }
+    }
+
+    /// Keeps the count and the index in step with the tally of `sender`, which this shard owns.
+    pub(crate) fn note_tally(&mut self, sender: &Path, old: Option<&[u8]>, new: Option<&[u8]>, log: &mut Log) {
+        self.change(DeadLetterTally::from_cell(old).count, DeadLetterTally::from_cell(new).count, log);
+        match (old, new) {
+            (None, Some(_)) => index_sender(sender, log),
+            (Some(_), None) => log.write_table(&index_page(sender), Write::Remove(&[])),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn count(&self) -> u64 {
+        self.count
+    }
+
+    /// Keeps the follow-up in the cell `key`, which the caller then removes. `why` tells why its sender did not take it back.
+    pub(in crate::background) fn keep(
+        &mut self,
+        core: &mut Core,
+        slot: Slot,
+        key: &[u8],
+        undelivered: &Undelivered,
+        why: &str,
+    ) {
+        // If it only carried a rejection to a sender that had changed owner, the follow-up within is what is kept.
+        let returned = if undelivered.event == RETURNED { undelivered.args.to_value().ok() } else { None };
+        let pending = core.state.pages[slot].cells.get(key).and_then(|cell| Pending::decode(cell).ok());
+        let caller = pending.as_ref().map_or(0, |pending| pending.caller);
+        let (Undelivered { to, event, args, rejection, has_handler }, why, redirect) = match returned {
+            Some(original) => (original, undelivered.rejection.message.as_str(), None),
+            None => (undelivered.clone(), why, pending.and_then(|pending| pending.redirect)),
+        };
+        let id = DeadLetterId { sender: core.state.pages[slot].path.clone(), number: split_key(key).1 };
+        tracing::warn!(%id, %to, event, code = %rejection.code, rejection.message, why, "a rejected follow-up is kept as a dead letter");
+        let pending = Pending { redirect, caller, ..Pending::new(FollowUp { to, method: event, args }, has_handler) };
+        self.store(core, slot, id.number, pending, rejection, why);
+    }
+
+    /// Keeps the event of the timer `name`, whose handler has failed, as a follow-up to its own context.
+    pub(crate) fn keep_timer(
+        &mut self,
+        core: &mut Core,
+        slot: Slot,
+        name: &str,
+        event: FollowUp,
+        rejection: Rejection,
+    ) {
+        let id = DeadLetterId { sender: event.to.clone(), number: core.state.tick().clock };
+        tracing::warn!(%id, timer = name, event = event.method, rejection.message, "a failed timer is kept as a dead letter");
+        self.store(core, slot, id.number, Pending::new(event, false), rejection, &format!("it was the timer `{name}`"));
+    }
+
+    fn store(
+        &mut self,
+        core: &mut Core,
+        slot: Slot,
+        number: u64,
+        pending: Pending,
+        mut rejection: Rejection,
+        why: &str,
+    ) {
+        // No limit held these when the follow-up was sent.
+        let dead = DeadLetterTally::from_cell(core.state.pages[slot].cells.get(DEAD_LETTER_TALLY)).bytes;
+        let most = if dead < limits::DEAD_LETTER_BYTES { LISTED_BYTES } else { BRIEF_BYTES };
+        rejection.message.truncate(rejection.message.floor_char_boundary(most));
+        rejection.fields = None;
+        let why = why[..why.floor_char_boundary(most)].to_owned();
+        let caller = pending.caller;
+        let stored = encode(&(Stored { pending, rejection, why, at_ms: core.now.unix_ms }, caller));
+        self.write(&mut core.state, slot, number, Some(&stored));
+    }
+
+    /// Stores or removes one, with all that is derived from it.
+    fn write(&mut self, state: &mut State, slot: Slot, number: u64, stored: Option<&[u8]>) {
+        let key = cell_key(number);
+        let cells = &state.pages[slot].cells;
+        let old = cells.get(DEAD_LETTER_TALLY).map(<[u8]>::to_vec);
+        let new = DeadLetterTally::after_write(cells, &key, stored).map(|tally| encode(&tally));
+        for (share, bytes) in shares_after_write(cells, &key, stored) {
+            state.write(slot, bytes.as_deref().map_or(Write::Remove(&share), |bytes| Write::Put(&share, bytes)));
+        }
+        for (key, value) in [(&key[..], stored), (DEAD_LETTER_TALLY, new.as_deref())] {
+            state.write(slot, value.map_or(Write::Remove(key), |value| Write::Put(key, value)));
+        }
+        state.watch_fullness(slot);
+        self.note_tally(&state.pages[slot].path, old.as_deref(), new.as_deref(), &mut state.log);
+    }
+
+    /// Removes a dead letter, and returns its follow-up. An error says why the request must be repeated.
+    pub(in crate::background) fn take(
+        &mut self,
+        state: &mut State,
+        slot: Slot,
+        number: u64,
+    ) -> Result<Option<Pending>, &'static str> {
+        let page = &state.pages[slot];
+        let Some(cell) = page.cells.get(&cell_key(number)) else { return Ok(None) };
+        if page.cells.get(DORMANT).is_some() {
+            return Err("the sender is being restored");
+        }
+        if state.log.is_full() {
+            return Err("the rest must wait for room in the log");
+        }
+        let pending = read(&page.path, cell).pending;
+        self.write(state, slot, number, None);
+        Ok(Some(pending))
+    }
+
+    /// Lists up to `limit` of the dead letters that were sent from `subtree`, and whose ids come after `after`.
+    pub(crate) fn list(
+        &mut self,
+        core: &mut Core,
+        subtree: &Path,
+        after: Option<&DeadLetterId>,
+        limit: usize,
+    ) -> DeadLetterListing {
+        let prefix = index_page(subtree);
+        let start = after.map(|after| index_page(&after.sender)).filter(|start| *start >= prefix);
+        let pages = core.state.committed.keys(&prefix, start.as_deref(), SENDERS_PER_LISTING);
+        let pages = core.state.checked(pages);
+        let later = pages.iter().filter_map(|page| Some(parse_page_key(page.strip_prefix(DEAD_LETTER_PAGES)?)?.0));
+        let unfinished = after.filter(|after| after.number < u64::MAX && subtree.contains(&after.sender));
+        let starts = unfinished.map(|after| (after.sender.clone(), after.number + 1));
+
+        let (mut listing, mut opened_bytes) = (DeadLetterListing::default(), 0);
+        for (sender, first) in starts.into_iter().chain(later.map(|sender| (sender, 0))) {
+            let cells = core.state.open(&sender).map(|slot| &core.state.pages[slot].cells);
+            opened_bytes += cells.map_or(0, Cells::bytes);
+            if let Some(cells) = cells.filter(|cells| cells.get(DEAD_LETTER_TALLY).is_some()) {
+                let first = cell_key(first);
+                for (key, cell) in cells.scan_from(&first).take_while(|(key, _)| key.starts_with(DEAD_LETTER)) {
+                    let id = DeadLetterId { sender: sender.clone(), number: split_key(key).1 };
+                    listing.letters.push(describe(id.clone(), cell));
+                    if listing.letters.len() >= limit {
+                        listing.stopped_at = Some(id);
+                        return listing;
+                    }
+                }
+            } else if first == 0 && core.state.arriving_by(&sender).is_none() {
+                core.state.log.write_table(&index_page(&sender), Write::Remove(&[]));
+            }
+            listing.stopped_at = Some(DeadLetterId { sender, number: u64::MAX });
+            if opened_bytes >= PAGE_BYTES_PER_LISTING {
+                return listing;
+            }
+        }
+        if pages.len() < SENDERS_PER_LISTING {
+            listing.stopped_at = None;
+        }
+        listing
+    }
+}
+
+/// A follow-up for a method that its receiver lacks would wait for good, and so would all those behind it.
+pub(in crate::background) fn objection(state: &State, slot: Slot, numbers: &[u64], remedy: &Remedy) -> Option<String> {
+    fn kind(path: &Path) -> Option<&str> {
+        Some(path.last()?.0)
+    }
+    let Remedy::Retry { to } = remedy else { return None };
+    let page = &state.pages[slot];
+    for &number in numbers {
+        let Some(cell) = page.cells.get(&cell_key(number)) else { continue };
+        let follow_up = read(&page.path, cell).pending.follow_up;
+        let id = DeadLetterId { sender: page.path.clone(), number };
+        if follow_up.method.is_empty() {
+            return Some(format!("{id} can't be decoded, so it can only be discarded"));
+        } else if to.as_ref().is_some_and(|to| kind(to) != kind(&follow_up.to)) {
+            return Some(format!("{id} can only go to a context of the same kind as {}", follow_up.to));
+        }
+    }
+    None
+}
+
+pub(crate) fn index_sender(sender: &Path, log: &mut Log) {
+    log.write_table(&index_page(sender), Write::Put(&[], &[]));
+}
+
+fn index_page(sender: &Path) -> Key {
+    join(&[DEAD_LETTER_PAGES, &page_key(sender)])
+}
+
+fn cell_key(number: u64) -> Key {
+    join(&[DEAD_LETTER, &number.to_be_bytes()])
+}
+
+/// The cell in which the follow-up with this key would be kept.
+pub(crate) fn dead_letter_of(follow_up: &[u8]) -> Key {
+    cell_key(split_key(follow_up).1)
+}
+
+fn share_key(caller: u64) -> Key {
+    join(&[DEAD_LETTER_SHARE, &caller.to_be_bytes()])
+}
+
+/// The bytes of the dead letters that this caller's events have left at an address.
+pub(crate) fn share_of(cells: &Cells, caller: u64) -> usize {
+    cells.get(&share_key(caller)).and_then(|cell| decode(cell).ok()).unwrap_or(0)
+}
+
+/// The cells of the shares that change when the dead letter `key` is stored or removed. An empty share has none.
+pub(crate) fn shares_after_write(cells: &Cells, key: &[u8], stored: Option<&[u8]>) -> Vec<(Key, Option<Vec<u8>>)> {
+    let mut shares = BTreeMap::new();
+    for (cell, sign) in [(cells.get(key), -1), (stored, 1)] {
+        let Some(cell) = cell else { continue };
+        let caller = parse(cell).map_or(0, |stored| stored.pending.caller);
+        // A letter from before there were shares is in none.
+        if caller != 0 {
+            let share = shares.entry(caller).or_insert_with(|| share_of(cells, caller));
+            *share = share.saturating_add_signed(sign * (key.len() + cell.len()) as isize);
+        }
+    }
+    let cell_of = |(caller, bytes): (u64, usize)| (share_key(caller), (bytes > 0).then(|| encode(&bytes).into_vec()));
+    shares.into_iter().map(cell_of).collect()
+}
+
+fn parse(cell: &[u8]) -> Option<Stored> {
+    let (mut stored, rest) = postcard::take_from_bytes::<Stored>(cell).ok()?;
+    stored.pending.caller = decode(rest).unwrap_or(0);
+    Some(stored)
+}
+
+fn read(sender: &Path, cell: &[u8]) -> Stored {
+    parse(cell).unwrap_or_else(|| {
+        let Undelivered { to, event, args, rejection, has_handler } = Undelivered::unreadable(sender, cell);
+        let pending = Pending::new(FollowUp { to, method: event, args }, has_handler);
+        Stored { pending, rejection, why: String::new(), at_ms: 0 }
+    })
+}
+
+fn describe(id: DeadLetterId, cell: &[u8]) -> DeadLetter {
+    let Stored { pending, mut rejection, mut why, at_ms } = read(&id.sender, cell);
+    let FollowUp { to, method, args } = pending.follow_up;
+    for text in [&mut rejection.message, &mut why] {
+        text.truncate(text.floor_char_boundary(LISTED_BYTES));
+    }
+    let args = if args.bytes.len() <= LISTED_BYTES { Some(args) } else { None };
+    DeadLetter { id, to, event: method, args, rejection, why, at_ms }
+}

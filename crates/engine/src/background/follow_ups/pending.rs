@@ -1,0 +1,210 @@
+//! A follow-up as it is stored at its sender, until its outcome is known.
+
+use std::time::Duration;
+
+use loom_protocol::backup::{DIRECTORY_PREFIX, Extent, RELIST, Restore};
+use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
+use loom_units::{stable_digest, stable_hash};
+use serde::{Deserialize, Serialize};
+
+use super::forwarding::Redirect;
+use crate::state::Damaged;
+use crate::state::layout::{FOLLOW_UP, Key, decode, encode, join};
+
+/// The follow-up that carries an [`Undelivered`], as MessagePack, to a sender that has changed owner since it sent that.
+pub const RETURNED: &str = "loom.returned";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FollowUp {
+    pub(crate) to: Path,
+    pub(crate) method: String,
+    pub(crate) args: Payload,
+}
+
+/// What a [`FOLLOW_UP`] cell holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Pending {
+    pub(in crate::background) follow_up: FollowUp,
+    /// See [`Undelivered::has_handler`].
+    pub(in crate::background) has_handler: bool,
+    pub(in crate::background) redirect: Option<Redirect>,
+    /// The `at` of its calls. It follows the other fields in the cell, and a dead letter has none.
+    #[serde(skip)]
+    pub(in crate::background) at: u64,
+    /// The [digest](caller_digest) of the caller of the event that sent it, or zero if that is not known. This and the
+    /// rest follow the date in the cell.
+    #[serde(skip)]
+    pub(in crate::background) caller: u64,
+    #[serde(skip)]
+    pub(in crate::background) chase: Chase,
+    #[serde(skip)]
+    pub(in crate::background) restored: Option<Restored>,
+}
+
+/// How long a follow-up has been after its receiver. One that moves on before each sending arrives can't be caught.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(in crate::background) struct Chase {
+    redirects: u32,
+    /// When it had the first, in Unix ms.
+    since_ms: u64,
+}
+
+impl Chase {
+    /// With fewer, it was an outage that took the time.
+    const MIN_REDIRECTS: u32 = 16;
+
+    pub(in crate::background) fn note_redirect(&mut self, now_ms: u64) {
+        if self.redirects == 0 {
+            self.since_ms = now_ms;
+        }
+        self.redirects = self.redirects.saturating_add(1);
+    }
+
+    pub(in crate::background) fn is_hopeless(self, now_ms: u64, retry_window: Duration) -> bool {
+        let lasted = Duration::from_millis(now_ms.saturating_sub(self.since_ms));
+        self.redirects >= Self::MIN_REDIRECTS && lasted > retry_window
+    }
+}
+
+/// What a follow-up knows of the restores that it has come through.
+///
+/// Whether it was applied before its backup is told by the records in that backup, and by no others: those that the cluster
+/// has are of a history that the restore undoes. So both it and the backup's records get a client's name of their own.
+/// Outside the backup nothing tells, and it must not go there.
+#[derive(Serialize, Deserialize)]
+pub(in crate::background) struct Restored {
+    /// The wrapping sum of the restores' ids.
+    pub(in crate::background) id: u64,
+    /// What all of their backups covered.
+    extent: Extent,
+    /// It has asked an alias outside for the way, and was rejected.
+    pub(in crate::background) is_lost: bool,
+}
+
+impl Pending {
+    pub(crate) fn new(follow_up: FollowUp, has_handler: bool) -> Self {
+        Self { follow_up, has_handler, redirect: None, at: 0, caller: 0, chase: Chase::default(), restored: None }
+    }
+
+    pub(crate) fn sent_for(self, caller: u64) -> Self {
+        Self { caller, ..self }
+    }
+
+    pub(crate) fn dated(self, at: u64) -> Self {
+        Self { at, ..self }
+    }
+
+    pub(crate) fn restored_by(self, Restore { id, extent, .. }: &Restore) -> Self {
+        let (mut id, mut extent) = (*id, extent.clone());
+        if let Some(earlier) = &self.restored {
+            id = id.wrapping_add(earlier.id);
+            // Both roots own the sender, so one of them owns the other.
+            if extent.root.contains(&earlier.extent.root) {
+                extent.root = earlier.extent.root.clone();
+            }
+            extent.without.extend_from_slice(&earlier.extent.without);
+            extent.without.sort();
+            extent.without.dedup();
+        }
+        Self { restored: Some(Restored { id, extent, is_lost: false }), chase: Chase::default(), ..self }
+    }
+
+    /// Whether it was sent by name, or tells the directory of names of a change.
+    pub(in crate::background) fn is_to_directory(&self) -> bool {
+        self.follow_up.to.as_str().starts_with(DIRECTORY_PREFIX)
+    }
+
+    pub(crate) fn receiver(&self) -> &Path {
+        &self.follow_up.to
+    }
+
+    pub(crate) fn is_relisting(&self) -> bool {
+        self.follow_up.method == RELIST
+    }
+
+    /// Whether it was restored, and its next stop is outside what was restored with it.
+    pub(in crate::background) fn leaves_backup(&self) -> bool {
+        let next = self.redirect.as_ref().map_or(&self.follow_up.to, |redirect| &redirect.to);
+        self.restored.as_ref().is_some_and(|restored| !restored.extent.contains(next))
+    }
+
+    /// Whether it must not be sent, since it may have been applied where it would go. An alias only shows the way.
+    pub(in crate::background) fn is_held_back(&self) -> bool {
+        let asks_alias = self.is_to_directory() && self.redirect.is_none();
+        self.leaves_backup() && (!asks_alias || self.restored.as_ref().is_some_and(|restored| restored.is_lost))
+    }
+
+    pub(in crate::background) fn into_undelivered(self, rejection: Rejection) -> Undelivered {
+        let FollowUp { to, method, args } = self.follow_up;
+        Undelivered { to, event: method, args, rejection, has_handler: self.has_handler }
+    }
+
+    /// A cell from an older backup ends after the follow-up, or before or after the date.
+    pub(crate) fn decode(cell: &[u8]) -> Result<Self, Damaged> {
+        let (follow_up, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
+        if rest.is_empty() {
+            return Ok(Self::new(follow_up, false));
+        }
+        let ((has_handler, redirect), rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged)?;
+        let (at, rest) =
+            if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest).map_err(|_| Damaged)? };
+        let (caller, chase, restored) = if rest.is_empty() { Default::default() } else { decode(rest)? };
+        Ok(Self { follow_up, has_handler, redirect, at, caller, chase, restored })
+    }
+
+    pub(crate) fn encode(&self) -> Vec<u8> {
+        encode(&(self, self.at, self.caller, self.chase, &self.restored)).into_vec()
+    }
+}
+
+/// Stands for a caller among those of one address. Nobody can choose a subject that has another's.
+pub(crate) fn caller_digest(caller: &Caller) -> u64 {
+    stable_digest(caller.subject.as_bytes()).wrapping_add(caller.role as u64)
+}
+
+/// A follow-up event that its receiver rejected.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Undelivered {
+    /// The address to which it was sent.
+    pub to: Path,
+    /// The event's name.
+    pub event: String,
+    /// Its arguments.
+    pub args: Payload,
+    /// The receiver's answer.
+    pub rejection: Rejection,
+    /// Whether the build that sent it had a method to take it back. One that has none is then to wait for that build.
+    pub has_handler: bool,
+}
+
+impl Undelivered {
+    /// What stands for a cell that can't be decoded, which only a forged backup can bring.
+    pub(in crate::background) fn unreadable(sender: &Path, cell: &[u8]) -> Self {
+        Self {
+            to: sender.clone(),
+            event: String::new(),
+            args: Payload { encoding: Encoding::Binary, bytes: cell.to_vec() },
+            rejection: Rejection::new("handler_failed", "the stored follow-up can't be decoded"),
+            has_handler: false,
+        }
+    }
+}
+
+/// What the keys of one queue's cells start with. Their `seq` follows.
+///
+/// Clients choose paths, so two receivers may share a key. They then only wait for each other, since each cell names
+/// its own receiver.
+pub(crate) fn queue_key(receiver: &Path) -> Key {
+    join(&[FOLLOW_UP, &stable_hash(receiver.as_str().as_bytes()).to_be_bytes()])
+}
+
+/// Whether a sender's page has a change of the directory of names that was sent no later than `clock`.
+pub(crate) fn has_relisting_by(cells: &loom_pages::Cells, clock: u64) -> bool {
+    let mut older = cells.scan(FOLLOW_UP).filter(|(key, _)| split_key(key).1 <= clock);
+    older.any(|(_, cell)| Pending::decode(cell).is_ok_and(|pending| pending.is_relisting()))
+}
+
+/// A cell's queue, and its `seq`.
+pub(in crate::background) fn split_key(cell: &[u8]) -> (&[u8], u64) {
+    cell.split_last_chunk().map_or((cell, 0), |(queue, seq)| (queue, u64::from_be_bytes(*seq)))
+}

@@ -1,0 +1,156 @@
+//! Tells apart the contexts that have lived at one path, so that a subscription ends with its own.
+//!
+//! Outputs are numbered by path, and go on counting when a context is created again or comes back. Each stay at the
+//! path is an *incarnation*, numbered from 0. When one ends, the path's page records where among the outputs that was.
+//! A subscriber can so be told however late it asks, and whichever shard or leader has the page by then.
+
+use std::time::Duration;
+
+use loom_pages::Write;
+use loom_protocol::Path;
+use serde::{Deserialize, Serialize};
+
+use crate::departure::{Departure, MAX_IN_VIEW};
+use crate::message::{End, Incarnation};
+use crate::state::layout::{END, EXISTS, INCARNATIONS, Key, OUTPUTS, decode, encode, join};
+use crate::state::{Slot, State};
+
+/// An end is kept for at least as long as the outputs before it, however short the retry window is.
+const KEPT_FOR: Duration = Duration::from_secs(120);
+/// A path keeps as many ends as it is promised to keep outputs.
+const MAX_KEPT: u64 = 65_536;
+const MAX_FORGOTTEN_AT_ONCE: usize = 4096;
+/// The most that recording an end logs, apart from the path that the context moved to.
+pub(crate) const END_BYTES: usize = 96;
+
+/// What one path knows of its incarnations. The ends of those from `oldest` up to `current` are kept, a cell for each.
+#[derive(Default, Serialize, Deserialize)]
+pub(in crate::background) struct Incarnations {
+    /// The one that lives at the path, or else the next to come.
+    current: u64,
+    oldest: u64,
+    /// No incarnation before `oldest` has an output with this number or a higher one.
+    forgotten_before: u64,
+}
+
+/// It is old only when two clocks say so, since either may jump. In its cell the context's identity follows it, unless an
+/// earlier version of Loom has written that.
+#[derive(Default, Serialize, Deserialize)]
+struct Record {
+    end: End,
+    unix_ms: u64,
+    shard_clock: u64,
+}
+
+impl Incarnations {
+    pub(in crate::background) fn load(state: &mut State, slot: Slot) -> Self {
+        let cell = state.pages[slot].cells.get(INCARNATIONS).map(decode).transpose();
+        state.checked(cell).unwrap_or_default()
+    }
+
+    pub(in crate::background) fn current(&self) -> u64 {
+        self.current
+    }
+
+    /// Ends the current incarnation just before the output `next`.
+    pub(in crate::background) fn end(
+        mut self,
+        state: &mut State,
+        slot: Slot,
+        next: u64,
+        departure: Departure,
+        unix_ms: u64,
+    ) {
+        let Departure { identity, moved_to } = departure;
+        let record = Record { end: End { next, moved_to }, unix_ms, shard_clock: state.totals.clock };
+        state.write(slot, Write::Put(&key(self.current), &encode(&(record, identity))));
+        self.current += 1;
+        if self.current - self.oldest > MAX_KEPT {
+            self.forget_oldest(state, slot);
+        }
+        state.write(slot, Write::Put(INCARNATIONS, &encode(&self)));
+    }
+
+    /// Where the latest context to leave the path went, if that is still known.
+    pub(in crate::background) fn last_moved_to(&self, state: &mut State, slot: Slot) -> Option<Path> {
+        if self.oldest == self.current { None } else { record(state, slot, self.current - 1).end.moved_to }
+    }
+
+    /// The departures that a view is told of, oldest first. The last is that of the incarnation before the current one.
+    pub(in crate::background) fn latest_departures(&self, state: &mut State, slot: Slot) -> Vec<Departure> {
+        let first = self.current.saturating_sub(MAX_IN_VIEW as u64).max(self.oldest);
+        let departure = |incarnation| {
+            let cell = state.pages[slot].cells.get(&key(incarnation)).unwrap_or_default();
+            let decoded = decode(cell).or_else(|_| decode(cell).map(|record| (record, 0)));
+            let (record, identity): (Record, u64) = state.checked(decoded);
+            Departure { identity, moved_to: record.end.moved_to }
+        };
+        (first..self.current).map(departure).collect()
+    }
+
+    /// The incarnation that output `n` belongs to, or will. Forgotten ones count as part of the oldest that is kept.
+    pub(in crate::background) fn containing(&self, state: &mut State, slot: Slot, n: u64) -> u64 {
+        let (mut low, mut high) = (self.oldest, self.current);
+        while low < high {
+            let middle = low.midpoint(high);
+            if record(state, slot, middle).end.next <= n {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        low
+    }
+
+    /// The number comes from a client, and may be any. One that is not known counts as having ended.
+    pub(in crate::background) fn describe(&self, state: &mut State, slot: Slot, number: u64) -> Incarnation {
+        let is_kept = (self.oldest..=self.current).contains(&number);
+        if !is_kept {
+            // Its outputs can't be told from those of others, so a subscriber that lacks any is told of a gap.
+            let next = if number < self.oldest { self.forgotten_before } else { 0 };
+            return Incarnation { number, first: next, end: Some(End { next, moved_to: None }) };
+        }
+        let first = if number == self.oldest { 0 } else { record(state, slot, number - 1).end.next };
+        let end = if number == self.current { None } else { Some(record(state, slot, number).end) };
+        Incarnation { number, first, end }
+    }
+
+    /// Forgets the ends from before the Unix ms `cutoff`. An idle shard's clock stands still, and `old_below` makes up for that.
+    pub(in crate::background) fn sweep(mut self, state: &mut State, slot: Slot, cutoff: u64, old_below: u64) {
+        let oldest = self.oldest;
+        for _ in (self.oldest..self.current).take(MAX_FORGOTTEN_AT_ONCE) {
+            let Record { unix_ms, shard_clock, .. } = record(state, slot, self.oldest);
+            let age = Duration::from_nanos(state.totals.clock.saturating_sub(shard_clock));
+            if unix_ms >= cutoff || age < KEPT_FOR && shard_clock >= old_below {
+                break;
+            }
+            self.forget_oldest(state, slot);
+        }
+        if self.oldest == oldest {
+            return;
+        }
+        // The count alone must not keep a page for every path that was ever used.
+        let cells = &state.pages[slot].cells;
+        if self.oldest == self.current && cells.get(EXISTS).is_none() && cells.get(OUTPUTS).is_none() {
+            state.write(slot, Write::Remove(INCARNATIONS));
+        } else {
+            state.write(slot, Write::Put(INCARNATIONS, &encode(&self)));
+        }
+    }
+
+    fn forget_oldest(&mut self, state: &mut State, slot: Slot) {
+        assert!(self.oldest < self.current, "only an incarnation that has ended can be forgotten");
+        self.forgotten_before = record(state, slot, self.oldest).end.next;
+        state.write(slot, Write::Remove(&key(self.oldest)));
+        self.oldest += 1;
+    }
+}
+
+fn key(incarnation: u64) -> Key {
+    join(&[END, &incarnation.to_be_bytes()])
+}
+
+fn record(state: &mut State, slot: Slot, incarnation: u64) -> Record {
+    let record = decode(state.pages[slot].cells.get(&key(incarnation)).unwrap_or_default());
+    state.checked(record)
+}

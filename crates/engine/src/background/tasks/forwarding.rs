@@ -1,0 +1,74 @@
+//! Takes the result of a try after its task, if that has moved or changed owner meanwhile.
+//!
+//! Nothing here is stored or repeated. A result that is lost costs another try, and one that goes astray meets no task of its
+//! key. But were all dropped, a context that never rests for as long as a try takes would never get one.
+
+use std::time::Duration;
+
+use loom_units::Moment;
+
+use super::stored::Need;
+use super::{Stage, TaskStep, Tasks};
+use crate::background::{Journey, Receiver};
+use crate::core::Core;
+use crate::message::{BetweenShards, StrayResult};
+use crate::task::TaskRef;
+
+/// How long a shard keeps a result whose task may be about to arrive.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// More mean that the shards' maps are changing.
+const MAX_REDIRECTS: u8 = u8::MAX;
+
+pub(super) struct ResultToForward {
+    pub(super) found: StrayResult,
+    until: Moment,
+}
+
+impl Tasks {
+    /// Has the result of a try stored with its task, wherever that is by now.
+    pub(crate) fn send_after(&mut self, now: Moment, task: TaskRef, result: Vec<u8>) {
+        self.handle_stray(now, StrayResult { task, result: result.into(), journey: String::new(), redirects: 0 });
+    }
+
+    pub(crate) fn handle_stray(&mut self, now: Moment, found: StrayResult) {
+        self.strays.push_back(ResultToForward { found, until: now + PATIENCE });
+    }
+
+    /// Takes a result one address further. Each change of owner is followed once at most, so this ends.
+    pub(super) fn follow_stray(&mut self, core: &mut Core, ResultToForward { mut found, until }: ResultToForward) {
+        if let Some(entry) = self.entries.get(&found.task) {
+            if entry.need == Need::Result && !matches!(entry.stage, Stage::Stepping) {
+                self.queue_step(&found.task, TaskStep::Record(found.result.into_vec()));
+            }
+            return;
+        }
+        let (state, context) = (&mut *core.state, &found.task.context);
+        let is_moving = state.frozen_by(context.as_str()).is_some() || state.arriving_by(context).is_some();
+        if !is_moving && !self.unexamined.contains(context) && !self.arriving.contains(context) {
+            let Some(slot) = state.open(context) else { return pass_on(core, found) };
+            let page = &state.pages[slot];
+            if let Receiver::Moved(redirect) = Receiver::of(&page.cells, Journey::from_client_name(&found.journey)) {
+                (found.task.context, found.journey) = (redirect.to, redirect.journey.client_name(&[]));
+                found.redirects = 0;
+                return self.strays.push_back(ResultToForward { found, until });
+            }
+            // An event that brings the context here may not have been resolved on this shard yet.
+            if page.locks.is_empty() {
+                return;
+            }
+        }
+        if core.now.moment < until {
+            self.early_results.insert(found.task.clone(), ResultToForward { found, until });
+        }
+    }
+}
+
+/// Only the first shard guesses, since the guesses of several could lead round in a circle.
+fn pass_on(core: &mut Core, mut found: StrayResult) {
+    let known = core.state.redirect(&found.task.context).filter(|_| found.redirects > 0).map(|route| route.shard);
+    let shard = known.unwrap_or_else(|| core.likely_owner(&found.task.context));
+    if shard != core.shard && found.redirects < MAX_REDIRECTS {
+        found.redirects += 1;
+        core.outbox.to_shard(shard, BetweenShards::StrayResult(Box::new(found)));
+    }
+}

@@ -1,0 +1,411 @@
+//! Retry records: what each client's calls to an address came to.
+//!
+//! One cell, the *head*, holds a client's floor and its open records as a [`Series`]. So a call costs one search and one
+//! small write, however many calls its client has open. Only when the head is full do records spill into cells of their
+//! own. The cells are kept in pages of bounded size, and nothing here takes time that grows with their number.
+
+mod digest;
+mod import;
+mod reclaim;
+#[cfg(test)]
+mod tests;
+
+use loom_pages::{Series, SeriesItem};
+use loom_protocol::{Encoding, Outcome, Payload, Stamp};
+use smallvec::SmallVec;
+
+pub use self::digest::{CallDigest, refuse_reused_id};
+use self::import::is_restored_head;
+pub(crate) use self::import::{Imported, is_imported, read_floors, restored_client};
+pub(crate) use self::reclaim::{Effort, Reclaimer};
+use crate::expiry::Floor;
+use crate::state::layout::{self, CLIENT, Key};
+pub(crate) use crate::state::record_key::{client_key, is_follow_up, sender_key, sender_of};
+use crate::state::record_key::{head_of, is_record, spilled_key};
+use crate::state::{Damaged, RecordPlace, Slot, State, charge};
+
+/// One `ack` removes records that count for about this much, and leaves the others to the [`Reclaimer`].
+const REMOVED_AT_ONCE: u64 = 64 << 10;
+/// A head takes up to this fraction of a page of records, unless it has only one record.
+const HEADS_IN_PAGE: usize = 32;
+/// A flag of a head: the client may have records in cells of their own. Each of those is a series of one item.
+const SPILLED: u64 = 1;
+
+/// Flags of a record: the call was rejected; a digest follows. Records from before data format 6 have none.
+const REJECTED: u8 = 1;
+const HAS_DIGEST: u8 = 2;
+
+/// What one call came to. As an item of a series it is its stamp, its flags, any digest, and then its bytes.
+#[derive(Clone, Copy)]
+struct Record<'a> {
+    seq: u64,
+    at: u64,
+    stamp: Stamp,
+    rejected: bool,
+    digest: Option<CallDigest>,
+    bytes: &'a [u8],
+}
+
+/// What a call says about its place among its client's.
+pub(crate) struct CallId {
+    /// The key of the client's retry records.
+    pub(crate) client: Key,
+    pub(crate) seq: u64,
+    pub(crate) at: u64,
+    pub(crate) ack: u64,
+    /// A follow-up has none: Loom gives it its id, and may send it on to another target.
+    pub(crate) digest: Option<CallDigest>,
+    /// From the latest search for its record.
+    pub(crate) vacancy: Option<Vacancy>,
+}
+
+impl CallId {
+    /// A call does not acknowledge itself, whatever it says.
+    fn valid_ack(&self) -> u64 {
+        self.ack.min(self.seq.saturating_sub(1))
+    }
+}
+
+/// What the records say of one call.
+pub(crate) enum Known {
+    Outcome(Outcome),
+    /// Its id has the record of a call with another digest.
+    Reused,
+    GivenUp,
+    Nothing(Vacancy),
+}
+
+/// What the search for a call's record has learnt, so that adding the record needs no second search.
+#[derive(Clone, Copy)]
+pub(crate) struct Vacancy {
+    /// Of the client's head.
+    place: RecordPlace,
+    floor: u64,
+    /// The highest `seq` in the head.
+    last: Option<u64>,
+}
+
+impl Vacancy {
+    /// Whether this alone shows that the client's call `seq` has [ended](has_ended) at the same home.
+    #[inline]
+    pub(crate) fn follows(&self, seq: u64) -> bool {
+        (1..=self.floor).contains(&seq) || self.last == Some(seq)
+    }
+}
+
+/// What a client still has at an address.
+#[derive(Clone, Copy, Default)]
+struct Remainder {
+    floor: u64,
+    /// The lowest `seq` that has a record.
+    lowest: Option<u64>,
+}
+
+impl Remainder {
+    fn keep(&mut self, seq: u64) {
+        self.lowest = Some(self.lowest.map_or(seq, |lowest| lowest.min(seq)));
+    }
+
+    /// Whether some records have been given up, and are yet to be removed.
+    fn is_unfinished(self) -> bool {
+        self.lowest.is_some_and(|lowest| lowest <= self.floor)
+    }
+}
+
+impl Record<'_> {
+    /// What comes before the bytes of a record with this digest.
+    #[inline(always)]
+    fn prefix_bytes(digest: Option<CallDigest>) -> usize {
+        size_of::<Stamp>() + 1 + digest.map_or(0, |digest| digest.0.len())
+    }
+
+    /// A series of this record alone.
+    #[inline(always)]
+    fn encode(self, floor: u64, series: &mut Vec<u8>) {
+        Series::new(floor, 0, 0).encode(series);
+        SeriesItem::encode_head(self.seq, self.at, Self::prefix_bytes(self.digest) + self.bytes.len(), series);
+        // The bytes that seldom change lie together, and so compress well.
+        series.extend_from_slice(&self.stamp.clock.to_le_bytes());
+        series.extend_from_slice(&self.stamp.shard.to_le_bytes());
+        let flags = if self.rejected { REJECTED } else { 0 };
+        match self.digest {
+            Some(CallDigest([a, b, c, d])) => series.extend_from_slice(&[flags | HAS_DIGEST, a, b, c, d]),
+            None => series.push(flags),
+        }
+        series.extend_from_slice(self.bytes);
+    }
+}
+
+/// What a record says to a call with its id, and with this digest and `at`.
+#[cold]
+fn read_record(item: SeriesItem<'_>, digest: Option<(CallDigest, u64)>) -> Result<Known, Damaged> {
+    let (clock, rest) = item.bytes.split_first_chunk().ok_or(Damaged)?;
+    let (shard, rest) = rest.split_first_chunk().ok_or(Damaged)?;
+    let stamp = Stamp { clock: u64::from_le_bytes(*clock), shard: u64::from_le_bytes(*shard) };
+    let (&flags, mut bytes) = rest.split_first().ok_or(Damaged)?;
+    if flags & HAS_DIGEST != 0 {
+        let (&recorded, rest) = bytes.split_first_chunk().ok_or(Damaged)?;
+        if digest.is_some_and(|(digest, at)| !digest.matches(CallDigest(recorded), at == item.time)) {
+            return Ok(Known::Reused);
+        }
+        bytes = rest;
+    }
+    Ok(Known::Outcome(match flags & !HAS_DIGEST {
+        0 => Outcome::Ok(stamp, Payload { encoding: Encoding::Binary, bytes: bytes.to_vec() }),
+        REJECTED => Outcome::Rejected(stamp, layout::decode(bytes)?),
+        _ => return Err(Damaged),
+    }))
+}
+
+#[inline(always)]
+fn parse(cell: &[u8]) -> Result<Series<'_>, Damaged> {
+    Series::decode(cell).map_err(|_| Damaged)
+}
+
+/// The record in a cell of its own.
+fn parse_spilled(cell: &[u8]) -> Result<SeriesItem<'_>, Damaged> {
+    parse(cell)?.items().next().ok_or(Damaged)
+}
+
+/// The latest `at` of a head's records, and of all that were given up.
+fn latest_at(head: Series<'_>) -> u64 {
+    head.items().map(|item| item.time).fold(head.time, u64::max)
+}
+
+#[inline(always)]
+fn head<'a>(state: &'a mut State, home: Slot, client: &[u8]) -> Result<Option<Series<'a>>, Damaged> {
+    state.record(home, client).map(parse).transpose()
+}
+
+/// Raises the floor or the time of a head, or sets its flags.
+fn join_to_head(state: &mut State, home: Slot, client: &[u8], change: Series<'_>) {
+    let mut encoded = Vec::new();
+    change.encode(&mut encoded);
+    let place = state.find_record(home, client);
+    state.join_record(place, client, &encoded);
+}
+
+/// Without a digest and its call's `at`, the record of any call with this id counts.
+#[inline]
+pub(crate) fn look_up(
+    state: &mut State,
+    home: Slot,
+    client: &[u8],
+    seq: u64,
+    digest: Option<(CallDigest, u64)>,
+) -> Result<Known, Damaged> {
+    let place = state.find_record(home, client);
+    let mut vacancy = Vacancy { place, floor: 0, last: None };
+    if let Some(head) = state.record_at(place).map(parse).transpose()? {
+        for item in head.items() {
+            if item.number == seq {
+                return read_record(item, digest);
+            }
+            vacancy.last = Some(item.number);
+        }
+        vacancy.floor = head.floor;
+        if head.flags & SPILLED != 0
+            && let Some(cell) = state.record(home, &spilled_key(client, seq))
+        {
+            return read_record(parse_spilled(cell)?, digest);
+        }
+        if seq <= vacancy.floor {
+            return Ok(Known::GivenUp);
+        }
+    }
+    Ok(if state.floors.covers(client, seq) { Known::GivenUp } else { Known::Nothing(vacancy) })
+}
+
+/// Whether [`look_up`] would find an outcome, or that it was given up. This copies nothing.
+#[inline]
+pub(crate) fn has_ended(state: &mut State, home: Slot, client: &[u8], seq: u64) -> bool {
+    if state.floors.covers(client, seq) {
+        return true;
+    }
+    let Ok(Some(head)) = head(state, home, client) else { return false };
+    let is_in_head = seq <= head.floor || head.items().any(|item| item.number == seq);
+    is_in_head || (head.flags & SPILLED != 0 && state.record(home, &spilled_key(client, seq)).is_some())
+}
+
+/// A call with this `at` is refused because its client's floor covers it. It may never have had a record, and must stay
+/// expired when the floor is forgotten. So the head lasts until that date is old, and then expires it.
+pub(crate) fn keep_expired(state: &mut State, home: Slot, client: &[u8], at: u64) -> Result<(), Damaged> {
+    state.expiry.note_call(at);
+    if state.floors.has(client) {
+        state.floors.raise(client, Floor { seq: 0, at }, &mut state.log);
+    }
+    if head(state, home, client)?.is_some_and(|head| head.time < at) {
+        join_to_head(state, home, client, Series::new(0, at, 0));
+    }
+    Ok(())
+}
+
+/// Adds a call's record, and raises the client's floor to `ack`. `series` is only a buffer.
+#[inline]
+fn add(
+    state: &mut State,
+    (home, vacancy): (Slot, Option<Vacancy>),
+    client: &[u8],
+    ack: u64,
+    new: Record<'_>,
+    series: &mut Vec<u8>,
+) -> Result<Remainder, Damaged> {
+    state.expiry.note_call(new.at);
+    let capacity = state.accounts.limits().page_bytes / HEADS_IN_PAGE;
+    series.clear();
+    new.encode(ack, series);
+    let last_place =
+        vacancy.filter(|it| it.last < Some(new.seq)).and_then(|it| state.find_record_again(it.place, client));
+    let place = last_place.unwrap_or_else(|| state.find_record(home, client));
+    let old = state.record_at(place).map(parse).transpose()?.unwrap_or_default();
+    let (has_risen, has_spilled) = (ack > old.floor, old.flags & SPILLED != 0);
+    let mut remainder = Remainder { floor: old.floor.max(ack), lowest: None };
+    let fits = old.item_bytes() + series.len() <= capacity || {
+        let open: usize = old.items().filter(|item| item.number > ack).map(|item| item.bytes.len()).sum();
+        open == 0 || open + series.len() <= capacity / 2
+    };
+    if fits && last_place.is_some() {
+        state.append_to_record(place, client, series);
+    } else if fits {
+        state.join_record(place, client, series);
+    } else {
+        if has_risen || !has_spilled {
+            join_to_head(state, home, client, Series::new(ack, if has_risen { new.at } else { 0 }, SPILLED));
+        }
+        state.put_record(home, &spilled_key(client, new.seq), series);
+    }
+    if has_risen && has_spilled {
+        remove_given_up(state, home, client, &mut remainder)?;
+    }
+    Ok(remainder)
+}
+
+/// Raises the client's floor to `ack`, if it has a head here. `at` is that of the call that said so.
+fn give_up(state: &mut State, home: Slot, client: &[u8], at: u64, ack: u64) -> Result<Remainder, Damaged> {
+    let Some(old) = head(state, home, client)? else { return Ok(Remainder::default()) };
+    let (has_risen, has_spilled) = (ack > old.floor, old.flags & SPILLED != 0);
+    let lowest = old.items().map(|item| item.number).find(|&seq| seq > ack);
+    let mut remainder = Remainder { floor: old.floor.max(ack), lowest };
+    if has_risen {
+        join_to_head(state, home, client, Series::new(ack, at, 0));
+    }
+    if has_spilled {
+        remove_given_up(state, home, client, &mut remainder)?;
+    }
+    Ok(remainder)
+}
+
+/// Removes a head that is only a floor, if the shard's floor for its client can stand for it.
+fn merge_floor(state: &mut State, home: Slot, client: &[u8]) -> Result<(), Damaged> {
+    let bare = head(state, home, client)?.filter(|head| head.flags & SPILLED == 0 && head.item_bytes() == 0);
+    if let Some(floor) = bare.map(|head| Floor { seq: head.floor, at: head.time })
+        && state.floors.has_capacity_for(client)
+    {
+        state.floors.raise(client, floor, &mut state.log);
+        state.remove_record(home, client);
+    }
+    Ok(())
+}
+
+/// Removes some of the spilled records that the floor covers, and notes that in the head.
+#[cold]
+fn remove_given_up(state: &mut State, home: Slot, client: &[u8], remainder: &mut Remainder) -> Result<(), Damaged> {
+    let path = state.pages[home].path.clone();
+    let (mut given_up, mut bytes, mut at, mut is_any_left) = (SmallVec::<[Key; 4]>::new(), 0, 0, false);
+    state.scan_records(home, client, |key, value| {
+        if key == client {
+            return true;
+        }
+        let Ok(record) = parse_spilled(value) else { return true };
+        if record.number > remainder.floor || bytes >= REMOVED_AT_ONCE {
+            remainder.keep(record.number);
+            is_any_left = true;
+            return false;
+        }
+        bytes += charge(&path, key, value);
+        at = at.max(record.time);
+        given_up.push(Key::from_slice(key));
+        true
+    });
+    for key in &given_up {
+        state.remove_record(home, key);
+    }
+    let mut head = head(state, home, client)?.ok_or(Damaged)?;
+    if !is_any_left {
+        head.time = head.time.max(at);
+        head.flags &= !SPILLED;
+        let mut encoded = Vec::new();
+        head.encode(&mut encoded);
+        state.put_record(home, client, &encoded);
+    } else if at > head.time {
+        join_to_head(state, home, client, Series::new(0, at, 0));
+    }
+    Ok(())
+}
+
+/// The records in one page of an address's tree.
+fn records_in(state: &State, page: Slot) -> impl Iterator<Item = (&[u8], &[u8])> {
+    state.pages[page].cells.scan_from(CLIENT).take_while(|(key, _)| is_record(key))
+}
+
+/// Drops what one page has of calls first sent before `cutoff`, and makes such calls `expired` in the same batch.
+/// Returns the clients that may still have records which they have given up.
+///
+/// A follow-up's record stays until its sender has acknowledged it, however long the sender is away.
+fn forget(state: &mut State, home: Slot, page: Slot, cutoff: u64, effort: &mut Effort) -> Vec<Key> {
+    let (mut old_heads, mut old_records, mut unfinished) = (Vec::new(), Vec::new(), Vec::new());
+    for (key, value) in records_in(state, page) {
+        effort.spend(charge(&state.pages[home].path, key, value));
+        let Ok(series) = parse(value) else { continue };
+        let oldest = series.items().map(|item| item.time).min();
+        let has_old_record = !is_follow_up(key) && oldest.is_some_and(|at| at < cutoff);
+        if head_of(key) == Some(key) {
+            if has_old_record || (oldest.is_none() && series.time < cutoff && !is_restored_head(key)) {
+                old_heads.push(Key::from_slice(key));
+            }
+            if series.flags & SPILLED != 0 && series.floor > 0 {
+                unfinished.push(Key::from_slice(key));
+            }
+        } else if has_old_record {
+            old_records.push((Key::from_slice(key), latest_at(series)));
+        }
+    }
+    for (key, at) in old_records {
+        state.expiry.expire_up_to(at);
+        state.remove_record(home, &key);
+    }
+    for client in old_heads {
+        let forgotten = forget_in_head(state, home, &client, cutoff);
+        state.checked(forgotten);
+    }
+    unfinished
+}
+
+/// Drops a head's old records, and the head itself if nothing newer needs it.
+fn forget_in_head(state: &mut State, home: Slot, client: &[u8], cutoff: u64) -> Result<(), Damaged> {
+    let old = head(state, home, client)?.ok_or(Damaged)?;
+    let (is_all_old, may_have_spilled) = (latest_at(old) < cutoff, old.flags & SPILLED != 0);
+    let forgotten_at = old.items().map(|item| item.time).filter(|&at| at < cutoff).max();
+    let time = old.time.max(forgotten_at.unwrap_or(0));
+    let mut rest = Vec::new();
+    Series::new(old.floor, time, old.flags).encode(&mut rest);
+    for item in old.items().filter(|item| item.time >= cutoff) {
+        item.encode(&mut rest);
+    }
+    // Spilled records are found only through their head, so it goes after the last of them.
+    let mut has_spilled = false;
+    if is_all_old && may_have_spilled {
+        state.scan_records(home, client, |other, _| {
+            has_spilled = other != client;
+            !has_spilled
+        });
+    }
+    if is_all_old && !has_spilled {
+        state.expiry.expire_up_to(time);
+        state.remove_record(home, client);
+    } else if let Some(at) = forgotten_at {
+        state.expiry.expire_up_to(at);
+        state.put_record(home, client, &rest);
+    }
+    Ok(())
+}

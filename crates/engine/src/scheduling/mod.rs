@@ -1,0 +1,5 @@
+//! How an engine's time is shared out, and how long it waits for others.
+
+pub(crate) mod commit_latency;
+pub(crate) mod share;
+pub(crate) mod time_slice;

@@ -1,0 +1,147 @@
+//! Gathers a turn's envelopes into one packet for each destination. Messages are the scarce thing, not bytes.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use loom_units::{LaneKey, NodeId};
+
+use crate::network::packet::{Envelope, Header, Peer, Relay, Signal, VERSION};
+use crate::{Driver, PacketClass, Usage};
+
+/// A packet is closed at about this size, so that a link can put vital ones in between.
+const PACKET_BYTES: usize = 256 << 10;
+/// Room for any header, which is written last.
+const MAX_HEADER_BYTES: usize = 128;
+
+/// What a lane has to send, to other lanes and to itself.
+pub(crate) struct Outbox {
+    me: Peer,
+    lanes: usize,
+    /// Envelopes from this lane to itself, which are never encoded.
+    local: VecDeque<Envelope>,
+    /// A lane has few correspondents in one turn, and writes to the same one many times in a row.
+    packets: Vec<Packet>,
+    /// For each node that can't be reached directly, the one to go through.
+    detours: BTreeMap<NodeId, NodeId>,
+}
+
+struct Packet {
+    to: Peer,
+    via: Option<NodeId>,
+    class: PacketClass,
+    /// [`MAX_HEADER_BYTES`] zeros, and then the envelopes.
+    bytes: Vec<u8>,
+}
+
+impl Outbox {
+    pub(crate) fn new(node: NodeId, lane: usize, lanes: usize) -> Self {
+        assert!(lane < lanes, "a node of {lanes} lanes has no lane {lane}");
+        let key = LaneKey(lane.try_into().expect("a lane is selected by one byte"));
+        Self { me: Peer(node, key), lanes, local: VecDeque::new(), packets: Vec::new(), detours: BTreeMap::new() }
+    }
+
+    /// This lane.
+    pub(crate) fn me(&self) -> Peer {
+        self.me
+    }
+
+    pub(crate) fn is_me(&self, Peer(node, lane): Peer) -> bool {
+        node == self.me.0 && lane.index(self.lanes) == usize::from(self.me.1.0)
+    }
+
+    /// The lane of this node that `key` selects, unless it is this one.
+    #[inline]
+    pub(crate) fn other_lane(&self, key: LaneKey) -> Option<u8> {
+        Some(key.index(self.lanes) as u8).filter(|&lane| lane != self.me.1.0)
+    }
+
+    #[inline]
+    pub(crate) fn send(&mut self, to: Peer, envelope: Envelope) {
+        if self.is_me(to) { self.local.push_back(envelope) } else { self.send_away(to, &envelope) }
+    }
+
+    /// Sends to another lane.
+    pub(crate) fn send_away(&mut self, to: Peer, envelope: &Envelope) {
+        let via = self.detours.get(&to.0).copied().filter(|_| envelope.takes_detours());
+        self.append(to, via, envelope);
+    }
+
+    /// Sends a signal through another node.
+    pub(crate) fn send_via(&mut self, via: NodeId, to: Peer, signal: Signal) {
+        self.append(to, Some(via), &Envelope::Detour(signal));
+    }
+
+    pub(crate) fn set_detour(&mut self, to: NodeId, via: Option<NodeId>) {
+        self.detours.remove(&to);
+        self.detours.extend(via.map(|via| (to, via)));
+    }
+
+    pub(crate) fn has_detour(&self, to: NodeId) -> bool {
+        self.detours.contains_key(&to)
+    }
+
+    fn append(&mut self, to: Peer, via: Option<NodeId>, envelope: &Envelope) {
+        let class = match envelope {
+            Envelope::FromGateway(..) | Envelope::ToGateway(..) | Envelope::Between { .. } | Envelope::Served(_) => {
+                PacketClass::Ordinary
+            }
+            // All that goes through another node is of one class, so that it stays in order.
+            _ if via.is_some() => PacketClass::Ordinary,
+            Envelope::Relayed(_) | Envelope::Multicast { .. } | Envelope::Census(_) => PacketClass::Ordinary,
+            Envelope::Control(message) if message.may_be_large() => PacketClass::Ordinary,
+            Envelope::Raft(..) | Envelope::Flushed { .. } => PacketClass::Replication,
+            _ => PacketClass::Vital,
+        };
+        let bytes = self.packet_with_space(to, via, class);
+        if let Envelope::Raft(_, message) = envelope
+            && let Some(append) = message.append()
+        {
+            // Or else the field after the entries would double the buffer, and copy them again.
+            bytes.reserve(append.entries.iter().map(|(_, data)| data.len() + 16).sum::<usize>() + 256);
+        }
+        envelope.append_to(bytes);
+    }
+
+    fn packet_with_space(&mut self, to: Peer, via: Option<NodeId>, class: PacketClass) -> &mut Vec<u8> {
+        let latest =
+            self.packets.iter().rposition(|packet| packet.to == to && packet.via == via && packet.class == class);
+        let at = latest.filter(|&at| self.packets[at].bytes.len() < PACKET_BYTES).unwrap_or_else(|| {
+            let mut bytes = Vec::with_capacity(1024);
+            bytes.resize(MAX_HEADER_BYTES, 0);
+            self.packets.push(Packet { to, via, class, bytes });
+            self.packets.len() - 1
+        });
+        &mut self.packets[at].bytes
+    }
+
+    /// Whether the lane has sent itself something that it has not taken yet.
+    pub(crate) fn has_local(&self) -> bool {
+        !self.local.is_empty()
+    }
+
+    /// Whether it has anything for other lanes.
+    pub(crate) fn has_packets(&self) -> bool {
+        !self.packets.is_empty()
+    }
+
+    /// Trades an empty queue for the envelopes that the lane has sent itself.
+    pub(crate) fn take_local(&mut self, into: &mut VecDeque<Envelope>) {
+        assert!(into.is_empty(), "envelopes would be delivered out of order");
+        std::mem::swap(&mut self.local, into);
+    }
+
+    /// Hands the packets for other lanes to the driver.
+    pub(crate) fn flush(&mut self, cluster: u64, unix_ms: u64, turn: Usage, driver: &mut impl Driver) {
+        let mut buffer = [0; MAX_HEADER_BYTES];
+        let header = Header { version: VERSION, cluster, lane: self.me.1, unix_ms, turn };
+        let header = postcard::to_slice(&header, &mut buffer).expect("a header fits its room");
+        for Packet { to: Peer(node, lane), via, class, mut bytes } in self.packets.drain(..) {
+            bytes.splice(..MAX_HEADER_BYTES, header.iter().copied());
+            if via.is_some() {
+                let relay = Envelope::Relay(Relay { node, lane, packet: bytes });
+                bytes = header.to_vec();
+                relay.append_to(&mut bytes);
+            }
+            driver.send_packet(via.unwrap_or(node), lane, class, bytes);
+        }
+    }
+}
