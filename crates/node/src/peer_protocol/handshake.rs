@@ -22,7 +22,7 @@ const MAGIC: [u8; 4] = *b"LOOM";
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
 ///
 /// There were no versions 2, 4, 6, 8, 10, 12, 14, 16 and 18. Skipping one keeps out the version before it, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 19;
+pub(crate) const VERSION: u16 = 20;
 const MAX_HELLO_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
