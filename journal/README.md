@@ -9,7 +9,7 @@ The journal says why Loom is as it is. The manual in `docs/` says how Loom is no
 | [`runs/`](#runs) | One series of measurements or checks. |
 
 Under its title, an entry gives its date, its subject, and either "current" or the entry that has replaced it. Entries are not rewritten, so their figures
-and the names of the pages that they cite are of their own day.
+and the names of the pages, files and types that they cite are of their own day.
 
 Models wrote Loom, these entries, and every check and review that they mention. A "second opinion" or a "second reader" is a model that had not written the change.
 
@@ -33,8 +33,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Series of backups](decisions/series-of-backups.md): only what is new, S3, and a restore that does not wait for each commit.
 - [The parts of the engine](decisions/parts-of-the-engine.md): one cause for a cycle through 18 files, and a job's states.
 - [One backup, one stamp](decisions/one-backup-one-stamp.md)
-
 - [Compressing batches](decisions/compressing-batches.md)
+
 ### Flow control
 - [Overload](decisions/overload.md): why calls wait rather than being refused, and when a flood is refused early. *Replaced.*
 - [A line outside the door](decisions/a-line-outside.md): how refusals came to be all that a saturated node did, and four tries at stopping that. *Replaced.*
@@ -68,12 +68,12 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Where a lost machine's shards go](decisions/where-orphans-go.md): both ways round the ring, and to the heir even if its log is short.
 - [Busy shards take turns at repair](decisions/repair-in-turns.md): one copy at a time from each node, and one to it.
 - [Repair yields to play](decisions/repair-yields-to-play.md): busy machines wait for a reboot, and a purge no longer stops the log.
-
 - [A longer period for a busy lane](decisions/a-longer-period-for-a-busy-lane.md) *Replaced.*
 - [Fewer turns, packets and flushes](decisions/fewer-turns.md): why calls were not direct, and what a busy lane waits for.
 - [One search for each of a call's needs](decisions/one-search-for-each-call.md): five trims of the engine, and why they gain only 15%.
 - [Few lines of the cache for an event](decisions/few-lines-for-an-event.md): one allocation for a page, and why the engine alone can't give a factor.
 - [Warm blocks](decisions/warm-blocks.md): a cache before the allocator, and where a node's memory goes.
+
 ### Nodes and the cluster
 - [Membership without a registry](decisions/no-registry.md): gossip along fixed rings, placing copies, and founding.
 - [Malformed gossip](decisions/malformed-gossip.md): checking a record once, where it enters the directory.
@@ -197,6 +197,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A move on slow disks pauses its context for over 300 ms](bugs/promises-6-moves-on-slow-disks.md) (promises-6)
 - [After some moves, the redirects for a path went round in a circle](bugs/redirects-1-a-circle-of-redirects.md) (redirects-1)
 - [A full cache refused an operator's move for good](bugs/a-full-cache-refused-an-operators-move.md)
+- [Regions that never settled](bugs/regions-that-never-settled.md)
+- [A detour came too late](bugs/a-late-detour.md)
 
 ### Overload
 - [A large burst was dropped at every try](bugs/engine-9-bursts-that-overfill-a-link.md) (engine-9)
@@ -243,7 +245,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Large entries filled the disk with log that was never purged](bugs/disk-8-large-entries-dead-log.md) (disk-8)
 - [Disks that are full of pages refuse reads and deletions for good](bugs/disk-9-full-disks-refuse-deletions.md) (disk-9)
 - [Deletions freed nothing on full disks](bugs/deletions-that-freed-nothing.md)
-- [A disk that shrinks below what a checkpoint owes stops its shard](bugs/shrink-1-a-disk-that-shrinks-below-a-checkpoint.md) (shrink-1)
+- [A disk that shrinks below what a checkpoint owes stops its shard](bugs/shrink-1-a-disk-that-shrinks-below-a-checkpoint.md) (shrink-1) *Replaced in part.*
 - [A renewal wrote a whole shard in one checkpoint](bugs/renewals-of-grown-pages.md)
 - [An unreadable sector was never repaired, and at a leader it stopped the repair of others](bugs/disk-10-raft-7-bad-sector.md) (disk-10, raft-7)
 - [A wrong page image would reach all five replicas](bugs/known-9-a-wrong-image-would-reach-every-replica.md) (known-9)
@@ -279,8 +281,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A subscriber that was behind on many contexts was disconnected for ever](bugs/gateway-5-catching-up-on-many-contexts.md) (gateway-5)
 - [Long live updates were charged to the player who watched](bugs/gateway-7-live-updates-were-charged.md) (gateway-7)
 - [Two kinds of view could never be mirrored](bugs/gateway-10-views-that-never-began.md) (gateway-10)
-- [A subscriber behind a lagging crowd got nothing](bugs/behind-a-lagging-crowd.md).
-- [Sound clients that were dropped, declined or stalled](bugs/sound-clients-turned-away.md).
+- [A subscriber behind a lagging crowd got nothing](bugs/behind-a-lagging-crowd.md)
+- [Sound clients that were dropped, declined or stalled](bugs/sound-clients-turned-away.md)
 - [A mirror stayed at a node that had no room for its view](bugs/views-1-a-mirror-stayed-at-a-full-node.md) (views-1)
 - [A local event's outputs overtook those of an earlier event that it conflicts with](bugs/txn-1-outputs-that-overtake.md) (txn-1)
 - [A mirror lacked a child that existed before its owner listed it](bugs/txn-2-a-mirror-that-lacks-a-child.md) (txn-2)
@@ -380,8 +382,6 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The script of ticks called in the very moment in which all clocks went back](bugs/ticks-script-calls-as-the-clocks-go-back.md)
 - [The simulator took a repair over a slow link for a stuck one](bugs/a-false-alarm-on-slow-links.md)
 - [A busy node was taken for a silent one](bugs/a-busy-node-was-taken-for-silent.md)
-- [Regions that never settled](bugs/regions-that-never-settled.md)
-- [A detour came too late](bugs/a-late-detour.md)
 
 ## Runs
 
@@ -403,3 +403,4 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Figures and checks after the first redesigns](runs/2027-01-08-after-the-first-redesigns.md)
 - [The whole evening on separate machines](runs/2027-01-08-the-evening.md)
 - [Figures and checks after the second redesigns](runs/2027-01-08-after-the-second-redesigns.md)
+- [The evening again](runs/2027-01-09-the-evening-again.md)
