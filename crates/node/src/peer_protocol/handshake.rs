@@ -21,8 +21,8 @@ const MAGIC: [u8; 4] = *b"LOOM";
 /// The version of all that nodes say to each other. A release that raises it must still understand, and be understood
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
 ///
-/// There were no versions 2, 4, 6, 8, 10, 12, 14, 16 and 18. Skipping one keeps out the version before it, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 20;
+/// There have been no even versions. Skipping one keeps out the version before it, whose packets this build can't read.
+pub(crate) const VERSION: u16 = 21;
 const MAX_HELLO_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
