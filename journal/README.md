@@ -8,7 +8,7 @@ The journal says why Loom is as it is. The manual in `docs/` says how Loom is no
 | [`bugs/`](#bugs) | One bug: how it showed, its cause, the fix, its test and its cost. |
 | [`runs/`](#runs) | One series of measurements or checks. |
 
-Under its title, an entry gives its date, its subject, and either "current" or the entry that has replaced it. Entries are not rewritten, so their figures
+Under its title, an entry gives its date, its subject, and "current", "not merged" or the entry that has replaced it. Entries are not rewritten, so their figures
 and the names of the pages, files and types that they cite are of their own day.
 
 Models wrote Loom, these entries, and every check and review that they mention. A "second opinion" or a "second reader" is a model that had not written the change.
@@ -138,6 +138,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Feeds of facts](decisions/feeds-of-facts.md): one follow-up for each batch, to a hidden context.
 - [Tables that every context can read](decisions/shared-tables.md): a copy in each shard, and a floor that travels like the clock.
 - [Calls by name, and some paper cuts](decisions/calls-by-name.md)
+- [Lines, counts and traces](decisions/telemetry.md): logging once for an event whose handler runs many times. *Not merged.*
 
 ### Testing and measuring
 - [The folders, a quick check, and overflow checks](decisions/layout-and-overflow-checks.md): where tests live, cycles between modules, and 2% more instructions.
