@@ -160,7 +160,7 @@ mod tests {
     fn the_format_is_pinned() {
         let header = [20, 0, 0, 0, 2, 243, 159, 94, 0, 0];
         let body = b"\x02n1\x09\x03a:1\x01\x01\x05\0\x01\x01\x07\0\x01\0\x02\x08";
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x13\0"[..], &header, body].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x15\0"[..], &header, body].concat());
     }
 
     #[tokio::test]
