@@ -200,6 +200,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A full cache refused an operator's move for good](bugs/a-full-cache-refused-an-operators-move.md)
 - [Regions that never settled](bugs/regions-that-never-settled.md)
 - [A detour came too late](bugs/a-late-detour.md)
+- [Starved lanes handed their shards to starved heirs](bugs/starved-lanes-trusted-starved-heirs.md)
 
 ### Overload
 - [A large burst was dropped at every try](bugs/engine-9-bursts-that-overfill-a-link.md) (engine-9)

@@ -26,7 +26,7 @@ A node has a twelfth of the calls. To keep such a spell out of the p99 of 10 s, 
 | **Hand each shard to its warm heir** | **Chosen.** It copies nothing, and the starved node is then one follower of four |
 
 Capacity now counts idle time only at the rate at which the lane gets its core. A lane is starved if it was kept from running for 40% of the time in five of nine samples.
-It hands over if the heir's lane has 1.6 times its capacity, and less load with the shard than it has itself. So where all machines are short of time, nothing happens.
+It hands over if the heir's lane has 1.6 times its capacity, and less load with the shard than it has itself. So where all machines are short of time, nothing happens. At first [that was not so](../bugs/starved-lanes-trusted-starved-heirs.md) when they fell short together.
 The lead returns after the longest probation, 24 s. A lane does this three times in a row and then once in two minutes, so one that is always starved comes to shed contexts.
 
 ## Figures

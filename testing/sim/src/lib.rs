@@ -19,7 +19,9 @@ mod trace;
 mod violation;
 pub mod workloads;
 
-pub use cluster::{AS_VISITOR, Cluster, Harm, Packet, ReadFailures, Rescued, Weather, node_name, stopwatch};
+pub use cluster::{
+    AS_VISITOR, Cluster, Harm, Packet, ReadFailures, Rescued, Weather, node_name, stopwatch, thread_meter,
+};
 pub use plan::Shape;
 pub use seeds::{
     FAIR_SEEDS, FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, FIRST_PROGRAMS_SEED, Failure, MIRROR_SEEDS, OVERLOAD_SEEDS,

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use loom_engine::{Application, Culprit, Failure, HandlerProbe, Placement, Quarantine, Scope, TaskSpec, Undelivered};
-use loom_lane::LinkNews;
+use loom_lane::{LinkNews, ThreadTimes};
 use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
 use loom_units::{Moment, Random};
 
@@ -28,6 +28,8 @@ thread_local! {
     pub(super) static LANE_CLOCK: Cell<Moment> = const { Cell::new(Moment(0)) };
     /// How much of the turn has gone on a read that hung. A watchdog vouches only for a thread that gets on.
     pub(super) static HUNG: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+    /// How long that lane has waited for its core since it started.
+    pub(super) static WAITED_FOR_CORE: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
 /// Keeps the lane for so long, and at least until its clock shows `until`.
@@ -40,6 +42,13 @@ pub(super) fn wait_for_disk(takes: Duration, until: Moment) {
 /// For the lanes of a run in which [handlers take time](Cluster::slow_down).
 pub fn stopwatch() -> Moment {
     LANE_CLOCK.get()
+}
+
+/// For the lanes of a run in which a machine is [starved](Cluster::starve). A simulated thread never blocks, so all other time
+/// counts as running.
+pub fn thread_meter() -> ThreadTimes {
+    let waiting_for_core = WAITED_FOR_CORE.get();
+    ThreadTimes { running: LANE_CLOCK.get() - Moment(0) - waiting_for_core, waiting_for_core }
 }
 
 /// One run of a timer's or a follow-up's handler, which need not have committed.
@@ -65,6 +74,8 @@ pub(crate) struct Conduct {
     /// How long each run of these methods takes.
     slow: Vec<(&'static str, Duration)>,
     slow_runs: usize,
+    /// Each such run waits for its core for so many times its own length.
+    waits_for_core: u32,
     /// The longest that any run takes besides, and what draws each one's time.
     cost: Option<(Duration, Random)>,
     /// How much longer the next runs take, the last first.
@@ -113,7 +124,9 @@ impl Governed {
         }
         if let Some(&(_, takes)) = conduct.slow.iter().find(|(name, _)| *name == method) {
             conduct.slow_runs += 1;
-            LANE_CLOCK.set(LANE_CLOCK.get() + takes);
+            let wait = takes * conduct.waits_for_core;
+            WAITED_FOR_CORE.set(WAITED_FOR_CORE.get() + wait);
+            LANE_CLOCK.set(LANE_CLOCK.get() + takes + wait);
         }
         let cost = conduct.cost.as_mut().map(|(longest, random)| random.between(micros(1), *longest));
         LANE_CLOCK.set(LANE_CLOCK.get() + cost.unwrap_or_default() + conduct.delays.pop().unwrap_or_default());
@@ -211,6 +224,13 @@ impl Cluster {
     /// [`stopwatch`] to notice.
     pub fn slow_down(&mut self, method: &'static str, takes: Duration) {
         self.machines.iter().for_each(|machine| machine.conduct.get().slow.push((method, takes)));
+    }
+
+    /// Makes each [slow](Self::slow_down) run at the node wait for its core for so many `times` its own length. The lanes need
+    /// [`thread_meter`] to notice.
+    pub fn starve(&mut self, node: usize, times: u32) {
+        trace!("n{node} waits for its cores {times} times as long as it runs");
+        self.machines[node].conduct.get().waits_for_core = times;
     }
 
     /// Makes every run of any handler take up to so long.

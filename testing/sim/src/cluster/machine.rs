@@ -15,7 +15,7 @@ use loom_replica::Completion;
 use loom_units::{GenerationId, HashMap, HashSet, LaneKey, Moment, NodeId, Now, ShardId};
 
 use super::disk::{LaneDisk, Platter};
-use super::handlers::{LANE_CLOCK, SharedConduct};
+use super::handlers::{LANE_CLOCK, SharedConduct, WAITED_FOR_CORE};
 use super::sockets::{FromClient, HandedOver, Sockets};
 use super::stages::StageCheck;
 
@@ -69,6 +69,7 @@ pub(crate) struct Core {
     /// Turns in a row that had no input and asked for another at once.
     pub(crate) spins: u32,
     pub(crate) is_in_long_turn: bool,
+    pub(crate) waited_for_core: Duration,
     stages: StageCheck,
 }
 
@@ -115,6 +116,7 @@ impl Machine {
             let disk =
                 Rc::new(LaneDisk { platter: self.disk.clone(), lane, lanes: settings.identity.lanes, clock_origin });
             LANE_CLOCK.set(now.moment);
+            WAITED_FOR_CORE.set(Duration::ZERO);
             let probe = Arc::<HandlerProbe>::default();
             let application = self.conduct.govern(application.clone(), probe.clone());
             let lane = Lane::new(now, settings.clone(), lane, application, probe, disk);
@@ -126,6 +128,7 @@ impl Machine {
                 wake_at: Moment::NEVER,
                 spins: 0,
                 is_in_long_turn: false,
+                waited_for_core: Duration::ZERO,
                 stages: StageCheck::new(&settings.tuning),
             }
         });

@@ -28,8 +28,8 @@ use self::connections::Connection;
 pub(crate) use self::connections::Notice;
 use self::disk::Report;
 pub use self::disk::{Harm, ReadFailures};
-use self::handlers::{HUNG, LANE_CLOCK};
-pub use self::handlers::{UnaskedRun, stopwatch};
+use self::handlers::{HUNG, LANE_CLOCK, WAITED_FOR_CORE};
+pub use self::handlers::{UnaskedRun, stopwatch, thread_meter};
 use self::inspection::Leadership;
 pub use self::machine::AS_VISITOR;
 pub(crate) use self::machine::EPOCH_MS;
@@ -286,9 +286,11 @@ impl Cluster {
         }
         LANE_CLOCK.set(now.moment);
         HUNG.set(Duration::ZERO);
+        WAITED_FOR_CORE.set(core.waited_for_core);
         crate::trace::set_lane(Some((node, lane)));
         let mut effects = Vec::new();
         let sleep = core.turn(now, &mut effects);
+        core.waited_for_core = WAITED_FOR_CORE.get();
         if core.spins > MAX_SPINS {
             self.notices.push_back(Notice::Broken("idle", format!("lane {lane} of n{node} never sleeps")));
         }
