@@ -405,4 +405,5 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Figures and checks after the first redesigns](runs/2027-01-08-after-the-first-redesigns.md)
 - [The whole evening on separate machines](runs/2027-01-08-the-evening.md)
 - [Figures and checks after the second redesigns](runs/2027-01-08-after-the-second-redesigns.md)
+- [The figures, by one command](runs/2027-01-09-figures-by-one-command.md): with a profile, and beside older builds and Aeron.
 - [The evening again](runs/2027-01-09-the-evening-again.md)

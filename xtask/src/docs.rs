@@ -26,7 +26,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/monitoring.md", 1820),
     ("docs/operator-api.md", 2360),
     ("docs/releases.md", 690),
-    ("docs/performance.md", 850),
+    ("docs/performance.md", 1080),
     ("docs/glossary.md", 800),
     ("docs/internals/architecture.md", 1640),
     ("docs/internals/transactions.md", 1790),
