@@ -10,3 +10,34 @@
 2. How few cores carry the evening?
 3. Do the p99, the memory and the disks level off in half an hour?
 4. Does a cluster of 800 nodes on those machines form, and fail over as fast as a small one?
+
+## The evening at 2ec5fda2
+
+The faults, the machines' sizes and the checker's share were as before. So the first fault again hit the world's node, and not the festival's. The floor had 75 to 95 ms, and hosts withheld up to a third of a machine's time.
+Each row is one run, without a profile. Each cell is the worst p99 of 10 s, in ms.
+
+| build | µs an event | before any fault | one lost | one frozen | two lost | longest wait |
+| --- | --- | --- | --- | --- | --- | --- |
+| 48a8b275, on other machines | 26 | 778 | 5,571 | 524 | 5,308 | 14.3 s |
+| 2ec5fda2, without link-time optimization | 29 | 211 | 6,554 | 754 | 8,782 | 22.6 s |
+
+The 63 million events that were checked were right. `waits`, `bystanders` and `moves` broke, and 10,041 events were left unsent.
+
+**Outside the faults it is better.** Eight of the first ten windows were within 130 ms, and regions were moved apart 46 times, not 175.
+
+**After a loss it is no better,** although the eight shards now went to eight machines. The samples of both evenings show the same picture:
+
+- A shard fails over whole, to one lane, whose work then doubles. Those lanes had no idle time, while their neighbours had 10 to 40%.
+- Lanes waited for their cores for 20 to 50% of the time, behind side jobs, writers and tunnels. A full lane waited nearly as long as an idle one.
+- The guest's windows then narrow. The runner's windows held 73 to 95% of the slowest events' time, and the balancer needed tens of seconds to move the excess.
+
+So the guess that repair caused the worst window was at least incomplete: here that window came before any repair.
+Two things are untried: keeping side jobs off the cores of lanes with guests, and giving each lane several small shards, so that a failure spreads by itself.
+
+Fewer cores were not tried, since 96 do not keep the promises.
+
+## Levelling off
+
+Five lanes of the same shape played cdc5679d for 25 minutes on one machine, once. Bytes for an event peaked at second 930, and memory was level from second 1,020. The earlier run of 15 minutes probably ended just too soon.
+
+In 7630cb8c, which is not merged, a traveller's `ack` also frees its results at its old address. A travel then left 87 bytes, not 156, and an event wrote 1,290 to 1,460, not 1,530 to 1,920. Memory did not fall, and no seeds were played on it.
