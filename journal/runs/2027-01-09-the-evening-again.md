@@ -41,3 +41,17 @@ Fewer cores were not tried, since 96 do not keep the promises.
 Five lanes of the same shape played cdc5679d for 25 minutes on one machine, once. Bytes for an event peaked at second 930, and memory was level from second 1,020. The earlier run of 15 minutes probably ended just too soon.
 
 In 7630cb8c, which is not merged, a traveller's `ack` also frees its results at its old address. A travel then left 87 bytes, not 156, and an event wrote 1,290 to 1,460, not 1,530 to 1,920. Memory did not fall, and no seeds were played on it.
+
+## The second evening, with an outage of 70 s
+
+The same machines played 2ec5fda2 again, built with thin link-time optimization. An event took 26 µs. One host withheld about 45% of its machine's time for minutes, and that node had handed seven of its shards to their heirs when the first fault came.
+
+| | worst p99 of 10 s |
+| --- | --- |
+| before any fault | 582 ms |
+| one lost | **over 68 s.** In two windows over 1% of the events were never sent |
+| one frozen, as that backlog cleared | 4,260 ms |
+| two lost | 606 ms |
+
+The longest wait was 78 s, for bystanders too, and 756,277 events were left unsent. The 62 million that were checked were right.
+All eight lost shards served again, warm, within half a second. But one survivor then led 13 shards, and one of its lanes had no idle time. The waits ended only as the festival did, 50 s after the lost node had returned.
