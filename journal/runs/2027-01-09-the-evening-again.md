@@ -55,3 +55,16 @@ The same machines played 2ec5fda2 again, built with thin link-time optimization.
 
 The longest wait was 78 s, for bystanders too, and 756,277 events were left unsent. The 62 million that were checked were right.
 All eight lost shards served again, warm, within half a second. But one survivor then led 13 shards, and one of its lanes had no idle time. The waits ended only as the festival did, 50 s after the lost node had returned.
+
+**The cause is not established.** That lane's counters moved in jumps, so its turns probably lasted for seconds. It spent about 55% of its time on events, 25% on peers' packets and under 1% on replication, and other nodes began detours 7,900 times.
+That suggests a cost which grows with the backlog, on a lane that also looks after common links. No profile was taken, and no test reproduces it.
+No evening at 48a8b275 showed this, so handovers by starved lanes, the earlier detours and the runner's new patience are all suspects.
+
+## 800 nodes
+
+Sixteen of the machines ran 50 nodes of one lane each, at 2ec5fda2, with TLS. The cluster was ready in 17 s. 80,000 players in 800 regions then offered 8,000 events/s for 150 s, once. Every event was checked, and every check passed.
+
+The p99 of 10 s was 22 to 89 ms, and highest in the last two windows, for a reason that was not traced. A node took 0.04 cores and about 85 MB.
+Two nodes were killed, a minute apart. Their shards paused for 52 and 139 ms, and the cluster tolerated two failures again after 11 and 13 s, of which 10 s is the wait before repair.
+
+A node had 10 events/s, where the design load gives it 1,900, and no higher load was tried. So the cost of a busy cluster of this size is unknown. So are a repair's bytes, silent machines, and 800 separate hosts.
