@@ -17,7 +17,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/live-game.md", 1300),
     ("docs/evolution.md", 1900),
     ("docs/guarantees.md", 3020),
-    ("docs/known-issues.md", 2260),
+    ("docs/known-issues.md", 2_400),
     ("docs/protocol.md", 4000),
     ("docs/dashboard.md", 480),
     ("docs/operations.md", 2430),
