@@ -329,6 +329,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The C# bindings could not read some untagged enums, and turned an unknown variant into `None`](bugs/bindings-of-untagged-enums.md) *Replaced.*
 - [Operators' commands waited for ever for a machine that had lost power](bugs/operators-commands-without-a-timeout.md)
 - [The dashboard paid twice, and a call without an id was told to retry](bugs/calls-that-loom-itself-repeated.md)
+- [The dashboard repeated a call after a change of owner](bugs/a-repeat-after-a-change-of-owner.md)
 
 ### Backup and restore
 - [A subtree that is restored into its own cluster](bugs/features-3-subtree-restored-in-place.md) (features-3)

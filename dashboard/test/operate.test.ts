@@ -48,6 +48,69 @@ test("a player is found by name, followed to another room, linked to, and never 
   await checkLayout(page, "hoarder");
 });
 
+test("a call whose reply is lost is applied once though its context changes owner, and a namesake gets its own", async () => {
+  const cluster = await founded({ program: "test-app", env: { LOOM_TEST_APP: "caravan" } });
+  const bobIn = (wagon: number) => `/camp:0/wagon:${wagon}/rider:bob`;
+  const [ada, namesake] = ["/camp:0/wagon:1/rider:ada", "/camp:1/wagon:0/rider:bob"];
+  for (const [camp, wagon, rider] of [
+    ["0", "0", "bob"],
+    ["0", "1", "ada"],
+    ["1", "0", "bob"],
+  ])
+    await cluster.call("/", "join", { camp, wagon, rider });
+  const page = await openPage(`${cluster.url()}#context=${bobIn(0)}`);
+  const context = panel(page, "Context");
+  const fillIn = async (first: string) => {
+    await context.getByLabel("Event", { exact: true }).selectOption("write");
+    for (const [field, text] of Object.entries({ to: ada, first, count: "1", fallback: '"Nothing"' }))
+      await context.locator(`input[name=${field}]`).fill(text);
+  };
+  const press = (name: string) => context.getByRole("button", { name }).click();
+  const outcome = (kind: string | RegExp) => context.locator("output .tag", { hasText: kind }).waitFor();
+  const received = async () => (await cluster.call(ada, "diary")).received;
+  const loseReplyAndMove = async (first: string, from: number, to: number) => {
+    await fillIn(first);
+    await loseReply(page, "**/v1/call");
+    await press("Call");
+    await context.getByText("No reply came.").waitFor();
+    await cluster.call("/", "hop", { rider: "bob", from: `/camp:0/wagon:${from}`, to: `/camp:0/wagon:${to}` });
+    await shownContext(page, bobIn(to));
+  };
+
+  await loseReplyAndMove("1", 0, 1);
+  await press("Call");
+  await outcome("ok");
+
+  await loseReplyAndMove("2", 1, 0);
+  await page.reload();
+  await fillIn("2");
+  await context.getByRole("button", { name: "Call" }).dblclick();
+  await outcome(/ok|unsent/);
+  await cluster.call(bobIn(0), "write", { to: ada, first: 3, count: 1, fallback: "Nothing" });
+  await expect.poll(received, patiently).toContain(3);
+  expect(await received()).toEqual([1, 2, 3]);
+
+  await search(page, namesake);
+  await shownContext(page, namesake);
+  await fillIn("2");
+  await press("Call");
+  await checkLayout(page, "unsent");
+  await press("New event");
+  await press("Call");
+  await outcome("ok");
+  await expect.poll(received, patiently).toEqual([1, 2, 3, 2]);
+
+  await search(page, bobIn(0));
+  await shownContext(page, bobIn(0));
+  await fillIn("2");
+  await press("Call");
+  await press("Ask for its outcome");
+  await outcome("ok");
+  await context.getByText(`It was sent to ${bobIn(1)}.`).waitFor();
+  await cluster.call(bobIn(0), "write", { to: ada, first: 4, count: 1, fallback: "Nothing" });
+  await expect.poll(received, patiently).toEqual([1, 2, 3, 2, 4]);
+});
+
 test("the map works by keyboard, and on a phone a tap shows its context at once", async () => {
   const cluster = await emberfall();
   keepTalking(cluster);
@@ -193,4 +256,12 @@ test("the costliest event and context come first, and lead to why their calls we
   await openView(page, "Slow calls");
   await panel(page, "Slow calls").getByRole("link", { name: "/region:1/room:2" }).first().waitFor();
   await checkLayout(page, "slow");
+});
+
+// This fault is open, and is among the known issues.
+test.fails("calls to a kind that does not exist leave room to count real events", async () => {
+  const cluster = await founded({ program: "unruly" });
+  for (const round of range(22)) await Promise.all(range(50).map((at) => cluster.send("/shed:1", `e${round}_${at}`)));
+  await cluster.call("/", "dawdle", { ms: 100 });
+  expect((await cluster.ask("top?by=event")).events.map((row: any) => row.event)).toContain("dawdle");
 });

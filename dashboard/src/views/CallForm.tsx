@@ -3,16 +3,26 @@
 import type { JSX } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { api } from "../data/api";
-import { closeId, type EventId, openId } from "../data/eventIds";
+import { areAlike, type Call, closeId, type EventId, openElsewhere, openId } from "../data/eventIds";
 import { eventsAt, fieldsOf, readArgs, type Schema } from "../data/schema";
 import { LongText } from "./LongText";
 
 const NO_REPLY = "No reply came. Press Call to ask again: the event will not run twice.";
 
 interface Sent {
-  /** Its target, event and arguments, as text. */
-  call: string;
+  call: Call;
   id: EventId;
+}
+
+interface Outcome {
+  kind: string;
+  text: string;
+  /** A call that is held back, and the earlier one that it may repeat. */
+  doubt?: { call: Call; earlier: Call };
+}
+
+function withId(call: Call): Sent {
+  return { call, id: openId(call, api.clusterTime()) };
 }
 
 export function CallForm({ schema, path, called }: { schema: Schema; path: string; called: () => void }): JSX.Element {
@@ -20,7 +30,7 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
   const names = Object.keys(events);
   // A stray Enter should change nothing.
   const [name, setName] = useState(names.find((name) => events[name]!.read_only) ?? names[0] ?? "");
-  const [outcome, setOutcome] = useState<{ kind: string; text: string }>();
+  const [outcome, setOutcome] = useState<Outcome>();
   const sent = useRef<Sent>(undefined);
   const submitButton = useRef<HTMLButtonElement>(null);
   useLayoutEffect(() => () => void (sent.current = undefined), []);
@@ -32,20 +42,30 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
     sent.current = undefined;
     setOutcome(undefined);
   };
-  const send = async (form: HTMLFormElement) => {
+  const submitForm = (form: HTMLFormElement): void => {
     let args;
     try {
       args = readArgs(fields, (field) => String(new FormData(form).get(field)));
     } catch (error) {
       return setOutcome({ kind: "error", text: (error as Error).message });
     }
-    const call = JSON.stringify([path, name, args]);
-    // A read does no harm twice, and is pressed again for a newer answer.
-    if (event.read_only) closeId(call);
-    if (event.read_only || sent.current?.call !== call) sent.current = { call, id: openId(call, api.clusterTime()) };
-    const sending = sent.current;
+    const call = { to: path, event: name, args };
+    if (event.read_only) {
+      // A read does no harm twice, and is pressed again for a newer answer.
+      closeId(call);
+      return void send(withId(call));
+    }
+    if (sent.current && areAlike(sent.current.call, call)) return void send(sent.current);
+    const earlier = openElsewhere(call);
+    if (!earlier) return void send(withId(call));
+    // Forwarding addresses expire, so the page can't always tell a context that has changed owner from a namesake.
+    const text = `The same call went to ${earlier.to}, which may have been this context, and its outcome is not known.`;
+    setOutcome({ kind: "unsent", text, doubt: { call, earlier } });
+  };
+  const send = async (sending: Sent): Promise<void> => {
+    const { call, id } = (sent.current = sending);
     setOutcome({ kind: "sending", text: "" });
-    const reply = await api.call(sending.id, path, name, args).catch(() => undefined);
+    const reply = await api.call(id, call.to, call.event, call.args).catch(() => undefined);
     called();
     // If the form has changed or is gone, nobody sees this outcome, so the id stays open.
     if (sent.current !== sending) return;
@@ -57,6 +77,7 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
   const startAnew = () => {
     submitButton.current!.focus();
     if (sent.current) closeId(sent.current.call);
+    if (outcome?.doubt) openId(outcome.doubt.call, api.clusterTime());
     clear();
   };
   return (
@@ -64,7 +85,7 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
       class="call"
       onSubmit={(submit) => {
         submit.preventDefault();
-        void send(submit.currentTarget);
+        submitForm(submit.currentTarget);
       }}
     >
       <div class="row">
@@ -90,7 +111,13 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
         <output>
           <span class={`tag ${outcome.kind}`}>{outcome.kind}</span>
           <LongText text={outcome.text} />
-          {sent.current && !event.read_only && outcome.kind !== "sending" && (
+          {sent.current && sent.current.call.to !== path && <p class="quiet">It was sent to {sent.current.call.to}.</p>}
+          {outcome.doubt && (
+            <button type="button" onClick={() => void send(withId(outcome.doubt!.earlier))}>
+              Ask for its outcome
+            </button>
+          )}
+          {(sent.current || outcome.doubt) && !event.read_only && outcome.kind !== "sending" && (
             <button type="button" class="quiet" title="Lets Call send the same as a second event" onClick={startAnew}>
               New event
             </button>

@@ -26,15 +26,17 @@ const SHOWN_CHILDREN = 12;
 export function Inspector({ selected, everyMs }: { selected?: string; everyMs: number }): JSX.Element {
   const path = selected ?? "/";
   const [calls, setCalls] = useState(0);
-  const [trail, setTrail] = useState<{ from: string; to: string }>();
+  const [trail, setTrail] = useState<{ first: string; from: string; to: string }>();
   const schema = usePoll("schema", SCHEMA_MS, () => api.get<Schema>("schema")).value;
   const polled = usePoll<Sighting>(path, STATE_MS, (last) => sight(path, last), calls);
   const seen = polled.value && "inspection" in polled.value ? polled.value : undefined;
 
   const present = seen?.inspection.context ?? path;
+  // The panel outlasts a change of owner, so that the form keeps its call and that call's outcome.
+  const first = trail && [trail.from, trail.to].includes(path) ? trail.first : path;
   useEffect(() => {
     if (present === path) return;
-    setTrail({ from: path, to: present });
+    setTrail({ first, from: path, to: present });
     location.replace(linkTo({ context: present }));
   }, [present, path]);
 
@@ -46,7 +48,7 @@ export function Inspector({ selected, everyMs }: { selected?: string; everyMs: n
   );
   return (
     <Panel title="Context" class={`inspector ${selected ? "selected" : ""}`} polled={polled} tools={tools}>
-      <div class="scrolls" key={path}>
+      <div class="scrolls" key={first}>
         <h3>{path}</h3>
         <p class="quiet">
           {seen && `on ${seen.inspection.node}`}
