@@ -31,7 +31,8 @@ pub(super) async fn answer(
 
     let (status, body) = match (changes, endpoint) {
         (false, "history") if !matches!(arguments["all"].as_str(), Some("true" | "1")) => {
-            let since = arguments["since"].as_str().and_then(|since| since.parse().ok()).unwrap_or(0);
+            let wrong = |_| CallError::new(ErrorCode::BadRequest, "`since` must be a whole number of Unix ms");
+            let since = arguments["since"].as_str().map_or(Ok(0), str::parse).map_err(wrong)?;
             (200, json!({"node": node.config.settings.identity.name, "history": node.history.lock().after(since)}))
         }
         (true, "faults") if node.config.allow_faults => {

@@ -61,6 +61,9 @@ fn a_node_shows_its_schema_metrics_and_dashboard() {
     eventually("the call to be counted", || fixture.metric("loom_call_duration_seconds_count") >= 1.0);
     assert_eq!(fixture.metric(r#"loom_replies_total{outcome="ok"}"#), 1.0);
     eventually("a history", || fixture.http("GET /v1/history", None, "").json()["history"][0]["p99_ms"].is_number());
+    for query in ["since=yesterday", "since=-1", "since=1.5", "since=yesterday&all=true"] {
+        assert_eq!(fixture.http(&format!("GET /v1/history?{query}"), None, "").status, 400, "{query}");
+    }
     assert!(fixture.http("GET /", None, "").head.contains("text/html"));
     for (request, status) in
         [("GET /v1/nothing", 404), ("GET /../Cargo.toml", 404), ("GET /v1/call", 405), ("GET /v1/ws", 400)]

@@ -66,6 +66,9 @@ fn a_player_can_do_only_what_the_author_allowed() {
         for request in gets.iter().chain(&posts).map(String::as_str).chain(["GET /metrics"]) {
             assert_eq!(fixture.http(request, Some(&token), "{}").status, 403, "{request}");
         }
+        for query in ["find?name=a", "limits", "top?by=event", "history?all=true", "why?context=/", "failovers"] {
+            assert_eq!(fixture.http(&format!("GET /v1/{query}"), Some(&token), "").status, 403, "{query}");
+        }
     }
     let operator = fixture.keys().token("admin", Role::Operator);
     assert_eq!(fixture.http("POST /v1/faults", Some(&operator), "{}").status, 404);
