@@ -32,7 +32,7 @@ def covered_files() -> list[Path]:
 
 def is_test(file: Path) -> bool:
     """Tests need no type annotations."""
-    return bool({"test", "tests", "checks", "typed"} & set(file.parts)) or file.name.startswith("test_")
+    return bool({"test", "tests", "checks", "shims", "typed"} & set(file.parts)) or file.name.startswith("test_")
 
 
 def is_python(file: Path) -> bool:
@@ -92,7 +92,7 @@ def csharp(files: list[Path], fix: bool) -> Iterator[Command]:
             shutil.copy(exempt, Path(folder, f"{exempt.stem}.g.cs"))
         project = Path(folder, "Lint.csproj")
         # These compile only with bindings that a running node generates, so only their layout is checked.
-        typed = [file for file in files if "typed" in file.parts]
+        typed = [file for file in files if "typed" in file.parts or file.stem.endswith("Typed")]
         yield ["dotnet", "format", "whitespace", "--folder", *["--verify-no-changes"] * (not fix), "--include", *typed]
         items = "".join(f'<Compile Include="{file.resolve()}" />' for file in files if file not in typed)
         project.write_text((HERE / "csharp.xml").read_text().replace("<!-- sources -->", items))
