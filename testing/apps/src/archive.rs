@@ -9,7 +9,7 @@ use loom::prelude::*;
 /// While this variable is set, nodes can't read a [`Latch`] and every `scan` fails, so that work stays pending.
 const CLOSED: &str = "LOOM_TEST_ARCHIVE_CLOSED";
 
-fn is_closed() -> bool {
+pub(crate) fn is_closed() -> bool {
     std::env::var_os(CLOSED).is_some()
 }
 
@@ -52,6 +52,10 @@ pub enum Mark {
 #[loom::data]
 #[derive(Default)]
 pub struct Latch(u8);
+
+impl Latch {
+    pub(crate) const FITTED: Self = Self(1);
+}
 
 /// Is tried for as long as the archive is closed.
 #[loom::task(concurrency = 4, timeout = "10s", backoff = "1s", deadline = "1h")]
@@ -156,7 +160,7 @@ impl Wing {
 
     #[internal]
     fn fit_latch(&self) {
-        self.latch.set(Latch(1));
+        self.latch.set(Latch::FITTED);
     }
 
     #[internal]

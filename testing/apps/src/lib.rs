@@ -15,4 +15,5 @@ pub mod ladders;
 pub mod market;
 pub mod realm;
 pub mod skirmish;
+pub mod tavern;
 pub mod unruly;

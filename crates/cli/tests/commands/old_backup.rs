@@ -1,5 +1,11 @@
 //! Backups of earlier releases. `testing/system/tests/old_data/README.md` tells what they hold.
 
+#[path = "../../../../testing/system/tests/old_data/tavern.rs"]
+mod tavern;
+
+use std::process::Command;
+use std::time::{Duration, Instant};
+
 use loom_local::{LocalCluster, Options};
 use serde_json::{Value, json};
 
@@ -61,6 +67,30 @@ pub(crate) fn one_of_format_6_is_restored_with_all_that_it_held() {
 
 pub(crate) fn one_of_format_7_is_restored_with_all_that_it_held() {
     check_archive("format-7/archive.backup");
+}
+
+pub(crate) fn one_of_format_8_is_restored_with_all_that_it_held() {
+    check_archive("format-8/archive.backup");
+}
+
+pub(crate) fn a_series_of_format_8_is_restored_with_its_visits_feed_tables_and_travelling_mail() {
+    let (cluster, shell) = start("tavern");
+    shell.says(&format!("restore {}", old_file("format-8/tavern-backups")), "Restored");
+    let unpacked = Command::new("tar").args(["-xzOf", &old_file("format-8/tavern.tar.gz"), "./answers.json"]).output();
+    let answers: Value = serde_json::from_slice(&unpacked.unwrap().stdout).unwrap();
+    tavern::assert_all_is_there(answers["calls"].as_array().unwrap(), |to, event, args, is_right| {
+        let began = Instant::now();
+        loop {
+            let reply = shell.json(&format!("call {to} {event} {args}"));
+            if is_right(&reply["ok"]) {
+                break;
+            }
+            assert!(began.elapsed() < Duration::from_secs(60), "{to} {event}: {reply}\n{}", cluster.log_tail(0));
+            // Tasks whose deadline has passed are parked.
+            shell.says("tasks retry --from /", "");
+        }
+    });
+    assert_eq!(shell.json("dead-letters")["dead_letters"], json!([]));
 }
 
 pub(crate) fn values_of_every_form_come_back_from_a_salvaged_world() {

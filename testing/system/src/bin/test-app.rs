@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use loom_test_apps::{archive, attic, caravan, cellar, guild, harbor, market, realm, skirmish};
+use loom_test_apps::{archive, attic, caravan, cellar, guild, harbor, market, realm, skirmish, tavern};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +20,7 @@ fn main() -> ExitCode {
         Ok("realm") => loom::main::<realm::Realm>(),
         Ok("skirmish-first") => loom::main::<skirmish::first::Skirmish>(),
         Ok("skirmish") => loom::main::<skirmish::Skirmish>(),
+        Ok("tavern") => loom::main::<tavern::Tavern>(),
         _ => loom::main::<harbor::Harbor>(),
     }
 }

@@ -2,6 +2,7 @@
 
 mod attic;
 mod names;
+mod tavern;
 
 use std::fmt::Debug;
 use std::path::Path;
@@ -75,11 +76,16 @@ fn sorted(list: &Value, pointer: &str) -> Vec<String> {
     members
 }
 
-/// What a wing holds. Tasks whose deadline has passed are parked, so those are let go on first.
-fn contents(cluster: &LocalCluster, wing: &str) -> Value {
+/// Tasks whose deadline has passed are parked.
+fn resume_tasks(cluster: &LocalCluster) {
     for id in sorted(&ask(cluster, "/v1/tasks", None)["tasks"], "/id") {
         ask(cluster, "/v1/tasks/retry", Some(&json!({"ids": [id]})));
     }
+}
+
+/// What a wing holds.
+fn contents(cluster: &LocalCluster, wing: &str) -> Value {
+    resume_tasks(cluster);
     let mut contents = call(cluster, wing, "contents", json!({}))["ok"].take();
     // A repeating timer may fall due again at any time.
     for done in contents["done"].as_array_mut().into_iter().flatten() {
@@ -194,8 +200,35 @@ fn five_nodes_of_format_7_open_with_all_that_they_held() {
 }
 
 #[test]
+fn a_lone_node_of_format_8_opens_with_all_that_it_held() {
+    assert_it_opens("format-8/one-node.tar.gz", 1);
+}
+
+#[test]
+fn five_nodes_of_format_8_open_with_all_that_they_held() {
+    assert_it_opens("format-8/five-nodes.tar.gz", 5);
+}
+
+#[test]
+fn the_visits_feed_tables_and_travelling_mail_of_format_8_go_on() {
+    let folder = unpack("format-8/tavern.tar.gz");
+    let answers = answers(&folder);
+    let mut cluster = LocalCluster::start_unfounded(options(&folder, 5, "tavern")).unwrap();
+    cluster.await_health().unwrap();
+    answers.iter().for_each(|answer| assert_retry_gets_first_reply(&cluster, answer));
+    tavern::assert_all_is_there(&answers, |to, event, args, is_right| {
+        await_value(Ok(()), || {
+            resume_tasks(&cluster);
+            let reply = call(&cluster, to, event, args.clone());
+            if reply.get("ok").is_some_and(is_right) { Ok(()) } else { Err(format!("{to} {event}: {reply}")) }
+        });
+    });
+    assert_eq!(ask(&cluster, "/v1/dead-letters", None)["dead_letters"], json!([]));
+}
+
+#[test]
 fn the_old_stored_schema_still_keeps_out_a_build_that_would_lose_state() {
-    for format in 4..=7 {
+    for format in 4..=8 {
         let name = &format!("format-{format}/one-node.tar.gz");
         let folder = unpack(name);
         // The node may end before it has answered, or after.

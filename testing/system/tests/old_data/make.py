@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""make.py TEST_APP LOOM FOLDER APPLICATION...: has those programs write the applications' files into FOLDER. See README.md."""
+"""make.py TEST_APP LOOM FOLDER APPLICATION...: has those programs write the applications' files into FOLDER. See
+README.md."""
 
 import json
 import os
@@ -12,6 +13,8 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
+from urllib.error import HTTPError
 
 TEST_APP, LOOM, OUT = (Path(argument).resolve() for argument in sys.argv[1:4])
 SHIM = Path(__file__).resolve().parents[3] / "repro/shims/clockshift.c"
@@ -29,74 +32,104 @@ THINGS = {
     "wear": 80,
 }
 
+Command = list[str | Path]
+
 
 class Cluster:
-    def __init__(self, size, folder, application="archive"):
+    def __init__(self, size: int, folder: Path, application: str = "archive") -> None:
         host = f"127.88.{list(MAKERS).index(application)}.{size}"
-        self.size, self.folder, self.host, self.calls = size, folder, host, []
+        self.size, self.folder, self.host = size, folder, host
+        self.calls: list[object] = []
         subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "shift.so", SHIM, "-ldl"], check=True)
         (folder / "shift").write_bytes(struct.pack("q", SHIFT_S))
-        self.variables = os.environ | {"LD_PRELOAD": folder / "shift.so", "SHIFT_FILE": folder / "shift", "LOOM_TEST_APP": application}
-        self.processes = []
+        self.variables = os.environ | {
+            "LD_PRELOAD": folder / "shift.so",
+            "SHIFT_FILE": folder / "shift",
+            "LOOM_TEST_APP": application,
+        }
+        self.processes: list[subprocess.Popen[bytes]] = []
 
-    def start(self, **variables):
+    def start(self, **variables: str) -> None:
         peers = [f"{self.host}:{7800 + node}" for node in range(self.size)]
         for node in range(self.size):
-            command = [TEST_APP, "node", f"--name=n{node}", f"--machine=n{node}", f"--data={self.folder}/data/n{node}", "--cores=1"]
-            command += [f"--listen={self.host}:{7700 + node}", f"--peer-listen={peers[node]}", "--seeds=" + ",".join(peers)]
+            command: Command = [
+                TEST_APP,
+                "node",
+                f"--name=n{node}",
+                f"--machine=n{node}",
+                f"--data={self.folder}/data/n{node}",
+                "--cores=1",
+            ]
+            command += [
+                f"--listen={self.host}:{7700 + node}",
+                f"--peer-listen={peers[node]}",
+                "--seeds=" + ",".join(peers),
+            ]
             command += ["--insecure", f"--retry-window={RETRY_WINDOW_S}", "--log=warn"]
             guard = {"LOOM_WITNESS_DIR": self.folder / f"guard{node}"}
             self.processes.append(subprocess.Popen(command, env=self.variables | guard | variables))
 
-    def kill(self):
+    def kill(self) -> None:
         for process in self.processes:
             process.kill()
         while self.processes:
             self.processes.pop().wait()
 
-    def ask(self, path, body=None):
+    def ask(self, path: str, body: object = None) -> Any:
         for _ in range(100):
             try:
-                with urllib.request.urlopen(f"http://{self.host}:7700{path}", body and json.dumps(body).encode()) as answer:
+                with urllib.request.urlopen(
+                    f"http://{self.host}:7700{path}", json.dumps(body).encode() if body else None
+                ) as answer:
                     return json.load(answer)
             except OSError as error:
-                if getattr(error, "code", None) == REJECTED:
+                if isinstance(error, HTTPError) and error.code == REJECTED:
                     return json.load(error)
                 last = error
                 time.sleep(0.2)
         raise last
 
-    def call(self, to, event, **args):
+    def call(self, to: str, event: str, /, **args: object) -> None:
         """Each call has a client of its own, which never acknowledges."""
         at = int((time.time() + SHIFT_S) * 1000)
         call = {"client": f"c{len(self.calls)}", "seq": 1, "at": at, "to": to, "event": event, "args": args}
         self.calls.append({"call": call, "reply": self.ask("/v1/call", call)})
 
-    def write(self, label, first):
+    def write(self, label: str, first: int) -> None:
         for number in range(first, first + 4):
             self.call("/wing:a", "visit", shelf=f"shelf {number}", number=number)
         self.call("/", "enrol", wing="/wing:b", name=label, books=first)
         self.call("/", "enrol", wing="/wing:a", name=label, books=0)  # Rejected.
         self.call("/wing:a", "plan", label=label, neighbour="/wing:b", page=first)
 
-    def pin(self, context, node):
+    def pin(self, context: str, node: str) -> None:
         self.ask("/v1/rules", {"target": context, "place": "pin", "node": node})
         self.ask("/v1/move", {"context": context, "node": node})
 
-    def back_up(self, name, *flags):
-        command = [LOOM, f"--address={self.host}:7700", "backup", "--force", OUT / f"{name}.backup", *flags]
+    def back_up(self, name: str, *flags: str) -> None:
+        command: Command = [LOOM, f"--address={self.host}:7700", "backup", "--force", OUT / f"{name}.backup", *flags]
         subprocess.run(command, env=self.variables, check=True)
 
-    def pack(self, name):
+    def pack(self, name: str) -> None:
         (self.folder / "data/answers.json").write_text(json.dumps({"calls": self.calls}))
-        pack = ["tar", "--sparse", "--owner=0", "--group=0", "-czf", OUT / f"{name}.tar.gz", "-C", self.folder / "data", "."]
+        pack: Command = [
+            "tar",
+            "--sparse",
+            "--owner=0",
+            "--group=0",
+            "-czf",
+            OUT / f"{name}.tar.gz",
+            "-C",
+            self.folder / "data",
+            ".",
+        ]
         subprocess.run(pack, check=True)
 
-    def manifests(self):
+    def manifests(self) -> dict[Path, bytes]:
         return {path: path.read_bytes() for path in self.folder.glob("data/**/manifest")}
 
 
-def make(size, name):
+def make(size: int, name: str) -> None:
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(size, Path(folder))
         try:
@@ -127,12 +160,12 @@ def make(size, name):
         cluster.pack(name)
 
 
-def make_archive():
+def make_archive() -> None:
     with ThreadPoolExecutor() as pool:
         list(pool.map(make, [1, 5], ["one-node", "five-nodes"]))
 
 
-def make_attic():
+def make_attic() -> None:
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(5, Path(folder), "attic")
         data = cluster.folder / "data"
@@ -169,7 +202,7 @@ def make_attic():
         cluster.pack("salvaged")
 
 
-def make_cellar():
+def make_cellar() -> None:
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(1, Path(folder), "cellar")
         try:
@@ -188,7 +221,7 @@ def make_cellar():
         (OUT / "answers.json").write_text(json.dumps({"calls": cluster.calls}))
 
 
-def make_harbor():
+def make_harbor() -> None:
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(1, Path(folder), "harbor")
         try:
@@ -198,7 +231,7 @@ def make_harbor():
             cluster.call("/", "open", dock="east")
             cluster.call("/dock:east", "launch", ship="ark")
             backup = Path(folder) / "east.backup"
-            loom = [LOOM, f"--address={cluster.host}:7700"]
+            loom: Command = [LOOM, f"--address={cluster.host}:7700"]
             subprocess.run([*loom, "backup", backup, "--context=/dock:east"], env=cluster.variables, check=True)
             cluster.call("/", "demolish", dock="east")
             subprocess.run([*loom, "restore", backup], env=cluster.variables, check=True)
@@ -210,6 +243,62 @@ def make_harbor():
         cluster.pack("restored-subtree")
 
 
-MAKERS = {"archive": make_archive, "attic": make_attic, "cellar": make_cellar, "harbor": make_harbor}
+def spend_evening(cluster: Cluster, label: str, coins: int) -> None:
+    """Ada and Cat write to Bob. Ada and Bob then change halls, while all that is under way."""
+    ada, bob, cat = (f"/hall:a/patron:{name}-{label}" for name in ("ada", "bob", "cat"))
+    for name in "ada", "bob", "cat":
+        cluster.call("/", "seat", hall="/hall:a", patron=f"{name}-{label}")
+    cluster.call(ada, "post", address="/hall:b/patron:nobody", text="stray")
+    for text in "first", "unwanted", "second":
+        cluster.call(ada, "post", address=bob, text=text)
+    cluster.call(cat, "post", address=bob, text="unwanted")
+    cluster.call(cat, "post_by_name", name=f"bob-{label}", text="by name")
+    cluster.call(ada, "plan")
+    time.sleep(1)
+    for name in "ada", "bob":
+        cluster.call("/", "usher", **{"patron": f"{name}-{label}", "from": "/hall:a", "to": "/hall:b"})
+    cluster.call("/hall:a", "sell", buyer=label, coins=coins)
+    cluster.call("/", "chalk", drink="ale", coins=coins, publish=True)
+    cluster.call("/hall:a", "loom.attend", alone=label == "checkpointed")
+    time.sleep(3)  # The table takes effect, and the record reaches its feed.
+    cluster.call("/", "loom.attend")
+
+
+def make_tavern() -> None:
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(5, Path(folder), "tavern")
+        add_to_series: Command = [LOOM, f"--address={cluster.host}:7700", "backup", "--to", OUT / "tavern-backups"]
+        try:
+            cluster.start(LOOM_TEST_ARCHIVE_CLOSED="1")
+            time.sleep(3)
+            cluster.ask("/v1/init", {"tolerate": 2})
+            for hall, node in ("a", "n1"), ("b", "n2"):
+                cluster.call("/", "build", hall=hall)
+                cluster.pin(f"/hall:{hall}", node)
+            cluster.call("/", "brew", drink="ale", hops=7, publish=True)
+            cluster.call("/", "brew", drink="mead", hops=1, publish=False)
+            cluster.call("/hall:a", "loom.attend", alone=False)
+            spend_evening(cluster, "checkpointed", 3)
+            read = {"to": "/loom.feed:sales", "event": "loom.feed.read", "args": {"consumer": "books"}}
+            cursor = cluster.ask("/v1/call", read)["ok"]["cursor"]
+            cluster.call("/loom.feed:sales", "loom.feed.ack", consumer="books", cursor=cursor)
+            subprocess.run(add_to_series, env=cluster.variables, check=True)
+            time.sleep(75)  # A shard makes a checkpoint after a minute.
+            assert any(cluster.folder.glob("data/**/*.seg")), "there was no checkpoint"
+            spend_evening(cluster, "logged", 4)
+            cluster.call("/", "chalk", drink="mead", coins=9, publish=False)
+            subprocess.run(add_to_series, env=cluster.variables, check=True)
+        finally:
+            cluster.kill()
+        cluster.pack("tavern")
+
+
+MAKERS = {
+    "archive": make_archive,
+    "attic": make_attic,
+    "cellar": make_cellar,
+    "harbor": make_harbor,
+    "tavern": make_tavern,
+}
 with ThreadPoolExecutor() as pool:
     list(pool.map(lambda application: MAKERS[application](), sys.argv[4:]))
