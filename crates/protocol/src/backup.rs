@@ -83,6 +83,9 @@ pub struct Opened {
     pub layout: u32,
     /// The shards that have a share of it. The first has its root.
     pub shards: Vec<u64>,
+    /// The time of the cut in Unix ms, by the clock of the root's events. A node of an earlier release does not say.
+    #[serde(default)]
+    pub at: Option<u64>,
 }
 
 /// The body of `POST /v1/backup/keep`, which gives [`Kept`].
@@ -379,6 +382,9 @@ pub struct Vetted {
 pub struct Unfinished {
     /// Whose value it is.
     pub context: Path,
+    /// Its cell's key. The command of an earlier release does not pass that on.
+    #[serde(default)]
+    pub key: Option<ByteBuf>,
     /// Its first bytes.
     pub start: ByteBuf,
     /// How many bytes it has had so far.

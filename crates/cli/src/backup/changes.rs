@@ -14,7 +14,7 @@ use sha2::{Digest as _, Sha256};
 use super::file::{Bookmark, Header, Item, Reader, Writer};
 
 /// The start of a part's SHA-256. Players choose what parts hold, so it is long enough that nobody can find two alike.
-pub(super) type Digest = [u8; 24];
+type Digest = [u8; 24];
 
 /// The parts of the earlier files.
 #[derive(Default)]
@@ -26,29 +26,30 @@ pub(super) struct KnownParts {
 }
 
 impl KnownParts {
-    /// `digests` are those of the file's new parts, end to end.
-    pub(super) fn add_file(&mut self, name: String, digests: &[u8]) {
+    /// Reads an earlier file. Unless it is whole, nothing of it is known.
+    pub(super) fn add_file(&mut self, name: String, file: File) -> Result<()> {
+        let ((mut reader, _), mut digests) = (Reader::new(BufReader::new(file))?, Vec::new());
+        while let Some(items) = reader.items()? {
+            digests.extend(new_parts(items).iter().map(digest_of));
+        }
         let file = self.files.len() as u32;
-        self.places.extend(digests.as_chunks().0.iter().zip(0..u32::MAX).map(|(digest, part)| (*digest, (file, part))));
+        self.places.extend(digests.into_iter().zip(0..u32::MAX).map(|(digest, part)| (digest, (file, part))));
         self.files.push(name);
+        Ok(())
     }
 
-    /// What to write for a chunk. The digests of its new parts are added to `digests`.
-    pub(super) fn items_of(&self, parts: Vec<Part>, digests: &mut Vec<Digest>) -> Vec<Item> {
+    /// What to write for a chunk.
+    pub(super) fn items_of(&self, parts: Vec<Part>) -> Vec<Item> {
         let mut items = Vec::new();
         for part in parts {
-            let digest = digest_of(&part);
-            match (self.places.get(&digest), items.last_mut()) {
+            match (self.places.get(&digest_of(&part)), items.last_mut()) {
                 (Some(&(file, number)), Some(Item::Same(last_file, first, count, checksum)))
                     if (file, u64::from(number)) == (*last_file, *first + u64::from(*count)) =>
                 {
                     (*count, *checksum) = (*count + 1, extend_checksum(*checksum, &part));
                 }
                 (Some(&(file, number)), _) => items.push(Item::Same(file, number.into(), 1, extend_checksum(0, &part))),
-                (None, _) => {
-                    digests.push(digest);
-                    items.push(Item::New(part));
-                }
+                (None, _) => items.push(Item::New(part)),
             }
         }
         items
@@ -163,9 +164,9 @@ mod tests {
         let mut world = Vec::from_iter((0..200).map(|name| part(name, 0)));
         for round in 0..12 {
             let chunks = Vec::from_iter(world.chunks(1 + random.below(40) as usize).map(<[_]>::to_vec));
-            let (file, mut digests) = (tempfile::NamedTempFile::new().unwrap(), Vec::new());
+            let file = tempfile::NamedTempFile::new().unwrap();
             let mut writer = Writer::new(&file, serde_json::from_value(header.clone()).unwrap()).unwrap();
-            chunks.iter().for_each(|parts| writer.changes(known.items_of(parts.clone(), &mut digests)).unwrap());
+            chunks.iter().for_each(|parts| writer.changes(known.items_of(parts.clone())).unwrap());
             assert!(writer.finish().unwrap().contexts <= if round == 0 { 200 } else { 5 });
 
             let earlier = Vec::from_iter(files.iter().map(|it| Ok(EarlierFile::verify(reopen(it)).unwrap())));
@@ -173,7 +174,7 @@ mod tests {
             let (mut reader, _) = Reader::new(whole).unwrap();
             assert_eq!(Vec::from_iter(std::iter::from_fn(|| reader.chunk().unwrap())), chunks);
 
-            known.add_file(round.to_string(), digests.as_flattened());
+            known.add_file(round.to_string(), reopen(&file)).unwrap();
             files.push(file);
             world.remove(random.below(150) as usize);
             world.rotate_left(random.below(150) as usize);

@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tempfile::NamedTempFile;
 
+use super::place::partial_in;
+
 /// As many as Linux follows.
 const MAX_LINKS: usize = 40;
 
@@ -39,8 +41,7 @@ impl Destination {
         }
         let path = follow_links(path)?;
         let folder = path.parent().context("the file has no folder")?;
-        let partial = tempfile::Builder::new().prefix(".loom-backup-").tempfile_in(folder);
-        let partial = partial.with_context(|| format!("can't write in {}", folder.display()))?;
+        let partial = partial_in(folder).with_context(|| format!("can't write in {}", folder.display()))?;
         Ok(Self::File { partial, path, may_replace })
     }
 

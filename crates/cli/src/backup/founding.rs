@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use loom_client::Operator;
 use loom_protocol::backup::Extent;
+use loom_protocol::schema::Build;
+use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::PATIENCE;
@@ -18,10 +20,24 @@ pub(super) fn is_whole_world(extent: &Extent) -> bool {
     extent.root.is_root() && extent.without.iter().all(|kind| kind.starts_with("loom."))
 }
 
-/// Founds a cluster that serves nobody, unless there is one already.
-pub(super) async fn found(operator: &Operator, tolerate: u8) -> Result<()> {
+/// Founds a cluster that serves nobody, unless there is one already. It would admit no other build, so that is checked first.
+pub(super) async fn found(
+    operator: &Operator,
+    tolerate: u8,
+    layout: u32,
+    check: impl Fn(&Build) -> Result<()>,
+) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Node {
+        build: Build,
+        backup_layout: u32,
+    }
     let status: Value = operator.get("status", &[]).await?;
     if status["cluster"].is_null() {
+        let unknown = "these nodes need the `loom` command of their own release for a restore";
+        let Node { build, backup_layout } = operator.get("build", &[]).await.context(unknown)?;
+        ensure!(layout <= backup_layout, "the backup is of a later release than the nodes");
+        check(&build)?;
         let founded = operator.post::<Value>("init", &json!({ "tolerate": tolerate, "restoring": true })).await;
         founded.context("no cluster could be founded for the restore")?;
         await_readiness(operator).await?;

@@ -1,10 +1,13 @@
 //! `backup` and `restore`, by way of the events in [`loom_protocol::backup`]; and `rescue`, which reads disks instead.
 
+mod bucket;
 mod changes;
 mod destination;
 mod disks;
 mod file;
+mod fit;
 mod founding;
+mod history;
 mod inspect;
 mod mixing;
 mod place;

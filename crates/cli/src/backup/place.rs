@@ -1,34 +1,47 @@
 //! Where series of backups are kept: a directory, or a prefix in an S3 bucket. Either has folders of files that never change.
 
+use std::fmt;
 use std::fs::File;
-use std::io::{self, Read, Seek, Write};
+use std::io::{self, Seek};
 use std::path::{Path, PathBuf};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::TryStreamExt;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::path::Path as ObjectPath;
-use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, ObjectStoreExt, WriteMultipart};
 use tempfile::NamedTempFile;
 
-const MIN_UPLOAD_PART_BYTES: u64 = 8 << 20;
-/// S3's own limit.
-const MAX_UPLOAD_PARTS: u64 = 10_000;
-const UPLOADS_AT_ONCE: usize = 8;
+use super::bucket::Bucket;
+
 /// Begins the name of a file that is being written. Its writer has it locked.
 const PARTIAL: &str = ".loom-partial-";
 
 pub(super) enum Place {
     Directory(PathBuf),
-    Bucket(PrefixStore<AmazonS3>),
+    Bucket(Bucket),
 }
 
 /// A file in one of a place's folders.
+#[derive(Clone, PartialEq)]
 pub(super) struct Entry {
     pub(super) folder: String,
     pub(super) name: String,
     pub(super) bytes: u64,
+    written: SystemTime,
+}
+
+impl fmt::Display for Entry {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.folder, self.name)
+    }
+}
+
+/// Begins the name of each folder and file. Some file systems take no colon.
+pub(super) fn name_of_date(date: SystemTime) -> String {
+    humantime::format_rfc3339_millis(date).to_string().replace(':', "-")
+}
+
+pub(super) fn date_in(name: &str) -> Option<SystemTime> {
+    let (day, time) = name.split_once('Z')?.0.split_once('T')?;
+    humantime::parse_rfc3339(&format!("{day}T{}Z", time.replace('-', ":"))).ok()
 }
 
 impl Place {
@@ -42,8 +55,7 @@ impl Place {
         let Some((scheme, rest)) = text.split_once("://") else { return Ok(Self::Directory(address.into())) };
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
         ensure!(scheme == "s3" && !bucket.is_empty(), "{text} is neither a directory nor like s3://BUCKET/PREFIX");
-        let bucket = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-        Ok(Self::Bucket(PrefixStore::new(bucket, ObjectPath::parse(prefix)?)))
+        Ok(Self::Bucket(Bucket::new(bucket, prefix)?))
     }
 
     pub(super) async fn list(&self) -> Result<Vec<Entry>> {
@@ -57,21 +69,17 @@ impl Place {
                     if !name_of(&folder).starts_with(|first: char| first.is_ascii_digit()) || !folder.path().is_dir() {
                         continue;
                     }
-                    for file in folder.path().read_dir()? {
+                    for file in unless_removed(folder.path().read_dir())?.into_iter().flatten() {
                         let file = file?;
-                        let bytes = file.metadata()?.len();
-                        entries.push(Entry { folder: name_of(&folder), name: name_of(&file), bytes });
+                        let Some(facts) = unless_removed(file.metadata())? else { continue };
+                        let (bytes, written) = (facts.len(), facts.modified()?);
+                        entries.push(Entry { folder: name_of(&folder), name: name_of(&file), bytes, written });
                     }
                 }
             }
             Self::Bucket(bucket) => {
-                let mut objects = bucket.list(None);
-                while let Some(object) = objects.try_next().await? {
-                    if let Some((folder, name)) = object.location.as_ref().split_once('/')
-                        && !name.contains('/')
-                    {
-                        entries.push(Entry { folder: folder.into(), name: name.into(), bytes: object.size });
-                    }
+                for (folder, name, object) in bucket.list(|folder| date_in(folder).is_some()).await? {
+                    entries.push(Entry { folder, name, bytes: object.size, written: object.last_modified.into() });
                 }
             }
         }
@@ -79,15 +87,17 @@ impl Place {
     }
 
     pub(super) async fn open(&self, folder: &str, name: &str) -> Result<File> {
+        self.open_start(folder, name, u64::MAX).await
+    }
+
+    /// It may end anywhere after its first `bytes`.
+    pub(super) async fn open_start(&self, folder: &str, name: &str, bytes: u64) -> Result<File> {
         let open = async {
             match self {
                 Self::Directory(path) => Ok(File::open(path.join(folder).join(name))?),
                 Self::Bucket(bucket) => {
                     let mut copy = self.partial()?.into_file();
-                    let mut object = bucket.get(&ObjectPath::from_iter([folder, name])).await?.into_stream();
-                    while let Some(bytes) = object.try_next().await? {
-                        copy.write_all(&bytes)?;
-                    }
+                    bucket.download(folder, name, bytes, &mut copy).await?;
                     copy.rewind()?;
                     anyhow::Ok(copy)
                 }
@@ -99,7 +109,9 @@ impl Place {
     /// A temporary file for [`Self::add`].
     pub(super) fn partial(&self) -> Result<NamedTempFile> {
         match self {
-            Self::Directory(path) => partial_in(path).with_context(|| format!("can't write in {}", path.display())),
+            Self::Directory(path) => std::fs::create_dir_all(path)
+                .and_then(|()| partial_in(path))
+                .with_context(|| format!("can't write in {}", path.display())),
             Self::Bucket(_) => {
                 let mut file = NamedTempFile::new().context("can't make a temporary file; TMPDIR says where")?;
                 // A file without a name goes even if the command is killed.
@@ -111,7 +123,7 @@ impl Place {
     }
 
     /// The file gets its name only once it is whole and durable.
-    pub(super) async fn add(&self, folder: &str, name: &str, mut partial: NamedTempFile) -> Result<()> {
+    pub(super) async fn add(&self, folder: &str, name: &str, partial: NamedTempFile) -> Result<()> {
         match self {
             Self::Directory(path) => {
                 let folder = path.join(folder);
@@ -120,39 +132,26 @@ impl Place {
                 partial.persist_noclobber(folder.join(name))?;
                 [&folder, path].into_iter().try_for_each(|it| File::open(it)?.sync_all())?;
             }
-            Self::Bucket(bucket) => {
-                let bytes = partial.seek(io::SeekFrom::End(0))?;
-                let part_bytes = bytes.div_ceil(MAX_UPLOAD_PARTS).max(MIN_UPLOAD_PART_BYTES);
-                partial.rewind()?;
-                let mut next_part = || {
-                    let mut part = Vec::new();
-                    (&mut partial).take(part_bytes).read_to_end(&mut part).map(|_| part)
-                };
-                let location = ObjectPath::from_iter([folder, name]);
-                if bytes <= part_bytes {
-                    bucket.put(&location, next_part()?.into()).await?;
-                    return Ok(());
-                }
-                let upload = bucket.put_multipart(&location).await?;
-                let mut upload = WriteMultipart::new_with_chunk_size(upload, part_bytes as usize);
-                for _ in 0..bytes.div_ceil(part_bytes) {
-                    upload.wait_for_capacity(UPLOADS_AT_ONCE).await?;
-                    upload.put(next_part()?.into());
-                }
-                upload.finish().await?;
-            }
+            Self::Bucket(bucket) => bucket.upload(folder, name, partial.as_file()).await?,
         }
         Ok(())
     }
 }
 
+/// Old folders may be removed at any time.
+fn unless_removed<T>(found: io::Result<T>) -> io::Result<Option<T>> {
+    match found {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => found.map(Some),
+    }
+}
+
 /// Makes a partial file, and removes those that killed commands have left. They would fill the disk, and keep erased data.
-fn partial_in(directory: &Path) -> io::Result<NamedTempFile> {
-    std::fs::create_dir_all(directory)?;
+pub(super) fn partial_in(directory: &Path) -> io::Result<NamedTempFile> {
     // An empty one may be about to be locked.
     let is_left = |file: File| file.metadata().is_ok_and(|it| it.len() > 0) && file.try_lock_shared().is_ok();
-    for entry in directory.read_dir()? {
-        let entry = entry?;
+    // One may be allowed to write in a folder, and not to list it.
+    for entry in directory.read_dir().into_iter().flatten().flatten() {
         if entry.file_name().to_string_lossy().starts_with(PARTIAL) && File::open(entry.path()).is_ok_and(is_left) {
             // Another command may have removed it first.
             let _ = std::fs::remove_file(entry.path());

@@ -13,7 +13,7 @@ use loom_client::{Client, Encoding, Error, Path, Session};
 use loom_protocol::backup::{
     self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Source, Stage, Step, Unfinished, Vet, Vetted,
 };
-use loom_protocol::schema::{Build, Kind, Remembered, explain};
+use loom_protocol::schema::{Build, Kind, Remembered};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
@@ -21,7 +21,7 @@ use super::file::Header;
 use super::selection::{self, Selection};
 use super::series::parse_time;
 use super::side_by_side::{After, send_all};
-use super::{call, cluster_id, founding, mixing, summary};
+use super::{call, cluster_id, fit, founding, mixing, summary};
 use crate::connection::Connection;
 use crate::screen::Screen;
 
@@ -85,18 +85,12 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
         );
         let is_whole_world = founding::is_whole_world(&header.extent());
+        let check_build = |build: &Build| if args.force_schema { Ok(()) } else { fit::check(build, &selection) };
         if is_whole_world {
-            founding::found(&cluster.operator()?, args.tolerate).await?;
+            founding::found(&cluster.operator()?, args.tolerate, header.layout, check_build).await?;
         }
         let Remembered { build, kinds: remembered, .. } = cluster.operator()?.get("stored-schema", &[]).await?;
-        let differences = build.differences(kinds);
-        ensure!(
-            differences.is_empty()
-                || build.ids(kinds).iter().any(|id| header.running.contains(id))
-                || args.force_schema,
-            "the cluster's build can't take over the backup's state:\n{}\nTo restore it in spite of this, add --force-schema",
-            explain(&differences)
-        );
+        check_build(&build)?;
         let client = cluster.client(Encoding::Binary).await?;
         let session = client.session();
         let Progress { restore, stage, .. } = where_to_begin(&session, header, args.resume).await?;

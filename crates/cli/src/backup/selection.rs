@@ -5,9 +5,11 @@ use std::io::{self, BufReader, Seek};
 use std::os::fd::AsFd;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use loom_client::Path;
+use loom_engine::{BACKUP_LAYOUT, Survey};
+use loom_protocol::Rejection;
 use loom_protocol::backup::Part;
 use loom_protocol::schema::Kind;
 
@@ -24,6 +26,7 @@ pub(super) struct Selection {
     pub(super) header: Header,
     pub(super) totals: Totals,
     pub(super) kinds: Vec<Kind>,
+    pub(super) survey: Survey,
 }
 
 /// Opens a backup so that it can be read again. It may lack the parts that are not `wanted`.
@@ -58,16 +61,25 @@ impl Selection {
             Some(root) => Header { root, without: Vec::new(), ..whole.clone() },
             None => whole.clone(),
         };
+        ensure!(
+            whole.layout <= BACKUP_LAYOUT,
+            "its layout is version {}, and this command knows versions up to {BACKUP_LAYOUT}",
+            whole.layout
+        );
+        let (mut survey, unsound) = (Survey::new(header.extent()), |why: Rejection| anyhow!(why.message));
         while let Some(parts) = reader.chunk()? {
             if let Some(Part { context, .. }) = parts.iter().find(|part| !extent.contains(&part.context)) {
                 bail!("it says that it holds {}, but has a part of {context}", whole.contents());
             }
-            totals.add(&within(&header.root, parts));
+            let parts = within(&header.root, parts);
+            parts.iter().try_for_each(|part| survey.add(part)).map_err(unsound)?;
+            totals.add(&parts);
         }
+        survey.finish().map_err(unsound)?;
         let is_there = header == whole || (extent.contains(&header.root) && totals.contexts > 0);
         ensure!(is_there, "it holds {}, and has no context {}", whole.contents(), header.root);
         let kinds = reader.kinds;
-        Ok(Self { file, whole, header, totals, kinds })
+        Ok(Self { file, whole, header, totals, kinds, survey })
     }
 
     /// Reads the selected parts from the start, a chunk at a time.
@@ -102,7 +114,7 @@ mod tests {
             context: context.parse().unwrap(),
             exists: cells.is_empty(),
             sleeps: false,
-            cells: cells.to_vec().into(),
+            cells: if cells.is_empty() { &[2, 0, 1, 0, 1] } else { cells }.to_vec().into(),
         }
     }
 

@@ -15,11 +15,14 @@ mod mint;
 mod nested_pieces;
 mod old_backup;
 mod paused;
+mod places;
 mod rescues;
+mod restored_builds;
 mod restored_names;
 mod s3;
 mod services;
 mod shell;
+mod shire;
 mod subtrees;
 mod tasks;
 mod till;
@@ -67,6 +70,9 @@ fn main() -> ExitCode {
             Ok("inn-second") => loom::main::<inn::second::Inn>(),
             Ok("mint") => loom::main::<mint::Mint>(),
             Ok("tavern") => loom::main::<loom_test_apps::tavern::Tavern>(),
+            Ok("shire-cents") => loom::main::<shire::cents::Shire>(),
+            Ok("shire-first") => loom::main::<shire::first::Shire>(),
+            Ok("shire-retired") => loom::main::<shire::retired::Shire>(),
             Ok("till") => loom::main::<till::Till>(),
             Ok("vault") => loom::main::<vault::Vault>(),
             _ => loom::main::<emberfall::World>(),
@@ -103,6 +109,14 @@ fn main() -> ExitCode {
         insight::a_failure_is_told_with_its_contexts_and_leaves_a_gap_in_the_history,
         services::a_restored_world_has_its_feed_and_its_tables_and_its_visits_lapse,
         services::one_entry_of_a_map_can_be_inspected,
+        places::a_backup_that_is_dated_ahead_does_not_pass_for_the_newest,
+        places::a_backup_whose_series_is_removed_meanwhile_can_be_restored,
+        places::another_cluster_adds_no_backup_unless_it_takes_the_place_over,
+        places::a_backup_relies_on_no_damaged_object_of_a_real_s3_server,
+        places::the_next_backup_removes_the_file_of_one_that_was_stopped,
+        restored_builds::a_timer_does_not_lose_an_argument_that_has_been_retired_since,
+        restored_builds::a_restore_that_is_refused_founds_no_cluster,
+        restored_builds::a_backup_from_amid_a_deploy_is_refused_by_the_earlier_build,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
         subtrees::regions_are_taken_out_of_a_world,
         nested_pieces::long_values_that_were_read_side_by_side_come_back_whole,

@@ -6,7 +6,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use object_store::ObjectStoreExt;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
 use tempfile::TempDir;
 
 const KEYS: [(&str, &str); 2] = [("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "only-for-this-test")];
@@ -51,13 +51,17 @@ impl Server {
             std::thread::sleep(Duration::from_millis(100));
         }
         // The first object creates its bucket.
+        let bucket = server.bucket();
+        tokio::runtime::Runtime::new().unwrap().block_on(bucket.put(&"first".into(), "object".into())).unwrap();
+        Some(server)
+    }
+
+    pub(crate) fn bucket(&self) -> AmazonS3 {
         let configure = |builder: AmazonS3Builder, (name, value): (&str, &str)| {
             builder.with_config(name.to_lowercase().parse().unwrap(), value)
         };
-        let bucket = server.variables().into_iter().fold(AmazonS3Builder::new(), configure);
-        let bucket = bucket.with_bucket_name("backups").build().unwrap();
-        tokio::runtime::Runtime::new().unwrap().block_on(bucket.put(&"first".into(), "object".into())).unwrap();
-        Some(server)
+        let builder = self.variables().into_iter().fold(AmazonS3Builder::new(), configure);
+        builder.with_bucket_name("backups").build().unwrap()
     }
 
     pub(crate) fn variables(&self) -> Vec<(&str, &str)> {

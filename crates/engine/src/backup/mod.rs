@@ -10,6 +10,8 @@ mod export;
 #[cfg(feature = "packing")]
 mod packing;
 mod stored_context;
+mod survey;
+mod vetting;
 
 use std::ops::Range;
 
@@ -23,6 +25,8 @@ pub use self::export::{Export, ExportError, part_that_expires};
 #[cfg(feature = "packing")]
 pub use self::packing::PackedStretch;
 pub use self::stored_context::StoredContext;
+pub use self::survey::{StoredArgument, Survey};
+pub(crate) use self::vetting::{RESTORED_EVENT_BYTES, garbled_record, unended_value, vet_part};
 use crate::message::{AdminOp, AttemptId, Purpose};
 use crate::state::layout::{
     self, CHILD, DEAD_LETTER, DEAD_LETTER_TALLY, DeadLetterTally, EXPIRED_BEFORE, EXPIRED_STRETCHES, FOLLOW_UP,
@@ -31,8 +35,8 @@ use crate::state::layout::{
 use crate::task::TaskKey;
 use crate::{limits, retry_records};
 
-/// The version of [`Fragment`] and of the cells within. A release that raises it must still import the earlier ones.
-pub(crate) const LAYOUT: u32 = 5;
+/// The version of the form of a part's cells. A release that raises it must still import the earlier ones.
+pub const LAYOUT: u32 = 6;
 
 /// A cell, or a stretch of one whose value is too long for a chunk. A part's `cells` are these, end to end.
 #[derive(Serialize, Deserialize)]

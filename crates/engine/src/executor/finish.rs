@@ -184,7 +184,8 @@ impl Executor {
         // They are not told of the attempt's end, since that news might overtake the cut.
         attempt.cut = None;
         let (snapshot, shards) = (snapshot_name(attempt.id), shards.iter().map(|shard| shard.0).collect());
-        answer_backup(parts, &job, Ok(result(&Opened { snapshot, stamp, layout: LAYOUT, shards })));
+        let at = Some(parts.core.now.unix_ms);
+        answer_backup(parts, &job, Ok(result(&Opened { snapshot, stamp, layout: LAYOUT, shards, at })));
         self.retire(parts, job);
     }
 }

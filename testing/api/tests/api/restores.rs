@@ -872,6 +872,32 @@ fn a_sound_record_is_not_taken_for_the_rest_of_a_long_value_that_has_ended() {
     }
 }
 
+/// An owner's part of expired dates comes from another shard, so it may lie anywhere among those of a subtree.
+#[test]
+fn a_long_value_is_whole_wherever_expired_dates_lie_among_its_parts() {
+    let mut old = World::with_towns(&["a"]);
+    old.run("/town:a", "store", json!({"key": 1, "bytes": 400_000}));
+    let parts = old.back_up("/town:a");
+    for place in 0..parts.len() {
+        let (mut parts, mut world) = (parts.clone(), World::new("restorer"));
+        parts.insert(place, loom_engine::part_that_expires(&"/town:a".parse().unwrap(), 1));
+        world.run("/town:a", backup::VET, import_of("/town:a", &parts));
+        world.import("/town:a", &parts);
+        assert_eq!(world.call("/town:a", "stored", json!({})), Ok(400_000), "at {place}");
+    }
+}
+
+#[test]
+fn the_start_of_a_long_value_is_never_joined_to_another_cell() {
+    let start = [sized(&[0, 0x80, 1, 1]), sized(b"start"), vec![0]].concat();
+    let other = part("/town:a", &[]);
+    let parts = [Part { exists: false, cells: start.into(), ..other.clone() }, other];
+    for event in [backup::VET, backup::IMPORT] {
+        let outcome = World::new("restorer").call::<IgnoredAny>("/", event, import_of("/", &parts));
+        assert_eq!(outcome, Err("handler_failed".into()), "{event}");
+    }
+}
+
 #[loom::context(version = 2)]
 struct Realm {
     keeps: Children<Keep>,

@@ -263,6 +263,11 @@ impl OperatorApi {
                 let asked = directory.nodes().filter(|&(id, node)| id == self.me || node.is_up());
                 (Work::Query(ClusterQuery::begin(task_id, question, asked, directory, effects)), QUERY_LIMIT)
             }
+            Request::Build => {
+                let build = membership.build().clone();
+                effects.push(Effect::Report(id, Box::new(move || status::build(&build))));
+                return Ok(None);
+            }
             Request::Rules => return Ok(Some(status::rules(directory))),
             _ if directory.config().is_none() => {
                 return Err(ApiError::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));

@@ -45,6 +45,7 @@ pub(super) enum Request {
     History { after_ms: u64 },
     Bans,
     Ban { subject: String, seconds: u64 },
+    Build,
     StoredSchema,
     RememberKinds(Vec<Kind>),
     DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
@@ -92,6 +93,7 @@ impl TryFrom<&OperatorRequest> for Request {
                 Vec::deserialize(&arguments.0["kinds"])
                     .map_err(|error| ApiError::bad_request(format!("`kinds`: {error}")))?,
             ),
+            (false, "build") => Self::Build,
             (false, "stored-schema") => Self::StoredSchema,
             (true, "tasks/retry") => arguments.tasks(TaskRemedy::Retry)?,
             (true, "tasks/discard") => arguments.tasks(TaskRemedy::Discard)?,

@@ -312,6 +312,10 @@ fn names(directory: &Directory, nodes: &[NodeId]) -> Vec<String> {
     nodes.iter().map(|&node| name_of(directory, node)).collect()
 }
 
+pub(super) fn build(build: &Build) -> Value {
+    json!({ "build": serde_json::to_value(build).unwrap_or_default(), "backup_layout": loom_engine::BACKUP_LAYOUT })
+}
+
 pub(super) fn stored_schema(directory: &Directory, build: &Build) -> Value {
     let up = directory.nodes().map(|(_, node)| node).filter(|node| node.is_up());
     let running = up.filter_map(|node| Some((node.name.clone(), node.schema?))).collect();

@@ -1,0 +1,31 @@
+//! Restores into another build than the one that wrote the backup's state.
+
+use loom_local::LocalCluster;
+
+use crate::shire::Game;
+
+pub(crate) fn a_timer_does_not_lose_an_argument_that_has_been_retired_since() {
+    let old = Game::with_farms("first", &["a", "b"]);
+    old.call("/farm:a sow");
+    let file = old.back_up("/");
+    let new = Game::with_farms("retired", &[]);
+    new.loom.ends_with(1, &format!("restore {file}"), "`reap.coins`");
+    new.loom.says(&format!("restore {file} --context /farm:b"), "Restored");
+    new.loom.says(&format!("restore {file} --context /farm:a --force-schema"), "Restored");
+}
+
+pub(crate) fn a_restore_that_is_refused_founds_no_cluster() {
+    let old = Game::with_farms("cents", &["a"]);
+    let new = Game::of(LocalCluster::start_unfounded(Game::options("first", 1)).unwrap());
+    new.loom.soon_says(&format!("restore {} --tolerate 0", old.back_up("/")), "can't take over");
+    new.loom.says("init --tolerate 0", "Its id is");
+}
+
+pub(crate) fn a_backup_from_amid_a_deploy_is_refused_by_the_earlier_build() {
+    let mut old = Game::of(LocalCluster::start(Game::options("first", 3)).unwrap());
+    old.settle("a");
+    old.restart(0, "cents");
+    let restore = format!("restore {}", old.back_up("/"));
+    Game::with_farms("first", &[]).loom.ends_with(1, &restore, "can't take over");
+    Game::with_farms("cents", &[]).loom.says(&restore, "Restored");
+}
