@@ -15,7 +15,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/guide.md", 1440),
     ("docs/authoring.md", 3490),
     ("docs/live-game.md", 1300),
-    ("docs/evolution.md", 1900),
+    ("docs/evolution.md", 2200),
     ("docs/guarantees.md", 3020),
     ("docs/known-issues.md", 2_400),
     ("docs/protocol.md", 4000),

@@ -18,7 +18,7 @@ use schemars::JsonSchema;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::census::{Reading, read_stored};
+pub(crate) use self::census::{Reading, gaps, read_stored, read_telling_if_rounded};
 pub use self::raw::{BadRaw, Raw, default_json};
 pub(crate) use self::standard::Omissible;
 pub use self::standard::check_omissible;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use loom_protocol::schema::Keeping;
+
 use crate::Data;
 
 /// The type of the records of one [`Feed`](crate::Feed).
@@ -27,4 +29,8 @@ pub trait Fact: Data {
     const KEEP: Duration = Duration::from_secs(3 * 24 * 3600);
     /// How much the feed keeps at most. Beyond that, its oldest records go early.
     const KEEP_BYTES: u64 = 256 << 20;
+}
+
+pub(crate) fn keeping<T: Fact>() -> Keeping {
+    Keeping { ms: T::KEEP.as_millis().try_into().unwrap_or(u64::MAX), bytes: T::KEEP_BYTES }
 }

@@ -5,6 +5,9 @@ use std::fmt::Display;
 use loom_engine::{Scope, UnknownMembers};
 use loom_protocol::{Encoding, Payload};
 
+use crate::data::{Exact, gaps};
+use crate::encoding::recode;
+
 /// Ends an event that this build can't run, naming the context. See [`loom_engine::Failure::Unable`].
 #[cold]
 pub(crate) fn fail(scope: &Scope, reason: impl Display) -> ! {
@@ -27,6 +30,19 @@ pub(crate) fn would_misread(scope: &Scope, what: &str, name: &str) -> ! {
     scope.leave_to_later_build(format!(
         "{path}: another build has written a member as `{name}` in {what}, and this build would miss it"
     ))
+}
+
+/// Notes what a handler lacks of the value that `came`, which it is given as a `T`. Returns the name of one such member.
+#[cold]
+pub(crate) fn note_gaps<'a, T: Exact>(
+    scope: &Scope,
+    unknown_members: &'a UnknownMembers,
+    what: &str,
+    came: &[u8],
+) -> Option<&'a str> {
+    let knows = recode::<T>(came)?;
+    unknown_members.misread(came, &knows).inspect(|name| would_misread(scope, what, name));
+    unknown_members.lost(came, &knows).inspect(|lost| scope.note_gaps(lost, gaps::<T>(came)))
 }
 
 /// Ends the event unless this build `knows` all of the value that `came`.

@@ -21,8 +21,6 @@ const UNDESCRIBED: &str = "a renamed member";
 pub struct UnknownMembers {
     /// The names of their members, each with its default if they agree on one.
     members: BTreeMap<String, Option<Value>>,
-    /// For each of those names, the required members of each struct that has it. They tell that struct from others.
-    companions: BTreeMap<String, BTreeSet<Vec<String>>>,
     /// The names that any other build has had here. One that is not among the `members` has been given up.
     described: BTreeSet<String>,
     /// The names under which they write members that this build has too, but does not read by those.
@@ -93,19 +91,13 @@ impl UnknownMembers {
     ) -> Option<Rc<Self>> {
         let mut respelled = BTreeSet::new();
         let mut defaults: BTreeMap<&str, BTreeSet<Option<&String>>> = BTreeMap::new();
-        // Any struct may be the one that has an undescribed member.
-        let mut companions = BTreeMap::from([(UNDESCRIBED.to_owned(), BTreeSet::from([Vec::new()]))]);
         let mut written = BTreeSet::new();
         for &(name, all) in builds.iter().flatten() {
-            // One that has an alias may be written under it.
-            let required =
-                all.iter().filter(|(other, it)| it.required && it.names.aliases.is_empty() && *other != name);
-            let (required, member) = (Vec::from_iter(required.map(|(name, _)| name.clone())), &all[name]);
+            let member = &all[name];
             // Elsewhere such a key counts as undescribed, so that it is never put back beside this build's key for the same member.
             let aliases = member.names.aliases.iter().filter(|_| place == Place::ClientsCall);
             let others = aliases.chain(member.names.written.iter().filter(|_| place == Place::Answer));
             for key in others.map(String::as_str).chain([name]) {
-                companions.entry(key.to_owned()).or_default().insert(required.clone());
                 // A default that the schema does not give agrees with no other.
                 defaults.entry(key).or_default().extend((!member.required).then_some(member.default.as_ref()));
             }
@@ -117,17 +109,12 @@ impl UnknownMembers {
         let members = defaults.into_iter().map(|(name, all)| (name.to_owned(), agreed(all))).collect();
         let described =
             any.iter().filter(|(name, _)| !written.contains(name)).map(|&(name, _)| name.to_owned()).collect();
-        (!builds.is_empty()).then(|| Rc::new(Self { members, companions, described, respelled, place }))
+        (!builds.is_empty()).then(|| Rc::new(Self { members, described, respelled, place }))
     }
 
     /// The name of something that the value which `came` has, and that is missing from what this build `knows` of it.
     pub fn lost(&self, came: &[u8], knows: &[u8]) -> Option<&str> {
-        self.all_lost(came, knows).next()
-    }
-
-    /// All such names.
-    pub fn all_lost<'a>(&'a self, came: &[u8], knows: &[u8]) -> impl Iterator<Item = &'a str> + use<'a> {
-        self.surplus(came, knows).into_keys()
+        self.surplus(came, knows).into_keys().next()
     }
 
     /// The names that this build can [misread](Self::misread) here, if there are any.
@@ -151,25 +138,9 @@ impl UnknownMembers {
             .map(String::as_str)
     }
 
-    /// Whether `new` has a struct that a later build would give this `member`. It may be a copy of one that was read without it.
-    /// If only some members of `new` were `used`, only those count.
-    pub(crate) fn may_hold_copy(&self, member: &str, new: &[u8], used: Option<&[&str]>) -> bool {
-        let Some(companions) = self.companions.get(member) else { return false };
-        let mut open = self.used_entries(new, used).map_or_else(|| vec![new], |used| used.into_values().collect());
-        while let Some(next) = open.pop() {
-            match Parts::of(next) {
-                Parts::Map(entries) => {
-                    let has = |name: &String| entries.iter().any(|(key, _)| text_of(key) == Some(name));
-                    if companions.iter().any(|names| names.iter().all(has)) {
-                        return true;
-                    }
-                    open.extend(entries.into_iter().flat_map(|(key, value)| [key, value]));
-                }
-                Parts::Array(items) => open.extend(items),
-                Parts::Other => {}
-            }
-        }
-        false
+    /// The parts of `new` that a handler can have changed, if it has only `used` some members.
+    pub fn used_parts<'a>(&self, new: &'a [u8], used: Option<&[&str]>) -> Vec<&'a [u8]> {
+        self.used_entries(new, used).map_or_else(|| vec![new], |used| used.into_values().collect())
     }
 
     /// The entries of a struct that have these keys. None if one is left out, since its member may be hiding anything.
@@ -293,12 +264,15 @@ fn is_missed(own: &[MemberOf<'_>], (name, theirs): MemberOf<'_>, key: &str) -> b
 
 /// Whether a map anywhere in `value` has one of these keys.
 pub(crate) fn has_key_among(value: &[u8], keys: &BTreeSet<String>) -> bool {
+    has_map(value, |entries| entries.iter().any(|(key, _)| text_of(key).is_some_and(|it| keys.contains(it))))
+}
+
+/// Whether the entries of a map anywhere in `value` are `sought`.
+pub(super) fn has_map(value: &[u8], sought: impl Fn(&[(&[u8], &[u8])]) -> bool) -> bool {
     let mut open = vec![value];
     while let Some(next) = open.pop() {
         match Parts::of(next) {
-            Parts::Map(entries) if entries.iter().any(|(key, _)| text_of(key).is_some_and(|it| keys.contains(it))) => {
-                return true;
-            }
+            Parts::Map(entries) if sought(&entries) => return true,
             Parts::Map(entries) => open.extend(entries.into_iter().flat_map(|(key, value)| [key, value])),
             Parts::Array(items) => open.extend(items),
             Parts::Other => {}
@@ -365,7 +339,7 @@ fn is_same(one: &[u8], other: &[u8]) -> bool {
 }
 
 /// Whether an encoded value is `default`. JSON's null also stands for `Some(None)` and for NaN, which are no defaults.
-fn is(value: &[u8], default: &Value) -> bool {
+pub(super) fn is(value: &[u8], default: &Value) -> bool {
     if default.is_null() {
         return Tokens::new(value).read() == Some(Token::Nil);
     }

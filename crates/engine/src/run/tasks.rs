@@ -14,7 +14,7 @@ use crate::task::{TaskKey, TaskRemedy};
 impl Scope {
     /// Starts a task of this kind, if the event commits. `input` is MessagePack.
     pub fn start_task(&self, kind: &str, input: &[u8]) -> TaskKey {
-        self.check_tasks_copy(kind, input);
+        self.check_copy(input);
         let key = TaskKey::new(self.now_ms(), self.random());
         let (mut run, slot) = self.own_page();
         run.check_limit(input.len() <= limits::TASK_BYTES, "TASK_BYTES");

@@ -31,7 +31,7 @@ impl Kind {
     /// Whether this has the form of `old`, and reads whatever that reads of the state of its `namesakes`.
     fn may_stand_for(&self, old: &Self, namesakes: &[&Self]) -> bool {
         let takes_calls_of =
-            |old| self.changed_arguments(old).is_empty() && self.changed_homes(old, namesakes).is_empty();
+            |old| self.changed_arguments(old, namesakes).is_empty() && self.changed_homes(old, namesakes).is_empty();
         // The earliest records have no methods, so they can't vouch for this kind's.
         let has_its_form = self.outline() == old.outline()
             || (old.methods.is_empty()
@@ -57,9 +57,11 @@ impl Kind {
             Type::Map { integer, named, key, .. } => (*integer, *named, *key) = (None, None, None),
             _ => {}
         });
-        (outline.has_viewers, outline.converts, outline.lists_all) = Default::default();
+        (outline.has_viewers, outline.converts, outline.lists_all, outline.feeds) = Default::default();
         outline.audiences.values_mut().filter(|it| **it == Audience::All).for_each(|it| *it = Audience::Everybody);
-        outline.methods.values_mut().for_each(|method| method.home_keys.clear());
+        for method in outline.methods.values_mut() {
+            (method.home_keys, method.result_defaults) = Default::default();
+        }
         outline
     }
 

@@ -2,6 +2,9 @@
 //!
 //! No `#[upgrade]` converts either, so a new `version` excuses no retyping or renaming. A method may be removed, since what is pending for
 //! it then waits and loses nothing.
+//!
+//! A name stays in `retired` for good, but gives up only what earlier builds passed. Those are the ones with a lower version, or
+//! that have retired less of the method. The deploy check keeps that true.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +37,9 @@ pub struct Method {
     /// Whether it has a guard, so that this build admits callers whom only its own code turns away.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_guarded: bool,
+    /// The [defaults](Type::defaults) of the members of its result.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub result_defaults: BTreeMap<String, String>,
 }
 
 impl Kind {
@@ -88,22 +94,63 @@ impl Kind {
         self.methods.get(method).map_or_else(Vec::new, |method| members_within(&method.arguments, &self.types))
     }
 
-    pub(super) fn changed_arguments(&self, old: &Self) -> Vec<Difference> {
-        let misread = old.methods.keys().flat_map(|method| self.misread_arguments(old, method));
-        let difference = |(place, how)| Difference {
-            change: format!("in {}, {how}", self.title()),
-            remedy: format!(
-                "Timers, follow-ups or tasks may have stored the old arguments. Change it back, or add a method with another \
-                 name. If none is pending that matters, declare `retired = [\"{place}\"]`."
-            ),
-        };
-        misread.map(difference).collect()
+    pub(super) fn changed_arguments(&self, old: &Self, earlier: &[&Self]) -> Vec<Difference> {
+        let (kind, mut differences) = (self.title(), Vec::new());
+        for method in old.methods.keys() {
+            let reads = |new: &Self, old: &Self| new.misread_arguments(old, method).is_empty();
+            // A build that has been let in with the same difference has made it harmless.
+            let peers = earlier.iter().filter(|it| {
+                (&it.name, it.version) == (&self.name, self.version)
+                    && it.methods.contains_key(method)
+                    && it.retired_of(method).eq(self.retired_of(method))
+            });
+            for (place, how) in self.misread_arguments(old, method) {
+                let was_retired = self.retired.contains(&place) || self.retired.contains(method);
+                if was_retired && peers.clone().any(|peer| reads(self, peer) && !reads(peer, old)) {
+                    continue;
+                }
+                let mut names = std::iter::once(place.clone()).chain((2..).map(|time| format!("{place}.{time}")));
+                let name = names.find(|name| !self.retired.contains(name)).expect("there is no end");
+                differences.push(Difference {
+                    change: format!("in {kind}, {how}"),
+                    remedy: format!(
+                        "Timers, follow-ups or tasks may have stored the old arguments. Change it back, or add a method with \
+                         another name. If none is pending that matters, declare `retired = [\"{name}\"]`."
+                    ),
+                });
+            }
+            if let Some(name) = old.retired_of(method).find(|name| !self.retired.contains(*name))
+                && self.version == old.version
+                && !reads(&Self { retired: self.retired.clone(), ..old.clone() }, self)
+                && !peers.clone().any(|peer| reads(peer, self))
+            {
+                differences.push(Difference {
+                    change: format!("{kind} no longer has `{name}` in `retired`, and has changed the arguments of `{method}`"),
+                    remedy: "Leave the name there. Else old nodes take this build for an earlier one, and drop what it passes."
+                        .to_owned(),
+                });
+            }
+        }
+        differences
+    }
+
+    /// The names in `retired` that are of this method or its arguments.
+    fn retired_of(&self, method: &str) -> impl Iterator<Item = &String> {
+        let is_its =
+            move |name: &&String| name.strip_prefix(method).is_some_and(|it| it.is_empty() || it.starts_with('.'));
+        self.retired.iter().filter(is_its)
+    }
+
+    /// Whether what this kind has retired of `method` is meant for a build with `other`.
+    fn retires_from(&self, other: &Self, method: &str) -> bool {
+        let has_retired_more = || self.retired_of(method).any(|name| !other.retired.contains(name));
+        self.version > other.version || (self.version == other.version && has_retired_more())
     }
 
     /// What this kind's `method` would lose or misread of the arguments of `old`'s, each with the name to retire it by.
     fn misread_arguments(&self, old: &Self, method: &str) -> Vec<(String, String)> {
         let Some((is, was)) = self.methods.get(method).zip(old.methods.get(method)) else { return Vec::new() };
-        if self.retired.contains(method) {
+        if self.retired.contains(method) && self.retires_from(old, method) {
             return Vec::new();
         }
         let compare = |is: &Type, was: &Type, place: String| {
@@ -139,11 +186,14 @@ impl Kind {
     /// come in its place, and `other` must be the earlier of the two. Else the argument may just as well be a later build's addition.
     fn has_given_up(&self, other: &Self, method: &str, argument: &str) -> bool {
         let is_plainly_removed = self.arguments(method).zip(other.arguments(method)).is_some_and(|(is, was)| {
-            let was_required = was.get(argument).is_some_and(|it| it.required) && !other.has_retired(method, argument);
+            // A later build can add a required argument only by retiring it.
+            let may_be_added = (other.has_retired(method, argument) || other.retired.contains(method))
+                && !self.retires_from(other, method);
+            let was_required = was.get(argument).is_some_and(|it| it.required) && !may_be_added;
             let is_later = was_required || self.version > other.version;
             is_later && !is.contains_key(argument) && is.keys().all(|name| was.contains_key(name))
         });
-        is_plainly_removed || self.has_retired(method, argument)
+        is_plainly_removed || (self.has_retired(method, argument) && self.retires_from(other, method))
     }
 
     /// None if there is no such method, or its arguments are no plain struct.

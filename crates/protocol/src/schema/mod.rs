@@ -4,6 +4,7 @@
 //! ask [`Build::differences`], so they can't disagree.
 
 mod equivalence;
+mod feeds;
 mod fields;
 mod key_parts;
 mod methods;
@@ -16,6 +17,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
+pub use self::feeds::Keeping;
 pub use self::fields::field_id;
 pub use self::key_parts::{read_key_part, write_key_part};
 pub use self::methods::Method;
@@ -64,7 +66,7 @@ pub struct Kind {
     pub fields: BTreeMap<String, Field>,
     /// The kinds of their children, which are stored by kind whatever their field is called.
     pub owns: BTreeSet<String>,
-    /// The fields, members (as `field.member`), kinds of children, and arguments (as `method.argument`) that the author has given up.
+    /// The fields, members (as `field.member`), kinds of children, feeds, and arguments (as `method.argument`) that the author has given up.
     pub retired: BTreeSet<String>,
     /// What each [`Type::Named`] stands for.
     pub types: BTreeMap<String, Type>,
@@ -93,6 +95,9 @@ pub struct Kind {
     /// Whether the directory of names lists all of them, though their names are not unique. Earlier releases left restored ones out.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub lists_all: bool,
+    /// The feeds to which they add.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub feeds: BTreeMap<String, Keeping>,
 }
 
 /// Who sees a field, of those who see its context.
@@ -210,10 +215,11 @@ impl Build {
     pub fn differences<'a>(&self, earlier: impl IntoIterator<Item = &'a Kind>) -> Vec<Difference> {
         let (earlier, mut differences) = (Vec::from_iter(earlier), BTreeSet::new());
         for &old in &earlier {
+            differences.extend(self.dropped_feeds(old));
             // A kind that is gone shows at its owner, or at that one's.
             if let Some(new) = self.kind(&old.name).filter(|new| *new != old) {
                 differences.extend(new.differences(old));
-                differences.extend(new.changed_arguments(old));
+                differences.extend(new.changed_arguments(old, &earlier));
                 differences.extend(new.changed_homes(old, &earlier));
                 // A deploy that is turned back takes up its own fields again, and so do the builds that go on from there.
                 if !earlier.iter().any(|other| new.goes_on_from(other)) {
@@ -264,11 +270,12 @@ impl Kind {
     }
 
     /// If a build with `other` may store something in `field` that a build with this kind does not read whole, all the members
-    /// of structs that it may store there. What an upgrade converts does not count.
+    /// of structs that it may store there. Another version counts only for a shared table, which is read outside its context.
     pub fn unread_in_field<'a>(&self, other: &'a Self, field: &str) -> Option<Vec<MemberOf<'a>>> {
         let (own, theirs) = (self.fields.get(field)?, other.fields.get(field)?);
         let is_read = || own.takes_over(theirs, field, Comparison::new(self, other)).is_ok();
-        (self.version == other.version && !is_read()).then(|| members_within(&theirs.value, &other.types))
+        let is_met = self.version == other.version || (self.version < other.version && own.shape == "shared");
+        (is_met && !is_read()).then(|| members_within(&theirs.value, &other.types))
     }
 
     /// The members of all the structs that `field` may hold.

@@ -197,6 +197,16 @@ impl Type {
         }
     }
 
+    /// The default of each member at any depth, in JSON, if all members with its name have the same.
+    pub fn defaults(&self, types: &BTreeMap<String, Self>) -> BTreeMap<String, String> {
+        let mut all = BTreeMap::new();
+        for (name, members) in members_within(self, types) {
+            let default = members[name].default.as_ref();
+            all.entry(name).or_insert(default).take_if(|agreed| Some(*agreed) != default);
+        }
+        all.into_iter().filter_map(|(name, default)| Some((name.to_owned(), default?.clone()))).collect()
+    }
+
     pub(super) fn is_struct(&self, types: &BTreeMap<String, Self>) -> bool {
         match resolve(self, types) {
             Self::AllOf(parts) => parts.iter().any(|part| matches!(part, Self::Struct(_))),

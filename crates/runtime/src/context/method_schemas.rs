@@ -38,6 +38,14 @@ impl MethodSchemas<'_> {
         self.add(&[task, TASK_FINISHED].concat(), None, vec![input, result]);
     }
 
+    /// Says what the method which has just been added returns to an owner.
+    pub fn returns<R: Exact>(&mut self) {
+        // Results are not stored, so their types must not change the names that the stored ones are given.
+        let mut types = Types::default();
+        let defaults = R::describe(&mut types).defaults(&types.finish());
+        self.methods.last_mut().expect("the method has been added").1.result_defaults = defaults;
+    }
+
     /// Says that the home of the event which has just been added is the member of its `#[args]` struct with this key.
     pub fn has_home_at(&mut self, key: &str) {
         self.methods.last_mut().expect("the event has been added").1.home_keys = vec![key.to_owned()];
@@ -50,7 +58,8 @@ impl MethodSchemas<'_> {
 
     fn push(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Type) {
         let (is_event, home) = (event.is_some(), event.flatten().map(str::to_owned));
-        let method = Method { arguments, is_event, home, home_keys: Vec::new(), is_guarded: false };
+        let (home_keys, is_guarded, result_defaults) = Default::default();
+        let method = Method { arguments, is_event, home, home_keys, is_guarded, result_defaults };
         self.methods.push((name.to_owned(), method));
     }
 }

@@ -180,7 +180,7 @@ impl Post for Alarm<'_> {
     type Answer<R> = ();
 
     fn post<R: Exact>(self, method: &'static str, args: Vec<u8>) {
-        self.scope.check_sent_copy(&self.scope.path(), method, &args);
+        self.scope.check_copy(&args);
         let timer = loom_engine::Timer::once(0, method, args);
         match self.when {
             When::At(due) => self.scope.set_timer(self.name, &loom_engine::Timer { due, ..timer }),

@@ -81,7 +81,8 @@ impl Post for Condition<'_> {
                 format_args!("`delete_self_if` takes a method that returns a `bool`, and `{method}` does not"),
             );
         }
-        scope.check_sent_copy(&child, method, &args);
+        scope.check_copy(&args);
+        scope.check_deletion(&child);
         scope.send(&owner, RETIRE, encode(&Retirement { child, condition: method.into(), args: args.into() }), false);
     }
 }

@@ -10,6 +10,7 @@ use loom_engine::{FieldId, Scope};
 use crate::cell::unreadable;
 use crate::context::FieldVisitor;
 use crate::data::{Reading, read_stored};
+use crate::wrong_build::note_gaps;
 use crate::{Cx, Data, Field, Map, MapKey, Root};
 
 /// The type of the rows of a [`Shared`] table.
@@ -169,8 +170,15 @@ impl<T: Row> Table<'_, T> {
         rows.into_iter().map(|(key, reading)| (known(key), self.accept(reading))).collect()
     }
 
-    /// A member that a later build has added is passed over, since no row is ever written back.
+    /// The handler may copy the row to anywhere.
     fn accept(&self, reading: Result<Reading<T>, String>) -> T {
-        reading.unwrap_or_else(|error| unreadable(self.scope, format_args!("a row of `{}`: {error}", T::TABLE))).value
+        let Reading { value, passed_over } =
+            reading.unwrap_or_else(|error| unreadable(self.scope, format_args!("a row of `{}`: {error}", T::TABLE)));
+        if let Some(row) = passed_over
+            && let Some(unknown_members) = self.scope.unknown_in_table(FieldId::of(T::TABLE))
+        {
+            note_gaps::<T>(self.scope, &unknown_members, "a shared row", &row.bytes);
+        }
+        value
     }
 }

@@ -5,10 +5,10 @@
 
 use std::any::TypeId;
 use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use loom_engine::PassedOver;
+use loom_engine::{Gap, Outline, PassedOver};
 use loom_protocol::message_pack::{Token, Tokens};
 use loom_protocol::schema::{Member, Type};
 
@@ -28,10 +28,29 @@ pub(crate) struct Reading<T> {
 /// Reads a cell. Fails if anything but members of structs would be missing from the value.
 #[inline]
 pub(crate) fn read_stored<T: Exact>(bytes: &[u8]) -> Result<Reading<T>, String> {
+    read_telling_if_rounded(bytes).map(|(reading, _)| reading)
+}
+
+/// The same, with whether a number was rounded to an `f32`.
+#[inline]
+pub(crate) fn read_telling_if_rounded<T: Exact>(bytes: &[u8]) -> Result<(Reading<T>, bool), String> {
     let (value, notes) = decode_noting::<T>(bytes).map_err(|error| error.to_string())?;
     let may_lack_something = notes.has_read_untyped || (notes.items > 1 && Walk::items_in(&value) < notes.items);
     let passed_over = if may_lack_something { compare(bytes, &value)? } else { None };
-    Ok(Reading { value, passed_over })
+    Ok((Reading { value, passed_over }, notes.has_rounded))
+}
+
+/// The members that a `T` lacks of the `bytes` from which it has been read.
+#[cold]
+pub(crate) fn gaps<T: Exact>(bytes: &[u8]) -> Vec<Gap<'_>> {
+    let described = Described::of::<T>();
+    let gap = |(start, structure): (usize, &Type)| {
+        let mut tokens = Tokens::new(&bytes[start..]);
+        let (name, from) = (tokens.text()?, bytes.len() - tokens.bytes_left());
+        tokens.skip()?;
+        Some(Gap { name, value: &bytes[from..bytes.len() - tokens.bytes_left()], within: described.outline(structure) })
+    };
+    described.census(bytes).unknown.into_iter().map(|it| gap(it).expect("a member begins there")).collect()
 }
 
 #[cold]
@@ -46,7 +65,8 @@ fn compare<T: Exact>(bytes: &[u8], value: &T) -> Result<Option<Box<PassedOver>>,
             return Err("it has a value that JSON lacks: read it as a `loom::Raw`".to_owned());
         }
     }
-    Ok((!stored.unknown.is_empty()).then(|| Box::new(PassedOver { bytes: bytes.to_vec(), names: stored.unknown })))
+    let passed_over = || PassedOver { bytes: bytes.to_vec(), names: stored.unknown.keys().copied().collect() };
+    Ok((!stored.unknown.is_empty()).then(|| Box::new(passed_over())))
 }
 
 struct Described {
@@ -56,16 +76,16 @@ struct Described {
 
 /// What is in the bytes of a value.
 #[derive(Default)]
-struct Census {
-    /// Where the name of each member begins that the type lacks.
-    unknown: BTreeSet<usize>,
+struct Census<'a> {
+    /// Where the name of each member begins that the type lacks, with the struct that lacks it.
+    unknown: BTreeMap<usize, &'a Type>,
     /// Those of its sets and maps.
     keys: usize,
     /// Its `Some(None)`s, NaNs and infinities, where the type takes any value.
     beyond_json: usize,
 }
 
-impl Census {
+impl Census<'_> {
     fn add_any(&mut self, value: &[u8]) {
         let mut tokens = Tokens::new(value);
         while let Some(token) = tokens.read() {
@@ -94,7 +114,7 @@ impl Described {
     }
 
     /// The decoder has taken these bytes for this type.
-    fn census(&self, bytes: &[u8]) -> Census {
+    fn census(&self, bytes: &[u8]) -> Census<'_> {
         let (mut census, mut open) = (Census::default(), vec![(&self.top, bytes)]);
         while let Some((place, value)) = open.pop() {
             let Some((first, parts)) = Tokens::new(value).split() else { continue };
@@ -116,7 +136,7 @@ impl Described {
                         let Some(name) = text_of(key) else { continue };
                         match self.member(structure, name) {
                             Some(member) => open.push((&member.value, value)),
-                            None => _ = census.unknown.insert(key.as_ptr().addr() - bytes.as_ptr().addr()),
+                            None => _ = census.unknown.insert(key.as_ptr().addr() - bytes.as_ptr().addr(), structure),
                         }
                     }
                 }
@@ -146,6 +166,19 @@ impl Described {
             }
             _ => None,
         }
+    }
+
+    /// That of a struct, or of the one that a tagged variant holds, which a handler may take out of it.
+    fn outline(&self, structure: &Type) -> Outline {
+        let is_tag =
+            |part: &&Type| matches!(part, Type::Struct(all) if all.values().any(|it| it.value.variant().is_some()));
+        let inner = match structure {
+            Type::Struct(members) => return Outline::of(members),
+            Type::Named(name) => self.types.get(name),
+            Type::AllOf(parts) => parts.iter().find(|part| !is_tag(part)),
+            _ => None,
+        };
+        inner.map_or_else(|| Outline::of([]), |inner| self.outline(inner))
     }
 
     /// The member that is read by `key`, in a struct or in a tagged variant that holds one.

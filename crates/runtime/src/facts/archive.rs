@@ -9,6 +9,7 @@ use std::ops::Bound;
 
 use loom_engine::{CallKind, Collection, End, FactChunk, FieldId, Placement, Scope, Timer};
 use loom_protocol::facts::{ACK, APPEND, KIND, Place, READ};
+use loom_protocol::schema::Keeping;
 use loom_protocol::{CallError, ErrorCode, Path, Payload, is_name};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -17,6 +18,7 @@ use super::Fact;
 use crate::access::{Admission, permit};
 use crate::cell::Cell;
 use crate::encoding::{EMPTY_MAP, decode, decode_arguments, encode};
+use crate::fact::keeping;
 use crate::invocation::{Invocation, Mode};
 use crate::link::Link;
 use crate::wrong_build::fail;
@@ -52,8 +54,7 @@ pub(crate) struct Feeds(Vec<Policy>);
 struct Policy {
     name: &'static str,
     id: TypeId,
-    keep_ms: u64,
-    keep_bytes: u64,
+    keeping: Keeping,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -108,28 +109,34 @@ impl Feeds {
         assert!(is_name(name), "`{name}` can't name a feed: use 1 to 64 of `A-Z a-z 0-9 _ . -`");
         let is_clear = self.0.iter().all(|other| other.name != name || other.id == id);
         assert!(is_clear, "two types of fact have the feed `{name}`: give one another");
-        let keep_ms = T::KEEP.as_millis().try_into().unwrap_or(u64::MAX);
-        self.0.push(Policy { name, id, keep_ms, keep_bytes: T::KEEP_BYTES });
+        self.0.push(Policy { name, id, keeping: keeping::<T>() });
     }
 
-    fn at(&self, path: &Path) -> Option<&Policy> {
-        self.0.iter().find(|feed| path.segments().eq([(KIND, feed.name)]))
+    /// While builds differ, the feed keeps as much as any of them would.
+    fn keeping_at(&self, scope: &Scope) -> Option<Keeping> {
+        let feed = self.0.iter().find(|feed| scope.path().segments().eq([(KIND, feed.name)]))?;
+        Some(scope.keeping(feed.name).unwrap_or(feed.keeping))
     }
 
-    pub(crate) fn admit(&self, caller: Applicant<'_>, event: &str) -> Admission {
+    /// Only the feed's own shard can tell whether another build has recorded anything there.
+    pub(crate) fn admit(caller: Applicant<'_>, event: &str) -> Admission {
         permit(caller.is_trusted(), event)?;
-        let unknown = |what: String| Err(CallError::new(ErrorCode::UnknownEvent, what));
-        match (self.at(caller.target()), event) {
-            (Some(_), READ | ACK) => Ok(None),
-            (Some(_), _) => unknown(format!("a feed has only the events `{READ}` and `{ACK}`")),
-            (None, _) => unknown(format!("this build has no feed at {}", caller.target())),
+        if caller.target().segments().count() == 1 && matches!(event, READ | ACK) {
+            return Ok(None);
         }
+        Err(CallError::new(ErrorCode::UnknownEvent, format!("a feed has only the events `{READ}` and `{ACK}`")))
     }
 
     /// Runs one of the [methods](loom_protocol::facts::METHODS) of feeds.
     pub(crate) fn invoke(&self, scope: &Scope, method: &str, args: &Payload) -> Invocation {
-        let archive = Archive { scope, policy: self.at(&scope.path()) };
+        let archive = Archive { scope, policy: self.keeping_at(scope) };
         match method.strip_prefix(Mode::OWNER_PREFIX).unwrap_or(method) {
+            READ | ACK if archive.policy.is_none() && archive.totals().next == 0 => {
+                return Err(CallError::new(
+                    ErrorCode::UnknownEvent,
+                    format!("this build has no feed at {}", scope.path()),
+                ));
+            }
             READ => return Ok(Ok(archive.read(&place(args)?))),
             ERRAND => return Ok(Ok(encode(&decode_arguments::<Errand>(args)?.run(scope)))),
             ACK => archive.acknowledge(&place(args)?),
@@ -174,13 +181,13 @@ fn position_in(cursor: &str) -> Option<u64> {
 struct Archive<'a> {
     scope: &'a Scope,
     /// None if this build lacks the feed. It then keeps all that comes.
-    policy: Option<&'a Policy>,
+    policy: Option<Keeping>,
 }
 
 impl Archive<'_> {
     fn append(&self, chunk: &[u8]) {
         let (now_ms, Totals { next, bytes }) = (self.scope.now_ms(), self.totals());
-        let span_ms = self.policy.map_or(u64::MAX, |policy| policy.keep_ms / SEGMENTS_PER_KEEP);
+        let span_ms = self.policy.map_or(u64::MAX, |policy| policy.ms / SEGMENTS_PER_KEEP);
         let has_capacity =
             |last: &Segment| last.bytes < SEGMENT_BYTES && now_ms.saturating_sub(last.begun_ms) < span_ms;
         let open = self.segment(Bound::Unbounded, End::Back).filter(has_capacity);
@@ -212,8 +219,8 @@ impl Archive<'_> {
         let Some(policy) = self.policy else { return };
         for deleted in 0..=MAX_DELETED {
             let Some(segment) = self.segment(Bound::Unbounded, End::Front) else { return };
-            let (Totals { next, bytes }, due_ms) = (self.totals(), segment.ended_ms.saturating_add(policy.keep_ms));
-            let is_kept = !is_overdue(&segment, due_ms) && bytes - segment.bytes < policy.keep_bytes.max(1);
+            let (Totals { next, bytes }, due_ms) = (self.totals(), segment.ended_ms.saturating_add(policy.ms));
+            let is_kept = !is_overdue(&segment, due_ms) && bytes - segment.bytes < policy.bytes.max(1);
             if is_kept || deleted == MAX_DELETED {
                 if due_ms < u64::MAX {
                     self.scope.set_timer(TRIM, &Timer::once(due_ms, TRIM, vec![EMPTY_MAP]));

@@ -7,8 +7,9 @@ use loom_protocol::schema::{Audience, Build, Field, Kind, ROOT, Type};
 
 use crate::context::{FieldVisitor, MethodSchemas};
 use crate::data::Types;
+use crate::fact::keeping;
 use crate::view::ViewBuilder;
-use crate::{Context, Data, Root};
+use crate::{Context, Data, Fact, Root};
 
 /// The stored schema of the application whose root is an `R`.
 pub(crate) fn describe<R: Root>() -> Build {
@@ -63,6 +64,10 @@ impl<C> FieldVisitor<C> for Fields<'_> {
 
     fn keeps(&mut self, name: &'static str, entries: u32) {
         self.kind.fields.get_mut(name).expect("the field has just been visited").kept = Some(entries);
+    }
+
+    fn feed<T: Fact>(&mut self, _: &'static str) {
+        self.kind.feeds.insert(T::FEED.to_owned(), keeping::<T>());
     }
 
     fn children<T: Context>(&mut self, name: &'static str) {

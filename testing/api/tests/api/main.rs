@@ -1,6 +1,7 @@
 //! The authoring API, each part through a small application of its own, on the real engine in memory.
 
 mod becoming_findable;
+mod changed_feeds;
 mod checks;
 mod conversions;
 mod counters;
@@ -30,6 +31,7 @@ mod recorded_forms;
 mod refusals;
 mod renamed_members;
 mod restores;
+mod retired_arguments;
 mod rollouts;
 mod round_trips;
 mod shared_tables;

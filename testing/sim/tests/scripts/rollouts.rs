@@ -1,8 +1,6 @@
 //! Nodes of different builds side by side: which are let in, and what they make of each other's state, calls and views.
 
-use loom::Root;
 use loom_cluster::Record;
-use loom_lane::ConnectionId;
 use loom_protocol::schema::Kind;
 use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload};
 use loom_sim::{Shape, Simulation, Violation};
@@ -10,6 +8,7 @@ use loom_units::ShardId;
 use serde_json::{Value, json};
 
 use crate::belfry::{BELL, Belfry, NORTH};
+use crate::rolling::{call, reply_on, restart, result, roll, send, three_nodes};
 use crate::stage::{Verdict, committed, ms, path, stamp};
 
 /// Declares what all builds have: a town of towers, whose root is the `Town` in scope. Given a description, it adds the events that
@@ -199,62 +198,12 @@ with_level!(as_text: String);
 
 type Stage = Simulation<Belfry<first::Town>>;
 
-/// Three nodes that run the first build, with the root on node 0.
 fn stage(seed: u64) -> Result<Stage, Violation> {
-    let mut stage = Stage::found(&Shape { tolerate: 1, ..Shape::of(3) }, seed)?;
-    stage.run_for(ms(1500))?;
-    stage.place(&path("/"), 0)?;
-    Ok(stage)
-}
-
-fn restart<R: Root>(stage: &mut Stage, nodes: &[usize]) {
-    stage.cluster.deploy_checked(loom::application::<R>());
-    for &node in nodes {
-        stage.cluster.kill(node);
-        stage.cluster.start(node);
-    }
-}
-
-/// Restarts these nodes one by one, and lets each take its shard back.
-fn roll<R: Root>(stage: &mut Stage, nodes: &[usize]) -> Verdict {
-    for &node in nodes {
-        restart::<R>(stage, &[node]);
-        stage.run_for(ms(8000))?;
-        assert_eq!(stage.cluster.refusal(node), None);
-    }
-    Ok(())
+    three_nodes(seed)
 }
 
 fn refused(stage: &Stage) -> Vec<usize> {
     (0..3).filter(|&node| stage.cluster.refusal(node).is_some()).collect()
-}
-
-/// The first call of a client.
-fn call(stage: &Stage, client: &str, (to, event, args): (&str, &str, Value)) -> Call {
-    let args = Payload::from_value(Encoding::Json, &args).unwrap();
-    Call { client: client.into(), seq: 1, at: stage.cluster.unix_ms(), ack: 0, to: path(to), event: event.into(), args }
-}
-
-/// What one copy of a call gets at this node.
-fn send(stage: &mut Stage, node: usize, call: &Call) -> Result<Outcome, Violation> {
-    let connection = stage.send_once(node, ClientMessage::Call(call.clone()));
-    reply_on(stage, connection)
-}
-
-fn reply_on(stage: &mut Stage, connection: ConnectionId) -> Result<Outcome, Violation> {
-    let outcome = |stage: &Stage| {
-        stage.received(connection).iter().find_map(|message| match message {
-            NodeMessage::Reply(reply) => Some(reply.outcome.clone()),
-            _ => None,
-        })
-    };
-    stage.run_until("a reply", |stage| outcome(stage).is_some())?;
-    Ok(outcome(stage).unwrap())
-}
-
-fn result(outcome: &Outcome) -> Value {
-    let Outcome::Ok(_, result) = outcome else { panic!("{outcome:?}") };
-    result.to_value().unwrap()
 }
 
 #[test]

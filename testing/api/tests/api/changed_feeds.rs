@@ -1,0 +1,55 @@
+//! A feed's records outlive the build that recorded them.
+
+use loom::testing::{Sandbox, json};
+
+macro_rules! build {
+    ($name:ident, $feed:literal, $retired:tt) => {
+        mod $name {
+            use loom::prelude::*;
+
+            #[loom::data]
+            struct Trade(u32);
+
+            impl loom::Fact for Trade {
+                const FEED: &str = $feed;
+            }
+
+            #[loom::context(retired = $retired)]
+            pub(super) struct Market {
+                log: Feed<Trade>,
+            }
+
+            #[loom::events]
+            impl Market {
+                #[event]
+                fn sell(&self, price: u32) {
+                    self.log.push(Trade(price));
+                }
+            }
+        }
+    };
+}
+
+build!(trades, "trades", []);
+build!(renamed, "sales", []);
+build!(retired, "sales", ["trades"]);
+
+#[test]
+fn a_build_that_lacks_a_feed_is_refused_unless_it_retires_that() {
+    let market = Sandbox::<trades::Market>::new();
+    assert!(market.check_build::<renamed::Market>().unwrap_err().contains("no longer has the feed `trades`"));
+    assert_eq!(market.check_build::<retired::Market>(), Ok(()));
+}
+
+#[test]
+fn a_consumer_reads_and_acknowledges_a_feed_that_the_build_lacks() {
+    const FEED: &str = "/loom.feed:trades";
+    let market = Sandbox::<trades::Market>::new();
+    market.root().sell(7);
+    let market = market.upgrade::<retired::Market>();
+    let read = || market.call(FEED, "loom.feed.read", json!({"consumer": "warehouse"})).unwrap();
+    let batch = read();
+    assert_eq!(batch["records"][0]["data"], 7);
+    market.call(FEED, "loom.feed.ack", json!({"consumer": "warehouse", "cursor": batch["cursor"]})).unwrap();
+    assert_eq!(read()["records"], json!([]));
+}

@@ -1,0 +1,64 @@
+//! Shorthand for the scripts in which nodes of different builds run side by side.
+
+use loom::Root;
+use loom_lane::ConnectionId;
+use loom_protocol::{Call, ClientMessage, Encoding, NodeMessage, Outcome, Payload};
+use loom_sim::workloads::Workload;
+use loom_sim::{Shape, Simulation, Violation};
+use serde_json::Value;
+
+use crate::stage::{Verdict, ms, path};
+
+/// Three nodes that run the first build, with the root on node 0.
+pub(crate) fn three_nodes<W: Workload>(seed: u64) -> Result<Simulation<W>, Violation> {
+    let mut stage = Simulation::found(&Shape { tolerate: 1, ..Shape::of(3) }, seed)?;
+    stage.run_for(ms(1500))?;
+    stage.place(&path("/"), 0)?;
+    Ok(stage)
+}
+
+pub(crate) fn restart<R: Root>(stage: &mut Simulation<impl Workload>, nodes: &[usize]) {
+    stage.cluster.deploy_checked(loom::application::<R>());
+    for &node in nodes {
+        stage.cluster.kill(node);
+        stage.cluster.start(node);
+    }
+}
+
+/// Restarts these nodes one by one, and lets each take its shard back.
+pub(crate) fn roll<R: Root>(stage: &mut Simulation<impl Workload>, nodes: &[usize]) -> Verdict {
+    for &node in nodes {
+        restart::<R>(stage, &[node]);
+        stage.run_for(ms(8000))?;
+        assert_eq!(stage.cluster.refusal(node), None);
+    }
+    Ok(())
+}
+
+/// The first call of a client.
+pub(crate) fn call(stage: &Simulation<impl Workload>, client: &str, (to, event, args): (&str, &str, Value)) -> Call {
+    let args = Payload::from_value(Encoding::Json, &args).unwrap();
+    Call { client: client.into(), seq: 1, at: stage.cluster.unix_ms(), ack: 0, to: path(to), event: event.into(), args }
+}
+
+/// What one copy of a call gets at this node.
+pub(crate) fn send(stage: &mut Simulation<impl Workload>, node: usize, call: &Call) -> Result<Outcome, Violation> {
+    let connection = stage.send_once(node, ClientMessage::Call(call.clone()));
+    reply_on(stage, connection)
+}
+
+pub(crate) fn reply_on(stage: &mut Simulation<impl Workload>, connection: ConnectionId) -> Result<Outcome, Violation> {
+    let outcome = |stage: &Simulation<_>| {
+        stage.received(connection).iter().find_map(|message| match message {
+            NodeMessage::Reply(reply) => Some(reply.outcome.clone()),
+            _ => None,
+        })
+    };
+    stage.run_until("a reply", |stage| outcome(stage).is_some())?;
+    Ok(outcome(stage).unwrap())
+}
+
+pub(crate) fn result(outcome: &Outcome) -> Value {
+    let Outcome::Ok(_, result) = outcome else { panic!("{outcome:?}") };
+    result.to_value().unwrap()
+}
