@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use anyhow::ensure;
 use jsonwebtoken::errors::ErrorKind;
@@ -9,9 +10,9 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::folder::{ISSUERS, LOGIN_KEYS, TOKEN_SECRET};
 use crate::issuers::{self, Issuer, TokenRules};
-use crate::key_source::{KeySource, Location};
+use crate::key_source::KeySource;
 use crate::known_issuers::KnownIssuers;
-use crate::token::{BadToken, Contents, Grant, MAX_TOKEN_BYTES};
+use crate::token::{BadToken, Contents, Grant, MAX_TOKEN_BYTES, Proof};
 
 /// Checks tokens against the cluster's secret and the keys of the studio's login services.
 ///
@@ -35,6 +36,8 @@ pub struct TokenChecker {
     cache: Option<PathBuf>,
     known: Mutex<KnownIssuers>,
     trusted: RwLock<Arc<Trusted>>,
+    /// Counts the changes of the issuers and of their keys.
+    changes: Arc<AtomicU64>,
 }
 
 #[derive(Default)]
@@ -52,8 +55,14 @@ impl TokenChecker {
 
     pub(crate) fn load_with_cache(folder: &Path, rules: &TokenRules, cache: Option<PathBuf>) -> anyhow::Result<Self> {
         let known = cache.as_deref().map(KnownIssuers::load).transpose()?.unwrap_or_default().into();
-        let checker = Self { folder: folder.into(), rules: rules.clone(), cache, known, trusted: RwLock::default() };
+        let (trusted, changes) = Default::default();
+        let checker = Self { folder: folder.into(), rules: rules.clone(), cache, known, trusted, changes };
         checker.read_issuers()?;
+        checker.trusted.read().issuers.iter().try_for_each(|(_, source)| source.read_file())?;
+        // Beside `issuers.toml` the file is most likely left over. Without that, all players would be turned away.
+        if !folder.join(ISSUERS).exists() {
+            checker.check_login_keys()?;
+        }
         let can_check = checker.trusted.read().issuers.iter().any(|(_, source)| source.may_have_keys());
         ensure!(can_check, "no issuer has a key that can check a token, and there is no {TOKEN_SECRET}");
         Ok(checker)
@@ -61,9 +70,20 @@ impl TokenChecker {
 
     /// Reads the files again, and returns what is wrong. Whatever is wrong stays as it was.
     pub(crate) fn refresh(&self) -> Vec<String> {
-        let fault = self.read_issuers().err().map(|error| format!("{error:#}"));
+        let faults = [self.read_issuers(), self.check_login_keys()];
+        let faults = faults.into_iter().filter_map(Result::err).map(|error| format!("{error:#}"));
         let trusted = self.trusted.read().clone();
-        fault.into_iter().chain(trusted.issuers.iter().filter_map(|(_, source)| source.refresh())).collect()
+        faults.chain(trusted.issuers.iter().filter_map(|(_, source)| source.refresh())).collect()
+    }
+
+    fn check_login_keys(&self) -> anyhow::Result<()> {
+        let issuers = Vec::from_iter(self.trusted.read().issuers.iter().map(|(issuer, _)| issuer.clone()));
+        ensure!(
+            !self.folder.join(LOGIN_KEYS).exists() || issuers::use_login_keys(&issuers, &self.folder),
+            "{LOGIN_KEYS} checks no token, since nothing says whose keys it holds: \
+             set --token-issuer and --token-audience, name the file in {ISSUERS}, or delete it"
+        );
+        Ok(())
     }
 
     /// Has each key set at a URL fetched soon.
@@ -71,6 +91,7 @@ impl TokenChecker {
         self.trusted.read().issuers.iter().for_each(|(_, source)| source.fetch_soon());
     }
 
+    /// An entry that is refused holds up no other.
     fn read_issuers(&self) -> anyhow::Result<()> {
         let old = self.trusted.read().clone();
         let mut files = vec![TOKEN_SECRET, LOGIN_KEYS, ISSUERS];
@@ -78,28 +99,47 @@ impl TokenChecker {
         if files.is_empty() {
             files.push(TOKEN_SECRET);
         }
-        let listed = issuers::read(&self.folder, &mut files, &self.rules)?;
-        self.known.lock().check(&listed)?;
-        let mut sources: Vec<_> = old.issuers.iter().map(|(issuer, source)| (&issuer.keys, source.clone())).collect();
-        // Files come first, or a bad one would have each new URL fetched at every try.
-        let (urls, others): (Vec<_>, Vec<_>) =
-            listed.iter().map(|issuer| &issuer.keys).partition(|keys| matches!(keys, Location::Url { .. }));
-        for keys in others.into_iter().chain(urls) {
-            if sources.iter().all(|(known, _)| *known != keys) {
-                sources.push((keys, KeySource::open(&self.folder, keys, self.cache.as_deref())?));
+        let (mut listed, mut outcome) = (Vec::new(), Ok(()));
+        for issuer in issuers::read(&self.folder, &files, &self.rules)? {
+            let mut known = self.known.lock();
+            match known.check(&issuer).and_then(|()| known.add(&issuer)) {
+                Ok(()) => listed.push(issuer),
+                refusal => {
+                    let in_force = old.issuers.iter().map(|(old, _)| old);
+                    listed.extend(
+                        in_force.filter(|old| old.keys == issuer.keys && old.shares_tokens_with(&issuer)).cloned(),
+                    );
+                    outcome = outcome.and(refusal);
+                }
             }
         }
-        self.known.lock().add(&listed)?;
+        let mut sources: Vec<_> = old.issuers.iter().map(|(issuer, source)| (&issuer.keys, source.clone())).collect();
+        for Issuer { keys, .. } in &listed {
+            if sources.iter().all(|(known, _)| *known != keys) {
+                sources.push((keys, KeySource::open(&self.folder, keys, self.cache.as_deref(), self.changes.clone())?));
+            }
+        }
         let with_source = |issuer: &Issuer| {
             let (_, source) = sources.iter().find(|(keys, _)| **keys == issuer.keys).expect("each has been opened");
             (issuer.clone(), source.clone())
         };
         let issuers: Vec<_> = listed.iter().map(with_source).collect();
-        if !old.issuers.is_empty() && !old.issuers.iter().map(|it| &it.0).eq(issuers.iter().map(|it| &it.0)) {
+        *self.trusted.write() = Arc::new(Trusted { files, issuers });
+        if !old.files.is_empty() && !old.issuers.iter().map(|(issuer, _)| issuer).eq(&listed) {
+            self.changes.fetch_add(1, SeqCst);
             tracing::info!("the issuers of tokens have changed");
         }
-        *self.trusted.write() = Arc::new(Trusted { files, issuers });
-        Ok(())
+        outcome
+    }
+
+    /// Ends a grant whose token would be refused now. That costs nothing unless an issuer or a key has changed.
+    pub fn review(&self, grant: &mut Grant, unix_ms: u64) {
+        if let Some(proof) = grant.proof.take_if(|proof| proof.changes != self.changes.load(SeqCst)) {
+            match self.check(&proof.token, unix_ms) {
+                Ok(fresh) if fresh.caller.is_same_as(&grant.caller) => grant.proof = fresh.proof,
+                _ => grant.expires_ms = 0,
+            }
+        }
     }
 
     /// Checks a token at the time `unix_ms`. It never waits for a file or a URL.
@@ -108,13 +148,15 @@ impl TokenChecker {
             return Err(BadToken::TooLong);
         }
         let kid = jsonwebtoken::decode_header(token).map_err(|_| BadToken::Malformed)?.kid;
+        let changes = self.changes.load(SeqCst);
         let trusted = self.trusted.read().clone();
         let mut refusal = BadToken::Forged;
         for (issuer, source) in &trusted.issuers {
             for key in source.keys().iter().filter(|key| key.id.is_none() || kid.is_none() || key.id == kid) {
                 match key.open::<Contents>(token) {
                     Ok(contents) if issuer.accepts(&contents) => {
-                        return issuer.grant(contents, trusted.issuers.iter().map(|(other, _)| other), unix_ms);
+                        let grant = issuer.grant(contents, trusted.issuers.iter().map(|(other, _)| other), unix_ms)?;
+                        return Ok(Grant { proof: Some(Proof { token: token.into(), changes }), ..grant });
                     }
                     // Services with many tenants sign for all of them with one key.
                     Ok(_) => refusal = BadToken::Misdirected,

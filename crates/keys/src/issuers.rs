@@ -24,9 +24,9 @@ const MAX_PREFIX_BYTES: usize = 32;
 /// ```
 #[derive(Clone, Debug, Default)]
 pub struct TokenRules {
-    /// The required `iss`.
+    /// The required `iss`. Without one, `jwks.json` stands for no issuer by itself.
     pub issuer: Option<String>,
-    /// The required `aud`. Without one, tokens that name an audience are refused.
+    /// The required `aud`. Without one, tokens that name an audience or an application are refused.
     pub audience: Option<String>,
     /// The highest `role` that they may claim. By default it is `player`.
     pub max_role: Option<Role>,
@@ -81,14 +81,14 @@ enum Texts {
     Many(Vec<String>),
 }
 
-/// The issuers that these files of the folder stand for. Those that earlier releases knew come first, and so keep their tokens.
-/// A file that `issuers.toml` names stands for no issuer by itself, and is taken off the list.
-pub(crate) fn read(folder: &Path, files: &mut Vec<&str>, rules: &TokenRules) -> anyhow::Result<Vec<Issuer>> {
+/// The issuers that these files of the folder stand for, in the order in which they are tried.
+pub(crate) fn read(folder: &Path, files: &[&str], rules: &TokenRules) -> anyhow::Result<Vec<Issuer>> {
     let mut listed = Vec::new();
     if files.contains(&ISSUERS) {
-        let mistake = || format!("{ISSUERS} has a mistake");
-        let file: File = toml::from_str(&folder::read(folder, ISSUERS)?).with_context(mistake)?;
-        ensure!(!file.issuers.is_empty(), "{ISSUERS} lists no [[issuers]]");
+        let (text, mistake) = (folder::read(folder, ISSUERS)?, || format!("{ISSUERS} has a mistake"));
+        // So it is for a moment whenever it is written.
+        ensure!(!text.trim().is_empty(), "{ISSUERS} lists no [[issuers]]. If that is meant, write `issuers = []`");
+        let file: File = toml::from_str(&text).with_context(mistake)?;
         listed = file.issuers.into_iter().map(Issuer::try_from).collect::<Result<_, _>>().with_context(mistake)?;
     }
     let own = Issuer {
@@ -109,10 +109,16 @@ pub(crate) fn read(folder: &Path, files: &mut Vec<&str>, rules: &TokenRules) -> 
         max_role: rules.max_role.unwrap_or(Role::Player),
         ..own.clone()
     };
-    files.retain(|&file| file != LOGIN_KEYS || listed.iter().all(|issuer: &Issuer| issuer.keys != login.keys));
-    let outside: Vec<_> = files.contains(&LOGIN_KEYS).then_some(login).into_iter().chain(listed).collect();
+    let has_login = files.contains(&LOGIN_KEYS) && rules.issuer.is_some() && !use_login_keys(&listed, folder);
+    let outside: Vec<_> = has_login.then_some(login).into_iter().chain(listed).collect();
     check_prefixes(&outside).with_context(|| format!("{ISSUERS} has a mistake"))?;
     Ok(files.contains(&TOKEN_SECRET).then_some(own).into_iter().chain(outside).collect())
+}
+
+/// Whether one of these has the folder's `jwks.json` for its keys, under whatever path.
+pub(crate) fn use_login_keys(issuers: &[Issuer], folder: &Path) -> bool {
+    let resolve = |file: &str| folder.join(file).canonicalize().unwrap_or_else(|_| folder.join(file));
+    issuers.iter().any(|issuer| matches!(&issuer.keys, Location::File(file) if resolve(file) == resolve(LOGIN_KEYS)))
 }
 
 /// Two entries for one service, such as one for each of its audiences, may share their subjects.
@@ -204,7 +210,7 @@ impl Issuer {
     }
 
     /// Whether the settings show both to be one login service, with an audience in common.
-    fn shares_tokens_with(&self, other: &Self) -> bool {
+    pub(crate) fn shares_tokens_with(&self, other: &Self) -> bool {
         let meet = |one: &[String], other: &[String]| one.iter().any(|text| other.contains(text));
         let is_unnamed = self.names.is_empty() || other.names.is_empty();
         let is_one_service = if is_unnamed { self.keys == other.keys } else { meet(&self.names, &other.names) };
@@ -218,11 +224,11 @@ impl Issuer {
             let values = value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice);
             values.iter().any(|value| wanted.iter().any(|wanted| value == wanted))
         };
+        // Access tokens often name their application in place of an audience.
+        let usual = || claim("aud").or(claim("client_id")).or(claim("azp"));
         let is_ours = if self.audiences.is_empty() {
-            claim("aud").is_none()
+            usual().is_none()
         } else {
-            // Access tokens often name their application in place of an audience.
-            let usual = || claim("aud").or(claim("client_id")).or(claim("azp"));
             self.audience_claim.as_deref().map_or_else(usual, claim).is_some_and(|it| is_among(it, &self.audiences))
         };
         is_ours && (self.names.is_empty() || claim("iss").is_some_and(|it| is_among(it, &self.names)))

@@ -23,19 +23,29 @@ struct KeySet {
     keys: Vec<Value>,
 }
 
-/// The usable keys of a JSON Web Key Set, and how many keys it lists.
-pub(crate) fn parse(text: &str, source: &str) -> anyhow::Result<(Vec<Key>, usize)> {
+/// The usable keys of a JSON Web Key Set, and what is wrong with it otherwise.
+pub(crate) fn parse(text: &str, source: &str) -> anyhow::Result<(Vec<Key>, Option<Flaw>)> {
     let set: KeySet = serde_json::from_str(text).with_context(|| format!("{source} is not a JSON Web Key Set"))?;
+    let (secrets, others): (Vec<_>, Vec<_>) = set.keys.iter().partition(|members| members["kty"] == "oct");
     let mut keys = Vec::new();
-    for members in &set.keys {
-        ensure!(members["kty"] != "oct", "{source} may hold public keys only");
+    for &members in &others {
         match Key::public(members.clone()) {
             Ok(key) => keys.push(key),
             // Login services add such keys unasked, and RFC 7517 says to ignore them.
             Err(why) => tracing::warn!(kid = %members["kid"], %why, "a key in {source} is ignored"),
         }
     }
-    Ok((keys, set.keys.len()))
+    let is_useless = keys.is_empty() && !others.is_empty();
+    Ok((keys, if secrets.is_empty() { is_useless.then_some(Flaw::Useless) } else { Some(Flaw::HasSecret) }))
+}
+
+/// What can be wrong with a set that is well formed. Such a set still withdraws every key that it lacks.
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Flaw {
+    #[error("it has no key that can check a token")]
+    Useless,
+    #[error("it may hold public keys only")]
+    HasSecret,
 }
 
 impl Key {

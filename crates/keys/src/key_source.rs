@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -13,7 +14,7 @@ use ureq::Agent;
 use ureq::http::Uri;
 use ureq::tls::{Certificate, RootCerts, TlsConfig};
 
-use crate::key_set::{self, Key};
+use crate::key_set::{self, Flaw, Key};
 use crate::{folder, tls, token};
 
 /// How long a key that its issuer has withdrawn is still trusted, at most.
@@ -55,6 +56,8 @@ pub(crate) struct KeySource {
     location: Location,
     keys: RwLock<Arc<[Key]>>,
     state: Mutex<State>,
+    /// Counts the changes of all that the node trusts.
+    changes: Arc<AtomicU64>,
     /// For a URL: wakes the thread that fetches it, which ends when this is dropped.
     fetcher: Option<SyncSender<()>>,
     /// For a URL: the file that has its keys for the next start.
@@ -76,17 +79,24 @@ struct State {
 }
 
 impl KeySource {
-    /// A file must be good. A URL need not answer, since a node must start while a login service is down.
-    pub(crate) fn open(folder: &Path, location: &Location, cache: Option<&Path>) -> anyhow::Result<Arc<Self>> {
+    /// A file has no keys until it is [read](Self::read_file). A URL need not answer, since a node must start while a login service is down.
+    pub(crate) fn open(
+        folder: &Path,
+        location: &Location,
+        cache: Option<&Path>,
+        changes: Arc<AtomicU64>,
+    ) -> anyhow::Result<Arc<Self>> {
         let (keys, state) = (RwLock::new(Arc::from([])), Mutex::default());
-        let source =
-            Self { folder: folder.into(), location: location.clone(), keys, state, fetcher: None, cache: None };
-        let Location::Url { url, .. } = location else {
-            let text = folder::read(folder, location.name())?;
-            *source.keys.write() = source.parse(&text)?.0.into();
-            source.state.lock().in_force = text;
-            return Ok(Arc::new(source));
+        let source = Self {
+            folder: folder.into(),
+            location: location.clone(),
+            keys,
+            state,
+            changes,
+            fetcher: None,
+            cache: None,
         };
+        let Location::Url { url, .. } = location else { return Ok(Arc::new(source)) };
         let name = format!("key-set-{}.json", hex::encode(&digest(&SHA256, url.as_bytes()).as_ref()[..8]));
         let (wake, woken) = mpsc::sync_channel(1);
         let source = Arc::new(Self { fetcher: Some(wake), cache: cache.map(|cache| cache.join(name)), ..source });
@@ -97,6 +107,17 @@ impl KeySource {
         let weak = Arc::downgrade(&source);
         std::thread::Builder::new().name("key-fetcher".into()).spawn(move || keep_fetching(&weak, &woken))?;
         Ok(source)
+    }
+
+    /// Reads a file for the first time, at a start. It must be good, though it need not have a usable key.
+    pub(crate) fn read_file(&self) -> anyhow::Result<()> {
+        if self.fetcher.is_some() {
+            return Ok(());
+        }
+        match self.adopt(&folder::read(&self.folder, self.location.name())?, true) {
+            Err(error) if error.downcast_ref() == Some(&Flaw::Useless) => Ok(()),
+            outcome => outcome,
+        }
     }
 
     pub(crate) fn keys(&self) -> Arc<[Key]> {
@@ -116,6 +137,8 @@ impl KeySource {
         if let Some((file, text)) = self.cache.as_ref().zip(unsaved) {
             let draft = file.with_extension("new");
             if fs::write(&draft, &text).and_then(|()| fs::rename(draft, file)).is_err() {
+                // Or a restart would bring withdrawn keys back.
+                let _is_gone = fs::remove_file(file);
                 self.state.lock().unsaved.get_or_insert(text);
             }
         }
@@ -128,7 +151,10 @@ impl KeySource {
 
     /// No key here has signed a token with this `kid`. Returns whether one may still come, and then has it fetched.
     pub(crate) fn await_key(&self, kid: Option<&str>) -> bool {
-        if self.fetcher.is_none() || self.keys().iter().any(|key| kid.is_some() && key.id.as_deref() == kid) {
+        if self.fetcher.is_none() {
+            return self.state.lock().in_force.is_empty();
+        }
+        if self.keys().iter().any(|key| kid.is_some() && key.id.as_deref() == kid) {
             return false;
         }
         self.fetch_soon();
@@ -136,9 +162,11 @@ impl KeySource {
         state.fault.is_some() || state.fetched.is_none_or(|fetched| fetched.elapsed() >= MIN_INTERVAL)
     }
 
-    fn parse(&self, text: &str) -> anyhow::Result<(Vec<Key>, usize)> {
+    fn parse(&self, text: &str) -> anyhow::Result<(Vec<Key>, Option<Flaw>)> {
         match &self.location {
-            Location::Secret(file) => Ok((vec![Key::secret(token::secret(text).with_context(|| file.clone())?)?], 1)),
+            Location::Secret(file) => {
+                Ok((vec![Key::secret(token::secret(text).with_context(|| file.clone())?)?], None))
+            }
             location => key_set::parse(text, location.name()),
         }
     }
@@ -160,20 +188,19 @@ impl KeySource {
     }
 
     fn adopt(&self, text: &str, is_first: bool) -> anyhow::Result<()> {
-        let (keys, listed) = self.parse(text)?;
+        let (keys, flaw) = self.parse(text)?;
         let (source, is_fetched) = (self.location.name(), self.fetcher.is_some());
-        // An operator may withdraw every key, by a file that lists none.
-        ensure!(!keys.is_empty() || (listed == 0 && !is_fetched), "{source} has no key that can check a token");
         // Most of a secret still looks like one.
         let is_cut = self.state.lock().in_force.trim().strip_prefix(text.trim()).is_some_and(|rest| !rest.is_empty());
         ensure!(!is_cut, "{source} is cut short");
         if !is_first {
             tracing::info!(source, keys = keys.len(), "took new keys for tokens");
         }
-        *self.keys.write() = keys.into();
         let mut state = self.state.lock();
+        *self.keys.write() = keys.into();
+        self.changes.fetch_add(1, SeqCst);
         (state.in_force, state.unsaved) = (text.to_owned(), is_fetched.then(|| text.to_owned()));
-        Ok(())
+        flaw.map_or(Ok(()), Err).with_context(|| source.to_owned())
     }
 
     fn fetch(&self) -> anyhow::Result<String> {

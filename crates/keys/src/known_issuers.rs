@@ -28,9 +28,9 @@ impl KnownIssuers {
         Ok(Self { issuers, folder: Some(folder.into()) })
     }
 
-    /// Fails if one of these would give a known issuer's callers another subject or role.
-    pub(crate) fn check(&self, listed: &[Issuer]) -> anyhow::Result<()> {
-        let checked = self.issuers.iter().try_for_each(|old| listed.iter().try_for_each(|new| check_change(old, new)));
+    /// Fails if `new` would give a known issuer's callers another subject or role.
+    pub(crate) fn check(&self, new: &Issuer) -> anyhow::Result<()> {
+        let checked = self.issuers.iter().try_for_each(|old| check_change(old, new));
         checked.map_err(|change| {
             anyhow!(
                 "{change}. If that is meant, first stop those callers for good or for a retry window. \
@@ -39,14 +39,15 @@ impl KnownIssuers {
         })
     }
 
-    /// Notes these durably. None of their tokens may be taken before that.
-    pub(crate) fn add(&mut self, listed: &[Issuer]) -> anyhow::Result<()> {
-        let new = listed.iter().filter(|issuer| issuer.is_outside() && !self.issuers.contains(issuer));
-        let all = Vec::from_iter(self.issuers.iter().chain(new).cloned());
-        if let Some(folder) = self.folder.as_ref().filter(|_| all.len() > self.issuers.len()) {
-            save(folder, &all).with_context(|| format!("can't write {}", folder.join(FILE).display()))?;
+    /// Notes an issuer durably. None of its tokens may be taken before that.
+    pub(crate) fn add(&mut self, issuer: &Issuer) -> anyhow::Result<()> {
+        if issuer.is_outside() && !self.issuers.contains(issuer) {
+            let all = Vec::from_iter(self.issuers.iter().chain([issuer]).cloned());
+            if let Some(folder) = &self.folder {
+                save(folder, &all).with_context(|| format!("can't write {}", folder.join(FILE).display()))?;
+            }
+            self.issuers = all;
         }
-        self.issuers = all;
         Ok(())
     }
 }

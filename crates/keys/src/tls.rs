@@ -3,11 +3,13 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, TrustAnchor, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ClientHello, ResolvesServerCert, WebPkiClientVerifier};
-use rustls::sign::CertifiedKey;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 
 use crate::Validity;
@@ -35,54 +37,79 @@ pub struct Tls {
     pub to_peers: Arc<ClientConfig>,
     /// That of the node's certificate, and that of the public one if there is one.
     pub validities: Vec<Validity>,
-    pub(crate) is_trusted_by_itself: bool,
+    credentials: Credentials,
+}
+
+/// What the files hold. Each part is replaced by itself, so that a bad file holds no other back.
+#[derive(Clone, PartialEq)]
+struct Credentials {
+    authorities: Vec<TrustAnchor<'static>>,
+    own: Certificate,
+    public: Option<Certificate>,
+}
+
+/// With its private key.
+#[derive(Clone)]
+struct Certificate {
+    key: Arc<CertifiedKey>,
+    validity: Validity,
 }
 
 impl Tls {
     /// Reads a key folder.
     pub fn load(folder: &Path) -> anyhow::Result<Self> {
-        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
-        // AES-128 is the cheapest of the suites, and as safe as the key exchange.
-        provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
-        let provider = Arc::new(provider);
+        let (authorities, own) = (authorities(folder)?.roots, Certificate::read(folder, NODE_CERTIFICATE, NODE_KEY)?);
+        let has_public = folder.join(PUBLIC_CERTIFICATE).exists();
+        let public = has_public.then(|| Certificate::read(folder, PUBLIC_CERTIFICATE, PUBLIC_KEY)).transpose()?;
+        Self::of(Credentials { authorities, own, public })
+    }
 
-        let roots = Arc::new(authorities(folder)?);
-        let (chain, key) = (certificates(folder, NODE_CERTIFICATE)?, private_key(folder, NODE_KEY)?);
-        let mut validities = vec![Validity::of(NODE_CERTIFICATE, &chain[0])?];
-        let (public_chain, public_key) = if folder.join(PUBLIC_CERTIFICATE).exists() {
-            let public_chain = certificates(folder, PUBLIC_CERTIFICATE)?;
-            validities.push(Validity::of(PUBLIC_CERTIFICATE, &public_chain[0])?);
-            (public_chain, private_key(folder, PUBLIC_KEY)?)
-        } else {
-            (chain.clone(), key.clone_key())
-        };
+    /// The settings with each file that is good now, unless none of those has changed. The others go into `faults`.
+    pub(crate) fn renewed(&self, folder: &Path, faults: &mut Vec<anyhow::Error>) -> anyhow::Result<Option<Self>> {
+        let mut new = self.credentials.clone();
+        faults.extend(authorities(folder).map(|it| new.authorities = it.roots).err());
+        let own = Certificate::read(folder, NODE_CERTIFICATE, NODE_KEY).and_then(|own| {
+            own.check_as_successor_of(Some(&new.own))?;
+            // With such a certificate this node could open no link.
+            let verdict = new.verifier()?.verify_client_cert(&own.key.cert[0], &own.key.cert[1..], UnixTime::now());
+            ensure!(
+                verdict.is_ok() || !own.validity.is_valid(),
+                "{NODE_CERTIFICATE} is not signed by an authority in {AUTHORITY_CERTIFICATE}"
+            );
+            Ok(own)
+        });
+        faults.extend(own.map(|own| new.own = own).err());
+        if folder.join(PUBLIC_CERTIFICATE).exists() {
+            let public = Certificate::read(folder, PUBLIC_CERTIFICATE, PUBLIC_KEY)
+                .and_then(|public| public.check_as_successor_of(new.public.as_ref()).map(|()| public));
+            faults.extend(public.map(|public| new.public = Some(public)).err());
+        } else if new.public.is_some() {
+            faults.push(anyhow!("{PUBLIC_CERTIFICATE} is missing"));
+        }
+        (new != self.credentials).then(|| Self::of(new)).transpose()
+    }
 
-        let mismatch = "node.pem and node.key don't belong together";
-        let public_mismatch = "public.pem and public.key don't belong together";
-        let shown = ShownToClients {
-            own: CertifiedKey::from_der(chain.clone(), key.clone_key(), &provider).context(mismatch)?.into(),
-            public: CertifiedKey::from_der(public_chain, public_key, &provider).context(public_mismatch)?.into(),
-        };
-        let for_clients = ServerConfig::builder_with_provider(provider.clone())
+    fn of(credentials: Credentials) -> anyhow::Result<Self> {
+        let Credentials { own, public, .. } = &credentials;
+        let shown = ShownToClients { own: own.key.clone(), public: public.as_ref().unwrap_or(own).key.clone() };
+        let for_clients = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
             .with_cert_resolver(Arc::new(shown));
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
-        let is_trusted_by_itself = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now()).is_ok();
-        let mut for_peers = ServerConfig::builder_with_provider(provider.clone())
+        let shown_to_peers = Arc::new(SingleCertAndKey::from(own.key.clone()));
+        let mut for_peers = ServerConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&version::TLS13])?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(chain.clone(), key.clone_key())
-            .context(mismatch)?;
+            .with_client_cert_verifier(credentials.verifier()?)
+            .with_cert_resolver(shown_to_peers.clone());
         // All nodes have one name, so a ticket would mostly be shown to a node that didn't issue it.
         for_peers.send_tls13_tickets = 0;
-        let to_peers = ClientConfig::builder_with_provider(provider)
+        let to_peers = ClientConfig::builder_with_provider(provider())
             .with_protocol_versions(&[&version::TLS13])?
-            .with_root_certificates(roots)
-            .with_client_auth_cert(chain, key)
-            .context(mismatch)?;
+            .with_root_certificates(credentials.roots())
+            .with_client_cert_resolver(shown_to_peers);
+        let validities = [own].into_iter().chain(public).map(|certificate| certificate.validity).collect();
         let (for_clients, for_peers, to_peers) = (for_clients.into(), for_peers.into(), to_peers.into());
-        Ok(Self { for_clients, for_peers, to_peers, validities, is_trusted_by_itself })
+        Ok(Self { for_clients, for_peers, to_peers, validities, credentials })
     }
 
     /// For dialling a node's client port under [`NODE_NAME`]. It needs only the folder's `ca.pem`.
@@ -91,6 +118,44 @@ impl Tls {
         let builder = builder.with_safe_default_protocol_versions()?.with_root_certificates(authorities(folder)?);
         Ok(Arc::new(builder.with_no_client_auth()))
     }
+}
+
+impl Credentials {
+    fn roots(&self) -> Arc<RootCertStore> {
+        Arc::new(RootCertStore { roots: self.authorities.clone() })
+    }
+
+    fn verifier(&self) -> anyhow::Result<Arc<dyn ClientCertVerifier>> {
+        Ok(WebPkiClientVerifier::builder_with_provider(self.roots(), provider()).build()?)
+    }
+}
+
+impl Certificate {
+    fn read(folder: &Path, file: &'static str, key_file: &str) -> anyhow::Result<Self> {
+        let chain = certificates(folder, file)?;
+        let validity = Validity::of(file, &chain[0])?;
+        let key = CertifiedKey::from_der(chain, private_key(folder, key_file)?, &provider());
+        Ok(Self { key: key.with_context(|| format!("{file} and {key_file} don't belong together"))?.into(), validity })
+    }
+
+    fn check_as_successor_of(&self, old: Option<&Self>) -> anyhow::Result<()> {
+        let is_fit = self.validity.is_valid() || old == Some(self);
+        ensure!(is_fit, "the new {} has expired, or is not valid yet", self.validity.file);
+        Ok(())
+    }
+}
+
+impl PartialEq for Certificate {
+    fn eq(&self, other: &Self) -> bool {
+        self.key.cert == other.key.cert
+    }
+}
+
+fn provider() -> Arc<CryptoProvider> {
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    // AES-128 is the cheapest of the suites, and as safe as the key exchange.
+    provider.cipher_suites.sort_by_key(|suite| suite.suite() != rustls::CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
 }
 
 /// Whoever asks for [`NODE_NAME`] gets the cluster's own certificate. So the cluster's tools can check a node that they

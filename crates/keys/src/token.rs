@@ -114,6 +114,21 @@ pub struct Grant {
     pub caller: Caller,
     /// When the grant ends, in Unix ms.
     pub expires_ms: u64,
+    pub(crate) proof: Option<Proof>,
+}
+
+/// The token behind a grant, and how often the issuers and their keys had changed when it was checked.
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct Proof {
+    pub(crate) token: Box<str>,
+    pub(crate) changes: u64,
+}
+
+/// No token may reach a log.
+impl std::fmt::Debug for Proof {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Proof").finish_non_exhaustive()
+    }
 }
 
 /// Why a token was refused. It never quotes the token.
@@ -212,12 +227,21 @@ impl Contents {
         } else if claims.bytes() > MAX_CLAIMS_BYTES {
             Err(BadToken::TooLong)
         } else {
-            Ok(Grant { caller: Caller { subject: [prefix, &sub].concat().into(), role, claims }, expires_ms })
+            Ok(Grant {
+                caller: Caller { subject: [prefix, &sub].concat().into(), role, claims },
+                expires_ms,
+                proof: None,
+            })
         }
     }
 }
 
 impl Grant {
+    /// What an insecure node grants to a caller without a token.
+    pub fn of_insecure_node() -> Self {
+        Self { caller: Caller::new("", Role::Operator), expires_ms: u64::MAX, proof: None }
+    }
+
     /// Takes a token at its word, for development. It is `ROLE:SUBJECT`, such as `player:ada`, or a JWT that anyone
     /// may have signed. Handlers see the `claims` with these names.
     pub fn believe(token: &str, claims: &[String], unix_ms: u64) -> Result<Self, BadToken> {

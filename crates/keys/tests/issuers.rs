@@ -171,12 +171,12 @@ fn a_subject_does_not_depend_on_which_key_has_signed() {
     let error = format!("{:#}", folder.try_load(None).err().expect("one service has two prefixes"));
     assert!(error.contains("each player of one two subjects"), "{error}");
 
-    // Without `--token-issuer`, only a token shows whose keys `jwks.json` holds.
-    let rules = TokenRules { audience: Some("game".into()), ..Default::default() };
+    // With other audiences, only a token shows that both would take it.
+    let rules = TokenRules { issuer: Some("one".into()), audience: Some("shop".into()), ..Default::default() };
     let keys = Keyring::load(folder.0.path(), &rules, folder.0.path()).unwrap();
-    assert!(caller(&keys, &old.sign(json!({}))).is_err_and(|why| why.to_string().contains("two prefixes")));
+    assert_eq!(caller(&keys, &old.sign(json!({"aud": ["shop", "game"]}))), Err(BadToken::Ambiguous));
     assert_eq!(caller(&keys, &new.sign(json!({}))), player("one:ada"));
-    assert_eq!(caller(&keys, &old.sign(json!({"iss": "other"}))), player("ada"));
+    assert_eq!(caller(&keys, &old.sign(json!({"aud": "shop"}))), player("ada"));
 
     std::fs::remove_file(folder.0.path().join("known-issuers.json")).unwrap();
     let keys = folder.write("issuers.toml", entry("one", "", "jwks = 'new.json'")).load();
@@ -259,7 +259,7 @@ fn keys_follow_their_files_and_a_bad_file_leaves_the_old_ones_in_force() {
     let (folder, [old, new]) = (Folder::new(), [Signer::new("old"), Signer::new("new")]);
     let keys = folder.write("jwks.json", old.set()).load();
     let verdicts = || [&old, &new].map(|key| caller(&keys, &key.sign(json!({}))).is_ok());
-    for bad in [Some(""), Some("<html>"), Some(r#"{"keys": [{"kty": "RSA"}]}"#), None] {
+    for bad in [Some(""), Some("<html>"), None] {
         bad.map_or_else(
             || fs::remove_file(folder.path("jwks.json")).unwrap(),
             |bad| _ = folder.write("jwks.json", bad),
@@ -319,7 +319,7 @@ fn a_certificate_is_replaced_only_by_one_that_works() {
     assert!(faults(&keys).contains("public.pem and public.key don't belong together"));
     fs::remove_file(folder.path("public.pem")).unwrap();
     assert!(faults(&keys).contains("public.pem is missing"));
-    copy(&["public.pem", "public.key", "node.pem", "node.key"]);
+    copy(&["node.pem", "node.key"]);
     assert!(faults(&keys).contains("node.pem is not signed by"));
     assert!(Arc::ptr_eq(&good, &keys.tls()));
 }
@@ -390,4 +390,107 @@ fn a_modulus_with_a_leading_zero_is_read() {
     pair.sign(&RSA_PKCS1_SHA256, &aws_lc_rs::rand::SystemRandom::new(), signed.as_bytes(), &mut signature).unwrap();
     let keys = Folder::new().write("jwks.json", set.to_string()).load();
     assert_eq!(caller(&keys, &format!("{signed}.{}", BASE64.encode(signature))), player("ada"));
+}
+
+#[test]
+fn the_key_folders_set_admits_only_the_issuer_that_an_operator_has_named() {
+    let (folder, key) = (Folder::new(), Signer::new("k"));
+    let load = || Keyring::load(folder.0.path(), &TokenRules::default(), folder.0.path());
+    let foreign = key.sign(json!({"aud": null, "client_id": "another game"}));
+    let running = load().unwrap();
+    folder.write("jwks.json", key.set()).write("copy.json", key.set());
+    assert!(faults(&running).contains("--token-issuer") && caller(&running, &foreign).is_err());
+    assert!(format!("{:#}", load().err().expect("it started")).contains("--token-issuer"));
+
+    std::os::unix::fs::symlink("jwks.json", folder.path("link.json")).unwrap();
+    for spelling in ["./jwks.json", folder.path("jwks.json").to_str().unwrap(), "link.json", "copy.json"] {
+        folder.write("issuers.toml", entry("one", "one:", &format!("jwks = '{spelling}'")));
+        for keys in [&running, &load().unwrap()] {
+            assert_eq!(faults(keys).contains("--token-issuer"), spelling == "copy.json", "{spelling}");
+            assert_eq!(caller(keys, &foreign), Err(BadToken::Misdirected), "{spelling}");
+            assert_eq!(caller(keys, &key.sign(json!({"aud": null, "client_id": "game"}))), player("one:ada"));
+        }
+    }
+}
+
+#[test]
+fn without_an_audience_no_token_is_taken_that_names_an_application() {
+    let (folder, key) = (Folder::new(), Signer::new("k"));
+    let rules = TokenRules { issuer: Some("one".into()), ..Default::default() };
+    let keys = Keyring::load(folder.write("jwks.json", key.set()).0.path(), &rules, folder.0.path()).unwrap();
+    assert_eq!(caller(&keys, &key.sign(json!({"aud": null}))), player("ada"));
+    for claim in ["client_id", "azp"] {
+        assert_eq!(caller(&keys, &key.sign(json!({"aud": null, claim: "shop"}))), Err(BadToken::Misdirected));
+    }
+}
+
+#[test]
+fn a_key_that_has_left_its_set_is_withdrawn_whatever_else_the_set_has() {
+    for rest in [json!([]), json!([{"kty": "RSA"}]), json!([{"kty": "oct", "k": "AA"}])] {
+        let (folder, key) = (Folder::new(), Signer::new("k"));
+        let service = Arc::new(Mutex::new((Some(key.set()), 0)));
+        let url = serve(folder.0.path(), service.clone());
+        let issuers = entry("two", "two:", &format!("jwks = '{url}'\nca = 'ca.pem'"));
+        let keys = folder.write("jwks.json", key.set()).write("issuers.toml", issuers).load();
+        let taken = |keys: &Keyring| ["one", "two"].map(|iss| caller(keys, &key.sign(json!({"iss": iss}))).is_ok());
+        eventually(|| taken(&keys) == [true; 2] && faults(&keys).is_empty());
+
+        let set = json!({"keys": rest}).to_string();
+        folder.write("jwks.json", &set);
+        service.lock().unwrap().0 = Some(set);
+        keys.fetch_all();
+        keys.refresh();
+        eventually(|| taken(&keys) == [false; 2]);
+        keys.refresh();
+        service.lock().unwrap().0 = None;
+        fs::remove_file(folder.path("jwks.json")).unwrap();
+        assert_eq!(taken(&folder.load()), [false; 2], "after a restart, beside {rest}");
+    }
+}
+
+#[test]
+fn an_issuer_is_withdrawn_whatever_is_wrong_with_the_others() {
+    let other = |prefix, file| entry("three", prefix, &format!("jwks = '{file}'"));
+    for rest in [other("three:", "absent.json"), other("3:", "set.json"), "# None is left.".into()] {
+        let (folder, key) = (Folder::new(), Signer::new("k"));
+        let both = entry("two", "two:", "jwks = 'set.json'") + &other("three:", "set.json");
+        let keys = folder.write("set.json", key.set()).write("issuers.toml", both).load();
+        folder.write("issuers.toml", &rest);
+        keys.refresh();
+        assert!(caller(&keys, &key.sign(json!({"iss": "two"}))).is_err(), "{rest}");
+    }
+}
+
+/// Whether a node with these keys takes a link from one with the certificate of `peer`.
+fn takes_link(keys: &Keyring, own: &Folder, peer: &Folder) -> bool {
+    let dialler = Folder::new();
+    for (from, file) in [(own, "ca.pem"), (peer, "node.pem"), (peer, "node.key")] {
+        fs::copy(from.path(file), dialler.path(file)).unwrap();
+    }
+    let name = loom_keys::NODE_NAME.try_into().unwrap();
+    let mut client = rustls::ClientConnection::new(Tls::load(dialler.0.path()).unwrap().to_peers, name).unwrap();
+    let mut server = rustls::ServerConnection::new(keys.tls().for_peers.clone()).unwrap();
+    let (mut near, mut far) = std::os::unix::net::UnixStream::pair().unwrap();
+    std::thread::spawn(move || client.complete_io(&mut far).map(drop));
+    server.complete_io(&mut near).is_ok()
+}
+
+#[test]
+fn no_bad_certificate_keeps_an_old_authority_or_another_certificate_in_force() {
+    for bad in ["public.pem", "public.key", "node.key"] {
+        let (folder, leaked, new) = (Folder::new(), Folder::new(), Folder::new());
+        let install = |from: &Folder| {
+            ["ca.pem", "node.pem", "node.key"].map(|file| fs::copy(from.path(file), folder.path(file)).unwrap())
+        };
+        install(&leaked);
+        issue_public_certificate(&folder, 3001);
+        let keys = folder.load();
+        assert!(takes_link(&keys, &leaked, &leaked));
+
+        install(&new);
+        folder.write(bad, "");
+        assert!(faults(&keys).contains(bad));
+        let own = if bad == "node.key" { &leaked } else { &new };
+        assert_eq!([&leaked, &new].map(|peer| takes_link(&keys, own, peer)), [false, true], "{bad}");
+    }
 }

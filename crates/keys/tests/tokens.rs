@@ -120,9 +120,10 @@ fn verdict_of_a_login_key(members: Value, others: &[Value]) -> anyhow::Result<Re
     let keys = [&[key], others].concat();
     std::fs::write(folder.path().join("jwks.json"), json!({"keys": keys}).to_string()).unwrap();
     let (claims, key) =
-        (json!({"sub": "a", "role": "player", "exp": NOW_S + 1}), EncodingKey::from_ec_der(&pair.serialize_der()));
+        (json!({"sub": "a", "iss": "login", "exp": NOW_S + 1}), EncodingKey::from_ec_der(&pair.serialize_der()));
     let token = jsonwebtoken::encode(&Header::new(Algorithm::ES256), &claims, &key).unwrap();
-    Ok(verdict(&TokenChecker::load(folder.path(), &TokenRules::default())?, &token))
+    let rules = TokenRules { issuer: Some("login".into()), ..Default::default() };
+    Ok(verdict(&TokenChecker::load(folder.path(), &rules)?, &token))
 }
 
 /// The control of the next three.

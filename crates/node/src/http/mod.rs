@@ -27,7 +27,7 @@ use hyper::service::service_fn;
 use hyper::{Method, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use loom_keys::Grant;
-use loom_protocol::{CallError, Caller, ErrorCode, Role};
+use loom_protocol::{CallError, ErrorCode, Role};
 use parking_lot::Mutex;
 use serde_json::json;
 use tokio::net::{TcpListener, TcpStream};
@@ -324,9 +324,7 @@ fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
     let bearer = credentials.and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
     match bearer.and_then(|(_, token)| node.grant(token.trim(), node.cluster_time())) {
         Some(grant) => grant,
-        None if node.config.keys.is_none() => {
-            Ok(Grant { caller: Caller::new("", Role::Operator), expires_ms: u64::MAX })
-        }
+        None if node.config.keys.is_none() => Ok(Grant::of_insecure_node()),
         None => Err(CallError::new(ErrorCode::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`")),
     }
 }

@@ -35,7 +35,8 @@ pub(crate) async fn run(keys: Option<Arc<Keyring>>, mut hangup: Signal) {
 pub(crate) fn advice(keys: &Keyring) -> Vec<String> {
     let faults = keys.faults().into_iter().map(|fault| {
         format!(
-            "This node keeps its last good keys: {fault}. Mend that. A file that is meant to be gone needs a restart."
+            "Something is wrong among this node's keys: {fault}. Mend that. For a file that can't be read, the node keeps its \
+             last good keys until it restarts."
         )
     });
     expiry_warnings(keys).into_iter().chain(faults).collect()

@@ -150,6 +150,19 @@ fn a_secret_that_is_spoilt_is_told_of_and_its_tokens_stay_good() {
 }
 
 #[test]
+fn a_new_secret_ends_the_old_tokens_on_open_connections_too() {
+    let fixture = Fixture::secure(1, &[]);
+    let mut socket = fixture.socket(0, "server");
+    assert_eq!(socket.count(), 1);
+    write(&fixture, "token.secret", &"new".repeat(20));
+    eventually("a refusal", || {
+        let call = socket.prepare("/", "count", json!({}));
+        socket.send(&call);
+        socket.next().unwrap()["error"]["code"] == "unauthorized"
+    });
+}
+
+#[test]
 fn a_certificate_that_is_about_to_expire_is_told_of() {
     let fixture = Fixture::secure(1, &[]);
     assert_eq!(fixture.metric("loom_certificates_overdue"), 0.0);
