@@ -42,7 +42,8 @@ pub(super) async fn answer(
             (200, arguments)
         }
         _ => {
-            let request = OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments };
+            let subject = sender.grant.caller.subject.to_string();
+            let request = OperatorRequest { subject, changes, endpoint: endpoint.to_owned(), arguments };
             let stopped = || CallError::new(ErrorCode::Unavailable, "this node has stopped");
             let write = node.ask(request).await.ok_or_else(stopped)?;
             let (node, is_status) = (node.clone(), endpoint == "status");

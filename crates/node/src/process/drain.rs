@@ -52,7 +52,7 @@ async fn until_last(node: &Node) {
 }
 
 async fn ask(node: &Node, changes: bool, endpoint: &str, arguments: Value) -> anyhow::Result<OperatorResponse> {
-    let request = OperatorRequest { changes, endpoint: endpoint.into(), arguments };
+    let request = OperatorRequest { subject: String::new(), changes, endpoint: endpoint.into(), arguments };
     let write = node.ask(request).await.context("the first lane has stopped")?;
     Ok(tokio::task::spawn_blocking(write).await?)
 }

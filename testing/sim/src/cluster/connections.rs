@@ -77,7 +77,7 @@ impl Cluster {
         self.connections.remove(&id);
     }
 
-    /// Sends an operator's request, which is lost if the node is down.
+    /// Sends an operator's request, which is lost if the node is down. Its subject is `operator at NODE`.
     pub(crate) fn request(
         &mut self,
         node: usize,
@@ -88,7 +88,12 @@ impl Cluster {
         self.last_number += 1;
         let (id, request) = (
             OperatorRequestId(self.last_number),
-            OperatorRequest { changes, endpoint: endpoint.to_owned(), arguments },
+            OperatorRequest {
+                subject: format!("operator at {node}"),
+                changes,
+                endpoint: endpoint.to_owned(),
+                arguments,
+            },
         );
         self.post(node, 0, Input::Operator(id, Box::new(request)));
         id

@@ -54,7 +54,8 @@ impl Operator {
         if let ("tasks", Some(tasks)) = (*endpoint, body["tasks"].as_array()) {
             self.parked_tasks = tasks.iter().map(|task| task["id"].clone()).collect();
         }
-        let is_sensible = answer.is_none() && matches!(status, 200 | 404 | 409 | 412 | 429 | 503);
+        let is_banned = *endpoint == "bans/lift" && *status == 401;
+        let is_sensible = answer.is_none() && (is_banned || matches!(status, 200 | 404 | 409 | 412 | 429 | 503));
         demand("operator", is_sensible, || format!("{endpoint} was answered {answer:?}, then {status} {body}"))?;
         *answer = Some(response);
         Ok(())

@@ -1,6 +1,6 @@
 //! A ban that has been answered reaches every node's driver in good time, and stays there until it is lifted.
 
-use loom_sim::{Shape, Violation};
+use loom_sim::{Harm, Shape, Violation};
 use serde_json::json;
 
 use crate::stage::*;
@@ -69,4 +69,23 @@ fn a_node_that_was_away_learns_of_a_ban_and_brings_no_lifted_one_back() -> Verdi
     stage.run_for(ms(SPREADS_WITHIN_MS))?;
     assert_eq!((banning(&stage, 7, "ada"), banning(&stage, 7, "mallory")), (vec![], Vec::from_iter(0..7)));
     stage.finish()
+}
+
+#[test]
+fn a_banned_operator_lifts_no_ban_through_a_node_that_has_yet_to_hear_of_it() -> Verdict {
+    for harm in [Harm::Wipe, Harm::None] {
+        let (mut stage, eve) = (stage()?, format!("operator at {GATEWAY}"));
+        stage.cluster.power_off(GATEWAY);
+        assert_eq!(ask(&mut stage, FIRST, "bans", &eve)?, 200);
+        stage.cluster.harm(GATEWAY, harm);
+        stage.cluster.start(GATEWAY);
+        for _ in 0..200 {
+            stage.ask(GATEWAY, "bans/lift", json!({"subject": eve}));
+            stage.run_for(ms(5))?;
+        }
+        stage.run_for(ms(SPREADS_WITHIN_MS))?;
+        assert_eq!(banning(&stage, 7, &eve), Vec::from_iter(0..7));
+        assert_eq!(ask(&mut stage, GATEWAY, "bans/lift", &eve)?, 401);
+    }
+    Ok(())
 }

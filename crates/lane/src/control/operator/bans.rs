@@ -17,6 +17,14 @@ pub(super) fn subject(text: &str) -> Result<String, ApiError> {
     })
 }
 
+/// The driver has checked the request's token, but perhaps before the node had heard of a ban.
+pub(super) fn check(asker: &str, now_ms: u64, directory: &Directory) -> Result<(), ApiError> {
+    match directory.ban(asker) {
+        Some(ban) if ban.until_ms > now_ms => Err(ApiError::new(401, "unauthorized", "the token's subject is banned")),
+        _ => Ok(()),
+    }
+}
+
 /// A ban for so many seconds from now. Zero lifts it.
 pub(super) fn directive(
     subject: String,

@@ -26,6 +26,10 @@ impl DirectiveChange {
         Self { directive, published: None, answered: BTreeSet::new() }
     }
 
+    pub(super) fn is_published(&self) -> bool {
+        self.published.is_some()
+    }
+
     /// `node` has this record for the target or subject on its disk. The directory must have been told of it.
     pub(super) fn handle_saved(&mut self, node: NodeId, saved: Option<&Record>) {
         if self.published.as_ref().is_none_or(|published| saved.is_some_and(|it| Directive::is_covered(published, it)))

@@ -32,11 +32,6 @@ impl Declaration {
     pub(super) fn new(now: Moment, names: &[String], membership: &Membership) -> Result<Self, ApiError> {
         let mut nodes = BTreeSet::new();
         for name in names {
-            if !membership.is_settled() && membership.directory().node(NodeId::of(name)).is_none() {
-                return Err(ApiError::unavailable(
-                    "this node has only just started, and may yet hear of that name. Try again",
-                ));
-            }
             nodes.insert(known_node(membership.directory(), name)?.id());
         }
         Ok(Self { nodes: nodes.into_iter().collect(), answers: BTreeMap::new(), next_ask: now, rounds: 0 })

@@ -45,6 +45,7 @@ const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 const QUERY_LIMIT: Duration = Duration::from_secs(1);
 /// `status` must be quick in a sick cluster too, so it waits only this long for the names of nearly full contexts.
 const NAMING_LIMIT: Duration = Duration::from_millis(250);
+const HOLDING_LIMIT: Duration = Duration::from_millis(500);
 const LOOKUP_LIMIT: Duration = Duration::from_secs(4);
 const INIT_LIMIT: Duration = Duration::from_secs(25);
 const MOVE_LIMIT: Duration = Duration::from_secs(25);
@@ -57,6 +58,8 @@ type Progress = Result<Option<Value>, ApiError>;
 pub(super) struct OperatorApi {
     me: NodeId,
     tasks: BTreeMap<TaskId, Task>,
+    /// Requests that wait, until their deadlines, for a node that has just started to hear who is banned.
+    held: Vec<(OperatorRequestId, OperatorRequest, Moment)>,
     /// Starts from the node's generation id, so that an answer meant for an earlier generation finds no task.
     next_task_id: TaskId,
     next_review: Moment,
@@ -66,6 +69,7 @@ pub(super) struct OperatorApi {
 #[derive(Debug)]
 struct Task {
     request: OperatorRequestId,
+    subject: String,
     deadline: Moment,
     work: Work,
 }
@@ -99,8 +103,8 @@ enum OpState {
 
 impl OperatorApi {
     pub(super) fn new(me: NodeId, generation: GenerationId) -> Self {
-        let (tasks, next_review, failing_disks) = Default::default();
-        Self { me, tasks, next_task_id: TaskId(generation.0), next_review, failing_disks }
+        let (tasks, held, next_review, failing_disks) = Default::default();
+        Self { me, tasks, held, next_task_id: TaskId(generation.0), next_review, failing_disks }
     }
 
     /// `now` has the time by which tokens expire.
@@ -112,7 +116,19 @@ impl OperatorApi {
         membership: &mut Membership,
         effects: &mut Vec<Effect>,
     ) {
-        let progress = Request::try_from(request).and_then(|request| self.begin(now, id, request, membership, effects));
+        // A node that knows no cluster can do nothing to one, and `status` must answer at any node.
+        let must_wait = !membership.is_settled() && membership.directory().config().is_some();
+        let progress = Request::try_from(request).and_then(|parsed| {
+            bans::check(&request.subject, now.unix_ms, membership.directory())?;
+            if !must_wait || matches!(parsed, Request::Status) {
+                self.begin(now, (id, &request.subject), parsed, membership, effects)
+            } else if self.held.len() < MAX_TASKS {
+                self.held.push((id, request.clone(), now.moment + HOLDING_LIMIT));
+                Ok(None)
+            } else {
+                Err(just_started())
+            }
+        });
         effects.extend(respond(progress).map(|response| Effect::Answer(id, response)));
     }
 
@@ -177,10 +193,26 @@ impl OperatorApi {
         }
     }
 
-    pub(super) fn turn(&mut self, time: Now, membership: &mut Membership, effects: &mut Vec<Effect>) -> Moment {
+    /// `tokens_ms` is the time by which tokens and bans expire.
+    pub(super) fn turn(
+        &mut self,
+        time: Now,
+        tokens_ms: u64,
+        membership: &mut Membership,
+        effects: &mut Vec<Effect>,
+    ) -> Moment {
         let now = time.moment;
+        if membership.is_settled() {
+            for (id, request, _) in std::mem::take(&mut self.held) {
+                self.handle_request(Now { unix_ms: tokens_ms, ..time }, id, &request, membership, effects);
+            }
+        }
+        for (id, ..) in self.held.extract_if(.., |(.., deadline)| now >= *deadline) {
+            effects.push(Effect::Answer(id, just_started().into()));
+        }
         if now >= self.next_review && !self.tasks.is_empty() {
             self.next_review = now + REVIEW_INTERVAL;
+            self.end_tasks_of_the_banned(tokens_ms, membership.directory(), effects);
             for (&task_id, task) in self.tasks.iter_mut().filter(|(_, task)| now + SEARCH_LIMIT / 2 < task.deadline) {
                 if let Work::Query(query) = &mut task.work {
                     query.repeat_if_doubtful(task_id, membership.directory(), effects);
@@ -204,13 +236,23 @@ impl OperatorApi {
                 response.map(|response| effects.push(Effect::Answer(task.request, response))).is_none()
             });
         }
-        if self.tasks.is_empty() { Moment::NEVER } else { self.next_review }
+        let review = if self.tasks.is_empty() { Moment::NEVER } else { self.next_review };
+        self.held.first().map_or(review, |&(.., deadline)| deadline.min(review))
+    }
+
+    /// A change that is published goes on, so that an operator who bans itself gets its answer.
+    fn end_tasks_of_the_banned(&mut self, now_ms: u64, directory: &Directory, effects: &mut Vec<Effect>) {
+        self.tasks.retain(|_, task| {
+            let is_published = matches!(&task.work, Work::Directive(change) if change.is_published());
+            let refusal = bans::check(&task.subject, now_ms, directory).err().filter(|_| !is_published);
+            refusal.map(|refusal| effects.push(Effect::Answer(task.request, refusal.into()))).is_none()
+        });
     }
 
     fn begin(
         &mut self,
         Now { moment: now, unix_ms }: Now,
-        id: OperatorRequestId,
+        (id, asker): (OperatorRequestId, &str),
         request: Request,
         membership: &mut Membership,
         effects: &mut Vec<Effect>,
@@ -272,11 +314,6 @@ impl OperatorApi {
             _ if directory.config().is_none() => {
                 return Err(ApiError::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
             }
-            Request::Restoring(_) | Request::Forget(_) | Request::StoredSchema | Request::RememberKinds(_)
-                if !membership.is_settled() =>
-            {
-                return Err(ApiError::unavailable("this node has only just started. Try again"));
-            }
             Request::Restoring(is_restoring) => {
                 let question = Question::Gate(membership.set_restoring(now, is_restoring));
                 let directory = membership.directory();
@@ -332,11 +369,16 @@ impl OperatorApi {
                 (Work::Drain(Drain::new(now, node)), DRAIN_LIMIT)
             }
         };
-        let earlier = self.tasks.insert(task_id, Task { request: id, deadline: now + limit, work });
+        let earlier =
+            self.tasks.insert(task_id, Task { request: id, subject: asker.into(), deadline: now + limit, work });
         assert!(earlier.is_none() && self.tasks.len() <= MAX_TASKS, "tasks are bounded, and each has an id of its own");
         (self.next_task_id, self.next_review) = (TaskId(task_id.0.wrapping_add(1)), now);
         Ok(None)
     }
+}
+
+fn just_started() -> ApiError {
+    ApiError::unavailable("this node has only just started. Try again")
 }
 
 impl Task {

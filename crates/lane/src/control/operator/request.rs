@@ -312,7 +312,7 @@ mod tests {
                 (false, "inspect", json!({ "context": path })),
                 (false, "tree", json!({ "context": path })),
             ] {
-                let request = OperatorRequest { changes, endpoint: endpoint.into(), arguments };
+                let request = OperatorRequest { subject: String::new(), changes, endpoint: endpoint.into(), arguments };
                 let status = Request::try_from(&request).err().map(|error| OperatorResponse::from(error).status);
                 assert_eq!(status, (!is_taken).then_some(400), "{endpoint} with {bytes} bytes");
             }
@@ -343,7 +343,7 @@ mod tests {
             (true, "rules", json!({ "target": "/", "place": "apart" }), 400),
             (true, "rules", json!({ "target": "room", "place": "pin" }), 400),
         ] {
-            let request = OperatorRequest { changes, endpoint: endpoint.into(), arguments };
+            let request = OperatorRequest { subject: String::new(), changes, endpoint: endpoint.into(), arguments };
             assert_eq!(OperatorResponse::from(Request::try_from(&request).unwrap_err()).status, status, "{request:?}");
         }
     }
