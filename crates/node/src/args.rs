@@ -1,17 +1,26 @@
 //! The `node` command line. Each setting comes from a flag, or else the environment, or else the TOML file.
+//! An empty value is as if it were not given, since templates leave such values.
 
+use std::any::TypeId;
+use std::ffi::OsStr;
 use std::num::{NonZeroU32, NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use clap::Arg;
 use clap::builder::BoolishValueParser;
 use loom_protocol::schema::SchemaId;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+/// How the name of each setting's variable begins.
+const VARIABLES: &str = "LOOM_";
 
 /// Runs one node of a cluster.
 ///
 /// A restart is the same command line, whether the data directory is intact, old or empty.
-#[derive(Clone, Debug, Default, clap::Args, Deserialize)]
+#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
+#[command(mut_args = adapt)]
 #[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
 pub struct NodeArgs {
     /// A TOML file with any of these settings, named like the flags. Flags and the environment override it.
@@ -56,10 +65,10 @@ pub struct NodeArgs {
     pub cores: Option<usize>,
     /// Turns off TLS and tokens, and makes every caller an operator.
     #[arg(long, env = "LOOM_INSECURE", value_parser = BoolishValueParser::new())]
-    pub insecure: bool,
+    pub insecure: Option<bool>,
     /// On an insecure node, takes a caller that presents a token for whoever it names, such as `player:ada`.
     #[arg(long, env = "LOOM_BELIEVE_TOKENS", value_parser = BoolishValueParser::new())]
-    pub believe_tokens: bool,
+    pub believe_tokens: Option<bool>,
     /// On an insecure node, the hosts whose web pages may call it, beside localhost and its own.
     #[arg(long, env = "LOOM_ALLOW_SITES", value_name = "HOST,...", value_delimiter = ',')]
     pub allow_sites: Vec<String>,
@@ -117,10 +126,10 @@ pub struct NodeArgs {
     // A follower that stalls then delays no commit. It is off because it sends about 45% more packets, and gained nothing
     // on steady machines. Try it where followers often stall (journal/decisions/lazy-replication.md).
     #[arg(long, env = "LOOM_EAGER_REPLICATION", value_parser = BoolishValueParser::new())]
-    pub eager_replication: bool,
+    pub eager_replication: Option<bool>,
     /// Moves no contexts for load from the shards that this node leads. Give it to every node.
     #[arg(long, env = "LOOM_NO_BALANCING", value_parser = BoolishValueParser::new())]
-    pub no_balancing: bool,
+    pub no_balancing: Option<bool>,
     /// The budget from which all the node's bounds on memory are derived, in MiB [default: three quarters of what its
     /// control group or its machine has]
     #[arg(long, env = "LOOM_MEMORY_MIB", value_name = "MIB")]
@@ -154,64 +163,70 @@ pub struct NodeArgs {
     pub log: Option<String>,
     /// Writes the log as one JSON object a line.
     #[arg(long, env = "LOOM_LOG_JSON", value_parser = BoolishValueParser::new())]
-    pub log_json: bool,
+    pub log_json: Option<bool>,
     /// Lets `POST /v1/faults` cut and delay this node's links, for tests. Only on an insecure node.
     #[arg(long, hide = true)]
-    pub allow_faults: bool,
+    pub allow_faults: Option<bool>,
 }
 
 impl NodeArgs {
-    /// Fills in, from the TOML file, what flags and the environment left open.
-    pub(crate) fn with_file(self) -> anyhow::Result<Self> {
-        let Some(path) = &self.config else { return Ok(self) };
-        let text = std::fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))?;
-        let file: Self = toml::from_str(&text).with_context(|| format!("{} has a mistake", path.display()))?;
-        Ok(Self {
-            config: self.config,
-            name: self.name.or(file.name),
-            data: self.data.or(file.data),
-            listen: self.listen.or(file.listen),
-            peer_listen: self.peer_listen.or(file.peer_listen),
-            seeds: if self.seeds.is_empty() { file.seeds } else { self.seeds },
-            cluster: self.cluster.or(file.cluster),
-            advertise: self.advertise.or(file.advertise),
-            public_address: self.public_address.or(file.public_address),
-            machine: self.machine.or(file.machine),
-            zone: self.zone.or(file.zone),
-            cores: self.cores.or(file.cores),
-            insecure: self.insecure || file.insecure,
-            believe_tokens: self.believe_tokens || file.believe_tokens,
-            allow_sites: if self.allow_sites.is_empty() { file.allow_sites } else { self.allow_sites },
-            drain_on_stop: self.drain_on_stop.or(file.drain_on_stop),
-            keys: self.keys.or(file.keys),
-            token_issuer: self.token_issuer.or(file.token_issuer),
-            token_audience: self.token_audience.or(file.token_audience),
-            token_max_role: self.token_max_role.or(file.token_max_role),
-            token_claims: if self.token_claims.is_empty() { file.token_claims } else { self.token_claims },
-            address_connections: self.address_connections.or(file.address_connections),
-            player_connections: self.player_connections.or(file.player_connections),
-            player_calls: self.player_calls.or(file.player_calls),
-            player_subscriptions: self.player_subscriptions.or(file.player_subscriptions),
-            address_rate: self.address_rate.or(file.address_rate),
-            address_mib: self.address_mib.or(file.address_mib),
-            player_rate: self.player_rate.or(file.player_rate),
-            player_mib: self.player_mib.or(file.player_mib),
-            server_mib: self.server_mib.or(file.server_mib),
-            handler_limit_ms: self.handler_limit_ms.or(file.handler_limit_ms),
-            eager_replication: self.eager_replication || file.eager_replication,
-            no_balancing: self.no_balancing || file.no_balancing,
-            memory_mib: self.memory_mib.or(file.memory_mib),
-            disk_mib: self.disk_mib.or(file.disk_mib),
-            resident_mib: self.resident_mib.or(file.resident_mib),
-            pending_mib: self.pending_mib.or(file.pending_mib),
-            retry_window: self.retry_window.or(file.retry_window),
-            erase_within: self.erase_within.or(file.erase_within),
-            player_records_mib: self.player_records_mib.or(file.player_records_mib),
-            server_records_mib: self.server_records_mib.or(file.server_records_mib),
-            force_schema: self.force_schema.or(file.force_schema),
-            log: self.log.or(file.log),
-            log_json: self.log_json || file.log_json,
-            allow_faults: self.allow_faults || file.allow_faults,
-        })
+    /// Drops empty values, and fills in from the TOML file what flags and the environment left open.
+    pub(crate) fn completed(self) -> anyhow::Result<Self> {
+        let mut settings = Map::new();
+        if let Some(path) = &self.config {
+            let text = std::fs::read_to_string(path).with_context(|| format!("can't read {}", path.display()))?;
+            let file: Self = toml::from_str(&text).with_context(|| format!("{} has a mistake", path.display()))?;
+            settings.extend(file.by_name()?.into_iter().filter(|(_, value)| !is_empty(value)));
+        }
+        let unset = Self::default().by_name()?;
+        for (name, value) in self.by_name()?.into_iter().filter(|(name, value)| *value != unset[name]) {
+            if is_empty(&value) {
+                let variable = format!("{VARIABLES}{}", name.to_uppercase().replace('-', "_"));
+                let is_hidden = std::env::var_os(&variable).is_some_and(|it| !is_blank(&it));
+                ensure!(!is_hidden, "--{name} is empty, and would hide {variable}: drop one of them");
+            } else {
+                settings.insert(name, value);
+            }
+        }
+        Ok(serde_json::from_value(settings.into())?)
+    }
+
+    fn by_name(&self) -> anyhow::Result<Map<String, Value>> {
+        serde_json::to_value(self).and_then(serde_json::from_value).context("a setting is malformed")
+    }
+
+    pub(crate) fn is_insecure(&self) -> bool {
+        self.insecure == Some(true)
     }
 }
+
+/// Lets a switch stand alone or take a value, and passes over a variable that is empty.
+fn adapt(mut argument: Arg) -> Arg {
+    let is_switch = argument.get_value_parser().type_id() == TypeId::of::<bool>();
+    if is_switch && argument.get_action().takes_values() {
+        argument = argument.num_args(0..=1).require_equals(true).default_missing_value("true");
+        argument = argument.value_name("BOOL").hide_possible_values(true);
+    }
+    unless_blank(argument)
+}
+
+/// Passes over an argument's variable if that is empty.
+pub(crate) fn unless_blank(argument: Arg) -> Arg {
+    let is_blank = argument.get_env().and_then(std::env::var_os).is_some_and(|value| is_blank(&value));
+    if is_blank { argument.env(None) } else { argument }
+}
+
+fn is_blank(text: &OsStr) -> bool {
+    text.as_encoded_bytes().trim_ascii().is_empty()
+}
+
+fn is_empty(value: &Value) -> bool {
+    match value {
+        Value::String(text) => is_blank(text.as_ref()),
+        Value::Array(items) => items.iter().all(is_empty),
+        other => other.is_null(),
+    }
+}
+
+#[cfg(test)]
+mod tests;

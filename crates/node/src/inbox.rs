@@ -28,6 +28,8 @@ pub(crate) enum Input {
     Unlink(NodeId, GenerationId),
     /// The node's settings now name its cluster.
     ClusterIdFound,
+    /// The operator has named this cluster among the keys.
+    ClusterIdGiven(loom_lane::ClusterId),
     News(LinkNews),
     FaultsChanged,
     /// The flush of the log that the next completions come from.

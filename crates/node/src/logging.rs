@@ -31,8 +31,11 @@ pub(crate) fn start(args: &NodeArgs) -> anyhow::Result<()> {
     let is_terminal = std::io::stderr().is_terminal();
     stdio::start().context("can't start the log; check the node's limits on threads, open files and memory")?;
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
-    let _already_set =
-        if args.log_json { log.json().flatten_event(true).try_init() } else { log.with_ansi(is_terminal).try_init() };
+    let _already_set = if args.log_json == Some(true) {
+        log.json().flatten_event(true).try_init()
+    } else {
+        log.with_ansi(is_terminal).try_init()
+    };
     log_handler_panics_briefly();
     Ok(())
 }

@@ -104,7 +104,7 @@ fn present_boot() -> Option<u64> {
 
 pub(crate) fn usual_directory() -> PathBuf {
     let shared_memory = || format!("/dev/shm/loom-witness-{}", rustix::process::geteuid().as_raw()).into();
-    std::env::var_os("LOOM_WITNESS_DIR").map_or_else(shared_memory, PathBuf::from)
+    std::env::var_os("LOOM_WITNESS_DIR").filter(|folder| !folder.is_empty()).map_or_else(shared_memory, PathBuf::from)
 }
 
 /// Makes the directory unless it exists, and fails if it is another user's.

@@ -166,6 +166,11 @@ impl Membership {
         self.state.former = Some(former);
     }
 
+    /// As [`Identity::cluster`], for a node that runs already. It does not take the node out of a cluster that it has joined.
+    pub fn set_given_cluster(&mut self, cluster: ClusterId) {
+        self.state.given = Some(cluster);
+    }
+
     /// Whether the node belongs to a cluster but has lost its saved directory, and no other node has told it all again.
     pub fn has_lost_log(&self) -> bool {
         self.state.has_lost_log()

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_cluster::{ShardStanding, Standing};
+use loom_cluster::{ClusterId, ShardStanding, Standing};
 use loom_units::{LogIndex, Moment, ShardId};
 
 use crate::Lane;
@@ -24,6 +24,11 @@ impl Lane {
             (replica.shard(), ShardStanding { history: replica.history(), served_term: replica.served_term(now) })
         });
         standings.filter(|(_, standing)| standing.history.index() > LogIndex::NONE).collect()
+    }
+
+    /// The node's settings have come to name its cluster.
+    pub fn handle_given_cluster(&mut self, cluster: ClusterId) {
+        self.control.wake().membership.set_given_cluster(cluster);
     }
 
     /// Whether this is a secure node whose settings don't name its cluster. Every lane is told.

@@ -44,6 +44,7 @@ struct Target {
 
 /// Founds a cluster once its first nodes have met, and waits until it is ready. A founded one is left as it is.
 #[derive(Clone, clap::Args)]
+#[command(mut_args = crate::args::unless_blank)]
 pub struct InitArgs {
     #[command(flatten)]
     target: Target,
@@ -66,6 +67,7 @@ pub struct InitArgs {
 
 /// Asks a node for one of its health checks, and fails unless that passes.
 #[derive(Clone, Debug, clap::Args)]
+#[command(mut_args = crate::args::unless_blank)]
 pub struct ProbeArgs {
     /// Which check.
     #[arg(default_value = "readyz", value_parser = ["livez", "healthz", "caughtupz", "readyz"])]

@@ -7,6 +7,7 @@
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct ClusterSetting {
     /// By the operator.
     given: Option<ClusterId>,
+    /// The flag beats the file.
+    has_flag: bool,
     /// By this node, in an earlier run.
     noted: Option<ClusterId>,
     /// The operator's file and this node's own, if it is secure.
@@ -31,6 +34,9 @@ pub(crate) struct ClusterSetting {
     lacks_id: AtomicBool,
     /// What the operator should do about that, and whether players are turned away until then.
     advice: Mutex<Option<(String, bool)>>,
+    joined: OnceLock<ClusterId>,
+    /// Says so, if the file has come to name another cluster than that.
+    contradiction: Mutex<Option<String>>,
 }
 
 impl ClusterSetting {
@@ -45,10 +51,19 @@ impl ClusterSetting {
             Some([file, note]) => (read(file)?, read(note)?),
             None => (None, None),
         };
-        // A container's variable is empty until the id is known.
-        let flag = flag.map(str::trim).filter(|flag| !flag.is_empty());
-        let given = flag.map(str::parse).transpose().map_err(|why| anyhow!("--cluster is malformed: {why}"))?;
-        Ok(Self { given: given.or(in_file), noted, files, lacks_id: AtomicBool::new(false), advice: Mutex::default() })
+        let given =
+            flag.map(|it| it.trim().parse()).transpose().map_err(|why| anyhow!("--cluster is malformed: {why}"))?;
+        let (lacks_id, advice, joined, contradiction) = Default::default();
+        Ok(Self {
+            given: given.or(in_file),
+            has_flag: given.is_some(),
+            noted,
+            files,
+            lacks_id,
+            advice,
+            joined,
+            contradiction,
+        })
     }
 
     /// Compares it with the cluster of the data directory, which may be a `fork`, and returns the one that the node is bound to.
@@ -89,18 +104,44 @@ impl ClusterSetting {
     pub(crate) fn complete_status(&self, status: &mut Value) {
         let advice = self.advice.lock().clone();
         status["operators_only"] = advice.as_ref().is_some_and(|&(_, is_needed)| is_needed).into();
-        if let Some(((advice, _), all)) = advice.zip(status["advice"].as_array_mut()) {
-            all.push(advice.into());
+        if let Some(all) = status["advice"].as_array_mut() {
+            all.extend(
+                advice.map(|(advice, _)| advice).into_iter().chain(self.contradiction.lock().clone()).map(Value::from),
+            );
         }
+    }
+}
+
+/// Follows the operator's file for as long as the node runs, and has `bind` hear of each new id there.
+pub(crate) async fn watch(setting: &ClusterSetting, bind: impl Fn(ClusterId)) {
+    let Some([file, _]) = setting.files.as_ref().filter(|_| !setting.has_flag) else { return };
+    let mut last = setting.given;
+    loop {
+        let given = look(file).await;
+        if let Some(id) = given.filter(|_| given != last) {
+            bind(id);
+        }
+        last = given;
+        let contradiction = given.zip(setting.joined.get()).filter(|(given, own)| given != *own).map(|(given, own)| {
+            format!("This node belongs to the cluster {own}, but {} says {given}. It will not start again until that is corrected.", file.display())
+        });
+        let earlier = std::mem::replace(&mut *setting.contradiction.lock(), contradiction.clone());
+        if let Some(news) = contradiction.filter(|_| earlier.is_none()) {
+            tracing::warn!("{news}");
+        }
+        tokio::time::sleep(LOOK_INTERVAL).await;
     }
 }
 
 /// The node has joined `cluster`. If its settings lack that id, this notes it, or else asks for it and waits.
 /// Returns once they have it.
 pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, is_needed: bool) {
+    setting.joined.get_or_init(|| cluster);
     let Some([file, note]) = setting.files.clone().filter(|_| setting.lacks_id()) else { return };
     let remedy = format!("give every node --cluster {cluster}, or write {cluster} into {}", file.display());
-    if blocking(move || write(&note, cluster)).await.is_ok() {
+    // The file may have come just as this cluster was founded by mistake.
+    let is_contradicted = look(&file).await.is_some_and(|given| given != cluster);
+    if !is_contradicted && blocking(move || write(&note, cluster)).await.is_ok() {
         tracing::info!(
             "noted the cluster's id among the keys. For a machine that is set up anew to know it too, {remedy}"
         );
@@ -114,7 +155,7 @@ pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, is_need
         };
         tracing::warn!("{advice}");
         *setting.advice.lock() = Some((advice, is_needed));
-        while !is_given(&file, cluster).await {
+        while look(&file).await != Some(cluster) {
             tokio::time::sleep(LOOK_INTERVAL).await;
         }
         tracing::info!(%cluster, "found the cluster's id among the keys");
@@ -123,9 +164,9 @@ pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, is_need
     *setting.advice.lock() = None;
 }
 
-async fn is_given(file: &Path, cluster: ClusterId) -> bool {
+async fn look(file: &Path) -> Option<ClusterId> {
     let file = file.to_owned();
-    blocking(move || read(&file)).await.is_ok_and(|id| id == Some(cluster))
+    blocking(move || read(&file)).await.ok()?
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> anyhow::Result<T> + Send + 'static) -> anyhow::Result<T> {

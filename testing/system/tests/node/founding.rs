@@ -28,6 +28,10 @@ fn assert_that_it_founds_nothing_once_wiped(fixture: &mut Fixture, id: &str) {
     fixture.cluster.wipe(0).unwrap();
     fixture.cluster.power_off(0).unwrap();
     fixture.cluster.restart(0).unwrap();
+    assert_that_it_founds_nothing(fixture, id);
+}
+
+fn assert_that_it_founds_nothing(fixture: &Fixture, id: &str) {
     let init =
         fixture.cluster.operator().request(&fixture.cluster.address(0), "/v1/init", Some(&json!({"tolerate": 0})));
     let (status, why) = init.unwrap();
@@ -93,4 +97,22 @@ fn the_directory_of_another_cluster_leaves_a_noted_id_as_it_is() {
     let refusal = format!("{:#}", fixture.cluster.restart(0).unwrap_err());
     assert!(refusal.contains("belongs to another cluster"), "{refusal}");
     assert_that_it_founds_nothing_once_wiped(&mut fixture, &id);
+}
+
+#[test]
+fn an_id_that_is_given_to_a_running_node_keeps_it_from_founding() {
+    let mut fixture = with_read_only_keys();
+    let id = status(&fixture)["cluster"].as_str().unwrap().to_owned();
+    fixture.cluster.wipe(0).unwrap();
+    fixture.cluster.restart(0).unwrap();
+    fs::write(fixture.keys().folder.path().join("cluster.id"), &id).unwrap();
+    eventually("the id in the advice", || status(&fixture)["advice"].to_string().contains(&id));
+    assert_that_it_founds_nothing(&fixture, &id);
+}
+
+#[test]
+fn a_running_node_tells_of_an_id_that_is_not_its_clusters() {
+    let fixture = Fixture::secure(1, &[]);
+    fs::write(fixture.keys().folder.path().join("cluster.id"), "00000000000000ff").unwrap();
+    eventually("the id in the advice", || status(&fixture)["advice"].to_string().contains("00000000000000ff"));
 }
