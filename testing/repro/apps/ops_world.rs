@@ -3,7 +3,7 @@
 //! | build | differs in that |
 //! | --- | --- |
 //! | `homeless` | the root's `grant` has no `home` |
-//! | `cents` | towns have version 2, and their upgrade turns their coins into cents |
+//! | `cents` | towns have version 2: their upgrade turns their coins into cents, and their vault has lost a member |
 //! | `renamed` | the argument of a pet's `receive` has another name, and the old one is retired |
 
 use loom::prelude::*;
@@ -22,9 +22,19 @@ async fn charge(_task: &Task, coins: u32) -> Result<u32, Retry> {
 }
 
 macro_rules! game {
-    ($module:ident, [$(with $home:ident)? $(plain $event:ident)?], [$($town:tt)*], [$($upgrade:tt)*], [$($pet:tt)*], $argument:ident) => {
+    (
+        $module:ident, [$(with $home:ident)? $(plain $event:ident)?],
+        [$($town:tt)*], [$($upgrade:tt)*], [$($pet:tt)*], $argument:ident, [$($member:tt)*]
+    ) => {
         mod $module {
             use super::*;
+
+            #[loom::data]
+            #[derive(Default)]
+            pub(crate) struct Vault {
+                gold: u32,
+                $($member)*
+            }
 
             #[loom::context]
             pub(crate) struct World {
@@ -39,6 +49,7 @@ macro_rules! game {
             #[loom::context(owner = Region, $($town)*)]
             pub(crate) struct Town {
                 pets: Children<Pet>,
+                vault: Value<Vault>,
                 coins: Counter,
             }
 
@@ -73,6 +84,11 @@ macro_rules! game {
                     self.regions.get_or_create(&region).found(town);
                 }
 
+                #[event]
+                fn raze(&self, region: Name) -> bool {
+                    self.regions.delete(&region)
+                }
+
                 #[event(home = from)]
                 fn travel(cx: &Cx<Self>, pet: Name, from: Address<Town>, to: Address<Town>) -> Result<(), Refusal> {
                     let traveller = cx.owned(&from).ok_or(Refusal::Missing)?.leave(&pet, &to)?;
@@ -100,6 +116,12 @@ macro_rules! game {
                 #[query]
                 fn balance(&self) -> i64 {
                     self.coins.get()
+                }
+
+                #[event]
+                fn hoard(&self, gold: u32) -> u32 {
+                    self.vault.update(|vault| vault.gold += gold);
+                    self.vault.get().gold
                 }
 
                 #[event]
@@ -174,15 +196,15 @@ macro_rules! game {
     };
 }
 
-game!(plain, [with home], [], [], [], coins);
-game!(homeless, [plain event], [], [], [], coins);
-game!(renamed, [with home], [], [], [retired = ["receive.coins"]], amount);
-game!(cents, [with home], [version = 2], [
+game!(plain, [with home], [], [], [], coins, [gems: u32,]);
+game!(homeless, [plain event], [], [], [], coins, [gems: u32,]);
+game!(renamed, [with home], [], [], [retired = ["receive.coins"]], amount, [gems: u32,]);
+game!(cents, [with home], [version = 2, retired = ["vault.gems"]], [
     #[upgrade]
     fn upgrade(&self, _cx: &Cx<Self>, _from: u32) {
         self.coins.add(100 * self.coins.take());
     }
-], [], coins);
+], [], coins, []);
 
 fn main() -> std::process::ExitCode {
     match std::env::var("BUILD").as_deref() {

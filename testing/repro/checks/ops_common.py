@@ -31,11 +31,20 @@ class CuttableRealm(Realm):
         self.tls.wrap_socket = lambda plain, **_: plain
 
     def command(self, *arguments, nodes=None, limit=20):
-        variables = {"LOOM_ADDRESS": ",".join("%s:%d" % self.address(node) for node in nodes or self.nodes)}
-        done = subprocess.run([lab.programs / "loom", *arguments], env=os.environ | variables, capture_output=True, text=True, timeout=limit)
+        variables = {"LOOM_ADDRESS": ",".join("{}:{}".format(*self.address(node)) for node in nodes or self.nodes)}
+        done = subprocess.run(
+            [lab.programs / "loom", *arguments],
+            env=os.environ | variables,
+            capture_output=True,
+            text=True,
+            timeout=limit,
+        )
         return done.returncode, (done.stdout + done.stderr).strip()
 
     def cut_off(self, node):
         others = [other for other in self.nodes if other != node]
-        require(self.http(node, "/v1/faults", {"cut": [f"n{other}" for other in others]})[0] == 200, "the links were not cut")
+        require(
+            self.http(node, "/v1/faults", {"cut": [f"n{other}" for other in others]})[0] == 200,
+            "the links were not cut",
+        )
         require(poll(lambda: self.status(node).get("isolated"), 30), "the node does not notice that it is cut off")

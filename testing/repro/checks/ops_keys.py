@@ -11,10 +11,11 @@ from lab import check, require
 def ops_renewal_drops_host_names(control):
     """ops-8. N206: `loom keys --renew` adds host names.
 
-    The certificate is renewed for one new host name, as docs/operations.md says. Clients must still reach the node by its old name.
-    In the control the old name is given again.
+    The certificate is renewed for one new host name, as docs/operations.md says. Clients must still reach the node by
+    its old name. In the control the old name is given again.
 
-    Cause: `KeysArgs::make` in `crates/keys/src/folder.rs` does not read the old certificate, nor say which names it drops."""
+    Cause: `KeysArgs::make` in `crates/keys/src/folder.rs` does not read the old certificate, nor say which names it
+    drops."""
     with Realm() as world:
         world.must("status")
         hosts = ["eu.game.example", *[world.host] * control]

@@ -36,8 +36,8 @@ def retry_all(world, town, act, acts_first):
 def ops_task_retry_pays_a_stranger(control):
     """ops-4. P96, and docs/recovery.md: the tasks of a deleted context "can be retried only by id".
 
-    While `loom tasks retry --from /` runs, a pet with a parked purchase is deleted, and another gets its name. The new pet must not get
-    the 500 coins. In the control that happens just before the command.
+    While `loom tasks retry --from /` runs, a pet with a parked purchase is deleted, and another gets its name. The new
+    pet must not get the 500 coins. In the control that happens just before the command.
 
     Cause: `crates/cli/src/tasks.rs` leaves orphans out when it lists, and then sends plain ids. `remedy_task` in
     `crates/engine/src/run/tasks.rs` takes each for an operator's wish to give an orphan to whoever is there."""
@@ -51,21 +51,27 @@ def ops_task_retry_pays_a_stranger(control):
 
         _, said = retry_all(world, town, replace_pet, control)
         coins, left = world.do(f"{town}/pet:rex", "balance"), len(world.listed("tasks"))
-    return (coins, left) == (0, 1), f"the new pet has {coins} coins, and {left} orphans are left; the command said: {said}"
+    return (coins, left) == (
+        0,
+        1,
+    ), f"the new pet has {coins} coins, and {left} orphans are left; the command said: {said}"
 
 
 @check
 def ops_task_retry_misses_a_traveller(control):
     """ops-4. docs/recovery.md: `--from /` retries all parked tasks, and those go with a context that changes owner.
 
-    While the command runs, a pet with a parked purchase goes to another town. If the command succeeds, no task may be left parked.
-    In the control the pet goes just before.
+    While the command runs, a pet with a parked purchase goes to another town. If the command succeeds, no task may be
+    left parked. In the control the pet goes just before.
 
-    Cause: a task's id has its path, and `remedy_task` follows no forwarding address. The command calls it "already retried or discarded"."""
+    Cause: a task's id has its path, and `remedy_task` follows no forwarding address. The command calls it "already
+    retried or discarded"."""
     with Realm() as world:
         a, b = world.town("east", "a"), world.town("east", "b")
         park_tasks(world, a)
-        succeeded, said = retry_all(world, a, lambda: world.do("/", "travel", {"pet": "rex", "from": a, "to": b}), control)
+        succeeded, said = retry_all(
+            world, a, lambda: world.do("/", "travel", {"pet": "rex", "from": a, "to": b}), control
+        )
         left = len(world.listed("tasks"))
     return not left or not (succeeded or control), f"{left} tasks are still parked; the command said: {said}"
 
@@ -74,11 +80,12 @@ def ops_task_retry_misses_a_traveller(control):
 def ops_dead_letter_loses_its_argument(control):
     """ops-5. P89, P93: a follow-up is applied once or kept, and a dead letter never expires.
 
-    A payment of 500 becomes a dead letter. No timer, follow-up or task is pending, so its argument is renamed and the old name retired,
-    as docs/evolution.md says. The letter is retried. The coins must arrive, or the letter must stay. In the control nothing is renamed.
+    A payment of 500 becomes a dead letter. No timer, follow-up or task is pending, so its argument is renamed and the
+    old name retired, as docs/evolution.md says. The letter is retried. The coins must arrive, or the letter must stay.
+    In the control nothing is renamed.
 
-    Cause: `objection` in `crates/engine/src/background/follow_ups/dead_letters.rs` does not look at the arguments, and the receiver
-    passes over a retired one. Neither `check-build` nor the manual speaks of dead letters."""
+    Cause: `objection` in `crates/engine/src/background/follow_ups/dead_letters.rs` does not look at the arguments, and
+    the receiver passes over a retired one. Neither `check-build` nor the manual speaks of dead letters."""
     with Realm() as world:
         town = world.town("east", "a")
         world.do(town, "pay", {"pet": f"{town}/pet:rex", "coins": 500})
@@ -89,4 +96,7 @@ def ops_dead_letter_loses_its_argument(control):
         _, said = world.loom("dead-letters", "retry", "--from", "/")
         time.sleep(2)
         coins, left = world.do(f"{town}/pet:rex", "balance"), len(world.listed("dead-letters"))
-    return (coins, left) in [(500, 0), (0, 1)], f"{coins} of 500 coins arrived, and {left} dead letters are left; the command said: {said}"
+    return (coins, left) in [
+        (500, 0),
+        (0, 1),
+    ], f"{coins} of 500 coins arrived, and {left} dead letters are left; the command said: {said}"
