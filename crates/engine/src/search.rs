@@ -7,7 +7,7 @@ use compact_str::CompactString;
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::background::Journey;
+use crate::addressee::Journey;
 use crate::scheduling::time_slice::TimeSlice;
 use crate::state::layout::{EXISTS, FORWARDING, Key, identity_of, parse_page_key};
 use crate::state::{Page, Scan, Slot, State};
@@ -85,7 +85,7 @@ impl Search {
             return locks.is_empty();
         }
         let sighting =
-            Sighting { identity: identity_of(cells), leg: Journey::of_resident(cells).map(|journey| journey.leg) };
+            Sighting { identity: identity_of(cells), leg: Journey::so_far(cells).map(|journey| journey.leg) };
         self.found.insert(path.clone(), sighting);
         true
     }

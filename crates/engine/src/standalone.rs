@@ -55,6 +55,8 @@ pub struct Standalone {
     seq: u64,
     /// The seed of the next event to start. It changes whenever one ends.
     seed: u64,
+    /// The highest clock of any shard. The time stands still, so only this can tell which of two shards' events came first.
+    clock: u64,
 
     /// The shards that have something to do now, and those that wait for a timeout. All others are left alone.
     busy: BTreeSet<usize>,
@@ -92,6 +94,7 @@ impl Standalone {
             now: Now { moment: Moment(0), unix_ms },
             seq: 0,
             seed: Random(0).next_u64(),
+            clock: 0,
             busy: BTreeSet::new(),
             waiting: BTreeSet::new(),
             timers: BTreeSet::new(),
@@ -272,9 +275,17 @@ impl Standalone {
 
     /// Retries or discards a parked task, as an operator does.
     pub fn remedy_task(&mut self, task: &TaskRef, remedy: TaskRemedy) -> Outcome {
-        let purpose = Purpose::Admin(Box::new(AdminOp::Tasks { keys: vec![task.key], remedy }));
-        let operator = Caller::new("", Role::Operator);
-        self.request((purpose, None), &operator, &task.context, "", Payload::empty_object(Encoding::Binary))
+        self.operate(&task.context, AdminOp::Tasks { keys: vec![task.key], remedy })
+    }
+
+    /// The same for a dead letter.
+    pub fn remedy(&mut self, letter: &crate::DeadLetterId, remedy: crate::Remedy) -> Outcome {
+        self.operate(&letter.sender, AdminOp::DeadLetters { numbers: vec![letter.number], remedy })
+    }
+
+    fn operate(&mut self, at: &Path, operation: AdminOp) -> Outcome {
+        let (purpose, operator) = (Purpose::Admin(Box::new(operation)), Caller::new("", Role::Operator));
+        self.request((purpose, None), &operator, at, "", Payload::empty_object(Encoding::Binary))
     }
 
     /// Runs the event that has begun, and then the timers that are due and the follow-ups, one after another. Returns what
@@ -355,6 +366,7 @@ impl Standalone {
         let shard = &mut self.shards[place];
         shard.catch_up(self.now);
         shard.engine.parts.core.fixed_seed = Some(self.seed);
+        shard.engine.parts.core.state.advance_clock(self.clock);
         shard.provide(&self.revision, self.visits);
         shard
     }
@@ -378,6 +390,7 @@ impl Standalone {
             self.seed = Random(self.seed).next_u64();
         }
         let sender = engine.parts.core.shard;
+        self.clock = self.clock.max(engine.parts.core.state.totals.clock);
         engine.wait_reports().clear();
         for message in std::mem::take(engine.outbox()) {
             match message {

@@ -111,6 +111,8 @@ pub struct TryId {
     /// The task.
     pub task: TaskRef,
     pub(crate) number: u64,
+    /// The id of the task's context.
+    pub(crate) context: Option<u64>,
 }
 
 /// How a try ended.

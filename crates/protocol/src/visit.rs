@@ -1,8 +1,9 @@
 //! How a client's visit to a context is named. Stored visits rely on these forms never changing.
 //!
-//! A visit's *ticket* is a name that tells its age, its caller and its grace. So a gateway can tell who may keep the visit, and a
-//! shard how long to wait for it, without reading any state.
+//! A visit's *ticket* is a name that tells its age, its context, its caller and its grace. So a gateway can tell who may keep the
+//! visit, and a shard how long to wait for it and where it has gone, without reading any state.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use sha2::{Digest, Sha256};
@@ -20,11 +21,20 @@ pub const STATE: &str = "loom.visit";
 /// The longest grace that a ticket can hold.
 pub const LONGEST_GRACE: Duration = Duration::from_secs(3600);
 
-const CALLER_DIGITS: std::ops::Range<usize> = 28..44;
+const CONTEXT_DIGITS: Range<usize> = 12..28;
+const CALLER_DIGITS: Range<usize> = 28..44;
+/// The tickets of earlier releases end here, and have random digits in the place of their context's.
+const GRACE_DIGITS: Range<usize> = 44..50;
 
-/// The ticket of a visit that begins at `now_ms`. Tickets sort by their times.
-pub fn new_ticket(now_ms: u64, random: u64, caller: &Caller, grace: Duration) -> String {
-    format!("{:012x}{random:016x}{}{:06x}", now_ms % (1 << 48), digest_of(caller), grace.min(LONGEST_GRACE).as_millis())
+/// The ticket of a visit that begins at `now_ms`, to the context with this id. Tickets sort by their times.
+pub fn new_ticket(now_ms: u64, random: u64, context: u64, caller: &Caller, grace: Duration) -> String {
+    let (time, grace) = (now_ms % (1 << 48), grace.min(LONGEST_GRACE).as_millis());
+    format!("{time:012x}{context:016x}{}{grace:06x}{:014x}", digest_of(caller), random >> 8)
+}
+
+/// The id of the context that the visit is to, which tells that from others of its name.
+pub fn context_of(ticket: &str) -> Option<u64> {
+    u64::from_str_radix(ticket.get(CONTEXT_DIGITS).filter(|_| ticket.len() > GRACE_DIGITS.end)?, 16).ok()
 }
 
 /// Whether the ticket was made for this caller.
@@ -34,7 +44,7 @@ pub fn is_held_by(ticket: &str, caller: &Caller) -> bool {
 
 /// How long the visit outlasts its last connection.
 pub fn grace_of(ticket: &str) -> Duration {
-    let ms = ticket.get(CALLER_DIGITS.end..).and_then(|digits| u32::from_str_radix(digits, 16).ok());
+    let ms = ticket.get(GRACE_DIGITS).and_then(|digits| u32::from_str_radix(digits, 16).ok());
     Duration::from_millis(ms.unwrap_or(0).into())
 }
 

@@ -11,6 +11,7 @@
 //! The cell also holds the call's date, which changes only when the receiver has logged it as expired. So a duplicate,
 //! however late, has either an expired date or the one with which it was applied, just as a client's has.
 
+pub(super) mod backlog;
 pub(super) mod dead_letters;
 pub(super) mod forwarding;
 mod in_flight;
@@ -27,11 +28,12 @@ use loom_protocol::{Call, Caller, Encoding, ErrorCode, Outcome, Path, Payload, R
 use loom_units::{Moment, ShardId};
 
 use self::dead_letters::DeadLetters;
-use self::forwarding::Redirect;
+use self::forwarding::{Redirect, take_signature};
 use self::in_flight::InFlight;
 use self::pending::{FollowUp, Pending, Undelivered, queue_key, split_key};
 use super::postponed::{Postponed, Work};
 use super::timers::TimerEntry;
+use crate::addressee::Addressee;
 use crate::core::Core;
 use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
 use crate::retry_records::restored_client;
@@ -62,6 +64,7 @@ pub(crate) struct FollowUps {
     /// A whole queue waits, since its follow-ups keep their order.
     postponed: Postponed<QueueId>,
     pacing: pacing::Pacing,
+    waiters: backlog::Waiters,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -144,6 +147,9 @@ struct Sent {
     has_expired: bool,
     /// It is to be sent again, as are all behind it. It keeps its id, and a late answer counts: none might ever be in time.
     is_overdue: bool,
+    is_marker: bool,
+    /// Its receiver has not run it, because the one before it had not ended there.
+    was_out_of_order: bool,
 }
 
 /// Where a follow-up is sent, and the client's name under which its outcome is recorded there.
@@ -283,6 +289,7 @@ impl FollowUps {
         if state.pages[slot].cells.scan(FOLLOW_UP).next().is_none() {
             TimerEntry::of_sender(&state.pages[slot].path).erase(&mut state.log);
         }
+        self.waiters.note_end(core, slot, key);
     }
 
     /// Does a turn's share of the work, adds to `reports`, and returns whether there is more to do at once.
@@ -337,6 +344,12 @@ impl FollowUps {
             return None;
         };
         let report = self.settle_outcomes(core, &id, slot, &mut queue);
+        // Those before it are for a context that has left. They go after that now, and this one has its turn when they have ended.
+        if let Some(first) = queue.sent.front().filter(|sent| sent.was_out_of_order && sent.outcome.is_none())
+            && core.state.pages[slot].cells.scan(&id.key).next().is_some_and(|(key, _)| split_key(key).1 < first.seq)
+        {
+            queue.forget_sent(&mut self.in_flight);
+        }
         self.renew_expired(core, &id, slot, &mut queue);
         // Both write whole follow-ups again, and leave the rest to a later batch.
         if core.state.log.is_full() {
@@ -393,12 +406,15 @@ impl FollowUps {
             // The sender may have been on another shard meanwhile, which settled it.
             let Some(cell) = core.state.pages[slot].cells.get(&key) else { continue };
             let redirect = Redirect::from_outcome(&outcome);
-            let Outcome::Rejected(_, rejection) = outcome else {
+            let Outcome::Rejected(_, mut rejection) = outcome else {
                 self.remove(core, slot, &key);
                 continue;
             };
             // A cell that can't be decoded stays, and is dealt with when it is next to be sent.
             let Ok(mut pending) = Pending::decode(cell) else { continue };
+            if let Some(receiver) = take_signature(&mut rejection).or(pending.addressee().id()) {
+                pending.ties.addressee = Addressee::of(Some(receiver));
+            }
             match redirect {
                 // The sender has been on another shard meanwhile, which took the follow-up further.
                 Some(new) if pending.redirect.as_ref().is_some_and(|known| !new.is_later_than(known)) => {}
@@ -514,26 +530,30 @@ impl FollowUps {
                     outcome: None,
                     has_expired: false,
                     is_overdue: false,
+                    was_out_of_order: false,
+                    is_marker: pending.is_marker(),
                 });
             }
             if place == 0 {
                 queue.route = Some((destination.clone(), shard));
                 queue.deadline = resend_at(core, queue.doublings);
             }
-            if pending.redirect.is_some() {
-                // An earlier leader may have been the one to send it there.
-                queue.note_record(Destination::original(&pending), seq);
+            if !pending.is_marker() {
+                if pending.redirect.is_some() {
+                    // An earlier leader may have been the one to send it there.
+                    queue.note_record(Destination::original(&pending), seq);
+                }
+                queue.note_record(destination.clone(), seq);
             }
-            queue.note_record(destination.clone(), seq);
             let after = place.checked_sub(1).map(|last| Predecessor { seq: queue.sent[last].seq, home: None });
             let sent = &mut queue.sent[place];
-            sent.is_overdue = false;
+            (sent.is_overdue, sent.was_out_of_order) = (false, false);
             if sent.outcome.is_some() {
                 continue;
             }
             let request = Request {
                 id: sent.request,
-                purpose: Purpose::FollowUp,
+                purpose: Purpose::FollowUp(Box::new(pending.addressee())),
                 caller: Caller::new(sender.as_str(), Role::Server),
                 call: Call {
                     client: destination.client,
@@ -600,10 +620,16 @@ impl FollowUps {
                     self.active.push(id);
                 }
             }
+            // It will be answered when its turn has come, and must not take up the shard's room meanwhile.
+            Response::OutOfOrder if sent.is_marker => self.in_flight.stop_counting(request),
             Response::Done(Outcome::Error(_))
             | Response::OutOfOrder
             | Response::Declined(_)
             | Response::Misnumbered(_) => {
+                if matches!(response, Response::OutOfOrder) {
+                    sent.was_out_of_order = true;
+                    self.active.push(id);
+                }
                 if !sent.is_overdue {
                     queue.deadline = queue.deadline.min(now + RETRY_AFTER);
                     queue.was_refused = true;
@@ -652,6 +678,7 @@ impl FollowUps {
             queue.deadline != Moment::NEVER
         });
         self.in_flight.forget_idle_shards();
+        self.waiters.time_out(now);
     }
 }
 

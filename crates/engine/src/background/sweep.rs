@@ -11,7 +11,7 @@ use loom_protocol::Path;
 use loom_units::Moment;
 use serde::{Deserialize, Serialize};
 
-use super::follow_ups::forwarding::{Forwarding, forget_earlier};
+use super::follow_ups::forwarding::{Forwarding, forget_earlier, succession};
 use super::outputs::ageing::life_of_outputs;
 use super::outputs::incarnations::Incarnations;
 use super::outputs::{Outputs, has_full_chunks};
@@ -211,6 +211,7 @@ fn sweep_page(
             core.state.write(slot, Write::Remove(FORWARDING));
         }
         forget_earlier(&mut core.state, slot, cutoff);
+        succession::forget_old(&mut core.state, slot, cutoff);
     }
     let is_empty = core.state.pages[slot].cells.is_empty();
     if is_empty {
@@ -233,5 +234,7 @@ fn is_settled(state: &mut State, key: &[u8]) -> Option<bool> {
 /// Whether a later pass may find something to do in a context's own page, though nothing is written to it.
 fn has_what_expires(core: &mut Core, slot: Slot) -> bool {
     let kinds = [RECORD_POINTER, CLIENT, SENDER, END, FORWARDING, EARLIER_FORWARDINGS];
-    kinds.iter().any(|kind| core.state.pages[slot].cells.scan(kind).next().is_some()) || has_full_chunks(core, slot)
+    kinds.iter().any(|kind| core.state.pages[slot].cells.scan(kind).next().is_some())
+        || succession::will_expire(&core.state.pages[slot].cells, &core.state.pages[slot].path)
+        || has_full_chunks(core, slot)
 }

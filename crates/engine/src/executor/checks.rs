@@ -67,8 +67,8 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
         }
         Origin::Task { task, step } => {
             let stored = state.pages[slot].cells.get(&task.key.cell()).map(StoredTask::decode);
-            if let (None, TaskStep::Record(result)) = (stored, step) {
-                parts.background.tasks.send_after(parts.core.now.moment, task.clone(), result.clone());
+            if let (None, TaskStep::Record(context, result)) = (stored, step) {
+                parts.background.tasks.send_after(parts.core.now.moment, task.clone(), *context, result.clone());
             }
             let stored = stored.filter(|stored| step.applies_to(stored)).ok_or(Stop::Over)?;
             job.method = stored.handler().into();
@@ -201,7 +201,10 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
     match known {
         Some(Ok(Known::Outcome(outcome))) if Redirect::from_outcome(&outcome).is_some() => {
             // The predecessor is still on its way, so this follow-up may go after it, and must not end here.
-            if let Receiver::Moved(_) = Receiver::of(&core.state.pages[slot].cells, call.sought) {
+            if let Some(addressee) = &call.addressee
+                && let Receiver::Moved(_) =
+                    Receiver::of(&core.state.pages[slot].cells, &job.to, addressee, core.latest_ms())
+            {
                 return Ok(());
             }
         }

@@ -6,6 +6,7 @@ use loom_units::{Moment, ShardId};
 use serde_bytes::ByteBuf;
 
 use super::{Executor, failed_timers};
+use crate::background::sign;
 use crate::backup::{LAYOUT, result, snapshot_name};
 use crate::core::Core;
 use crate::job::{Job, Origin};
@@ -60,7 +61,12 @@ impl Executor {
         let encoding = if is_admin { Encoding::Json } else { Encoding::Binary };
         let outcome = match result {
             Ok(bytes) => Outcome::Ok(stamp, Payload { encoding, bytes }),
-            Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
+            Err(mut rejection) => {
+                if matches!(&job.origin, Origin::Call(call) if call.addressee.is_some()) {
+                    sign(&mut rejection, &parts.core.state.pages[slot].cells, &job.to);
+                }
+                Outcome::Rejected(stamp, Box::new(rejection))
+            }
         };
         if let Outcome::Rejected(_, why) = &outcome
             && why.code == "handler_failed"

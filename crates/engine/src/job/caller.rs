@@ -131,6 +131,7 @@ impl Job {
             args: Payload { encoding: Encoding::Binary, bytes: call.key.args.clone() },
             earlier: call.prelude.intents.clone(),
             draws: call.prelude.draws.clone(),
+            place: call.place.clone(),
             wants_provisional: call.wants_provisional,
         };
         core.outbox.to_shard(shard, BetweenShards::Prepare(Box::new(prepare)));

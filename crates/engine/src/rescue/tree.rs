@@ -12,7 +12,7 @@ use loom_protocol::schema::Kind as StoredKind;
 
 use super::finding::{Finding, Sort};
 use super::world::World;
-use crate::background::Journey;
+use crate::addressee::Journey;
 use crate::backup::noted_progress;
 use crate::state::layout::{CHILD, EXISTS, FORWARDING, Key, VERSION_FIELD, identity_of, join, write_counter};
 use crate::state::{Damaged, Kind};
@@ -64,7 +64,7 @@ fn note_page(
     }
     if cells.get(EXISTS).is_some() && !path.is_root() {
         let address = addresses.entry(path.clone()).or_default();
-        (address.exists, address.identity, address.journey) = (true, identity_of(cells), Journey::of_resident(cells));
+        (address.exists, address.identity, address.journey) = (true, identity_of(cells), Journey::so_far(cells));
     }
     for (key, _) in cells.scan(CHILD) {
         let segment = str::from_utf8(&key[CHILD.len()..]).ok().and_then(|segment| segment.split_once(':'));

@@ -46,6 +46,23 @@ impl Draws {
         stream.finish()
     }
 
+    /// The identity of the context that the event with this seed now creates at `path`. It fits the numbers of JavaScript, and
+    /// is above those of earlier releases.
+    pub(super) fn identity(&self, seed: u64, path: &Path) -> u64 {
+        let earlier = if self.0.is_empty() { None } else { self.0.get(&lives_at(path)) };
+        let mut stream = SipHasher24::new_with_keys(seed, 1);
+        stream.write(path.as_str().as_bytes());
+        stream.write(&earlier.map_or(0, |count| count.drawn).to_le_bytes());
+        stream.finish() >> 12 | 1 << 52
+    }
+
+    /// A context leaves `path`. If this event has created it there, then the next one that it creates gets another identity.
+    pub(super) fn note_departure(&mut self, seed: u64, path: &Path, identity: u64) {
+        if identity == self.identity(seed, path) {
+            self.draw(seed, lives_at(path));
+        }
+    }
+
     /// Takes in what a call to another shard has drawn.
     pub(super) fn take_in(&mut self, risen: &[(Path, u64)]) {
         for (path, drawn) in risen {
@@ -64,4 +81,9 @@ impl Draws {
     pub(crate) fn risen(&self) -> DrawCounts {
         self.0.iter().filter(|(_, count)| count.has_risen).map(|(path, count)| (path.clone(), count.drawn)).collect()
     }
+}
+
+/// Names the count of the contexts that the event has both created at `path` and taken away.
+fn lives_at(path: &Path) -> Path {
+    path.child("loom.lives", "0").expect("both are names")
 }

@@ -35,7 +35,7 @@ impl Scope {
         let stored = run.copy_of(slot, &cell).expect("a step is checked before each run");
         let task = StoredTask::decode(&stored);
         match step {
-            TaskStep::Record(result) => run.write(slot, Kind::Put, &cell, &task.with_result(result).encode()),
+            TaskStep::Record(_, result) => run.write(slot, Kind::Put, &cell, &task.with_result(result).encode()),
             #[cfg(feature = "planted")]
             TaskStep::Finish if crate::planted::is_planted(crate::planted::Bug::TaskOutlivesResult) => {}
             TaskStep::Finish => run.remove_task(slot, key, &task),

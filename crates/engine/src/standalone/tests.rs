@@ -215,6 +215,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
             args: args(&attempt.number),
             earlier: Vec::new(),
             draws: Vec::new(),
+            place: Default::default(),
             wants_provisional: false,
         };
         world.shards[0]
@@ -423,7 +424,7 @@ impl Swamp {
     fn offer_follow_up(&mut self, like: &Request, sender: u64, home: u64) -> Request {
         let request = Request {
             id: RequestId(u64::MAX - sender),
-            purpose: Purpose::FollowUp,
+            purpose: Purpose::FollowUp(Box::default()),
             caller: Caller::new(format!("/kind:{sender}"), Role::Server),
             call: Call { client: "".into(), to: format!("/kind:{home}").parse().unwrap(), ..like.call.clone() },
             number: None,

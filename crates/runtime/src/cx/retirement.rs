@@ -24,6 +24,9 @@ pub(crate) struct Retirement {
     pub(crate) child: Path,
     condition: String,
     args: ByteBuf,
+    /// The [tenure](Scope::tenure) of the context that asked. An earlier release did not note it.
+    #[serde(default)]
+    tenure: Option<u64>,
 }
 
 /// Takes the method that decides whether a context is deleted. See [`Cx::delete_self_if`].
@@ -57,7 +60,7 @@ impl<C> Cx<C> {
     /// Has this context's owner delete it in a later event, if one of the context's methods then returns true:
     /// `cx.delete_self_if().is_empty()`. The method is asked in that event, so whatever has happened meanwhile counts.
     ///
-    /// Nothing is deleted if the context has changed owner by then.
+    /// Nothing is deleted if the context has been given to another owner by then, and never is another context of its name.
     pub fn delete_self_if(&self) -> C::Calls<Condition<'_>>
     where
         C: Declared,
@@ -83,14 +86,18 @@ impl Post for Condition<'_> {
         }
         scope.check_copy(&args);
         scope.check_deletion(&child);
-        scope.send(&owner, RETIRE, encode(&Retirement { child, condition: method.into(), args: args.into() }), false);
+        let retirement =
+            Retirement { child, condition: method.into(), args: args.into(), tenure: Some(scope.tenure()) };
+        scope.send(&owner, RETIRE, encode(&retirement), false);
     }
 }
 
 /// Runs [`RETIRE`] at the owner of a `C`. If that owner is gone, so is the child.
-pub(crate) fn retire<C: Context>(owner: &Scope, Retirement { child, condition, args }: Retirement) -> Invocation {
+pub(crate) fn retire<C: Context>(owner: &Scope, retirement: Retirement) -> Invocation {
+    let Retirement { child, condition, args, tenure } = retirement;
     let name = child.last().map_or("", |(_, name)| name);
-    let holds = match owner.child(C::KIND, name).map(|child| Link::new(owner, child)) {
+    let asker = owner.child(C::KIND, name).filter(|child| tenure.is_none_or(|it| it == owner.tenure_of(child)));
+    let holds = match asker.map(|child| Link::new(owner, child)) {
         None => false,
         Some(Link::Elsewhere(child)) => child.call(&condition, args.into_vec()),
         Some(Link::Here(child)) => {

@@ -7,7 +7,7 @@ pub(crate) mod closing;
 
 use std::time::Duration;
 
-use loom_engine::{FieldId, Scope};
+use loom_engine::{FieldId, Scope, Whereabouts};
 use loom_protocol::visit::{self, LEAVE, STATE};
 use loom_protocol::{Encoding, ErrorCode, Payload, Role};
 use serde::{Deserialize, Serialize};
@@ -304,7 +304,8 @@ impl<E> Welcome for Result<(), E> {
 pub fn join<C: Context, W: Welcome>(scope: &Scope, grace_ms: u64, handler: impl FnOnce(&Visit) -> W) -> W::Outcome {
     let presence = Presence::at::<C>(scope).expect("this is checked when the application is made");
     let (caller, since_ms) = (scope.caller(), scope.now_ms());
-    let ticket = visit::new_ticket(since_ms, scope.random(), &caller, Duration::from_millis(grace_ms));
+    let context = scope.id().expect("its event has begun");
+    let ticket = visit::new_ticket(since_ms, scope.random(), context, &caller, Duration::from_millis(grace_ms));
     let id: Name = ticket.parse().expect("digits make a name");
     let visit = Visit { id: id.clone(), name: Name::of_subject(&caller.subject), since_ms };
     if caller.role == Role::Player
@@ -343,12 +344,15 @@ pub(crate) fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) ->
     let Which { visit: id, name } = decode_arguments(args)?;
     let name = name.filter(|_| !is_event(method)).unwrap_or_else(|| Name::of_subject(&scope.caller().subject));
     if method == STATE {
+        scope.begin_query_of_address();
+        check_context(scope, &id);
         scope.begin_query();
         // A visit whose handler failed when it lapsed is still in the field, until an operator retries the dead letter.
         let is_over = !scope.has_timer(&visit::timer_name(&id));
         let ended = is_over.then(|| dismissals(scope).get(&(name, id)).unwrap_or(crate::name!("lapsed")));
         return Ok(Ok(encode(&serde_json::json!({ "ended": ended }))));
     }
+    check_context(scope, &id);
     scope.begin(false);
     if method == FORGET {
         dismissals(scope).remove(&(name, id));
@@ -357,4 +361,15 @@ pub(crate) fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) ->
         presence.end(&name, &id, if method == LAPSE { &Left::Lapsed } else { &Left::Willingly });
     }
     Ok(Ok(vec![EMPTY_MAP]))
+}
+
+/// Sends a client after the context of its visit, if that has left this address, whoever has come here since.
+fn check_context(scope: &Scope, ticket: &Name) {
+    if scope.is_clients_call() && !scope.has_timer(&visit::timer_name(ticket)) {
+        match scope.whereabouts(visit::context_of(ticket)) {
+            Whereabouts::Here => {}
+            Whereabouts::MovedTo(address) => scope.reject_as_missing(Some(address)),
+            Whereabouts::Gone => scope.reject_as_missing(None),
+        }
+    }
 }

@@ -17,6 +17,7 @@ struct Lot {
     bids: Value<u32>,
     closings: Counter,
     periods: Counter,
+    goods: Map<u32, String>,
 }
 
 #[loom::events]
@@ -47,6 +48,21 @@ impl Lot {
     fn grow(&self, cx: &Cx, most_at_once: u64) {
         assert!(cx.missed_periods() <= most_at_once);
         self.periods.add(1 + cx.missed_periods() as i64);
+    }
+
+    #[event]
+    fn stock(&self, bytes: usize) {
+        self.goods.insert(&(self.goods.len() as u32), "x".repeat(bytes));
+    }
+
+    #[event]
+    fn top_up(&self, bytes: usize) {
+        self.goods.insert(&0, self.goods.get(&0).unwrap() + &"x".repeat(bytes));
+    }
+
+    #[event]
+    fn sell_out(&self) {
+        self.goods.clear();
     }
 
     #[event]
@@ -129,4 +145,19 @@ fn a_repeating_timer_that_fails_at_many_missed_periods_catches_up_in_parts() {
         lot.advance(200 * PERIOD);
         assert_eq!(lot.inspect("/")["periods"], outage + 200);
     }
+}
+
+#[test]
+fn a_repeating_timer_outlasts_a_time_in_which_its_context_is_full() {
+    let lot = Sandbox::<Lot>::together();
+    lot.root().start_clock(true);
+    lot.root().stock(0);
+    for (event, bytes) in [("stock", 1 << 20), ("stock", 1 << 14), ("stock", 1 << 8), ("top_up", 1)] {
+        while lot.call("/", event, json!({"bytes": bytes})).is_ok() {}
+    }
+    lot.advance(1000 * PERIOD);
+    lot.root().sell_out();
+    lot.root().set_bids(1);
+    lot.advance(100 * PERIOD);
+    assert_eq!(lot.inspect("/")["periods"], 1100);
 }

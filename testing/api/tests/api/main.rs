@@ -21,6 +21,7 @@ mod late_changes;
 mod later;
 mod limits;
 mod modules;
+mod namesakes;
 mod nesting;
 mod old_gateways;
 mod placement;

@@ -232,8 +232,9 @@ fn a_task_follows_a_change_of_owner_whether_it_is_running_or_parked() {
         let before = world.tasks::<charge>();
         world.root().travel();
         world.root().join();
-        before[0].finish(2);
         assert_eq!(world.tasks::<charge>()[0].key, key);
+        before[0].finish(2);
+        assert!(world.tasks::<charge>().is_empty());
         assert!(world.retry_task(&the_parked(&world)));
         for task in world.tasks::<charge>() {
             task.finish(task.input.parse().unwrap());
@@ -280,6 +281,18 @@ fn a_result_is_never_given_to_a_namesake_and_its_own_context_gets_one() {
             assert_eq!(["/town:b/player:ada", namesake].map(|player| world.inspect(player)["gems"].clone()), [7, 0]);
             assert_eq!(Vec::from_iter(world.tasks::<charge>().iter().map(|task| task.input.clone())), ["9"]);
         }
+    }
+}
+
+#[test]
+fn a_result_passes_a_namesake_who_lives_where_its_try_began() {
+    for world in worlds() {
+        buy(&world, "7");
+        let first = world.tasks::<charge>();
+        world.root().wander(name("a"), name("b"));
+        world.root().join();
+        first[0].finish(7);
+        assert_eq!(["/town:b/player:ada", ADA].map(|player| world.inspect(player)["gems"].clone()), [7, 0]);
     }
 }
 

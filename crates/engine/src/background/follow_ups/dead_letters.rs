@@ -16,7 +16,8 @@ use loom_pages::{Cells, Write};
 use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 
-use super::pending::{FollowUp, Pending, RETURNED, Undelivered, split_key};
+use super::pending::{FollowUp, Pending, RETURNED, Ties, Undelivered, split_key, take_or_default};
+use crate::addressee::{Addressee, Journey};
 use crate::core::Core;
 use crate::limits;
 use crate::message::Remedy;
@@ -125,7 +126,7 @@ pub struct DeadLetterListing {
     pub stopped_at: Option<DeadLetterId>,
 }
 
-/// What a [`DEAD_LETTER`] cell holds. The digest of its follow-up's caller comes after it, but not in an older cell.
+/// What a [`DEAD_LETTER`] cell holds. The digest of its follow-up's caller and its [`Ties`] come after it, but not in an older cell.
 #[derive(Serialize, Deserialize)]
 struct Stored {
     pending: Pending,
@@ -178,14 +179,19 @@ impl DeadLetters {
         // If it only carried a rejection to a sender that had changed owner, the follow-up within is what is kept.
         let returned = if undelivered.event == RETURNED { undelivered.args.to_value().ok() } else { None };
         let pending = core.state.pages[slot].cells.get(key).and_then(|cell| Pending::decode(cell).ok());
+        if pending.as_ref().is_some_and(Pending::is_marker) {
+            return;
+        }
         let caller = pending.as_ref().map_or(0, |pending| pending.caller);
-        let (Undelivered { to, event, args, rejection, has_handler }, why, redirect) = match returned {
+        let (Undelivered { to, event, args, rejection, has_handler, ties }, why, redirect) = match returned {
             Some(original) => (original, undelivered.rejection.message.as_str(), None),
             None => (undelivered.clone(), why, pending.and_then(|pending| pending.redirect)),
         };
         let id = DeadLetterId { sender: core.state.pages[slot].path.clone(), number: split_key(key).1 };
         tracing::warn!(%id, %to, event, code = %rejection.code, rejection.message, why, "a rejected follow-up is kept as a dead letter");
-        let pending = Pending { redirect, caller, ..Pending::new(FollowUp { to, method: event, args }, has_handler) };
+        let ties = Ties { leg: None, ..ties };
+        let pending =
+            Pending { redirect, caller, ties, ..Pending::new(FollowUp { to, method: event, args }, has_handler) };
         self.store(core, slot, id.number, pending, rejection, why);
     }
 
@@ -200,7 +206,10 @@ impl DeadLetters {
     ) {
         let id = DeadLetterId { sender: event.to.clone(), number: core.state.tick().clock };
         tracing::warn!(%id, timer = name, event = event.method, rejection.message, "a failed timer is kept as a dead letter");
-        self.store(core, slot, id.number, Pending::new(event, false), rejection, &format!("it was the timer `{name}`"));
+        let context = Journey::of_resident(&core.state.pages[slot].cells, &event.to).map(|journey| journey.id);
+        let pending =
+            Pending::new(event, false).tied(Ties { sender: context, leg: None, addressee: Addressee::of(context) });
+        self.store(core, slot, id.number, pending, rejection, &format!("it was the timer `{name}`"));
     }
 
     fn store(
@@ -218,8 +227,8 @@ impl DeadLetters {
         rejection.message.truncate(rejection.message.floor_char_boundary(most));
         rejection.fields = None;
         let why = why[..why.floor_char_boundary(most)].to_owned();
-        let caller = pending.caller;
-        let stored = encode(&(Stored { pending, rejection, why, at_ms: core.now.unix_ms }, caller));
+        let (caller, ties) = (pending.caller, pending.ties.clone());
+        let stored = encode(&(Stored { pending, rejection, why, at_ms: core.now.unix_ms }, caller, ties));
         self.write(&mut core.state, slot, number, Some(&stored));
     }
 
@@ -368,13 +377,14 @@ pub(crate) fn shares_after_write(cells: &Cells, key: &[u8], stored: Option<&[u8]
 
 fn parse(cell: &[u8]) -> Option<Stored> {
     let (mut stored, rest) = postcard::take_from_bytes::<Stored>(cell).ok()?;
-    stored.pending.caller = decode(rest).unwrap_or(0);
+    let (caller, rest) = take_or_default(rest).unwrap_or_default();
+    (stored.pending.caller, stored.pending.ties) = (caller, decode(rest).unwrap_or_default());
     Some(stored)
 }
 
 fn read(sender: &Path, cell: &[u8]) -> Stored {
     parse(cell).unwrap_or_else(|| {
-        let Undelivered { to, event, args, rejection, has_handler } = Undelivered::unreadable(sender, cell);
+        let Undelivered { to, event, args, rejection, has_handler, .. } = Undelivered::unreadable(sender, cell);
         let pending = Pending::new(FollowUp { to, method: event, args }, has_handler);
         Stored { pending, rejection, why: String::new(), at_ms: 0 }
     })

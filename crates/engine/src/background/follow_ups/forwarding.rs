@@ -4,21 +4,27 @@
 //! outcome is a [`Redirect`], which is recorded like any other, and its sender sends it on. So the follow-up never
 //! leaves its sender's page, and has one outcome at each address that it visits.
 //!
-//! Contexts of one name may use an address one after another. A redirected follow-up therefore names the [`Journey`]
-//! of the context that it is after, and is applied to no other.
+//! Contexts of one name may use an address one after another. [`Receiver::of`] is the one place that tells them apart, for
+//! follow-ups, their reports, the results of tasks and visits.
 //!
 //! An *alias* is an address where no context lives, and whose forwarding address the application keeps up to date.
+
+pub(in crate::background) mod succession;
 
 use loom_pages::{Cells, Write};
 use loom_protocol::{Outcome, Path, Rejection};
 use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
 
-use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, Key, decode, encode, join};
+use self::succession::Succession;
+use crate::addressee::{Addressee, Journey};
+use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, Key, decode, encode, identity_of, join};
 use crate::state::{Slot, State};
 
 /// The code of the rejection that carries a [`Redirect`]. It passes only between engines.
 const REDIRECTED: &str = "loom.redirected";
+/// Starts the `moved_to` that names the context which has rejected a follow-up. That too passes only between engines.
+const SIGNED: &str = "/loom.context:";
 
 /// Where a context went when it changed owner.
 #[derive(Serialize, Deserialize)]
@@ -34,28 +40,21 @@ impl Forwarding {
     }
 }
 
-/// Tells a context that has changed owner from others of its name, and counts its changes of owner.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Journey {
-    #[serde(with = "postcard::fixint::le")]
-    pub(crate) id: u64,
-    /// A follow-up is redirected only to a later leg, so it can't go round in a circle.
-    pub(crate) leg: u64,
-}
-
 impl Journey {
-    /// A follow-up that comes from an alias is after no context in particular, like one that was sent to the address.
-    const ANY: Self = Self { id: 0, leg: 0 };
-
-    /// The journey of the context in `cells` once it has left `from`. `seed` is that of the event that takes it away.
-    pub(crate) fn on_leaving(cells: &Cells, from: &Path, seed: u64) -> Self {
-        match Self::of_resident(cells) {
-            Some(Self { id, leg }) => Self { id, leg: leg.saturating_add(1) },
-            None => Self { id: seed ^ stable_hash(from.as_str().as_bytes()), leg: 1 },
-        }
+    /// That of the context in `cells`, which are at `path`. None if no context is there.
+    #[inline]
+    pub(crate) fn of_resident(cells: &Cells, path: &Path) -> Option<Self> {
+        (cells.get(EXISTS).is_some() || path.is_root()).then(|| {
+            Self::so_far(cells).unwrap_or_else(|| {
+                // One that has no identity is known by its first address, which it has not left yet.
+                let identity = Some(identity_of(cells)).filter(|&identity| identity != 0);
+                Self { id: identity.unwrap_or_else(|| stable_hash(path.as_str().as_bytes())), leg: 0 }
+            })
+        })
     }
 
-    pub(crate) fn of_resident(cells: &Cells) -> Option<Self> {
+    /// The same, if the context has ever changed owner.
+    pub(crate) fn so_far(cells: &Cells) -> Option<Self> {
         decode(cells.get(JOURNEY)?).ok()
     }
 
@@ -66,8 +65,8 @@ impl Journey {
         format!("{:x}.{:x}.{queue}", self.id, self.leg)
     }
 
-    /// Reads a [`Self::client_name`]. A follow-up that has not been redirected has an empty one.
-    pub(crate) fn from_client_name(name: &str) -> Option<Self> {
+    /// Reads a [`Self::client_name`].
+    pub(super) fn from_client_name(name: &str) -> Option<Self> {
         let mut numbers = name.split('.').map(|number| u64::from_str_radix(number, 16).ok());
         Some(Self { id: numbers.next()??, leg: numbers.next()?? })
     }
@@ -76,7 +75,7 @@ impl Journey {
 /// Where to send a follow-up next, and which context it is after.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Redirect {
-    pub(in crate::background) to: Path,
+    pub(crate) to: Path,
     pub(in crate::background) journey: Journey,
 }
 
@@ -99,27 +98,51 @@ impl Redirect {
     }
 }
 
+/// Adds to the rejection of a follow-up which context it is from, so that a retry of its dead letter reaches no other.
+pub(crate) fn sign(rejection: &mut Rejection, cells: &Cells, path: &Path) {
+    if rejection.moved_to.is_none()
+        && rejection.code != "no_such_context"
+        && let Some(Journey { id, .. }) = Journey::of_resident(cells, path)
+    {
+        rejection.moved_to = format!("{SIGNED}{id}").parse().ok();
+    }
+}
+
+/// Takes out what [`sign`] has added.
+pub(super) fn take_signature(rejection: &mut Rejection) -> Option<u64> {
+    rejection.moved_to.take_if(|to| to.as_str().starts_with(SIGNED))?.last()?.1.parse().ok()
+}
+
 /// What a [`FORWARDING`] cell holds. One from an older backup lacks the journey, and is not followed.
 type Departure = (Forwarding, Journey);
 
-/// Where the receiver of a follow-up is, as far as one address knows.
+/// Where a context is, as far as one address knows.
 pub(crate) enum Receiver {
-    /// The follow-up is to be run at this address, which rejects it if no context is there.
+    /// At this address, if any context is.
     Here,
     Moved(Redirect),
-    /// The context that it is after is not here, and this address does not know where it went.
+    /// It is not here, and this address does not know where it went.
     Unknown,
 }
 
 impl Receiver {
-    /// `sought` is the journey that the follow-up is after, if it has been redirected.
-    pub(crate) fn of(cells: &Cells, sought: Option<Journey>) -> Self {
+    /// Looks for a context at `path`, whose cells these are. The time is `now_ms` at most.
+    pub(crate) fn of(cells: &Cells, path: &Path, addressee: &Addressee, now_ms: u64) -> Self {
         let moved = |(forwarding, journey): Departure| Self::Moved(Redirect { to: forwarding.to, journey });
-        let Some(sought) = sought.filter(|sought| *sought != Journey::ANY) else {
+        let whoever = || {
             let departure = if cells.get(EXISTS).is_some() { None } else { latest_departure(cells) };
-            return departure.map_or(Self::Here, moved);
+            departure.map_or(Self::Here, moved)
         };
-        if Journey::of_resident(cells).is_some_and(|resident| resident.id == sought.id) {
+        let sought = match addressee {
+            Addressee::Whoever => return whoever(),
+            Addressee::AsOf(postmark) => match succession::first_after(cells, path, postmark, now_ms) {
+                None => return whoever(),
+                Some(Succession { former: Some(id), .. }) => Journey { id, leg: 0 },
+                Some(Succession { former: None, .. }) => return Self::Unknown,
+            },
+            Addressee::Context(journey) => *journey,
+        };
+        if Journey::of_resident(cells, path).is_some_and(|resident| resident.id == sought.id) {
             return Self::Here;
         }
         let earlier = [&earlier_key(sought)[..], EARLIER_FORWARDINGS].map(|key| cells.get(key).map(departures_in));
@@ -133,7 +156,7 @@ fn latest_departure(cells: &Cells) -> Option<Departure> {
 }
 
 /// The cell that says where this context last went from an address that another has come to since.
-fn earlier_key(journey: Journey) -> Key {
+pub(crate) fn earlier_key(journey: Journey) -> Key {
     join(&[EARLIER_FORWARDINGS, &journey.id.to_be_bytes()])
 }
 
@@ -146,7 +169,7 @@ fn departures_in(cell: &[u8]) -> Vec<Departure> {
 /// address of another.
 pub(crate) fn displaced_forwarding(cells: &Cells) -> Option<(Key, Vec<u8>)> {
     let latest = latest_departure(cells)?;
-    if Journey::of_resident(cells).is_some_and(|resident| resident.id == latest.1.id) {
+    if Journey::so_far(cells).is_some_and(|resident| resident.id == latest.1.id) {
         return None;
     }
     Some((earlier_key(latest.1), encode(&vec![latest]).into_vec()))

@@ -5,14 +5,18 @@ use std::time::Duration;
 use loom_protocol::backup::{DIRECTORY_PREFIX, Extent, RELIST, Restore};
 use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
 use loom_units::{stable_digest, stable_hash};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::forwarding::Redirect;
+use crate::addressee::{Addressee, Journey};
 use crate::state::Damaged;
-use crate::state::layout::{FOLLOW_UP, Key, decode, encode, join};
+use crate::state::layout::{FOLLOW_UP, Key, encode, join};
 
 /// The follow-up that carries an [`Undelivered`], as MessagePack, to a sender that has changed owner since it sent that.
 pub const RETURNED: &str = "loom.returned";
+/// The method of a marker, behind which a context's follow-ups wait for those that it sent from an earlier address.
+pub(crate) const AWAIT_BACKLOG: &str = "$await";
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FollowUp {
@@ -39,6 +43,24 @@ pub(crate) struct Pending {
     pub(in crate::background) chase: Chase,
     #[serde(skip)]
     pub(in crate::background) restored: Option<Restored>,
+    #[serde(skip)]
+    pub(in crate::background) ties: Ties,
+}
+
+/// The contexts that a follow-up is from and for. One that an earlier release stored knows only their addresses.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ties {
+    /// The id of the context that is to hear of a rejection.
+    pub(crate) sender: Option<u64>,
+    /// The leg of its journey on which that sent it. A retried dead letter has none, since nothing is to wait for it.
+    pub(crate) leg: Option<u64>,
+    pub(crate) addressee: Addressee,
+}
+
+impl Ties {
+    pub(crate) fn from_sender(journey: Option<Journey>) -> Self {
+        Self { sender: journey.map(|it| it.id), leg: journey.map(|it| it.leg), addressee: Addressee::Whoever }
+    }
 }
 
 /// How long a follow-up has been after its receiver. One that moves on before each sending arrives can't be caught.
@@ -83,7 +105,20 @@ pub(in crate::background) struct Restored {
 
 impl Pending {
     pub(crate) fn new(follow_up: FollowUp, has_handler: bool) -> Self {
-        Self { follow_up, has_handler, redirect: None, at: 0, caller: 0, chase: Chase::default(), restored: None }
+        Self {
+            follow_up,
+            has_handler,
+            redirect: None,
+            at: 0,
+            caller: 0,
+            chase: Chase::default(),
+            restored: None,
+            ties: Ties::default(),
+        }
+    }
+
+    pub(crate) fn tied(self, ties: Ties) -> Self {
+        Self { ties, ..self }
     }
 
     pub(crate) fn sent_for(self, caller: u64) -> Self {
@@ -118,6 +153,15 @@ impl Pending {
         &self.follow_up.to
     }
 
+    pub(crate) fn is_marker(&self) -> bool {
+        self.follow_up.method == AWAIT_BACKLOG
+    }
+
+    /// The context that is sought at its next stop.
+    pub(in crate::background) fn addressee(&self) -> Addressee {
+        self.redirect.as_ref().map_or_else(|| self.ties.addressee.clone(), |redirect| redirect.journey.into())
+    }
+
     pub(crate) fn is_relisting(&self) -> bool {
         self.follow_up.method == RELIST
     }
@@ -136,25 +180,27 @@ impl Pending {
 
     pub(in crate::background) fn into_undelivered(self, rejection: Rejection) -> Undelivered {
         let FollowUp { to, method, args } = self.follow_up;
-        Undelivered { to, event: method, args, rejection, has_handler: self.has_handler }
+        Undelivered { to, event: method, args, rejection, has_handler: self.has_handler, ties: self.ties }
     }
 
-    /// A cell from an older backup ends after the follow-up, or before or after the date.
+    /// A cell of an earlier release ends after any of its parts.
     pub(crate) fn decode(cell: &[u8]) -> Result<Self, Damaged> {
         let (follow_up, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
-        if rest.is_empty() {
-            return Ok(Self::new(follow_up, false));
-        }
-        let ((has_handler, redirect), rest) = postcard::take_from_bytes(rest).map_err(|_| Damaged)?;
-        let (at, rest) =
-            if rest.is_empty() { (0, rest) } else { postcard::take_from_bytes(rest).map_err(|_| Damaged)? };
-        let (caller, chase, restored) = if rest.is_empty() { Default::default() } else { decode(rest)? };
-        Ok(Self { follow_up, has_handler, redirect, at, caller, chase, restored })
+        let ((has_handler, redirect), rest) = take_or_default(rest)?;
+        let (at, rest) = take_or_default(rest)?;
+        let ((caller, chase, restored), rest) = take_or_default(rest)?;
+        let (ties, _) = take_or_default(rest)?;
+        Ok(Self { follow_up, has_handler, redirect, at, caller, chase, restored, ties })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        encode(&(self, self.at, self.caller, self.chase, &self.restored)).into_vec()
+        encode(&(self, self.at, self.caller, self.chase, &self.restored, &self.ties)).into_vec()
     }
+}
+
+/// The next part of a cell, and the rest.
+pub(super) fn take_or_default<T: DeserializeOwned + Default>(cell: &[u8]) -> Result<(T, &[u8]), Damaged> {
+    if cell.is_empty() { Ok((T::default(), cell)) } else { postcard::take_from_bytes(cell).map_err(|_| Damaged) }
 }
 
 /// Stands for a caller among those of one address. Nobody can choose a subject that has another's.
@@ -175,9 +221,16 @@ pub struct Undelivered {
     pub rejection: Rejection,
     /// Whether the build that sent it had a method to take it back. One that has none is then to wait for that build.
     pub has_handler: bool,
+    #[serde(default)]
+    pub(crate) ties: Ties,
 }
 
 impl Undelivered {
+    /// The [id](crate::Scope::id) of the context that sent it, unless an earlier release has stored it.
+    pub fn sender(&self) -> Option<u64> {
+        self.ties.sender
+    }
+
     /// What stands for a cell that can't be decoded, which only a forged backup can bring.
     pub(in crate::background) fn unreadable(sender: &Path, cell: &[u8]) -> Self {
         Self {
@@ -186,6 +239,7 @@ impl Undelivered {
             args: Payload { encoding: Encoding::Binary, bytes: cell.to_vec() },
             rejection: Rejection::new("handler_failed", "the stored follow-up can't be decoded"),
             has_handler: false,
+            ties: Ties::default(),
         }
     }
 }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use loom_pages::Write;
+use loom_pages::{Cells, Write};
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
@@ -144,6 +144,13 @@ impl Incarnations {
         state.write(slot, Write::Remove(&key(self.oldest)));
         self.oldest += 1;
     }
+}
+
+/// When the latest context left the path, if that is still known: by the shard's clock, and in Unix ms.
+pub(crate) fn last_end(cells: &Cells) -> Option<(u64, u64)> {
+    let Incarnations { current, .. } = decode(cells.get(INCARNATIONS)?).ok()?;
+    let Record { shard_clock, unix_ms, .. } = decode(cells.get(&key(current.checked_sub(1)?))?).ok()?;
+    Some((shard_clock, unix_ms))
 }
 
 fn key(incarnation: u64) -> Key {

@@ -9,7 +9,8 @@ use loom_units::Moment;
 
 use super::stored::Need;
 use super::{Stage, TaskStep, Tasks};
-use crate::background::{Journey, Receiver};
+use crate::addressee::Addressee;
+use crate::background::Receiver;
 use crate::core::Core;
 use crate::message::{BetweenShards, StrayResult};
 use crate::task::TaskRef;
@@ -26,8 +27,11 @@ pub(super) struct ResultToForward {
 
 impl Tasks {
     /// Has the result of a try stored with its task, wherever that is by now.
-    pub(crate) fn send_after(&mut self, now: Moment, task: TaskRef, result: Vec<u8>) {
-        self.handle_stray(now, StrayResult { task, result: result.into(), journey: String::new(), redirects: 0 });
+    pub(crate) fn send_after(&mut self, now: Moment, task: TaskRef, context: Option<u64>, result: Vec<u8>) {
+        self.handle_stray(
+            now,
+            StrayResult { task, result: result.into(), addressee: Addressee::of(context), redirects: 0 },
+        );
     }
 
     pub(crate) fn handle_stray(&mut self, now: Moment, found: StrayResult) {
@@ -38,7 +42,7 @@ impl Tasks {
     pub(super) fn follow_stray(&mut self, core: &mut Core, ResultToForward { mut found, until }: ResultToForward) {
         if let Some(entry) = self.entries.get(&found.task) {
             if entry.need == Need::Result && !matches!(entry.stage, Stage::Stepping) {
-                self.queue_step(&found.task, TaskStep::Record(found.result.into_vec()));
+                self.queue_step(&found.task, TaskStep::Record(found.addressee.id(), found.result.into_vec()));
             }
             return;
         }
@@ -47,8 +51,8 @@ impl Tasks {
         if !is_moving && !self.unexamined.contains(context) && !self.arriving.contains(context) {
             let Some(slot) = state.open(context) else { return pass_on(core, found) };
             let page = &state.pages[slot];
-            if let Receiver::Moved(redirect) = Receiver::of(&page.cells, Journey::from_client_name(&found.journey)) {
-                (found.task.context, found.journey) = (redirect.to, redirect.journey.client_name(&[]));
+            if let Receiver::Moved(redirect) = Receiver::of(&page.cells, context, &found.addressee, core.now.unix_ms) {
+                (found.task.context, found.addressee) = (redirect.to, redirect.journey.into());
                 found.redirects = 0;
                 return self.strays.push_back(ResultToForward { found, until });
             }

@@ -27,6 +27,7 @@ use self::queue::Queue;
 use self::stored::Need;
 pub(crate) use self::stored::StoredTask;
 use super::postponed::{Postponed, Work};
+use crate::addressee::Journey;
 use crate::core::Core;
 use crate::fair_share::fair_share;
 use crate::limits;
@@ -48,8 +49,8 @@ const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 /// A change to a task's cell.
 #[derive(Clone)]
 pub(crate) enum TaskStep {
-    /// Stores a result.
-    Record(Vec<u8>),
+    /// Stores a result, for the context with this id.
+    Record(Option<u64>, Vec<u8>),
     /// Runs the handler on the stored result, and removes the task.
     Finish,
     /// Leaves the task to an operator, for this reason.
@@ -59,7 +60,7 @@ pub(crate) enum TaskStep {
 impl TaskStep {
     pub(crate) fn applies_to(&self, task: &StoredTask<'_>) -> bool {
         match self {
-            Self::Record(_) => task.need() == Need::Result,
+            Self::Record(..) => task.need() == Need::Result,
             Self::Finish => task.need() == Need::Handler,
             Self::Park(_) => task.need() != Need::Operator,
         }
@@ -260,7 +261,7 @@ impl Tasks {
         let task = &id.task;
         let ending = match ending {
             TryEnding::Finished(result) if result.len() <= limits::TASK_BYTES => {
-                return self.send_after(core.now.moment, task.clone(), result);
+                return self.send_after(core.now.moment, task.clone(), id.context, result);
             }
             ending => ending,
         };
@@ -296,7 +297,7 @@ impl Tasks {
     /// The event of a step has changed nothing.
     pub(crate) fn handle_rejection(&mut self, task: &TaskRef, step: &TaskStep, code: &str, message: &str) {
         let why = match step {
-            TaskStep::Record(_) => format!("its result could not be stored: {message}"),
+            TaskStep::Record(..) => format!("its result could not be stored: {message}"),
             TaskStep::Finish => format!("its result was rejected with {code}: {message}"),
             TaskStep::Park(_) => unreachable!("parking runs no handler, and is held to no limit"),
         };
@@ -358,7 +359,9 @@ impl Tasks {
     fn schedule(&mut self, state: &State, task: &TaskRef) {
         if self.entries[task].need == Need::Result {
             match self.early_results.remove(task) {
-                Some(early) => self.queue_step(task, TaskStep::Record(early.found.result.into_vec())),
+                Some(early) => {
+                    self.queue_step(task, TaskStep::Record(early.found.addressee.id(), early.found.result.into_vec()))
+                }
                 None => self.set_stage(task, Stage::Ready),
             }
         } else {
@@ -399,7 +402,8 @@ impl Tasks {
             return self.postpone(core.now.moment, &task, spec.name.into(), why);
         }
         let (input, number, interest) = (stored.input.to_vec(), core.random.next_u64(), Arc::new(()));
-        let id = TryId { task: task.clone(), number };
+        let journey = slot.and_then(|slot| Journey::of_resident(&core.state.pages[slot].cells, &task.context));
+        let id = TryId { task: task.clone(), number, context: journey.map(|journey| journey.id) };
         let order = TaskTry { id, spec, input, interest: Arc::downgrade(&interest) };
         #[cfg(feature = "planted")]
         if crate::planted::is_planted(crate::planted::Bug::EarlyTask) {

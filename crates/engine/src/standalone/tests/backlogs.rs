@@ -189,7 +189,7 @@ fn repeat_while_queued(ids: impl Iterator<Item = u64>) -> (Vec<u64>, BTreeSet<u6
         let (at, to, args) = (now.unix_ms, Path::root(), args(&0_usize));
         let request = Request {
             id: RequestId(id),
-            purpose: Purpose::FollowUp,
+            purpose: Purpose::FollowUp(Box::default()),
             caller: player(),
             call: Call { client: "sender".into(), seq: 1, at, ack: 0, to, event: "reply".into(), args },
             home: None,

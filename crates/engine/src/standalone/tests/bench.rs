@@ -121,6 +121,7 @@ pub(super) fn branch(
         args: args(&number),
         earlier: Vec::new(),
         draws: Vec::new(),
+        place: Default::default(),
         wants_provisional: false,
     };
     hand(world, Incoming::Shard(COORDINATOR, BetweenShards::Prepare(Box::new(prepare))));

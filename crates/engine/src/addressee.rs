@@ -1,0 +1,120 @@
+//! Which context is meant, of those that use one address one after another.
+//!
+//! Whatever outlasts an event and is for one context carries an [`Addressee`]. Loom's own work knows the context's id. A handler
+//! that sends a follow-up knows only an address, so that follow-up is for the context that had the address when it was sent.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// The context that something is for. Part of the stored format.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Addressee {
+    /// The one at the address, or else the last to have left it.
+    #[default]
+    Whoever,
+    /// The one of which that was true at this moment.
+    AsOf(Box<Postmark>),
+    /// The one with this [id](Journey::id), which has changed owner at least so often.
+    Context(Journey),
+}
+
+impl Addressee {
+    /// The context with this id. What an earlier release stored has none.
+    pub(crate) fn of(id: Option<u64>) -> Self {
+        id.map_or(Self::Whoever, |id| Self::Context(Journey { id, leg: 0 }))
+    }
+
+    pub(crate) fn id(&self) -> Option<u64> {
+        if let Self::Context(journey) = self { Some(journey.id) } else { None }
+    }
+}
+
+impl From<Journey> for Addressee {
+    fn from(journey: Journey) -> Self {
+        if journey == Journey::ANY { Self::Whoever } else { Self::Context(journey) }
+    }
+}
+
+/// Tells a context from others of its name, and counts its changes of owner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Journey {
+    /// The context's identity, unless an earlier release gave it none, or took it to another owner.
+    #[serde(with = "postcard::fixint::le")]
+    pub(crate) id: u64,
+    /// A follow-up is redirected only to a later leg, so it can't go round in a circle.
+    pub(crate) leg: u64,
+}
+
+impl Journey {
+    /// A follow-up that comes from an alias is after no context in particular.
+    pub(crate) const ANY: Self = Self { id: 0, leg: 0 };
+}
+
+/// A moment within an event: when a follow-up was sent, or when an address passed to another context.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Postmark {
+    /// Some bits that stand for the event.
+    #[serde(with = "postcard::fixint::le")]
+    pub(crate) event: u32,
+    pub(crate) place: Place,
+    /// Some bits that stand for the shard that ran this step, and that shard's clock.
+    #[serde(with = "postcard::fixint::le")]
+    pub(crate) shard: u32,
+    pub(crate) clock: u64,
+    /// For a sending, the latest that the time may have been. Otherwise the earliest.
+    pub(crate) unix_ms: u64,
+}
+
+impl Postmark {
+    /// Whether this sending is known to have come before `change`. The time is `now_ms` at most.
+    ///
+    /// The clocks of two shards say nothing about which of their events came first, so between those only the time can tell.
+    pub(crate) fn precedes(&self, change: &Self, now_ms: u64) -> bool {
+        if self.event == change.event {
+            self.place < change.place
+        } else if self.shard == change.shard {
+            self.clock < change.clock
+        } else {
+            // A change that lies in the future shows that the clocks have been set back.
+            self.unix_ms < change.unix_ms && change.unix_ms <= now_ms
+        }
+    }
+}
+
+/// A place in an event, numbered as the sections of a book are. Places sort as they would run on one shard.
+///
+/// A call to another shard and an item of `at_once` each have a section, so no number depends on how far those have got.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Place(SmallVec<[u32; 4]>);
+
+impl Place {
+    /// Goes to the start of the section `within`.
+    #[inline]
+    pub(crate) fn reset(&mut self, within: Option<&Self>) {
+        self.0.clear();
+        if let Some(within) = within {
+            self.0.extend_from_slice(&within.0);
+        }
+        self.0.push(0);
+    }
+
+    /// Goes on to the next place.
+    #[inline]
+    pub(crate) fn advance(&mut self) -> &Self {
+        *self.0.last_mut().expect("a run is within a section") += 1;
+        self
+    }
+
+    /// Begins a section, and returns what [`Self::leave`] needs.
+    #[inline]
+    pub(crate) fn enter(&mut self) -> usize {
+        self.advance();
+        self.0.push(0);
+        self.0.len() - 1
+    }
+
+    #[inline]
+    pub(crate) fn leave(&mut self, depth: usize) {
+        self.0.truncate(depth);
+    }
+}

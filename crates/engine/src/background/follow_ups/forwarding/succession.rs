@@ -1,0 +1,79 @@
+//! When an address passed from one context to another, so that a follow-up which was sent before is not given to the newcomer.
+//!
+//! Only an address that is used again has such cells. The newest stays for as long as its context does, however late a follow-up is.
+
+use loom_pages::{Cells, Write};
+use loom_protocol::Path;
+use serde::{Deserialize, Serialize};
+
+use super::latest_departure;
+use crate::addressee::{Journey, Postmark};
+use crate::state::layout::{Key, SUCCESSION, decode, encode, join};
+use crate::state::{Slot, State};
+
+/// What a [`SUCCESSION`] cell holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Succession {
+    pub(crate) at: Postmark,
+    /// The id of the context that had the address, unless that has been deleted or forgotten.
+    pub(crate) former: Option<u64>,
+    pub(crate) newcomer: u64,
+}
+
+impl Succession {
+    /// The cell that records it. A run of deletions needs only one.
+    pub(crate) fn into_cell(self, cells: &Cells) -> (Key, Vec<u8>) {
+        let key = match newest_first(cells).next() {
+            Some((key, newest)) if newest.former.is_none() && self.former.is_none() => key.into(),
+            newest => {
+                let number = newest.and_then(|(key, _)| key.last_chunk()).map_or(0, |it| u64::from_be_bytes(*it));
+                join(&[SUCCESSION, &number.wrapping_sub(1).to_be_bytes()])
+            }
+        };
+        (key, encode(&self).into_vec())
+    }
+}
+
+fn newest_first(cells: &Cells) -> impl Iterator<Item = (&[u8], Succession)> {
+    cells.scan(SUCCESSION).filter_map(|(key, cell)| Some((key, decode(cell).ok()?)))
+}
+
+/// The id of the context that is at the address, or else of the last to have gone from there to another owner.
+pub(crate) fn holder(cells: &Cells, path: &Path) -> Option<u64> {
+    Journey::of_resident(cells, path).or_else(|| Some(latest_departure(cells)?.1)).map(|journey| journey.id)
+}
+
+/// The earliest succession that came after `sent`.
+#[inline]
+pub(super) fn first_after(cells: &Cells, path: &Path, sent: &Postmark, now_ms: u64) -> Option<Succession> {
+    let all = newest_first(cells).map(|(_, succession)| succession);
+    // A restore may have undone the newest.
+    let standing = all.skip_while(|it| holder(cells, path).is_some_and(|holder| holder != it.newcomer));
+    standing.take_while(|it| sent.precedes(&it.at, now_ms)).last()
+}
+
+/// Whether [`forget_old`] will find something to do, though nothing is written to the page.
+pub(in crate::background) fn will_expire(cells: &Cells, path: &Path) -> bool {
+    cells.scan(SUCCESSION).nth(usize::from(holder(cells, path).is_some())).is_some()
+}
+
+/// Drops the successions from before `cutoff`, as far as the batch has room. At an address that is in use the newest of them stays,
+/// and turns away whatever was sent before it.
+pub(in crate::background) fn forget_old(state: &mut State, slot: Slot, cutoff: u64) {
+    let page = &state.pages[slot];
+    let mut all = newest_first(&page.cells).map(|(key, succession)| (Key::from(key), succession)).peekable();
+    let Some((_, newest)) = all.peek() else { return };
+    let is_in_use = newest.at.unix_ms >= cutoff || holder(&page.cells, &page.path).is_some();
+    let mut old = all.skip_while(|(_, succession)| succession.at.unix_ms >= cutoff);
+    let kept = if is_in_use { old.next() } else { None };
+    let dropped: Vec<Key> = old.map(|(key, _)| key).collect();
+    if let Some((key, kept)) = kept.filter(|_| !dropped.is_empty()) {
+        state.write(slot, Write::Put(&key, &encode(&Succession { former: None, ..kept })));
+    }
+    for key in dropped.iter().rev() {
+        if state.log.is_full() {
+            break;
+        }
+        state.write(slot, Write::Remove(key));
+    }
+}

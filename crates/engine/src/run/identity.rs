@@ -1,0 +1,156 @@
+//! How a run tells a context from the others that have had its address, and notes what later runs need for that.
+
+use loom_protocol::backup::{DIRECTORY_PREFIX, RELIST};
+use loom_protocol::{Path, Rejection};
+use loom_units::stable_hash;
+
+use super::{Run, Scope};
+use crate::addressee::{Addressee, Journey, Place, Postmark};
+use crate::background::{Backlog, RETURNED, Receiver, Succession, Ties, earlier_key, last_end};
+use crate::job::Origin;
+use crate::state::layout::{EXISTS, FOLLOW_UP_COUNT, SUCCESSION};
+use crate::state::{Kind, Slot, Usage};
+
+/// A follow-up that another shard has dated so little after a deletion may have been sent before it.
+const DOUBT_MS: u64 = 100;
+
+/// Where a certain context is, as far as one address knows.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Whereabouts {
+    /// At that address, if any context is.
+    Here,
+    /// It went from there to this address, and may have gone on.
+    MovedTo(Path),
+    /// It has been deleted, or left long ago.
+    Gone,
+}
+
+impl Scope {
+    /// Tells this context from all others of its name, wherever it goes. None if no context is here.
+    pub fn id(&self) -> Option<u64> {
+        let (mut run, slot) = self.own_page();
+        run.access(slot, EXISTS, Usage::Read);
+        run.journey(slot).map(|journey| journey.id)
+    }
+
+    /// Looks at this address for the context with this [id](Self::id), or else for the latest to have had the address.
+    pub fn whereabouts(&self, id: Option<u64>) -> Whereabouts {
+        let (mut run, slot) = self.own_page();
+        run.access(slot, EXISTS, Usage::Read);
+        match run.receiver(slot, &Addressee::of(id)) {
+            Receiver::Here => Whereabouts::Here,
+            Receiver::Moved(redirect) => Whereabouts::MovedTo(redirect.to),
+            Receiver::Unknown => Whereabouts::Gone,
+        }
+    }
+
+    /// Ends a follow-up before its handler starts, if its receiver is no longer at this address.
+    #[inline]
+    pub(super) fn check_receiver(&self) -> Result<(), Rejection> {
+        if self.run().addressee().is_none() {
+            return Ok(());
+        }
+        let (mut run, slot) = self.own_page();
+        // This read waits for an event that has brought the context here, and has not been resolved on this shard yet.
+        run.access(slot, EXISTS, Usage::Read);
+        match run.addressee().map_or(Receiver::Here, |addressee| run.receiver(slot, addressee)) {
+            Receiver::Here => Ok(()),
+            Receiver::Moved(redirect) => Err(redirect.into_rejection()),
+            Receiver::Unknown => {
+                let why = format!("the context that it is for is no longer at {}", run.job.to);
+                Err(Rejection::new("no_such_context", why))
+            }
+        }
+    }
+}
+
+impl Run {
+    #[inline]
+    fn addressee(&self) -> Option<&Addressee> {
+        if let Origin::Call(call) = &self.job.origin { call.addressee.as_deref() } else { None }
+    }
+
+    fn receiver(&self, slot: Slot, addressee: &Addressee) -> Receiver {
+        Receiver::of(self.cells(slot), &self.state.pages[slot].path, addressee, self.conditions.latest_ms)
+    }
+
+    /// That of the context at `slot`. This notes no access.
+    pub(super) fn journey(&self, slot: Slot) -> Option<Journey> {
+        Journey::of_resident(self.cells(slot), &self.state.pages[slot].path)
+    }
+
+    /// Whether this event has taken a context away from `slot`.
+    pub(super) fn has_vacated(&mut self, slot: Slot) -> bool {
+        self.state.write_set.deferred(slot, Kind::End).next().is_some()
+    }
+
+    fn postmark(&mut self, unix_ms: u64) -> Postmark {
+        let digest = |number: u64| (stable_hash(&number.to_le_bytes()) >> 16) as u32;
+        self.footprint.spent.has_postmarks = true;
+        Postmark {
+            event: digest(self.job.facts.seed),
+            place: self.place.advance().clone(),
+            shard: if self.conditions.has_common_clock { 0 } else { digest(self.state.me.0) },
+            clock: self.state.totals.clock,
+            unix_ms,
+        }
+    }
+
+    /// Those of a follow-up that the context at `slot` is sending.
+    pub(super) fn ties_of_follow_up(&mut self, slot: Slot, to: &Path, method: &str) -> Ties {
+        match &self.job.origin {
+            // These pass between addresses, whatever lives there.
+            _ if method == RELIST => Ties::default(),
+            Origin::Report { undelivered, .. } if method == RETURNED => {
+                Ties { addressee: Addressee::of(undelivered.sender()), ..Ties::default() }
+            }
+            // The root has no namesake, and a name means whoever has it when the directory is asked.
+            _ if to.is_root() || to.as_str().starts_with(DIRECTORY_PREFIX) => Ties::from_sender(self.journey(slot)),
+            _ => {
+                let addressee = Addressee::AsOf(Box::new(self.postmark(self.conditions.latest_ms)));
+                Ties { addressee, ..Ties::from_sender(self.journey(slot)) }
+            }
+        }
+    }
+
+    /// What the context at `slot`, which is about to change owner, still has under way.
+    pub(super) fn backlog(&mut self, slot: Slot, journey: Journey) -> Backlog {
+        if self.read(slot, FOLLOW_UP_COUNT, Usage::Read).get(FOLLOW_UP_COUNT).is_some() {
+            self.job.history.backlogs.entry(journey).or_default().take_in(&mut self.state, slot, journey);
+        }
+        self.job.history.backlogs.get(&journey).cloned().unwrap_or_default()
+    }
+
+    /// A context has come to `slot`. `former` is the id of the last to have left, if that went to another owner.
+    pub(super) fn note_arrival(&mut self, slot: Slot, former: Option<u64>, backlog: &Backlog) {
+        let Some(journey) = self.journey(slot) else { return };
+        if former != Some(journey.id)
+            && let Some(at) = self.time_of_succession(slot, former)
+        {
+            let (key, cell) = Succession { at, former, newcomer: journey.id }.into_cell(&self.state.pages[slot].cells);
+            self.write(slot, Kind::Put, &key, &cell);
+        }
+        // If it is deleted here, word of its last departure would lead round in a circle.
+        if self.state.pages[slot].cells.get(&earlier_key(journey)).is_some() {
+            self.write(slot, Kind::Remove, &earlier_key(journey), &[]);
+        }
+        for (queue, marker) in backlog.markers(journey) {
+            self.write(slot, Kind::Add, FOLLOW_UP_COUNT, &1_i64.to_le_bytes());
+            self.write(slot, Kind::Send, &queue, &marker);
+        }
+    }
+
+    /// From when on follow-ups are for the context that has just come. None if the address knows of no earlier one.
+    fn time_of_succession(&mut self, slot: Slot, former: Option<u64>) -> Option<Postmark> {
+        let now_ms = self.conditions.earliest_ms;
+        if former.is_some() || self.has_vacated(slot) {
+            return Some(self.postmark(now_ms));
+        }
+        // What has been sent since a deletion was meant for no earlier context.
+        let cells = &self.state.pages[slot].cells;
+        let forgotten = || cells.scan(SUCCESSION).next().map(|_| (self.state.totals.clock, now_ms));
+        let (clock, ended_ms) = last_end(cells).or_else(forgotten)?;
+        let postmark = self.postmark(now_ms.min(ended_ms.saturating_add(DOUBT_MS)));
+        Some(Postmark { place: Place::default(), clock, ..postmark })
+    }
+}
