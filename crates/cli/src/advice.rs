@@ -10,13 +10,13 @@ use serde_json::json;
 use crate::backup::NotProvenWhole;
 use crate::screen::{Screen, paragraph};
 
-pub(crate) const EXIT_CODES: &str =
-    "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the event was rejected, 4 a rescue is not proven whole.";
+pub(crate) const EXIT_CODES: &str = "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the event was rejected, 4 a rescue is not proven whole, \
+     141 the output's reader stopped early.";
 
 pub(crate) fn report(error: &anyhow::Error, screen: Screen) -> ExitCode {
-    // As in `loom watch | head`: the reader has what it wanted.
+    // As in `loom watch | head`. A shell gives this code to any program that a broken pipe has ended.
     if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe) {
-        return ExitCode::SUCCESS;
+        return ExitCode::from(141);
     }
     // Its report has said all.
     if error.is::<NotProvenWhole>() {

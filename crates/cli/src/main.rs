@@ -7,6 +7,7 @@ mod build;
 mod change;
 mod connection;
 mod dead_letters;
+mod delivery;
 mod deploy;
 mod events;
 mod generate;
@@ -181,7 +182,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Top(args) => top::top(args, cluster, screen).await,
         Command::Call(args) => events::call(args, cluster, screen).await,
         Command::Watch(args) => events::watch(args, cluster, screen).await,
-        Command::Feed(args) => services::feed(args, cluster, screen).await,
+        Command::Feed(args) => services::feed(args, cluster).await,
         Command::Attend(args) => services::attend(args, cluster, screen).await,
         Command::Find(args) => events::find(args, cluster, screen).await,
         Command::Name { subject } => events::name(&subject, screen),

@@ -147,7 +147,7 @@ pub(crate) fn paragraph(text: &str) -> String {
 }
 
 /// Escapes the control characters that JSON leaves as they are. JSON keeps its meaning, and a table its colours.
-fn finish_escaping(text: &str) -> String {
+pub(crate) fn finish_escaping(text: &str) -> String {
     escape(text, |character| character.is_control() && character > ' ')
 }
 

@@ -6,6 +6,7 @@ use loom_client::{Batch, Encoding, Path};
 use serde_json::{Value, json};
 
 use crate::connection::Connection;
+use crate::delivery::deliver;
 use crate::screen::Screen;
 
 #[derive(Args)]
@@ -13,7 +14,7 @@ use crate::screen::Screen;
 pub(crate) struct FeedArgs {
     /// The feed's name
     feed: String,
-    /// Go on from where this consumer stopped, and acknowledge what has been printed. Without it, all that is kept is printed
+    /// Go on from where this consumer stopped, and acknowledge what the output's reader has read. Without it, all that is kept is printed
     #[arg(long)]
     consumer: Option<String>,
     /// Keep waiting for more records
@@ -21,7 +22,7 @@ pub(crate) struct FeedArgs {
     follow: bool,
 }
 
-pub(crate) async fn feed(args: FeedArgs, cluster: &Connection, screen: Screen) -> Result<()> {
+pub(crate) async fn feed(args: FeedArgs, cluster: &Connection) -> Result<()> {
     let name = args.consumer.as_deref().unwrap_or("loom.nobody");
     let mut consumer = cluster.client(Encoding::Json).await?.feed(&args.feed, name)?;
     loop {
@@ -30,7 +31,7 @@ pub(crate) async fn feed(args: FeedArgs, cluster: &Connection, screen: Screen) -
         let lines = missed.into_iter().chain(batch.records.iter().map(|record| json!(record)));
         let lines = Vec::from_iter(lines.map(|line| line.to_string()));
         if !lines.is_empty() {
-            screen.print(lines.join("\n"))?;
+            deliver(&lines.join("\n"))?;
         }
         if args.consumer.is_some() {
             consumer.ack().await?;

@@ -108,6 +108,7 @@ fn main() -> ExitCode {
         insight::a_context_near_a_limit_is_named_and_a_short_inspection_says_so,
         insight::a_failure_is_told_with_its_contexts_and_leaves_a_gap_in_the_history,
         services::a_restored_world_has_its_feed_and_its_tables_and_its_visits_lapse,
+        services::a_command_whose_reader_stops_early_fails_and_acknowledges_nothing,
         services::one_entry_of_a_map_can_be_inspected,
         places::a_backup_that_is_dated_ahead_does_not_pass_for_the_newest,
         places::a_backup_whose_series_is_removed_meanwhile_can_be_restored,

@@ -1,5 +1,8 @@
 //! A feed, a shared table and a visit, through a backup and a restore.
 
+use std::io::Read;
+use std::process::{Command, Stdio};
+
 use loom_local::{LocalCluster, Options};
 
 use crate::APPLICATION;
@@ -48,4 +51,29 @@ pub(crate) fn one_entry_of_a_map_can_be_inspected() {
     assert_eq!(loom.json("inspect /tent:a tables cyd")["fields"], serde_json::json!({"tables": {}}));
     loom.ends_with(1, "inspect /tent:a tables a/b", "keys of another type");
     loom.ends_with(1, "inspect /tent:a edition 1", "no map `edition`");
+}
+
+pub(crate) fn a_command_whose_reader_stops_early_fails_and_acknowledges_nothing() {
+    let (_cluster, loom) = unfounded();
+    loom.says("init --tolerate 0", "Its id is");
+    loom.says(r#"call / pitch {"tent":"a"}"#, "{}");
+    (1..=3).for_each(|id| loom.says(&format!(r#"call /tent:a sell {{"id":{id}}}"#), ""));
+    loom.soon_says("feed sales", r#""id":3"#);
+    let command = |arguments: &str| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_loom"));
+        command.env_clear().env("LOOM_ADDRESS", &loom.0).args(arguments.split(' '));
+        command
+    };
+
+    // The second reader takes all that the pipe has, as `head` does.
+    for bytes in [1, 1 << 16] {
+        let mut feed = command("feed sales --consumer audit").stdout(Stdio::piped()).spawn().unwrap();
+        assert!(feed.stdout.take().unwrap().read(&mut vec![0; bytes]).unwrap() > 0);
+        assert_eq!(feed.wait().unwrap().code(), Some(141), "after a read of {bytes} bytes");
+    }
+    assert_eq!(loom.run("feed sales --consumer audit"), loom.run("feed sales"));
+    assert_eq!(loom.run("feed sales --consumer audit"), (0, String::new()));
+
+    let (_, unread) = std::io::pipe().unwrap();
+    assert_eq!(command("status").stdout(unread).status().unwrap().code(), Some(141));
 }
