@@ -82,6 +82,20 @@ pub use self::walk::{Verdict, Walk, assert_readable, assert_writable, check_argu
 /// # loom::application::<World>();
 /// ```
 ///
+/// Nor can it read a `RawValue` there:
+///
+/// ```compile_fail,E0080
+/// # use loom::prelude::*;
+/// #[loom::data]
+/// #[serde(tag = "is")]
+/// enum Mail {
+///     Parcel { body: Box<serde_json::value::RawValue> },
+/// }
+/// # #[loom::context] struct World { mail: Map<Name, Mail> }
+/// # #[loom::events] impl World {}
+/// # loom::application::<World>();
+/// ```
+///
 /// A type of your own can't be left out when it is empty, since its default may be another value:
 ///
 /// ```compile_fail,E0277

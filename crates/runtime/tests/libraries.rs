@@ -21,11 +21,20 @@ struct One<T> {
     it: T,
 }
 
+#[loom::data]
+#[serde(tag = "is")]
+enum Tagged<T> {
+    One { it: T },
+}
+
 #[track_caller]
 fn assert_stored_as<T: Data + Debug>(value: T, bytes: &[u8]) {
     assert_eq!(encode(&value).escape_ascii().to_string(), bytes.escape_ascii().to_string());
     let args = Payload { encoding: Encoding::Binary, bytes: [b"\x81\xa2it", bytes].concat() };
     assert_eq!(format!("{:?}", decode_arguments::<One<T>>(&args).unwrap().it), format!("{value:?}"));
+    let args = Payload { encoding: Encoding::Binary, bytes: [b"\x82\xa2is\xa3One\xa2it", bytes].concat() };
+    let Tagged::One { it } = decode_arguments::<Tagged<T>>(&args).unwrap();
+    assert_eq!(format!("{it:?}"), format!("{value:?}"), "within a tag");
 }
 
 fn parsed<T: std::str::FromStr<Err: Debug>>(text: &str) -> T {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use proc_macro2::TokenStream;
 use quote::ToTokens;
-use serde_derive_internals::ast::{Container, Data, Field};
+use serde_derive_internals::ast::{Container, Data, Field, Style};
 use serde_derive_internals::attr::{Default, Name, TagType};
 use syn::punctuated::Punctuated;
 use syn::{Attribute, Error, Meta, Token, Type};
@@ -54,6 +54,13 @@ pub(super) fn mistakes(item: &Container<'_>) -> TokenStream {
                 found.check_options(&variant.original.attrs, |_, _| false);
                 found.check_names(&variant.ident, variant.attrs.name(), variant.attrs.aliases(), &mut taken);
                 found.check_fields(&variant.fields, false, tag);
+                if let (TagType::Adjacent { .. }, Style::Newtype) = (item.attrs.tag(), variant.style)
+                    && variant.fields[0].attrs.skip_serializing()
+                {
+                    let why = "Serde would write this variant without a `content`, and not read it so: make it a variant \
+                               that holds nothing, which keeps the stored form";
+                    found.add(&variant.ident, why);
+                }
             }
         }
     }

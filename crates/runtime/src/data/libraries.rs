@@ -4,13 +4,30 @@
 
 use loom_protocol::schema::{Special, Type};
 
-use super::{Exact, Types, plain, text};
+use super::{Exact, Types, Walk, plain, text};
 
 plain! {
     serde_json::Value => Special::Json.of(Type::Any);
     serde_json::Number => Special::Number.of(Type::Float(64));
-    Box<serde_json::value::RawValue> => Special::JsonText.of(Type::Any);
     serde_json::Map<String, serde_json::Value> => Types::default().map::<String, serde_json::Value>();
+}
+
+impl Exact for Box<serde_json::value::RawValue> {
+    type Schema = Self;
+
+    fn describe(_: &mut Types) -> Type {
+        Special::JsonText.of(Type::Any)
+    }
+
+    #[inline]
+    fn walk<const BUFFERED: bool>(&self, _: &mut Walk) {
+        const {
+            assert!(
+                !BUFFERED,
+                "Serde can't read a `RawValue` within an internally tagged enum: use `loom::Raw`, or add `content = \"…\"` to its `tag`"
+            );
+        }
+    }
 }
 
 /// Each also reads a list of bytes and a string, and its type says so. That keeps a list from taking its place, since not every list reads bytes.
@@ -54,7 +71,7 @@ macro_rules! times_of_day {
             }
 
             #[inline]
-            fn walk<const BUFFERED: bool>(&self, walk: &mut super::Walk) {
+            fn walk<const BUFFERED: bool>(&self, walk: &mut Walk) {
                 walk.note_time(self);
             }
         }

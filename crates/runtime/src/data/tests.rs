@@ -165,7 +165,12 @@ fn subjects() -> Vec<Subject> {
         Id<u8>, Marked<Unit>, Forest, Purse, Wallet, Settings, Slot, MoreSlots, serde_bytes::ByteBuf, bytes::Bytes,
         External<u8>, External<u128>, External<Option<Option<u8>>>, Adjacent<u8>, Adjacent<u16>, Adjacent<Option<()>>,
         Adjacent<i128>, Internal<u8>, Internal<f32>, Internal<f64>, Internal<Raw>, Internal<Option<Option<Unit>>>,
-        Internal<HashMap<i8, Wallet>>, Internal<(serde_bytes::ByteBuf, [u8; 2], External<Id<u8>>)>, Internal<Adjacent<u8>>;
+        Internal<HashMap<i8, Wallet>>, Internal<(serde_bytes::ByteBuf, [u8; 2], External<Id<u8>>)>, Internal<Adjacent<u8>>,
+        Internal<((), Unit, PhantomData<u8>, Marked<u8>, [u8; 0], bool, i64, u64)>, Internal<(Result<(), Name>, Range<u8>, Bound<u8>)>,
+        Internal<(PathBuf, IpAddr, Address<World>, Text<20>, Bounded<1, 9>, bytes::Bytes, Cow<'static, str>, Settings)>,
+        Internal<(BTreeMap<bool, u8>, BTreeMap<(u8, u8), u8>, BTreeMap<Slot, u8>, BTreeMap<Option<u8>, u8>, BTreeMap<Purse, u8>)>;
+        Internal<(char, NonZero<i8>)>, Internal<SocketAddrV4>, Internal<Duration>, Internal<SystemTime>, Internal<Json>,
+        Internal<serde_json::Number>,
         char, NonZero<i8>, NonZero<u128>, SocketAddrV4, Duration, SystemTime, Json, Option<Json>, Vec<Json>, NonZero<i16>, serde_json::Number,
         serde_json::Map<String, Json>
     )

@@ -73,4 +73,10 @@ enum Item {
 #[loom::data(check = |_: &Level| 1_u8)]
 struct Level(u8);
 
+#[loom::data]
+#[serde(tag = "is", content = "of")]
+enum Mark {
+    Skipped(#[serde(skip)] std::marker::PhantomData<u8>),
+}
+
 fn main() {}
