@@ -64,7 +64,7 @@ pub fn context(options: TokenStream, item: TokenStream) -> TokenStream {
 /// | `#[event(home = ARGUMENT)]` | It runs where that `Address` is, which may also be a member of the `#[args]` struct. It has no `self`, only what its context owns. |
 /// | `#[query]` | A read-only event that leaves no retry record, so a retry may get a newer answer. It may have `allow` and `home`. |
 /// | `#[internal]` | Owners, follow-ups and timers may call it, but no client. |
-/// | `#[on_rejected(Account::deposit)]` | Runs when such a follow-up of this context was rejected. |
+/// | `#[on_rejected(Account::deposit)]` | Runs when such a follow-up of this context was rejected. It may take any of that method's arguments, by their names and types. |
 /// | `#[on_rejected]` | Runs for any other rejected follow-up. |
 /// | `#[on_finished(charge)]` | Takes the result of that [task](macro@task), or its input and then its result. |
 /// | `#[on_join(allow = RULE, grace = "10s")]` | Admits or refuses a visit. It may take the `&Visit`, and arguments from the client. |

@@ -197,7 +197,7 @@ impl Kind {
     }
 
     /// None if there is no such method, or its arguments are no plain struct.
-    fn arguments(&self, method: &str) -> Option<&BTreeMap<String, Member>> {
+    pub(super) fn arguments(&self, method: &str) -> Option<&BTreeMap<String, Member>> {
         if let Type::Struct(all) = resolve(&self.methods.get(method)?.arguments, &self.types) {
             Some(all)
         } else {
@@ -205,7 +205,7 @@ impl Kind {
         }
     }
 
-    fn has_retired(&self, method: &str, argument: &str) -> bool {
+    pub(super) fn has_retired(&self, method: &str, argument: &str) -> bool {
         self.retired.contains(&format!("{method}.{argument}"))
     }
 

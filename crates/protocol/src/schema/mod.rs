@@ -8,6 +8,7 @@ mod feeds;
 mod fields;
 mod key_parts;
 mod methods;
+mod returns;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};

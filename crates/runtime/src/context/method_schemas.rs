@@ -1,8 +1,9 @@
 //! How a context's methods describe their arguments, for the stored schema.
 
 use loom_engine::TASK_FINISHED;
-use loom_protocol::schema::{Member, Method, Type};
+use loom_protocol::schema::{Kind, Member, Method, Type};
 
+use super::Context;
 use crate::data::{Exact, Spelling, Types};
 use crate::encoding::{decode, encode};
 
@@ -10,9 +11,49 @@ use crate::encoding::{decode, encode};
 pub struct MethodSchemas<'a> {
     pub(crate) types: &'a mut Types,
     pub(crate) methods: Vec<(String, Method)>,
+    returns: Vec<Return>,
 }
 
-impl MethodSchemas<'_> {
+/// An `#[on_rejected]` method, and the method whose follow-ups it takes back.
+struct Return {
+    handler: &'static str,
+    receiver: fn() -> Kind,
+    method: &'static str,
+}
+
+/// The methods of a `C`, without its fields.
+fn methods_of<C: Context>() -> (Kind, Vec<Return>) {
+    let mut types = Types::default();
+    let mut schemas = MethodSchemas::new(&mut types);
+    C::describe_methods(&mut schemas);
+    let (methods, returns) = (schemas.methods.into_iter().collect(), schemas.returns);
+    let retired = C::RETIRED.iter().map(|&name| name.to_owned()).collect();
+    (Kind { methods, retired, types: types.finish(), is_exact: true, ..Kind::default() }, returns)
+}
+
+/// # Panics
+/// If an `#[on_rejected]` method of a `C` would not get the arguments of its follow-ups.
+pub(crate) fn check_returns<C: Context>() {
+    let ((sender, returns), kind) = (methods_of::<C>(), C::KIND);
+    for Return { handler, receiver, method } in returns {
+        if let Err(fault) = sender.check_returned_arguments(handler, &receiver(), method) {
+            panic!(
+                "in `{kind}`, the `#[on_rejected]` method {fault}. Use the receiver's name and type, or leave it out"
+            );
+        }
+    }
+}
+
+impl<'a> MethodSchemas<'a> {
+    pub(crate) fn new(types: &'a mut Types) -> Self {
+        Self { types, methods: Vec::new(), returns: Vec::new() }
+    }
+
+    /// Says that `handler` takes back the rejected follow-ups to the `method` of an `R`.
+    pub fn takes_back<R: Context>(&mut self, handler: &'static str, method: &'static str) {
+        self.returns.push(Return { handler, receiver: || methods_of::<R>().0, method });
+    }
+
     /// An argument of type `T`. See [`Types::member`] for `default`.
     pub fn argument<T: Exact>(&mut self, name: &'static str, default: Option<Option<String>>) -> (String, Member) {
         // Clusters remember every argument that takes null as optional, and would refuse a build in which it is not.

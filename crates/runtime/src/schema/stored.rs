@@ -35,7 +35,7 @@ fn describe_kind<C: Context>(name: &'static str, kinds: &mut Kinds) {
     let mut fields = Fields { kind, kinds, types: Types::default() };
     C::each_field(&mut fields);
     let Fields { mut kind, mut types, .. } = fields;
-    let mut methods = MethodSchemas { types: &mut types, methods: Vec::new() };
+    let mut methods = MethodSchemas::new(&mut types);
     C::describe_methods(&mut methods);
     kind.methods.extend(methods.methods);
     ViewBuilder::new(C::VERSION, C::describe_view).note_audiences(&mut kind);

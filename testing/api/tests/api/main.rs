@@ -33,6 +33,7 @@ mod refusals;
 mod renamed_members;
 mod restores;
 mod retired_arguments;
+mod returned;
 mod rollouts;
 mod round_trips;
 mod shared_tables;
