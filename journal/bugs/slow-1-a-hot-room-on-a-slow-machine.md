@@ -2,7 +2,7 @@
 
 2027-01-02 · nodes, moves and balancing · current
 
-**This bug is open.** `a_room_too_hot_to_split_leaves_a_slow_machine` is expected to fail.
+It has [since been fixed](6e0c0c2c-K88-slow-machine.md).
 
 **How it showed.** A main stage [saturated a slow machine for 25 s](../decisions/shedding-in-time.md#left), while a faster one had room.
 

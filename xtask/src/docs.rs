@@ -32,9 +32,9 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/internals/transactions.md", 1790),
     ("docs/internals/replication.md", 3490),
     ("docs/internals/storage.md", 2700),
-    ("docs/internals/flow-control.md", 2440),
+    ("docs/internals/flow-control.md", 2450),
     ("docs/internals/feeds.md", 720),
-    ("docs/internals/cluster.md", 1620),
+    ("docs/internals/cluster.md", 1870),
     ("docs/internals/testing.md", 1460),
 ];
 

@@ -51,6 +51,8 @@ pub struct Calls {
     pub home: Path,
     /// About how many there were.
     pub count: f32,
+    /// How many of them called other contexts.
+    pub reaching: f32,
     /// About how long their first runs took.
     pub seconds: f32,
 }
@@ -66,15 +68,16 @@ impl Heat {
         random & (self.sampling - 1) == 0
     }
 
-    /// A call that was picked has taken so long.
-    pub(crate) fn note_call(&mut self, home: Path, event: CompactString, took: Duration) {
+    /// A call that was picked has taken so long. It `reaches` out if it has called other contexts.
+    pub(crate) fn note_call(&mut self, home: Path, event: CompactString, took: Duration, reaches: bool) {
         if self.usual_costs.len() == MAX_EVENTS {
             self.usual_costs.clear();
         }
         let (count, took) = (self.sampling as f32, took.max(Duration::from_nanos(1)).as_secs_f32());
         let usual = self.usual_costs.entry(event).or_insert(took);
         *usual = took.clamp(*usual / MEDIAN_STEP, *usual * MEDIAN_STEP);
-        self.timed.push(Calls { home, count, seconds: count * took.min(*usual * OUTLIER) });
+        let reaching = if reaches { count } else { 0.0 };
+        self.timed.push(Calls { home, count, reaching, seconds: count * took.min(*usual * OUTLIER) });
         if self.timed.len().is_multiple_of(TIMED_CALLS) {
             self.sampling *= 2;
         }
@@ -83,7 +86,7 @@ impl Heat {
     /// A call that was picked will run later, and counts as a usual one.
     pub(crate) fn note_untimed_call(&mut self, home: Path, event: CompactString) {
         if let Some(&usual) = self.usual_costs.get(&event) {
-            self.note_call(home, event, Duration::from_secs_f32(usual));
+            self.note_call(home, event, Duration::from_secs_f32(usual), true);
         }
     }
 
@@ -105,15 +108,16 @@ impl Heat {
     pub(crate) fn sample(&mut self, map: &Map) -> Vec<Calls> {
         let count: f32 = self.timed.iter().map(|calls| calls.count).sum();
         self.sampling = (count as u64).div_ceil(TIMED_CALLS as u64).next_power_of_two();
-        let mut by_unit: HashMap<&str, (f32, f32)> = HashMap::default();
+        let mut by_unit: HashMap<&str, (f32, f32, f32)> = HashMap::default();
         for calls in &self.timed {
             let sums =
                 by_unit.entry(unit_of(calls.home.as_str(), |kind| self.application.placement(kind))).or_default();
-            *sums = (sums.0 + calls.count, sums.1 + calls.seconds);
+            *sums = (sums.0 + calls.count, sums.1 + calls.reaching, sums.2 + calls.seconds);
         }
-        let sample = by_unit.into_iter().map(|(unit, (count, seconds))| Calls {
+        let sample = by_unit.into_iter().map(|(unit, (count, reaching, seconds))| Calls {
             home: unit.parse().expect("the owner of a path is a path"),
             count,
+            reaching,
             seconds,
         });
         let sample = sample.filter(|calls| map.owns(&calls.home)).collect();

@@ -14,6 +14,8 @@ pub struct Calls {
     pub home: Path,
     /// About how many there were.
     pub count: f32,
+    /// How many of them called other contexts.
+    pub reaching: f32,
     /// About how long they took.
     pub seconds: f32,
 }
@@ -23,6 +25,8 @@ pub struct Calls {
 pub struct Heat {
     /// The calls a second that run at the context itself.
     pub own: f32,
+    /// Those of them that call other contexts.
+    pub reaching: f32,
     /// Those that run at or beneath it, on this shard.
     pub subtree: f32,
     /// The share of the shard's work that the latter take.
@@ -86,7 +90,10 @@ impl HeatLog {
                 heat.share += calls.seconds / work;
                 heat.share_of_calls += calls.count / count;
                 heat.subtree += rate;
-                heat.own += if height == 0 { rate } else { 0.0 };
+                if height == 0 {
+                    heat.own += rate;
+                    heat.reaching += calls.reaching / seconds;
+                }
                 if is_root(path) {
                     break;
                 }

@@ -70,6 +70,18 @@ pub enum Condition {
         /// All that the source has of the destination's contexts.
         loan: Weight,
     },
+    /// That its lane is idle. The subtree is too much for the lane that it leaves, and may be for this one.
+    Idle(Trial),
+}
+
+/// How far a subtree has got in its search for a faster machine.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trial {
+    /// The shard that has served it best.
+    pub(super) best: ShardId,
+    /// Its events a second there.
+    pub(super) served: f32,
+    pub(super) tries_left: u8,
 }
 
 /// Why a context moves.

@@ -37,6 +37,21 @@ pub(crate) struct Settings {
     /// How many samples tell where in a shard its work is.
     pub(super) heat_samples: usize,
 
+    /// A lane is *overloaded* once it has been full for the first of these times, or for the second if it may be catching up.
+    pub(super) overloaded_after: (Duration, Duration),
+    /// One that stalls more often or for longer than this before it has caught up is not catching up.
+    pub(super) excused_stalls: (u32, Duration),
+    /// A stall is a sample in which it has less than this share of its capacity.
+    pub(super) stalled: f32,
+    /// A context that overloads a lane by itself tries so many others.
+    pub(super) tries: u8,
+    /// Those must have less load than this.
+    pub(super) idle: f32,
+    /// It goes back to one that served so many times as many of its events as the last.
+    pub(super) faster: f32,
+    /// A subtree whose move has taken long and then failed is the last to be tried, for this long.
+    pub(super) failure_counts_for: Duration,
+
     /// A lane sheds down to this load, or to the mean of the lanes if that is higher.
     pub(crate) level: f32,
     /// It begins at this much above that level.
@@ -45,9 +60,9 @@ pub(crate) struct Settings {
     pub(super) highest_limit: f32,
     /// No lane is filled beyond this load.
     pub(super) ceiling: f32,
-    /// Only where the mean is near that, a pressed lane fills others to a little over the mean, and up to this.
+    /// Only where the mean is near that, a pressed lane fills others to a little over the mean, and up to this. So does an overloaded one.
     pub(super) highest_ceiling: f32,
-    /// The ceiling for what a failure displaces. A lane with more work of its own can't shield that work from a guest.
+    /// The ceiling for what a failure displaces, unless more would end an overload. A lane with more work of its own can't shield that work from a guest.
     pub(crate) edge: f32,
     /// Loads that differ by less than this count as alike.
     pub(crate) margin: f32,
@@ -71,11 +86,11 @@ pub(crate) struct Settings {
     pub(super) lanes_considered: usize,
     /// A subtree with less than this share of its shard's work is worth a move only where such crumbs add up.
     pub(super) smallest_share: f32,
-    /// Where this share of a subtree's calls run at its top, they most likely use what it owns, so it is not split.
+    /// Where this share of a subtree's calls run at its top and use what that owns, it is not split.
     pub(super) bound_to_owner: f32,
     /// A shard is taken to be loading data while it gains a context with this share of its events.
     pub(super) filling_share: f32,
-    /// That work moves on by itself, so the shard does not shed unless the filling lasts longer than this.
+    /// That work moves on by itself, so for this long the shard sheds only if its lane is overloaded.
     pub(super) longest_fill: Duration,
 
     /// A new leader offers nothing back for this long. Its lane may have restarted, and not know yet where the owners are.
@@ -147,6 +162,14 @@ pub(crate) const SETTINGS: Settings = Settings {
     settling: Duration::from_millis(1500),
     cost_of_arrival: Duration::from_secs(10),
     heat_samples: 12,
+
+    overloaded_after: (Duration::from_secs(2), Duration::from_secs(7)),
+    excused_stalls: (2, Duration::from_millis(2500)),
+    stalled: 0.75,
+    tries: 3,
+    idle: 0.25,
+    faster: 1.15,
+    failure_counts_for: Duration::from_secs(30),
 
     level: 0.55,
     headroom: 0.17,

@@ -103,6 +103,30 @@ impl Planner<'_> {
         }
     }
 
+    /// For an overloaded lane that [shedding](Self::shed) leaves too full: gives whatever fits anywhere, however large it is and
+    /// whoever put it here.
+    pub(super) fn unload(&mut self, round: &mut Round) {
+        let (before, mut pieces) = (round.load, self.all_pieces());
+        pieces.retain(|(_, weight)| weight.work > self.shard.work.outlook() * SETTINGS.smallest_share);
+        pieces.sort_by_key(|(context, _)| self.shard.reluctance(context));
+        round.in_use = round.destinations.len();
+        for (context, weight) in &pieces {
+            if round.load <= SETTINGS.highest_ceiling || self.shard.planned.len() >= SETTINGS.moves_per_round {
+                break;
+            }
+            // What it needs is only a guess. A cool lane that has more time for it than it gets here is the better place anyway.
+            let served = weight.work * self.shard.work.served() / self.shard.work.outlook();
+            let better = round.destinations.iter().map(|(_, load)| load);
+            let better = better.filter(|it| it.lane < SETTINGS.level && it.lane_with(served * SETTINGS.faster) < 1.0);
+            let least_after =
+                better.map(|load| load.lane_with(weight.work * SETTINGS.hidden_demand)).min_by(f32::total_cmp);
+            self.give(round, context, *weight, least_after.unwrap_or(0.0).max(round.ceiling));
+        }
+        if round.load < before {
+            self.shard.loans.handle_shedding(self.now, self.shard.heat.cost_of_a_call());
+        }
+    }
+
     fn deal_out(&mut self, round: &mut Round, pieces: &[(Path, Weight)]) {
         let slack = SETTINGS.margin / 2.0;
         let most = (round.level + slack).min(round.ceiling);
@@ -117,7 +141,7 @@ impl Planner<'_> {
 
     fn give(&mut self, round: &mut Round, context: &Path, weight: Weight, most: f32) {
         let shunned = self.shard.came_from.get(context).filter(|_| round.load <= 1.0);
-        if !self.shard.is_spoken_for(context.as_str())
+        if !self.shard.is_in_transit(context.as_str())
             && let Some(to) = round.book(weight.work, most, shunned)
         {
             self.plan(
@@ -128,19 +152,26 @@ impl Planner<'_> {
         }
     }
 
+    /// Those of [`Self::all_pieces`] against whose move nothing speaks.
+    pub(super) fn pieces(&self) -> Vec<(Path, Weight)> {
+        let mut pieces = self.all_pieces();
+        pieces.retain(|(context, _)| self.shard.reluctance(context) == Default::default());
+        pieces
+    }
+
     /// The subtrees that may move, largest first, so that whole ones are preferred to their parts.
-    fn pieces(&self) -> Vec<(Path, Weight)> {
+    fn all_pieces(&self) -> Vec<(Path, Weight)> {
         let tree = self.shard.tree();
         let is_bound = |path: &str| {
             let owner = owner_of(path).filter(|_| !self.shard.roots.contains_key(path)).and_then(|it| tree.get(it));
-            owner.is_some_and(|owner| owner.own > owner.subtree * SETTINGS.bound_to_owner)
+            owner.is_some_and(|owner| owner.reaching > owner.subtree * SETTINGS.bound_to_owner)
         };
         let may_move = |path: &str| match self.place(path) {
             Place::Free => !is_bound(path),
             Place::Apart => true,
             Place::WithOwner | Place::Pinned(_) => false,
         };
-        let free = tree.iter().filter(|&(&path, _)| path != "/" && may_move(path) && !self.shard.is_spoken_for(path));
+        let free = tree.iter().filter(|&(&path, _)| path != "/" && may_move(path) && !self.shard.is_in_transit(path));
         let mut pieces: Vec<(Path, _)> =
             free.filter_map(|(path, heat)| Some((path.parse().ok()?, self.shard.weight_of(Some(heat))))).collect();
         pieces.sort_by(|a, b| b.1.work.total_cmp(&a.1.work));

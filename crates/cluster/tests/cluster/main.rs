@@ -7,4 +7,5 @@ mod loads;
 mod membership;
 mod model;
 mod network;
+mod overload;
 mod placer;

@@ -18,6 +18,9 @@ pub(crate) const FULL: f32 = 44_000.0;
 const MOVE_COST: (f32, f32) = (0.001, 0.1);
 /// How long a large region's move lasts, and the seconds of work that its cold pages then bring.
 const LARGE_MOVE: (Duration, f32) = (Duration::from_millis(500), 0.4);
+/// The cores that a lane without batches spends on all but calls.
+pub(crate) const OVERHEAD: f32 = 0.1;
+const FAILING_MOVE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(crate) struct World {
@@ -30,6 +33,14 @@ pub(crate) struct World {
     pub(crate) saturated: Option<usize>,
     /// A lane that gets only a third of the time that it asks for.
     pub(crate) starved: Option<usize>,
+    /// A lane that does not run at all in one tick of every three.
+    pub(crate) hiccuping: Option<usize>,
+    /// Whether guests get a sixteenth of their lane's time, however busy its own shard is.
+    pub(crate) has_floor_for_guests: bool,
+    /// Whether every other event creates a context.
+    pub(crate) creates_contexts: bool,
+    /// The contexts whose moves are admitted, and fail after a while.
+    pub(crate) immovable: BTreeSet<Path>,
     /// A lane whose machine takes twice as long for each event.
     pub(crate) slow: Option<usize>,
     /// Whether lanes also follow logs, and work in batches that grow with their load. The figures are those of six real nodes of
@@ -48,6 +59,8 @@ pub(crate) struct World {
     pub(crate) rates: BTreeMap<Path, f32>,
     /// The homes whose calls cost so many times the usual.
     pub(crate) costs: BTreeMap<Path, f32>,
+    /// The homes whose calls use no other context.
+    pub(crate) self_contained: BTreeSet<Path>,
     pub(crate) moves: Vec<Move>,
     pub(crate) reports: usize,
     /// Each lane's. Lane and shard of one number belong together.
@@ -59,7 +72,8 @@ pub(crate) struct World {
 }
 
 pub(crate) struct Shard {
-    lane: usize,
+    pub(crate) lane: usize,
+    created: u64,
     /// The seconds of work that its clients have waiting.
     pub(crate) backlog: f32,
     /// Those that moves will take of its next tick.
@@ -95,7 +109,7 @@ pub(crate) fn path(text: &str) -> Path {
     text.parse().unwrap()
 }
 
-fn uniform(random: &mut Random) -> f32 {
+pub(crate) fn uniform(random: &mut Random) -> f32 {
     (random.below(1 << 20) + 1) as f32 / (1 << 20) as f32
 }
 
@@ -138,7 +152,7 @@ impl World {
         let lane = self.balancers.len();
         self.balancers.push(Balancer::new(node_id(lane), lane as u64));
         let reports = LoadReports::new(self.now);
-        self.shards.push(Shard { lane, backlog: 0.0, copying: 0.0, reports, reported: Load::default() });
+        self.shards.push(Shard { lane, created: 0, backlog: 0.0, copying: 0.0, reports, reported: Load::default() });
         self.set_health(lane, Health::Up);
         self.lead(lane, lane);
     }
@@ -170,6 +184,7 @@ impl World {
     fn lead(&mut self, shard: usize, lane: usize) {
         let last = std::mem::replace(&mut self.shards[shard].lane, lane);
         self.balancers[last].end_term(shard_id(shard));
+        self.moving.retain(|(from, it, _)| *from != shard || !self.immovable.contains(&it.context));
         let roots = self.map.iter().filter(|&(_, &at)| at == shard).map(|(root, _)| root).collect();
         let part = Part { map: &self.map, shard, roots };
         self.balancers[lane].begin_term(self.now, shard_id(shard), &self.directory, &part);
@@ -214,8 +229,14 @@ impl World {
         (0..rooms).for_each(|room| self.load_room(region, room, rate * weight(room) / total));
     }
 
+    /// The share of a core that a lane without batches has for calls.
+    pub(crate) fn capacity(&self, lane: usize) -> f32 {
+        let unless = |affected: Option<usize>, share| if affected == Some(lane) { share } else { 1.0 };
+        (unless(self.starved, 1.0 / 3.0) - OVERHEAD) * unless(self.hiccuping, 2.0 / 3.0)
+    }
+
     /// The seconds that one call at `home` takes on a lane.
-    fn cost(&self, home: &Path, lane: usize) -> f32 {
+    pub(crate) fn cost(&self, home: &Path, lane: usize) -> f32 {
         let is_in_spell = self.has_slow_spells && (self.now.0 / 1_000_000_000 + 7 * lane as u64) % 20 < 2;
         self.costs.get(home).unwrap_or(&1.0) * if self.slow == Some(lane) || is_in_spell { 2e-5 } else { 1e-5 }
             / self.speed
@@ -239,7 +260,7 @@ impl World {
             .map(|(homes, shard)| homes.iter().map(|&(home, rate)| rate * self.cost(home, shard.lane)).sum::<f32>());
         let of_events: Vec<_> = of_events.collect();
         if !self.has_batches {
-            return (of_events, 0.1);
+            return (of_events, OVERHEAD);
         }
         let batches = |events: f32| 1.0 - (-events / 0.015).exp();
         let mean = of_events.iter().sum::<f32>() / homes.len() as f32;
@@ -271,7 +292,13 @@ impl World {
             }
             // Half of a usual call's time is spent outside its run, and so is not timed.
             let timed = || self.cost(home, lane) - 0.5e-5 / self.speed;
-            calls.extend((count > 0.0).then(|| Calls { home: home.clone(), count, seconds: count * timed() }));
+            let reaching = if self.self_contained.contains(home) { 0.0 } else { count };
+            calls.extend((count > 0.0).then(|| Calls {
+                home: home.clone(),
+                count,
+                reaching,
+                seconds: count * timed(),
+            }));
         }
         calls
     }
@@ -308,34 +335,41 @@ impl World {
         let (needs, overhead) = self.needs(&homes);
         let (mut led, mut backlogs) = (vec![Vec::new(); needs.len()], vec![0.0; needs.len()]);
         self.shards.iter().enumerate().for_each(|(shard, it)| led[it.lane].push(shard));
+        let mut created = Vec::from_iter(self.shards.iter().map(|shard| shard.created));
         for (lane, led) in led.iter_mut().enumerate() {
             led.sort_by_key(|&shard| shard != lane);
             let is_stalled = self.has_checkpoints && (self.now.0 / 1_000_000_000 + 7 * lane as u64) % 19 < 2;
             let noise = 0.9 + 0.2 * uniform(&mut random);
             let granted = if self.starved == Some(lane) { 1.0 / 3.0 } else { 1.0 };
             let time = (granted - overhead * noise).min(if is_stalled { needs[lane] / 2.0 } else { 1.0 });
+            let has_hiccup = self.hiccuping == Some(lane) && (self.now.0 / TICK.as_nanos() as u64).is_multiple_of(3);
+            let time = if has_hiccup { 0.0 } else { time };
             let (mut left, mut shards) = (time, Vec::new());
-            for &shard in &*led {
+            for (nth, &shard) in led.iter().enumerate() {
+                let later = if self.has_floor_for_guests { led.len() - 1 - nth } else { 0 };
+                let reserved = (time / 16.0 * later as f32 / (led.len() - 1).max(1) as f32).min(left / 2.0);
                 let Shard { backlog, copying, .. } = self.shards[shard];
                 left -= (copying / seconds).min(left / 2.0);
-                let served = (needs[shard] + backlog / seconds).min(left / noise);
+                let served = (needs[shard] + backlog / seconds).min((left - reserved) / noise);
                 left -= served * noise;
                 // Clients give up on what has waited for seconds.
                 backlogs[shard] = (backlog + (needs[shard] - served) * seconds).clamp(0.0, 3.0);
                 let pace = served / needs[shard].max(1e-9);
+                let events = (homes[shard].iter().map(|(_, rate)| rate).sum::<f32>() * pace * seconds) as u64;
+                created[shard] += if self.creates_contexts { events / 2 } else { 0 };
                 let sample = ShardSample {
                     is_guest: shard != lane,
                     is_receiving: self.has_large_regions && self.moving.iter().any(|it| it.1.to == shard_id(shard)),
                     holds_clients_back: backlogs[shard] > 0.1,
-                    contexts: homes[shard].len() as u64,
-                    events: (homes[shard].iter().map(|(_, rate)| rate).sum::<f32>() * pace * seconds) as u64,
+                    contexts: homes[shard].len() as u64 + created[shard],
+                    events,
                     calls: self.draw_calls(&homes[shard], lane, pace, &mut random),
                     ..ShardSample::default()
                 };
                 shards.push((shard_id(shard), sample, &parts[shard] as &dyn Holdings));
             }
             let idle = if is_stalled || self.saturated == Some(lane) { 0.0 } else { left / granted };
-            let withheld = (1.0 - idle) * (1.0 - granted);
+            let withheld = if has_hiccup { 1.0 } else { (1.0 - idle) * (1.0 - granted) };
             let sample = Sample {
                 is_balancing_off: self.is_balancing_off,
                 elapsed: TICK,
@@ -347,13 +381,17 @@ impl World {
             balancers[lane].observe(self.now, sample, &self.directory);
         }
         self.balancers = balancers;
-        for (shard, backlog) in self.shards.iter_mut().zip(backlogs) {
-            (shard.backlog, shard.copying) = (backlog, 0.0);
+        for ((shard, backlog), created) in self.shards.iter_mut().zip(backlogs).zip(created) {
+            (shard.backlog, shard.copying, shard.created) = (backlog, 0.0, created);
         }
     }
 
     fn advance_moves(&mut self) {
         for (from, ended, _) in Vec::from_iter(self.moving.extract_if(.., |(.., ends)| *ends <= self.now)) {
+            if self.immovable.contains(&ended.context) {
+                self.end_move(from, &ended.context, None);
+                continue;
+            }
             self.shards[number_of(ended.to)].backlog += self.size_of(&ended).1;
             self.end_move(from, &ended.context, Some(number_of(ended.to)));
             self.moves.push(ended);
@@ -378,6 +416,9 @@ impl World {
     }
 
     fn size_of(&self, moved: &Move) -> (Duration, f32) {
+        if self.immovable.contains(&moved.context) {
+            return (FAILING_MOVE, 0.0);
+        }
         if self.has_large_regions && moved.context.segments().count() == 1 { LARGE_MOVE } else { Default::default() }
     }
 

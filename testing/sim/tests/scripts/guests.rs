@@ -160,8 +160,7 @@ fn no_wait_passes_10_s_when_a_node_with_time_to_spare_is_killed() {
 
 /// No client gives up, and the four that are left have cores enough for all the work only if they share it.
 #[test]
-#[should_panic(expected = "promises-8")]
 fn no_wait_passes_10_s_when_a_busy_node_is_killed() {
     let wait = longest_wait_after_a_kill(70, 14).unwrap();
-    assert!(wait <= 10_000, "promises-8: a call has waited for {wait} ms");
+    assert!(wait <= 10_000, "a call has waited for {wait} ms");
 }

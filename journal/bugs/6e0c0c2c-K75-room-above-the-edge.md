@@ -1,0 +1,18 @@
+# K75: survivors did not share a failed node's work
+
+2027-01-09 · nodes, moves and balancing · current
+
+## How it showed
+A model that listed the promises found it in the simulator. One of five nodes was killed at 70% load, and its calls waited over 10 s.
+
+## Cause
+To shield their own contexts, survivors took a guest's work only up to a load of 0.78. Four of them would have needed 0.88.
+
+## Fix
+By [the rule](../decisions/the-balancers-rule.md) they are filled to 0.92, if the cluster's mean load says that this can end the overload. Otherwise 0.78 stands, and the excess falls on the failed node's contexts.
+
+## Test
+`no_wait_passes_10_s_when_a_busy_node_is_killed`, which was marked as expected to fail, and `survivors_that_can_only_just_carry_a_failed_nodes_work_share_it`, which failed first.
+
+## Cost
+Those survivors have little slack until the node is back.
