@@ -1,0 +1,55 @@
+//! What must still work on a lane that has more calls than it can run.
+
+use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::{Shape, Simulation, Violation};
+use serde_json::{Value, json};
+
+use crate::stage::*;
+
+const BUSY: &str = "/branch:a";
+
+/// A call takes 10 ms.
+fn slow_grove(is_balancing_off: bool) -> Result<Simulation<Grove>, Violation> {
+    let mut shape = Shape::of(5);
+    shape.tuning.stopwatch = Some(loom_sim::stopwatch);
+    shape.tuning.is_balancing_off = is_balancing_off;
+    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    grove.place(&path(BUSY), FIRST)?;
+    grove.cluster.slow_down("run", ms(10));
+    Ok(grove)
+}
+
+/// Has a new client call each of the branches, and lets so much time pass.
+fn call_each(grove: &mut Simulation<Grove>, branches: &[&str], wait_ms: u64) -> Verdict {
+    for branch in branches {
+        let client = grove.add_client(Some(SPARE));
+        grove.give_up_when_declined(client);
+        grove.submit(client, GroveEvent::Run(path(branch), vec![Step::Add(1)]));
+    }
+    grove.run_for(ms(wait_ms))
+}
+
+fn node_of(grove: &mut Simulation<Grove>, context: &str) -> Result<Value, Violation> {
+    Ok(grove.insist("where", json!({ "context": context }), |answer| answer.status == 200)?["node"].take())
+}
+
+#[test]
+fn an_operator_is_answered_at_once_about_a_flooded_context() -> Verdict {
+    let mut grove = slow_grove(true)?;
+    (0..300).try_for_each(|_| call_each(&mut grove, &[BUSY; 3], 10))?;
+    for (endpoint, asked) in ["status", "where", "inspect"].into_iter().flat_map(|it| [(it, FIRST), (it, SPARE)]) {
+        let arguments = if endpoint == "status" { json!({}) } else { json!({ "context": BUSY }) };
+        let request = grove.ask(asked, endpoint, arguments);
+        (0..30).try_for_each(|_| call_each(&mut grove, &[BUSY; 3], 10))?;
+        assert_eq!(grove.answer(request).map(|answer| answer.status), Some(200), "`{endpoint}` at n{asked}");
+    }
+    grove.finish()
+}
+
+#[test]
+fn a_busy_owner_is_parted_from_children_that_its_calls_do_not_use() -> Verdict {
+    let (mut grove, child) = (slow_grove(false)?, "/branch:a/branch:c");
+    (0..300).try_for_each(|_| call_each(&mut grove, &[BUSY, child], 18))?;
+    assert_ne!(node_of(&mut grove, BUSY)?, node_of(&mut grove, child)?);
+    grove.finish()
+}
