@@ -31,14 +31,14 @@ def quoted_words(module):
     """Those in a module of `checks/`, and in the ones that it imports. The name of each application that it runs is among them."""
     source = Path(sys.modules[module].__file__).read_text()
     imported = re.findall(r"(?m)^from (checks\.\w+) import", source)
-    return set(re.findall(r'"(\w+)"', source)).union(*map(quoted_words, imported))
+    return set(re.findall(r'"([\w-]+)"', source)).union(*map(quoted_words, imported))
 
 
 def programs_for(modules):
     """The names of the programs that the checks in these modules run."""
     words = set().union(*map(quoted_words, modules))
     apps = sorted(app.stem for app in (HERE / "apps").glob("*.rs"))
-    return ["loom", *(name for name in ("emberfall", *apps) if name in words)]
+    return ["loom", *(name for name in ("emberfall", "loom-client-driver", *apps) if name in words)]
 
 
 def build_shims(programs):

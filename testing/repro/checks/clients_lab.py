@@ -16,6 +16,7 @@ import shutil
 import socket
 import subprocess
 import sys
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -34,21 +35,29 @@ def succeeds(*command):
         return False
 
 
+def build_typescript():
+    """Only if it has changed, since other checks may be running it."""
+    package = ROOT / "clients/typescript"
+    built, changed = (
+        max((it.stat().st_mtime for it in package.glob(files)), default=0) for files in ("dist/*", "src/*")
+    )
+    is_built = built > changed or succeeds("npm", "--prefix", package, "run", "prepare")
+    require(is_built, "the TypeScript client can't be built: run `npm --prefix clients/typescript ci`")
+
+
 @functools.cache
 def command_of(language):
     """Builds a client from the checkout. None if its tools are missing."""
     if language == "rust":
-        require(succeeds("cargo", "build", "--locked", "--workspace", "--bin=loom-client-driver"), "no Rust driver")
-        return [lab.programs.parents[1] / "debug/loom-client-driver"]
+        return [lab.programs / "loom-client-driver"]
     if language == "typescript":
-        is_built = succeeds("npm", "--prefix", ROOT / "clients/typescript", "run", "prepare")
-        require(is_built, "the TypeScript client can't be built: run `npm --prefix clients/typescript ci`")
+        build_typescript()
         return ["node", DRIVERS / "driver.mjs"]
     if language == "python":
         pythons = [ROOT / "target/python/bin/python", sys.executable]
         python = next((it for it in pythons if succeeds(it, "-c", "import websockets.asyncio")), None)
         return python and [python, "-B", DRIVERS / "driver.py"]
-    program = lab.programs / "Driver.exe"
+    program = os.path.join(tempfile.mkdtemp(), "Driver.exe")
     sources = [DRIVERS / "Driver.cs", *(ROOT / "clients/csharp/Runtime").glob("*.cs")]
     is_built = shutil.which("mono") and succeeds("mcs", "-sdk:4.7.1", "-langversion:7", f"-out:{program}", *sources)
     return ["mono", program] if is_built else None
