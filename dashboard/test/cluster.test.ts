@@ -118,8 +118,8 @@ test("a call that is sent again, by accident or after a lost reply, is applied o
   };
 
   await fillIn("1");
-  await sendBy(() => call.dblclick({ delay: 100 }), "ok");
-  await sendBy(() => context.getByLabel("gold").press("Enter"), "ok");
+  await sendBy(() => call.dblclick({ delay: 100 }), "repeat");
+  await sendBy(() => context.getByLabel("gold").press("Enter"), "repeat");
   expect(await gold()).toBe(1);
   await checkLayout(page, "called");
 
@@ -130,10 +130,10 @@ test("a call that is sent again, by accident or after a lost reply, is applied o
   await fillIn("10");
   expect(await outcome.count()).toBe(0);
   await page.route("**/v1/call", (route) => route.fetch().then(() => route.abort()), { times: 1 });
-  await sendBy(() => call.click(), "error");
+  await sendBy(() => call.click(), "unknown");
   await page.reload();
   await fillIn("10");
-  await sendBy(() => call.click(), "ok");
+  await sendBy(() => call.click(), "repeat");
   expect(await gold()).toBe(12);
 
   // The reply comes while another context is shown, so nobody sees it.
@@ -148,6 +148,6 @@ test("a call that is sent again, by accident or after a lost reply, is applied o
   await (await replied).finished();
   await goTo("/", "regions");
   await fillIn("100");
-  await sendBy(() => call.click(), "ok");
+  await sendBy(() => call.click(), "repeat");
   expect(await gold()).toBe(112);
 }, 300_000);

@@ -79,13 +79,13 @@ test("a call whose reply is lost is applied once though its context changes owne
 
   await loseReplyAndMove("1", 0, 1);
   await press("Call");
-  await outcome("ok");
+  await outcome("repeat");
 
   await loseReplyAndMove("2", 1, 0);
   await page.reload();
   await fillIn("2");
   await context.getByRole("button", { name: "Call" }).dblclick();
-  await outcome(/ok|unsent/);
+  await outcome(/ok|repeat|unsent/);
   await cluster.call(bobIn(0), "write", { to: ada, first: 3, count: 1, fallback: "Nothing" });
   await expect.poll(received, patiently).toContain(3);
   expect(await received()).toEqual([1, 2, 3]);
@@ -105,7 +105,7 @@ test("a call whose reply is lost is applied once though its context changes owne
   await fillIn("2");
   await press("Call");
   await press("Ask for its outcome");
-  await outcome("ok");
+  await outcome("repeat");
   await context.getByText(`It was sent to ${bobIn(1)}.`).waitFor();
   await cluster.call(bobIn(0), "write", { to: ada, first: 4, count: 1, fallback: "Nothing" });
   await expect.poll(received, patiently).toEqual([1, 2, 3, 2, 4]);

@@ -27,6 +27,11 @@ export function areAlike(one: Call, other: Call): boolean {
   return keyOf(one) === keyOf({ ...other, to: one.to });
 }
 
+/** Whether this call has been sent, and nobody has seen its outcome. */
+export function isOpen(call: Call): boolean {
+  return sessionStorage.getItem(keyOf(call)) !== null;
+}
+
 /** The id under which this call was sent without an outcome, or else a new one that is dated `now`. */
 export function openId(call: Call, now: number): EventId {
   const kept = sessionStorage.getItem(keyOf(call));

@@ -3,15 +3,15 @@
 import type { JSX } from "preact";
 import { useLayoutEffect, useRef, useState } from "preact/hooks";
 import { api } from "../data/api";
-import { areAlike, type Call, closeId, type EventId, openElsewhere, openId } from "../data/eventIds";
+import { areAlike, type Call, closeId, type EventId, isOpen, openElsewhere, openId } from "../data/eventIds";
+import { judge } from "../data/outcomes";
 import { eventsAt, fieldsOf, readArgs, type Schema } from "../data/schema";
 import { LongText } from "./LongText";
-
-const NO_REPLY = "No reply came. Press Call to ask again: the event will not run twice.";
 
 interface Sent {
   call: Call;
   id: EventId;
+  wasSentBefore: boolean;
 }
 
 interface Outcome {
@@ -22,7 +22,7 @@ interface Outcome {
 }
 
 function withId(call: Call): Sent {
-  return { call, id: openId(call, api.clusterTime()) };
+  return { call, wasSentBefore: isOpen(call), id: openId(call, api.clusterTime()) };
 }
 
 export function CallForm({ schema, path, called }: { schema: Schema; path: string; called: () => void }): JSX.Element {
@@ -32,6 +32,8 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
   const [name, setName] = useState(names.find((name) => events[name]!.read_only) ?? names[0] ?? "");
   const [outcome, setOutcome] = useState<Outcome>();
   const sent = useRef<Sent>(undefined);
+  /** Whether the operator has said that the form repeats no earlier call. */
+  const isNew = useRef(false);
   const submitButton = useRef<HTMLButtonElement>(null);
   useLayoutEffect(() => () => void (sent.current = undefined), []);
   const event = events[name];
@@ -40,6 +42,7 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
 
   const clear = () => {
     sent.current = undefined;
+    isNew.current = false;
     setOutcome(undefined);
   };
   const submitForm = (form: HTMLFormElement): void => {
@@ -55,8 +58,8 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
       closeId(call);
       return void send(withId(call));
     }
-    if (sent.current && areAlike(sent.current.call, call)) return void send(sent.current);
-    const earlier = openElsewhere(call);
+    if (sent.current && areAlike(sent.current.call, call)) return void send({ ...sent.current, wasSentBefore: true });
+    const earlier = isNew.current ? undefined : openElsewhere(call);
     if (!earlier) return void send(withId(call));
     // Forwarding addresses expire, so the page can't always tell a context that has changed owner from a namesake.
     const text = `The same call went to ${earlier.to}, which may have been this context, and its outcome is not known.`;
@@ -69,16 +72,17 @@ export function CallForm({ schema, path, called }: { schema: Schema; path: strin
     called();
     // If the form has changed or is gone, nobody sees this outcome, so the id stays open.
     if (sent.current !== sending) return;
-    const kind = ["ok", "rejected", "error"].find((kind) => reply && kind in reply);
-    if (kind === "ok" || kind === "rejected") closeId(call);
-    setOutcome({ kind: kind ?? "error", text: kind ? JSON.stringify(reply![kind], null, 1) : NO_REPLY });
+    const verdict = judge(reply, sending.wasSentBefore);
+    if (verdict.kind !== "unknown") closeId(call);
+    if (verdict.kind === "error") sent.current = undefined;
+    setOutcome(verdict);
   };
   // This sends nothing, so a double click on it is as harmless as one on Call.
   const startAnew = () => {
     submitButton.current!.focus();
     if (sent.current) closeId(sent.current.call);
-    if (outcome?.doubt) openId(outcome.doubt.call, api.clusterTime());
     clear();
+    isNew.current = outcome?.doubt !== undefined;
   };
   return (
     <form
