@@ -189,17 +189,3 @@ fn every_promise_is_kept_while_work_takes_time_and_nothing_is_ample() {
     });
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
-
-/// This fault is open, and is among the known issues.
-#[test]
-#[should_panic(expected = "`live` failed")]
-fn a_mirror_ends_once_its_viewer_has_lost_access() {
-    run_seed(6_709_100_488).unwrap_or_else(|failure| panic!("{failure}"));
-}
-
-/// This fault is open, and is among the known issues.
-#[test]
-#[should_panic(expected = "`waits` failed")]
-fn a_wide_read_is_answered_in_time_among_hanging_handlers() {
-    run_seed(3_009_101_413).unwrap_or_else(|failure| panic!("{failure}"));
-}

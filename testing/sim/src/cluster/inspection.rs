@@ -30,6 +30,11 @@ impl Cluster {
         self.machines[node].process.is_some()
     }
 
+    /// Whether the node runs, and knows of a cluster. A new one whose seeds are all lost never does.
+    pub(crate) fn has_joined(&self, node: usize) -> bool {
+        self.machines[node].process.as_ref().is_some_and(|process| process.lanes[0].lane.root_shard().is_some())
+    }
+
     /// How many calls the node's running process has run on the lane that read them.
     pub fn direct_calls(&self, node: usize) -> u64 {
         let lanes = self.machines[node].process.iter().flat_map(|process| &process.lanes);

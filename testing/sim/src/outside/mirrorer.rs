@@ -109,6 +109,10 @@ impl Mirrorer {
         {
             self.away_until = cluster.time() + absence;
         }
+        // Such a node answers `unavailable` for good, and Loom's clients then try another.
+        if !is_restless && self.open.is_none() && self.node(cluster).is_some_and(|node| !cluster.has_joined(node)) {
+            self.uplink.hang_up(cluster);
+        }
         if cluster.time() < self.away_until {
             return;
         }

@@ -1,0 +1,8 @@
+# K79: a wide read waited over 10 s, and its seed no longer shows that
+
+2027-01-09 · events · current
+
+Seed 3009101413 fails `waits` at 6e0c0c2c, among hanging handlers and wrong clocks. Once messages between shards carried contexts' identities, the seed took another course, and passed.
+That is no fix. The test that expected its failure is gone, the bug stays among the known issues, and it has no test until somebody turns the old trace into a script:
+
+    git checkout 6e0c0c2c && cargo run --release -p loom-sim -- 3009101413 --trace
