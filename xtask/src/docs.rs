@@ -17,7 +17,6 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/live-game.md", 1300),
     ("docs/evolution.md", 2200),
     ("docs/guarantees.md", 3110),
-    ("docs/known-issues.md", 2_400),
     ("docs/protocol.md", 4040),
     ("docs/dashboard.md", 480),
     ("docs/operations.md", 2430),
@@ -38,7 +37,9 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/internals/testing.md", 1460),
 ];
 
-const MAX_WORDS_IN_KNOWN_ISSUE: usize = 60;
+/// The two lists of known issues have no budget, so that no new entry pushes a true one out.
+const KNOWN_ISSUES: &str = "docs/known-issues.md";
+const KNOWN_ISSUES_IN_README: &str = "\n## Known issues\n";
 
 /// What belongs in the journal and not in the manual, with a pattern that finds it.
 const HISTORY: &[(&str, &str)] = &[
@@ -49,7 +50,7 @@ const HISTORY: &[(&str, &str)] = &[
     ),
     (
         "a bug's id",
-        r"\b(access|ack|audit|calls|cell|clients|cluster|disk|engine|features|flood|gateway|known|names|nodes|outside|promises|raft|relocated|restore|shrink|slow|txn)-\d+\b",
+        r"\b(access|ack|audit|backup|calls|cell|clients|cluster|convoy|core|dashboard|deploy|disk|engine|features|field|flood|gateway|guard|known|ledger|libs|live|member|names|nodes|ops|outside|promises|quorum|raft|record|relocated|restore|shrink|sibling|slow|store|stress|surge|time|txn|types|user|wire)-\d+\b",
     ),
     ("a journal entry", r"journal/(decisions|bugs|runs)/"),
 ];
@@ -69,6 +70,7 @@ pub(crate) fn check() -> Result<()> {
     }
 
     let mut faults = broken_links(&pages)?;
+    faults.extend(differences_in_known_issues(&pages["README.md"], &pages[KNOWN_ISSUES]));
     for (name, text) in pages.iter().filter(|(name, _)| *name == "README.md" || name.starts_with("docs/")) {
         faults.extend(faults_of_manual_page(name, text)?);
     }
@@ -127,10 +129,11 @@ fn anchors_of(text: &str) -> BTreeSet<String> {
 
 fn faults_of_manual_page(name: &str, text: &str) -> Result<Vec<String>> {
     let mut faults = Vec::new();
-    let words = text.split_whitespace().count();
+    let words = text.split_whitespace().count() - section(text, KNOWN_ISSUES_IN_README).split_whitespace().count();
     match BUDGETS.iter().find(|(page, _)| *page == name) {
         Some((_, budget)) if words > *budget => faults.push(format!("{name}: {words} words, where {budget} may be")),
         Some(_) => {}
+        None if name == KNOWN_ISSUES => {}
         None => faults.push(format!("{name}: this page has no budget in xtask/src/docs.rs")),
     }
     for (what, pattern) in HISTORY {
@@ -140,17 +143,22 @@ fn faults_of_manual_page(name: &str, text: &str) -> Result<Vec<String>> {
             faults.push(format!("{name}: `{found}` is {what}, which belongs in the journal"));
         }
     }
-    if name == "docs/known-issues.md" {
-        for (event, range) in Parser::new(text).into_offset_iter() {
-            // The first word of an item is its bullet.
-            let words = Vec::from_iter(text[range].split_whitespace().skip(1));
-            if event == Event::Start(Tag::Item) && words.len() > MAX_WORDS_IN_KNOWN_ISSUE {
-                let start = words[..5].join(" ");
-                faults.push(format!("{name}: \"{start}\" has over {MAX_WORDS_IN_KNOWN_ISSUE} words"));
-            }
-        }
-    }
     Ok(faults)
+}
+
+/// What follows a heading of the second level, up to the next.
+fn section<'a>(text: &'a str, heading: &str) -> &'a str {
+    text.split_once(heading).and_then(|(_, rest)| rest.split("\n## ").next()).unwrap_or_default()
+}
+
+/// The README has one line for each open bug: the bold sentence with which its entry begins.
+fn differences_in_known_issues(readme: &str, known_issues: &str) -> Vec<String> {
+    let lines = section(readme, KNOWN_ISSUES_IN_README).lines();
+    let named = BTreeSet::from_iter(lines.filter_map(|line| line.strip_prefix("- ")));
+    let entries = known_issues.lines().take_while(|line| *line != "## Limits");
+    let open = BTreeSet::from_iter(entries.filter_map(|line| Some(line.strip_prefix("- **")?.split_once("**")?.0)));
+    let fault = |bug| format!("only one of README.md and {KNOWN_ISSUES} has \"{bug}\"");
+    named.symmetric_difference(&open).map(fault).collect()
 }
 
 #[cfg(test)]
@@ -182,7 +190,15 @@ mod tests {
         }
         assert_eq!(count("README.md", &"word ".repeat(1000)), 1);
         assert_eq!(count("docs/new.md", ""), 1);
-        assert_eq!(count("docs/known-issues.md", &format!("- {}", "word ".repeat(60))), 0);
-        assert_eq!(count("docs/known-issues.md", &format!("- {}", "word ".repeat(61))), 1);
+        assert_eq!(count("README.md", &format!("{KNOWN_ISSUES_IN_README}{}", "word ".repeat(9000))), 0);
+        assert_eq!(count(KNOWN_ISSUES, &"word ".repeat(9000)), 0);
+    }
+
+    #[test]
+    fn the_readme_names_every_open_bug_and_no_other() {
+        let readme = "# Loom\n- Other.\n## Known issues\n- Both.\n- Fixed.\n## Licence\n- Other.";
+        let faults =
+            differences_in_known_issues(readme, "- **Both.** How.\n- **New.** How.\n## Limits\n- **A limit.**");
+        assert!(matches!(&faults[..], [first, second] if first.contains("Fixed.") && second.contains("New.")));
     }
 }
