@@ -13,7 +13,7 @@ The stored schema names each feed, and a build that lacks one must retire it. Th
 The schema also says how much a feed keeps, and a node keeps the most that any running build would.
 
 ## Test
-`a_build_that_lacks_a_feed_is_refused_unless_it_retires_that` and `a_consumer_reads_and_acknowledges_a_feed_that_the_build_lacks`. The check is `deploy_feed_renamed`.
+`a_build_that_lacks_a_feed_is_refused_unless_it_retires_that`, `an_old_node_keeps_records_for_as_long_as_a_new_one_would` and `a_consumer_reads_and_acknowledges_a_feed_that_the_build_lacks`. The check is `deploy_feed_renamed`.
 
 ## Cost
 A kind with a feed has a new digest.

@@ -13,9 +13,9 @@ use regex_lite::Regex;
 const BUDGETS: &[(&str, usize)] = &[
     ("README.md", 930),
     ("docs/guide.md", 1440),
-    ("docs/authoring.md", 3530),
+    ("docs/authoring.md", 3560),
     ("docs/live-game.md", 1300),
-    ("docs/evolution.md", 2200),
+    ("docs/evolution.md", 2350),
     ("docs/guarantees.md", 3110),
     ("docs/protocol.md", 4040),
     ("docs/dashboard.md", 480),

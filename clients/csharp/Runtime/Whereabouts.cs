@@ -44,7 +44,8 @@ namespace Loom
             {
                 if (paths.TryGetValue(target, out path)) return await session.CallFollowing(path, name, args);
             }
-            catch (RejectedException rejection) when (rejection.Code == "no_such_context")
+            // A guard does not tell whether its context is still there.
+            catch (RejectedException rejection) when (rejection.Code == "no_such_context" || rejection.Code == "forbidden")
             {
                 paths.Remove(target);
             }

@@ -56,7 +56,8 @@ class Whereabouts:
             if known := self._paths.get(target):
                 return await send(known)
         except Rejected as rejection:
-            if rejection.code != "no_such_context":
+            # A guard does not tell whether its context is still there.
+            if rejection.code not in ("no_such_context", "forbidden"):
                 raise
             self._paths.pop(target, None)
         kind, name = target.split(":")

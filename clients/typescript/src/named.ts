@@ -43,7 +43,8 @@ export class Whereabouts {
     try {
       if (known !== undefined) return await sendTo(known);
     } catch (error) {
-      if (!(error instanceof Rejected && error.code === "no_such_context")) throw error;
+      // A guard does not tell whether its context is still there.
+      if (!(error instanceof Rejected && ["no_such_context", "forbidden"].includes(error.code))) throw error;
       this.paths.delete(target);
     }
     return sendTo(await find(kind, name));

@@ -36,7 +36,10 @@ impl Session {
             let nobody = || CallError::new(ErrorCode::NoSuchContext, format!("no {kind} has the name {name}"));
             let mut path = found.ok_or_else(|| Error::Refused(nobody()))?;
             let outcome = self.call_following(&mut path, event, args).await;
-            if is_fresh || !outcome.as_ref().is_err_and(|error| error.code() == Some("no_such_context")) {
+            // A guard does not tell whether its context is still there.
+            if is_fresh
+                || !outcome.as_ref().is_err_and(|error| matches!(error.code(), Some("no_such_context" | "forbidden")))
+            {
                 let mut paths = self.whereabouts();
                 if paths.len() >= MAX_PATHS {
                     paths.clear();

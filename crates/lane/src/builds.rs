@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use loom_cluster::Membership;
 use loom_engine::{BetweenShards, Builds};
-use loom_protocol::schema::{Build, Kind};
+use loom_protocol::schema::{Build, Kind, SchemaId};
 
 use crate::network::packet::Authors;
 
@@ -24,6 +24,8 @@ pub(crate) struct KnownBuilds {
     kind_count: usize,
     build_count: usize,
     running_digests: BTreeSet<u64>,
+    later_digests: BTreeSet<u64>,
+    id: SchemaId,
 }
 
 impl KnownBuilds {
@@ -42,6 +44,8 @@ impl KnownBuilds {
             kind_count,
             build_count,
             running_digests,
+            later_digests: BTreeSet::new(),
+            id: membership.build().id(),
         };
         known.follow(membership);
         known
@@ -67,14 +71,16 @@ impl KnownBuilds {
     fn revise(&mut self, membership: &Membership) {
         let (directory, own) = (membership.directory(), membership.build());
         self.shape = directory.shape();
-        let running = directory.running_kinds();
+        let (running, later) = (directory.running_kinds(), directory.later_kinds(self.id));
+        let runs_same = running == self.running_digests && later == self.later_digests;
         let has_new_kinds = self.kind_count != directory.kind_count();
-        if !has_new_kinds && self.build_count == directory.builds().len() && running == self.running_digests {
+        if !has_new_kinds && self.build_count == directory.builds().len() && runs_same {
             return;
         }
         let mut kinds = directory.kinds();
-        if has_new_kinds || running != self.running_digests {
-            self.builds = Rc::new(Builds::while_running(own, &kinds, &running));
+        if has_new_kinds || !runs_same {
+            self.builds = Rc::new(Builds::while_running(own, &kinds, &running, &later));
+            self.later_digests = later;
         }
         if has_new_kinds {
             self.takes_over = own.differences(&kinds).is_empty();

@@ -15,6 +15,11 @@ pub(crate) fn parse(input: ParseStream) -> syn::Result<Expr> {
     Ok(parse_quote!({ #error }))
 }
 
+/// The text by which other builds know a rule. Without one, no player is let in.
+pub(crate) fn source(rule: Option<&Expr>) -> String {
+    rule.map_or("false".to_owned(), |rule| rule.to_token_stream().to_string())
+}
+
 /// The first `self` that is a value, and not the start of a path.
 fn find_self(code: TokenStream) -> Option<TokenTree> {
     let mut tokens = code.into_iter().peekable();

@@ -1,7 +1,7 @@
 //! `#[visible]`, `#[viewers]` and `#[groups]` on a context's fields.
 
 use proc_macro2::TokenStream;
-use quote::{quote, quote_spanned};
+use quote::{ToTokens, quote, quote_spanned};
 use syn::ext::IdentExt;
 use syn::spanned::Spanned;
 use syn::{Attribute, Error, Expr, ItemStruct, Meta, Result};
@@ -29,6 +29,8 @@ pub(crate) fn take_marks(item: &mut ItemStruct) -> Result<TokenStream> {
                 ));
             }
             taken.push(slot);
+            let key = if is_visible { format!("visible.{name}") } else { mark.path().to_token_stream().to_string() };
+            let source = format!("{name}: {}", mark.meta.to_token_stream());
             let statement = if is_visible {
                 let audience = audience(&mark)?;
                 quote_spanned!(ty.span()=> <#ty as ::loom::generated::Visible>::show(#name, #audience, #builder))
@@ -40,7 +42,7 @@ pub(crate) fn take_marks(item: &mut ItemStruct) -> Result<TokenStream> {
                 let method = if mark.path().is_ident("viewers") { quote!(mark_viewers) } else { quote!(mark_groups) };
                 quote_spanned!(ty.span()=> <#ty>::#method(#name, #groups, #builder))
             };
-            statements.extend(quote!(#conditions #statement;));
+            statements.extend(quote!(#conditions { #statement; #builder.note_source(#key, #source); }));
         }
     }
     Ok(statements)

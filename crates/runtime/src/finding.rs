@@ -24,6 +24,7 @@ pub(crate) mod walk;
 use std::collections::{BTreeMap, BTreeSet};
 
 use loom_engine::{CallKind, FieldId, FindableKinds, Parcel, Reach, Scope};
+pub(crate) use loom_engine::{FIND, HERE};
 pub(crate) use loom_protocol::backup::RELIST;
 use loom_protocol::backup::{DIRECTORY_KIND, DIRECTORY_PREFIX, Enlist, EnlistStep, Restore, UNSETTLED};
 use loom_protocol::{CallError, ErrorCode, Path, Payload, Rejection};
@@ -37,10 +38,6 @@ use crate::link::{Link, call_here};
 use crate::wrong_build::fail;
 use crate::{Context, Name};
 
-/// The root's event that asks the directory.
-pub(crate) const FIND: &str = "loom.find";
-/// Every findable context's event that does nothing, and so tells whether it is there.
-pub(crate) const HERE: &str = "loom.here";
 /// Asks a context on another shard for [`findable_within`].
 pub(crate) const WITHIN: &str = "loom.within";
 /// Asks an owner on another shard for its part of a [`Passage`].

@@ -1,9 +1,10 @@
 //! What `#[visible]`, `#[viewers]` and `#[groups]` make of a context's fields: its view, as gateways render it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use loom_engine::{FieldId, Group, IsDeclared, KindView, Shown, ViewField, ViewShape};
-use loom_protocol::schema::{self, Kind};
+use loom_protocol::schema::{self, Kind, Rule};
 use schemars::{Schema, SchemaGenerator};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -41,6 +42,8 @@ pub struct ViewBuilder {
     schemas: Vec<Option<Describe>>,
     /// The fields that some who see the context may lack.
     restricted: Vec<&'static str>,
+    /// The source of each mark, by its key in [`schema::Rules::groups`].
+    sources: BTreeMap<&'static str, &'static str>,
 }
 
 /// A field that can be marked `#[visible]`.
@@ -72,8 +75,19 @@ impl ViewBuilder {
         self.view
     }
 
-    /// Enters the view's part of the stored schema.
-    pub(crate) fn note_audiences(self, kind: &mut Kind) {
+    /// Takes the text of the mark that has just been added.
+    pub fn note_source(&mut self, key: &'static str, source: &'static str) {
+        self.sources.insert(key, source);
+    }
+
+    /// Enters the view's part of the stored schema, given the source of the context's `mirror` rule.
+    pub(crate) fn note_audiences(self, kind: &mut Kind, mirror: &str) {
+        let seats = self.sources.get("viewers").filter(|_| mirror != "true").unwrap_or(&"");
+        kind.rules.mirror = Some(Rule::of(&[mirror, seats].concat()));
+        let has_groups =
+            |name| self.view.fields.iter().any(|it| it.name == name && it.audience == schema::Audience::Groups);
+        let functions = self.sources.iter().filter(|(key, _)| key.strip_prefix("visible.").is_none_or(has_groups));
+        kind.rules.groups = functions.map(|(&key, source)| (key.to_owned(), Rule::of(source))).collect();
         kind.audiences.extend(self.view.fields.iter().map(|field| (field.name.to_owned(), field.audience)));
         kind.grouped = self.view.groups.is_some();
         kind.has_viewers = self.view.viewers.is_some();

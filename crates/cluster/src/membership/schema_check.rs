@@ -73,6 +73,9 @@ impl SchemaCheck {
             return self.asking.0;
         }
         self.is_over = true;
+        if state.own.schema != Some(id) && !fellows().any(|node| node.is_up() && node.schema == Some(id)) {
+            state.learn(now, Record::Deploy(directory.next_deploy(id)));
+        }
         let build = state.build.clone();
         for kind in &build.kinds {
             state.learn(now, Record::Kind(kind.into()));

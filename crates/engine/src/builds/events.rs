@@ -7,9 +7,9 @@ use loom_protocol::schema::{Build, Kind};
 use loom_protocol::{Call, CallError, ErrorCode, Path};
 
 use super::homes::{Home, home_under};
-use super::{Builds, kind_of};
+use super::{Builds, OutdatedRules, kind_of};
 use crate::limits::PATH_BYTES;
-use crate::message::Purpose;
+use crate::message::{Purpose, Request};
 
 #[derive(Default)]
 pub(super) struct Events {
@@ -85,7 +85,8 @@ impl Builds {
     /// If another build may have admitted an earlier copy that this one can't, the call is [`Purpose::Unadmitted`]. That may be a
     /// build of which this node has not heard, so only a shard can deny that there is such an event, or such arguments.
     ///
-    /// So is a call to an event with a guard. The leader's build may lack the guard, and must then go by its own rule.
+    /// So is a call to an event with a guard. The leader's build may lack the guard, and must then go by its own rule. And so is
+    /// one whose rule a later build has changed, which the leader may have.
     #[inline]
     pub fn admit(
         &self,
@@ -94,7 +95,9 @@ impl Builds {
     ) -> Result<(Purpose, Option<Path>), CallError> {
         let homes = self.events.of(call);
         let (purpose, home) = Self::place(call, homes, guarded(admit))?;
-        let is_for_leader = homes.is_some_and(|it| it.is_guarded && call.to.as_str().len() <= PATH_BYTES);
+        let is_undecided =
+            homes.is_some_and(|it| it.is_guarded) || (purpose == Purpose::Event && self.outdated.cover_call(call));
+        let is_for_leader = is_undecided && call.to.as_str().len() <= PATH_BYTES;
         Ok((if is_for_leader { Purpose::Unadmitted } else { purpose }, home))
     }
 
@@ -135,6 +138,24 @@ impl Builds {
             }
             _ => verdict.err().or_else(|| Some(CallError::new(ErrorCode::UnknownEvent, "this build has no such kind"))),
         }
+    }
+
+    /// Why a player's call may not be run, if it may not. A handler relies on the rule of its own build, and the gateway's may be
+    /// another, even with the same stored schema.
+    #[inline]
+    pub(crate) fn players_refusal(
+        &self,
+        request: &Request,
+        may_wait: impl FnOnce() -> bool,
+        admit: impl FnOnce() -> Result<Option<Path>, CallError>,
+    ) -> Option<CallError> {
+        if request.purpose == Purpose::Event {
+            return guarded(admit).err();
+        }
+        self.refusal(&request.call, request.home.as_ref(), admit).or_else(|| {
+            let error = self.outdated.cover_call(&request.call).then(OutdatedRules::error)?;
+            Some(if may_wait() { error } else { CallError::new(ErrorCode::Forbidden, error.message) })
+        })
     }
 
     /// The root shard's verdict on a call that was [denied](Purpose::Denied) at `home`.

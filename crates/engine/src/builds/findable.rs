@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::state::FieldId;
 
+/// The root's event that asks the directory.
+pub const FIND: &str = "loom.find";
+/// Every findable context's event that does nothing, and so tells whether it is there.
+pub const HERE: &str = "loom.here";
 /// The root's method that lists some more contexts of the [`FindableKinds`] that are its arguments. It gives a [`ListingStep`].
 pub const LIST_NAMES: &str = "loom.list_names";
 /// The root's field in which that method keeps its place.

@@ -8,7 +8,6 @@ use serde_bytes::ByteBuf;
 use super::{Executor, failed_timers};
 use crate::background::sign;
 use crate::backup::{LAYOUT, result, snapshot_name};
-use crate::core::Core;
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{AdminOp, Failure, Mode, PrepareResult, Response, Returned};
@@ -30,7 +29,8 @@ impl Executor {
             Err(Failure::Unable(reason)) => Err(Rejection::new("handler_failed", reason)),
             // It has waited for a later build, and must get an outcome before it expires, as must its client's later calls.
             Err(Failure::Refused(error))
-                if error.code == ErrorCode::Unavailable && is_half_expired(&parts.core, &job) =>
+                if error.code == ErrorCode::Unavailable
+                    && matches!(&job.origin, Origin::Call(call) if parts.core.is_half_expired(call.id.at)) =>
             {
                 Err(Rejection::new("handler_failed", error.message))
             }
@@ -204,10 +204,4 @@ fn answer_backup(parts: &mut Parts, job: &Job, answer: Result<Payload, Rejection
         Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
     };
     job.respond_after_commit(&mut parts.core, outcome);
-}
-
-/// Whether this is a call that was first sent more than half a retry window ago.
-fn is_half_expired(core: &Core, job: &Job) -> bool {
-    let Origin::Call(call) = &job.origin else { return false };
-    u128::from(core.now.unix_ms.saturating_sub(call.id.at)) > core.retry_window.as_millis() / 2
 }

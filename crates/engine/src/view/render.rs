@@ -164,7 +164,11 @@ impl<'a> Renderer<'a> {
         let has_viewers = |kind| self.views.of_kind(kind).is_some_and(|view| view.viewers.is_some());
         let nearest = kinds.zip(1..).filter(|(kind, _)| has_viewers(kind)).last();
         let place = &keys[..nearest.map_or(0, |(_, depth)| 2 * depth)];
-        audience.narrowed(Some(groups.into_iter().map(|group| group.at(place)).collect()))
+        if place.is_empty() {
+            return audience.narrowed(Some(groups));
+        }
+        let placed = groups.into_iter().flat_map(|group| [group.in_person(), Some(group.at(place))]);
+        audience.narrowed(Some(placed.flatten().collect()))
     }
 
     fn render_context(&mut self, path: Path, mut keys: Vec<CompactString>) {

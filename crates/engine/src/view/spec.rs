@@ -37,6 +37,11 @@ impl Group {
         str::from_utf8(self.0.strip_prefix(&[UNUSED_MARKER])?).ok()
     }
 
+    /// For a group of one, the same subject wherever it is seated or not. No seat gives that group to another.
+    pub(super) fn in_person(&self) -> Option<Self> {
+        Some(Self([UNUSED_MARKER, NO_TEXT - 1].into_iter().chain(self.name()?.bytes()).collect()))
+    }
+
     /// The group of all who have a seat in the viewers' map of the context at this `place` in a view.
     pub(super) fn seated_at(place: &[CompactString]) -> Self {
         let keys = place.iter().flat_map(|key| key.bytes().chain(*b"/"));
@@ -60,7 +65,7 @@ impl Group {
 
 /// No MessagePack value starts with this.
 const UNUSED_MARKER: u8 = 0xc1;
-/// No text has this.
+/// No text has this, or the byte below it.
 const NO_TEXT: u8 = 0xff;
 
 /// Says whether some build has declared each member that the reader of a cell has passed over. If not, the cell can't be read.
@@ -133,7 +138,7 @@ impl KindView {
                 Some(Audience::Target) => field.audience = Audience::Target,
                 Some(Audience::Everybody) if other.has_viewers => field.audience = Audience::Everybody,
                 Some(Audience::Everybody) => {}
-                Some(_) => needs_their_code |= matches!(field.audience, Audience::Everybody | Audience::All),
+                Some(_) => needs_their_code = true,
                 None => {}
             }
             true
@@ -184,6 +189,8 @@ pub struct Views {
     /// The keys with which values are [not shown](Self::minding).
     shunned: Vec<(&'static str, FieldId, BTreeSet<String>)>,
     pub(super) members: Arc<StoredMembers>,
+    /// The kinds whose rule for mirrors a later build has changed.
+    outdated: Vec<&'static str>,
 }
 
 impl Views {
@@ -215,12 +222,17 @@ impl Views {
     }
 
     /// These views, in which a value can't be read if another build has written a member under a name that this one would miss,
-    /// or if it has a member that no build has declared.
+    /// or if it has a member that no build has declared. Nothing is shown by a rule that a later build has changed.
     #[must_use]
     pub fn minding(mut self, builds: &Builds) -> Self {
         self.members = builds.members.clone();
         for (kind, view) in &mut self.kinds {
-            for (id, keys) in builds.respelled(if kind.is_empty() { ROOT } else { kind }) {
+            let name = if kind.is_empty() { ROOT } else { *kind };
+            self.outdated.extend(builds.outdated.cover_mirror(name).then_some(*kind));
+            if builds.outdated.cover_groups(name) {
+                view.version = KindView::NO_VERSION;
+            }
+            for (id, keys) in builds.respelled(name) {
                 view.shun(id, keys);
                 self.shunned.push((kind, id, keys.clone()));
             }
@@ -231,12 +243,16 @@ impl Views {
     /// Whether two [narrowings](Self::narrowed) of the same views have come out alike.
     pub fn shows_same(&self, other: &Self) -> bool {
         let marks = |view: &KindView| Vec::from_iter(view.fields.iter().map(|field| (field.name, field.audience)));
-        self.shunned == other.shunned
+        (&self.shunned, &self.outdated) == (&other.shunned, &other.outdated)
             && self
                 .kinds
                 .iter()
                 .zip(&other.kinds)
                 .all(|((_, a), (_, b))| a.version == b.version && marks(a) == marks(b))
+    }
+
+    pub(super) fn has_outdated_rule(&self, context: &Path) -> bool {
+        self.outdated.contains(&context.last().map_or("", |(kind, _)| kind))
     }
 
     /// Whether the state of this context has a say in who may mirror it.

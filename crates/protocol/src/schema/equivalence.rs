@@ -57,7 +57,7 @@ impl Kind {
             Type::Map { integer, named, key, .. } => (*integer, *named, *key) = (None, None, None),
             _ => {}
         });
-        (outline.has_viewers, outline.converts, outline.lists_all, outline.feeds) = Default::default();
+        (outline.has_viewers, outline.converts, outline.lists_all, outline.feeds, outline.rules) = Default::default();
         outline.audiences.values_mut().filter(|it| **it == Audience::All).for_each(|it| *it = Audience::Everybody);
         for method in outline.methods.values_mut() {
             (method.home_keys, method.result_defaults) = Default::default();

@@ -4,6 +4,7 @@
 //! the upgrade, in `converts`.
 
 use std::collections::BTreeMap;
+use std::mem::discriminant;
 
 use super::types::{Comparison, resolve};
 use super::{Difference, Field, Kind, Type};
@@ -100,6 +101,12 @@ impl Kind {
         both.is_some_and(|(is, was)| is.takes_over(was, field, comparison).is_ok())
     }
 
+    /// Whether this may read the keys that `old` stores in `field` as other ones, and not notice.
+    pub fn garbles_keys(&self, old: &Self, field: &str) -> bool {
+        let [is, was] = [self, old].map(|kind| kind.fields.get(field).and_then(|field| field.key.as_ref()));
+        is.zip(was).is_some_and(|(is, was)| !is_encoded_alike(is, was))
+    }
+
     fn converts_from(&self, old: &Self, field: &str) -> bool {
         self.version > old.version && self.converts.contains(field)
     }
@@ -156,6 +163,15 @@ fn is_signed_alike(key: &Type, other: &Type) -> bool {
     match (key, other) {
         (Type::Tuple(parts), Type::Tuple(others)) => parts.iter().zip(others).all(|(a, b)| is_signed_alike(a, b)),
         _ => is_signed(key) == is_signed(other),
+    }
+}
+
+fn is_encoded_alike(key: &Type, other: &Type) -> bool {
+    match (key, other) {
+        (Type::Tuple(parts), Type::Tuple(others)) => {
+            parts.len() == others.len() && parts.iter().zip(others).all(|(a, b)| is_encoded_alike(a, b))
+        }
+        _ => discriminant(key) == discriminant(other) && is_signed_alike(key, other),
     }
 }
 

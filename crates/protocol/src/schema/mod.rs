@@ -9,6 +9,7 @@ mod fields;
 mod key_parts;
 mod methods;
 mod returns;
+mod rules;
 mod types;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,6 +23,7 @@ pub use self::feeds::Keeping;
 pub use self::fields::field_id;
 pub use self::key_parts::{read_key_part, write_key_part};
 pub use self::methods::Method;
+pub use self::rules::{Rule, Rules};
 use self::types::{Comparison, members_within};
 pub use self::types::{Member, MemberOf, OtherNames, Special, Type};
 
@@ -99,6 +101,9 @@ pub struct Kind {
     /// The feeds to which they add.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub feeds: BTreeMap<String, Keeping>,
+    /// Their access rules.
+    #[serde(skip_serializing_if = "Rules::is_empty")]
+    pub rules: Rules,
 }
 
 /// Who sees a field, of those who see its context.

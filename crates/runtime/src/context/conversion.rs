@@ -11,8 +11,9 @@ type IsWhole = fn(&[u8], &[u8]) -> bool;
 
 /// The first of the converted fields in which the context at `scope` has a cell that this build would not read, or not all of.
 ///
-/// A field's name stays in `converts` for good, so one that needs no conversion from the `stored` version is left alone.
-pub(crate) fn unconverted<C: Context>(scope: &Scope, stored: u32) -> Option<&'static str> {
+/// A field's name stays in `converts` for good, so one that needs no conversion from the `stored` version is left alone. The
+/// upgrade began after `start` [writes](Scope::count_writes).
+pub(crate) fn unconverted<C: Context>(scope: &Scope, stored: u32, start: usize) -> Option<&'static str> {
     let is_due = |field: &&str| !C::RETIRED.contains(field) && !scope.reads_unconverted(FieldId::of(field), stored);
     C::CONVERTS.iter().copied().filter(is_due).find(|&field| {
         let has_no_order = |scope: &Scope, id| scope.count(&Collection::Order(id).all()) == 0;
@@ -20,7 +21,9 @@ pub(crate) fn unconverted<C: Context>(scope: &Scope, stored: u32) -> Option<&'st
         C::each_field(&mut reader);
         let mut is_converted = true;
         scope.scan(FieldId::of(field), |key, value| is_converted = is_converted && (reader.is_whole)(key, value));
-        !is_converted || !(reader.is_in_order)(scope, FieldId::of(field))
+        !is_converted
+            || scope.has_garbled_keys(FieldId::of(field), stored, start)
+            || !(reader.is_in_order)(scope, FieldId::of(field))
     })
 }
 

@@ -1,7 +1,7 @@
 //! How a context's methods describe their arguments, for the stored schema.
 
 use loom_engine::TASK_FINISHED;
-use loom_protocol::schema::{Kind, Member, Method, Type};
+use loom_protocol::schema::{Kind, Member, Method, Rule, Rules, Type};
 
 use super::Context;
 use crate::data::{Exact, Spelling, Types};
@@ -11,6 +11,7 @@ use crate::encoding::{decode, encode};
 pub struct MethodSchemas<'a> {
     pub(crate) types: &'a mut Types,
     pub(crate) methods: Vec<(String, Method)>,
+    pub(crate) rules: Rules,
     returns: Vec<Return>,
 }
 
@@ -46,7 +47,7 @@ pub(crate) fn check_returns<C: Context>() {
 
 impl<'a> MethodSchemas<'a> {
     pub(crate) fn new(types: &'a mut Types) -> Self {
-        Self { types, methods: Vec::new(), returns: Vec::new() }
+        Self { types, methods: Vec::new(), rules: Rules::default(), returns: Vec::new() }
     }
 
     /// Says that `handler` takes back the rejected follow-ups to the `method` of an `R`.
@@ -90,6 +91,11 @@ impl<'a> MethodSchemas<'a> {
     /// Says that the home of the event which has just been added is the member of its `#[args]` struct with this key.
     pub fn has_home_at(&mut self, key: &str) {
         self.methods.last_mut().expect("the event has been added").1.home_keys = vec![key.to_owned()];
+    }
+
+    /// Takes the source of an event's `allow` and its `guard`.
+    pub fn has_rule(&mut self, event: &str, source: &str) {
+        self.rules.events.insert(event.to_owned(), Rule::of(source));
     }
 
     /// Says that the event which has just been added has a guard.

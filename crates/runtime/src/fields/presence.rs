@@ -4,12 +4,13 @@
 //! visit's client is connected. Every way in which a visit ends takes the entry out first, so its handler runs once.
 
 pub(crate) mod closing;
+pub(crate) mod strangers;
 
 use std::time::Duration;
 
 use loom_engine::{FieldId, Scope, Whereabouts};
 use loom_protocol::visit::{self, LEAVE, STATE};
-use loom_protocol::{Encoding, ErrorCode, Payload, Role};
+use loom_protocol::{Encoding, Payload, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Admission, permit};
@@ -26,6 +27,7 @@ pub(crate) const LAPSE: &str = "loom.lapse";
 const FORGET: &str = "loom.forget_visit";
 /// What the macros call a context's `#[on_leave]` method.
 const ON_LEAVE: &str = "loom.left";
+const LAPSED: &str = "lapsed";
 const SHAPE: &str = "presence";
 /// The reasons of dismissals, by name and ticket, for clients that have not heard of them yet.
 const DISMISSALS: FieldId = FieldId::of("$dismissals");
@@ -334,9 +336,9 @@ pub(crate) fn is_method(method: &str) -> bool {
 pub(crate) fn admit<C: Context>(caller: Applicant<'_>, event: &str, args: &Payload) -> Admission {
     field_of::<C>().ok_or_else(|| unknown_event::<C>(event))?;
     let Which { visit, .. } = decode_arguments(args)?;
-    // A rule that goes by the arguments fails to decode these, and so closes nothing.
-    let attending = C::admit_event(caller, visit::ATTEND, &Payload { encoding: Encoding::Binary, bytes: Vec::new() });
-    let is_closed = attending.is_err_and(|error| error.code != ErrorCode::BadRequest) && !caller.is_trusted();
+    let attending =
+        || C::admit_event(caller, visit::ATTEND, &Payload { encoding: Encoding::Binary, bytes: Vec::new() });
+    let is_closed = !C::joins_by_arguments() && !caller.is_trusted() && attending().is_err();
     permit(visit::is_held_by(&visit, caller.caller) && !is_closed, event).map(|()| None)
 }
 
@@ -345,14 +347,18 @@ pub(crate) fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) ->
     let name = name.filter(|_| !is_event(method)).unwrap_or_else(|| Name::of_subject(&scope.caller().subject));
     if method == STATE {
         scope.begin_query_of_address();
-        check_context(scope, &id);
+    }
+    if strangers::is_stranger::<C>(scope, &id) {
+        return Ok(Ok(if method == STATE { state(Some(LAPSED)) } else { vec![EMPTY_MAP] }));
+    }
+    check_context(scope, &id);
+    if method == STATE {
         scope.begin_query();
         // A visit whose handler failed when it lapsed is still in the field, until an operator retries the dead letter.
         let is_over = !scope.has_timer(&visit::timer_name(&id));
-        let ended = is_over.then(|| dismissals(scope).get(&(name, id)).unwrap_or(crate::name!("lapsed")));
-        return Ok(Ok(encode(&serde_json::json!({ "ended": ended }))));
+        let dismissal = is_over.then(|| dismissals(scope).get(&(name, id)));
+        return Ok(Ok(state(dismissal.as_ref().map(|reason| reason.as_deref().unwrap_or(LAPSED)))));
     }
-    check_context(scope, &id);
     scope.begin(false);
     if method == FORGET {
         dismissals(scope).remove(&(name, id));
@@ -361,6 +367,10 @@ pub(crate) fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) ->
         presence.end(&name, &id, if method == LAPSE { &Left::Lapsed } else { &Left::Willingly });
     }
     Ok(Ok(vec![EMPTY_MAP]))
+}
+
+fn state(ended: Option<&str>) -> Vec<u8> {
+    encode(&serde_json::json!({ "ended": ended }))
 }
 
 /// Sends a client after the context of its visit, if that has left this address, whoever has come here since.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use loom_engine::{FieldId, Scope};
-use loom_protocol::schema::{Audience, Build, Field, Kind, ROOT, Type};
+use loom_protocol::schema::{Audience, Build, Field, Kind, ROOT, Rule, Rules, Type};
 
 use crate::context::{FieldVisitor, MethodSchemas};
 use crate::data::Types;
@@ -38,7 +38,9 @@ fn describe_kind<C: Context>(name: &'static str, kinds: &mut Kinds) {
     let mut methods = MethodSchemas::new(&mut types);
     C::describe_methods(&mut methods);
     kind.methods.extend(methods.methods);
-    ViewBuilder::new(C::VERSION, C::describe_view).note_audiences(&mut kind);
+    let [subscribe, mirror, find] = C::RULES;
+    kind.rules = Rules { subscribe: Some(Rule::of(subscribe)), find: Some(Rule::of(find)), ..methods.rules };
+    ViewBuilder::new(C::VERSION, C::describe_view).note_audiences(&mut kind, mirror);
     (kind.types, kind.is_exact) = (types.finish(), true);
     kinds.insert(name, kind);
 }

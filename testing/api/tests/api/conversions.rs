@@ -197,3 +197,69 @@ fn a_field_that_an_earlier_version_converted_can_give_up_a_member() {
     assert_eq!(world.call("/", "loom.upgrade", json!({})), Ok(json!({"upgraded": true})));
     assert_eq!(world.inspect("/")["bag"], json!({"coins": 1, "jewels": 0}));
 }
+
+/// The old keys have eight bytes, and so can be read as the new ones.
+#[test]
+fn an_upgrade_that_leaves_keys_of_another_encoding_is_rejected() {
+    macro_rules! build {
+        ($name:ident, $version:literal, $key:ty, $($upgrade:tt)*) => {
+            mod $name {
+                use loom::prelude::*;
+
+                #[loom::context(version = $version)]
+                pub(super) struct Chart {
+                    gold: Map<$key, u32>,
+                }
+
+                #[loom::events]
+                impl Chart {
+                    #[event]
+                    fn bury(&self, at: $key) -> Vec<($key, u32)> {
+                        self.gold.insert(&at, 100);
+                        self.gold.entries()
+                    }
+
+                    $($upgrade)*
+                }
+            }
+        };
+    }
+    build!(unsigned, 1, u64,);
+    build!(named, 1, String,);
+    build!(
+        idle,
+        2,
+        i64,
+        #[upgrade(converts = ["gold"])]
+        fn upgrade(&self, _from: u32) {}
+    );
+    build!(
+        narrower,
+        2,
+        u32,
+        #[upgrade(converts = ["gold"])]
+        fn upgrade(&self, _from: u32) {}
+    );
+    build!(
+        taking,
+        2,
+        i64,
+        #[upgrade(converts = ["gold"])]
+        fn upgrade(&self, cx: &Cx<Self>, _from: u32) {
+            cx.former::<Map<u32, u32>>("gold")
+                .take()
+                .into_iter()
+                .for_each(|(at, gold)| _ = self.gold.insert(&at.into(), gold));
+        }
+    );
+
+    fn bury<Old: loom::Root, New: loom::Root>(at: &serde_json::Value) -> Result<serde_json::Value, String> {
+        let chart = Sandbox::<Old>::new();
+        chart.call("/", "bury", json!({ "at": at })).unwrap();
+        chart.force_upgrade::<New>().call("/", "bury", json!({"at": 6})).map_err(|declined| declined.code)
+    }
+    assert_eq!(bury::<unsigned::Chart, idle::Chart>(&json!(5)), Err("handler_failed".into()));
+    assert_eq!(bury::<named::Chart, idle::Chart>(&json!("old mill")), Err("handler_failed".into()));
+    assert_eq!(bury::<unsigned::Chart, taking::Chart>(&json!(5)), Ok(json!([[5, 100], [6, 100]])));
+    assert_eq!(bury::<unsigned::Chart, narrower::Chart>(&json!(5)), Ok(json!([[5, 100], [6, 100]])));
+}

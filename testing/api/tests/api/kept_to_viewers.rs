@@ -122,3 +122,59 @@ fn generated_clients_are_told_that_kept_fields_may_be_missing() {
         [true, false, false]
     );
 }
+
+#[test]
+fn a_player_needs_no_seat_to_see_what_is_shown_to_him_by_name_beneath_a_field_for_all() {
+    #[loom::context(mirror = true)]
+    struct Park {
+        #[visible]
+        benches: Children<Bench>,
+    }
+
+    #[loom::context(owner = Park)]
+    struct Bench {
+        #[viewers]
+        seats: Map<Name, u32>,
+        #[visible(to = all)]
+        walkers: Children<Walker>,
+    }
+
+    #[loom::context(owner = Bench)]
+    struct Walker {
+        #[visible(to = target)]
+        gold: Value<u32>,
+        #[visible(to = |friend: &String| [Group::named(friend)])]
+        friend: Value<String>,
+    }
+
+    #[loom::events]
+    impl Park {
+        #[event]
+        fn open(&self) {
+            self.benches.get_or_create(&loom::name!("b")).open();
+        }
+    }
+
+    #[loom::events]
+    impl Bench {
+        #[internal]
+        fn open(&self) {
+            self.seats.insert(&loom::name!("cyd"), 1);
+            self.walkers.get_or_create(&loom::name!("ada")).open();
+        }
+    }
+
+    #[loom::events]
+    impl Walker {
+        #[internal]
+        fn open(&self) {
+            self.gold.set(7);
+            self.friend.set("bob".into());
+        }
+    }
+
+    let park = Sandbox::<Park>::new();
+    park.root().open();
+    let seen = |player| park.view_as(player, "/").unwrap()["benches"]["b"]["walkers"]["ada"].clone();
+    assert_eq!(["ada", "bob", "cyd"].map(seen), [json!({"gold": 7}), json!({"friend": "bob"}), json!({})]);
+}

@@ -2,6 +2,7 @@
 
 mod becoming_findable;
 mod changed_feeds;
+mod changed_presences;
 mod checks;
 mod conversions;
 mod counters;
@@ -38,6 +39,7 @@ mod rollouts;
 mod round_trips;
 mod shared_tables;
 mod stored_schema;
+mod strangers;
 mod tasks;
 mod ticks;
 mod tree;

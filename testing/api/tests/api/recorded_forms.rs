@@ -14,8 +14,8 @@ fn an_unchanged_application_takes_over_what_release_0_1_0_recorded_of_it() {
     let [alone, formerly] = [is, was].map(|kind| Build { kinds: vec![kind.clone()] });
     assert!(alone.ids(&formerly.kinds).contains(&formerly.id()), "it is not taken for the same application");
 
-    // That release did not tell special types from their forms.
-    let is = &mut Kind { is_exact: false, ..is.clone() };
+    // That release did not tell special types from their forms, and recorded no rules.
+    let is = &mut Kind { is_exact: false, rules: Default::default(), ..is.clone() };
     is.each_type(|part| match part {
         Type::OneOf(options) if *options[0].form() == Type::Any => *part = Type::Any,
         _ => *part = part.form().clone(),

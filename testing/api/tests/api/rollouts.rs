@@ -97,6 +97,18 @@ macro_rules! build {
                     self.past.push(purse);
                 }
 
+                #[event]
+                fn cash_in(&self, cx: &Cx<Self>) -> u32 {
+                    let coins = self.purse.get().coins;
+                    cx.delete_self_if().agrees();
+                    coins
+                }
+
+                #[internal]
+                fn agrees(&self) -> bool {
+                    true
+                }
+
                 #[internal]
                 fn content(&self, how: &str) -> Option<Purse> {
                     match how {
@@ -421,6 +433,14 @@ fn an_old_build_refuses_to_delete_a_context_out_of_which_it_has_read_a_value_wit
             unwrap(0, how).expect(how);
         }
         unwrap(5, "unseen").unwrap();
+    }
+}
+
+#[test]
+fn a_context_does_not_have_itself_deleted_after_it_has_read_a_value_without_its_new_members() {
+    for gems in [0, 5] {
+        let inn = taken_over(&[("wrap", json!({"purse": purse(1, gems, 3)}))]);
+        assert_eq!(inn.call("/packet:gift", "cash_in", json!({})).is_ok(), gems == 0);
     }
 }
 

@@ -515,7 +515,7 @@ fn an_application_follows_itself_though_an_earlier_checkout_recorded_less_of_it(
 
     // As the first release had it.
     let kind = &mut recorded.kinds[0];
-    (kind.methods, kind.audiences) = Default::default();
+    (kind.methods, kind.audiences, kind.rules) = Default::default();
     kind.types.remove("Skin");
     kind.fields.values_mut().for_each(|field| field.kept = None);
     kind.each_member(|_, member| member.default = None);

@@ -21,6 +21,10 @@ impl Addressee {
         Self { player: (caller.role == Role::Player).then(|| name_of_subject(&caller.subject)), untold: None }
     }
 
+    pub(super) fn is_player(&self) -> bool {
+        self.player.is_some()
+    }
+
     /// Whether the outputs before `end`, which are for these receivers, are not for it.
     #[inline]
     pub(super) fn passes_over(&mut self, receivers: &Receivers, end: u64) -> bool {
