@@ -4,7 +4,10 @@
 //! events, and from then on they fail over, move, are backed up and arrive exactly once as any follow-up does. They must also be
 //! [flushed](Spool::flush) before a snapshot or a move cuts the shard's history.
 //!
-//! The follow-ups' sender is the *carrier*: an address of this shard where no context lives, so that no context's limits count them.
+//! The follow-ups' sender is a *carrier*: an address of this shard where no context lives, so that no context's limits count them.
+//! Each feed has its own, so that one which is out of reach takes no room from another.
+
+use std::collections::BTreeMap;
 
 use compact_str::CompactString;
 use loom_protocol::facts::{APPEND, address_of};
@@ -27,7 +30,8 @@ pub(crate) struct Spool {
     bytes: usize,
     /// The context of the first of those facts.
     origin: Option<Path>,
-    carrier: Option<Path>,
+    /// By their feeds.
+    carriers: BTreeMap<CompactString, Path>,
 }
 
 impl Spool {
@@ -57,9 +61,9 @@ impl Spool {
     /// Logs all that has gathered.
     pub(super) fn flush(&mut self, core: &mut Core, follow_ups: &mut FollowUps) {
         let Some(origin) = self.origin.take() else { return };
-        let carrier = self.open_carrier(&mut core.state, origin);
         self.bytes = 0;
-        for (feed, mut chunk) in self.chunks.drain(..) {
+        for (feed, mut chunk) in std::mem::take(&mut self.chunks) {
+            let carrier = self.open_carrier(&mut core.state, &feed, &origin);
             chunk.id = core.state.tick();
             // Play never waits for a feed. Its consumers are told how many records they have missed.
             if core.state.pages[carrier].cells.bytes() > limits::PENDING_FOLLOW_UP_BYTES {
@@ -70,15 +74,16 @@ impl Spool {
     }
 
     /// The last carrier is kept while it can be, since only one sender's follow-ups keep their order.
-    fn open_carrier(&mut self, state: &mut State, origin: Path) -> Slot {
-        if let Some(slot) = self.carrier.as_ref().and_then(|carrier| state.open_unless_frozen(carrier)) {
+    fn open_carrier(&mut self, state: &mut State, feed: &str, origin: &Path) -> Slot {
+        if let Some(slot) = self.carriers.get(feed).and_then(|carrier| state.open_unless_frozen(carrier)) {
             return slot;
         }
-        let top = state.map.route(&origin).map_or_else(|| origin.clone(), |route| route.prefix.clone());
-        let vacant = top.child("loom.spool", "facts").ok().filter(|path| path.as_str().len() <= limits::PATH_BYTES);
-        let found = vacant.into_iter().chain([origin]).find_map(|path| Some((state.open_unless_frozen(&path)?, path)));
+        let top = state.map.route(origin).map_or_else(|| origin.clone(), |route| route.prefix.clone());
+        let vacant = top.child("loom.spool", feed).ok().filter(|path| path.as_str().len() <= limits::PATH_BYTES);
+        let found =
+            vacant.into_iter().chain([origin.clone()]).find_map(|path| Some((state.open_unless_frozen(&path)?, path)));
         let (slot, carrier) = found.expect("facts are flushed before their contexts are frozen");
-        self.carrier = Some(carrier);
+        self.carriers.insert(feed.into(), carrier);
         slot
     }
 }
