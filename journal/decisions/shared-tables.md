@@ -19,7 +19,7 @@ The least is one copy for each shard, and a look-up in memory for each read.
 **Each shard logs a copy, and a floor that only rises.** The floor goes with every call between shards and every move, as the clock does. A shard that is behind it makes its readers wait while it fetches.
 A revision takes effect only once the shards have it, so that this wait is rare. They fetch it in pieces, between events.
 
-The price is that a revision takes effect after its event and not at its stamp, and not everywhere at once.
+The price is that a revision takes effect after its event and not at its stamp, and not everywhere at once. [Editions and versions](editions-of-tables.md) came later.
 
 ## Figures
 

@@ -115,6 +115,7 @@ impl Standalone {
         for shard in &mut self.shards {
             shard.engine.parts.core.builds = self.builds.clone();
         }
+        self.upgrade_tables();
         if self.builds.names_to_list().is_some() {
             let root = self.owner(&Path::root());
             self.wake(root);

@@ -50,6 +50,8 @@ const MAX_INSPECTED: usize = 1_000;
 pub trait Field<C> {
     /// What the field stands for, if that is something of which a context has only one.
     const SLOT: Option<&str> = None;
+    #[doc(hidden)]
+    const HAS_TWIN: bool = false;
 
     #[doc(hidden)]
     fn bind(scope: &Scope, id: FieldId) -> Self;

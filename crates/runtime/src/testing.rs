@@ -89,12 +89,12 @@ impl<R: Root> Sandbox<R> {
 
     fn with_layout(layout: Layout) -> Self {
         let code = Arc::new(Build(application::<R>().into()));
-        Self {
-            engine: Standalone::with_layout(code.clone(), START_MS, layout).into(),
-            code,
-            earlier_kinds: Vec::new(),
-            root: PhantomData,
+        let mut engine = Standalone::with_layout(code.clone(), START_MS, layout);
+        // Even an empty root has an upgrade due then, which the readers of its shared tables need.
+        if R::VERSION > 1 {
+            engine.set_builds(Builds::new(&stored::describe::<R>(), &[]));
         }
+        Self { engine: engine.into(), code, earlier_kinds: Vec::new(), root: PhantomData }
     }
 
     /// The root's methods, internal ones too. See [`Self::at`].

@@ -39,6 +39,17 @@ struct Price {
     ballast: String,
 }
 
+/// A second table, which is published only with the odd editions of the prices.
+#[loom::data]
+struct Charter {
+    edition: u64,
+}
+
+impl loom::Row for Charter {
+    type Key = u32;
+    const TABLE: &str = "charter";
+}
+
 impl loom::Row for Price {
     type Key = u32;
     const TABLE: &str = "prices";
@@ -66,6 +77,7 @@ pub struct Cry {
 pub struct Fair {
     tents: Children<Tent>,
     prices: Shared<Price>,
+    charter: Shared<Charter>,
     editions: Counter,
 }
 
@@ -94,6 +106,8 @@ fn edition<C>(cx: &Cx<C>, last: &Value<u64>) -> u64 {
     let of = |ware| cx.shared::<Price>().get(&ware).map_or(0, |price| price.edition);
     assert!((1..WARES).all(|ware| of(ware) == of(0)), "the prices are of several editions");
     assert!(of(0) >= last.get(), "the prices have gone back from edition {} to {}", last.get(), of(0));
+    let charter = cx.shared::<Charter>().get(&0).map(|charter| charter.edition);
+    assert_eq!(charter, (1..=of(0)).rfind(|edition| edition % 2 == 1), "the tables are of several revisions");
     of(0)
 }
 
@@ -112,6 +126,10 @@ impl Fair {
         let edition = self.editions.get() as u64;
         (0..WARES).for_each(|ware| self.prices.stage(&ware, Price { edition, ballast: "x".repeat(ballast) }));
         self.prices.publish();
+        if edition % 2 == 1 {
+            self.charter.stage(&0, Charter { edition });
+            self.charter.publish();
+        }
         edition
     }
 

@@ -93,6 +93,19 @@ pub(crate) fn a_series_of_format_8_is_restored_with_its_visits_feed_tables_and_t
     assert_eq!(shell.json("dead-letters")["dead_letters"], json!([]));
 }
 
+pub(crate) fn a_backup_of_format_8_shows_its_published_tables_apart_from_their_drafts() {
+    let (_cluster, shell) = start("tavern");
+    let fields = shell.json(&format!("inspect / --from {}", old_file("format-8/tavern-backups")))["fields"].take();
+    assert_eq!(
+        [&fields["prices"], &fields["prices.draft"]],
+        [&json!({"ale": {"coins": 4}}), &json!({"mead": {"coins": 9}})]
+    );
+    assert_eq!(
+        [&fields["recipes"], &fields["recipes.draft"]],
+        [&json!({"ale": {"hops": 7}}), &json!({"mead": {"hops": 1}})]
+    );
+}
+
 pub(crate) fn values_of_every_form_come_back_from_a_salvaged_world() {
     let (_cluster, shell) = start("attic");
     shell.says(&format!("restore {}", old_file("format-5/attic.backup")), "Restored");

@@ -3,6 +3,9 @@
 //! Every shard keeps asking the owner of `/`, and fetches a new revision a piece at a time. The revision takes effect once all the
 //! shards that have asked lately have it. That is only to spare events a wait. What makes it right is that the
 //! [floor](crate::state::shared) goes with every call between shards and with every move, as the clock does.
+//!
+//! The root hands out one revision at a time, in a *round*. What is published meanwhile waits for the next round, so that every
+//! fetch ends, however fast the root publishes.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -12,10 +15,12 @@ use loom_protocol::Path;
 use loom_units::{Moment, ShardId, Silence};
 
 use crate::core::{Core, Growth};
-use crate::message::shared_tables::{Sharing, SharingAnswer, SharingAsk};
-use crate::message::{BetweenShards, JobId};
-use crate::state::layout::{DORMANT, RESTORING, encode};
-use crate::state::shared::{FETCH, MANIFEST, Manifest};
+use crate::message::shared_tables::{Sharing, SharingAnswer, SharingAsk, TablePiece};
+use crate::message::{BetweenShards, JobId, Request};
+use crate::state::Slot;
+use crate::state::layout::{DORMANT, RESTORING, decode, encode, join};
+use crate::state::manifest::{MANIFEST, Manifest};
+use crate::state::shared::{FETCH, Revision, piece_of};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// The same while a revision is about to take effect, or the root's owner is not known.
@@ -41,6 +46,47 @@ pub(crate) struct Distribution {
     /// The questions that wait for their turn to get a piece, and the batch that the last pieces wait for.
     queue: VecDeque<(ShardId, SharingAsk)>,
     batch: u64,
+    round: Round,
+    /// The root's upgrade is not tried again before this.
+    upgrade_at: Moment,
+}
+
+#[derive(Default)]
+struct Round {
+    /// It has copies of its editions only if the root has lately published during a round. Otherwise the root's own cells serve.
+    revision: Revision,
+    /// Not all shards have had the revision yet.
+    is_open: bool,
+}
+
+impl Round {
+    fn begin(&mut self, core: &Core, root: Slot, copies: bool) {
+        let root = &core.state.pages[root].cells;
+        self.revision = if copies {
+            self.revision.editions.extend(core.state.shared.editions().clone());
+            Revision::of(root, &self.revision.editions)
+        } else {
+            Revision { manifest: Manifest::of(root), ..Revision::default() }
+        };
+        self.is_open = self.revision.manifest.revision > 0;
+    }
+
+    /// The edition of which the asker is to get a piece.
+    fn lacked_by(&self, ask: &SharingAsk) -> Option<u64> {
+        let lacked = self.revision.manifest.editions().into_iter().filter(|id| !ask.editions.contains(id));
+        lacked.min_by_key(|id| ask.partial.as_ref().is_none_or(|(begun, _)| begun != id))
+    }
+
+    fn piece_for(&self, ask: &SharingAsk, root: &Cells) -> Option<TablePiece> {
+        let edition = self.lacked_by(ask)?;
+        let after = ask.partial.as_ref().filter(|(begun, _)| *begun == edition).map_or(&[][..], |(_, key)| key);
+        let start = join(&[after, &[0]]);
+        let (cells, is_last) = match self.revision.editions.get(&edition) {
+            Some(copy) => piece_of(copy.scan_from(&start), PIECE_BYTES),
+            None => piece_of(self.revision.manifest.cells_of(edition, root, &start), PIECE_BYTES),
+        };
+        Some(TablePiece { edition, cells: cells.into(), is_last })
+    }
 }
 
 /// Has a revision take effect at this shard, unless a later one has.
@@ -61,6 +107,11 @@ fn is_needed(core: &Core) -> bool {
 /// Whether no restore is still loading these cells of the root.
 pub(crate) fn is_whole(root: &Cells) -> bool {
     root.get(DORMANT).is_none() && root.get(RESTORING).is_none()
+}
+
+/// The root's page, if it is here and whole.
+fn open_root(core: &mut Core) -> Option<Slot> {
+    core.state.open_unless_frozen(&Path::root()).filter(|&root| is_whole(&core.state.pages[root].cells))
 }
 
 fn message(sharing: Sharing) -> BetweenShards {
@@ -94,19 +145,22 @@ impl Distribution {
             self.ask_at = now + ASK_EVERY;
             // A repeated question keeps its token, or a root that is slower than the repeats would never be heard.
             let (token, waiting) = *self.asked.get_or_insert_with(|| (core.random.next_u64(), waiting));
-            let tables = &core.state.shared;
+            let tables = &mut core.state.shared;
             let ask = SharingAsk {
                 token,
                 floor: tables.floor(),
                 held: tables.latest().unwrap_or(0),
-                partial: tables.partial.as_ref().map(|partial| (partial.number, partial.last_key().to_vec().into())),
+                editions: tables.editions().keys().copied().collect(),
+                partial: tables.partial.as_ref().map(|partial| (partial.id, partial.last_key().to_vec().into())),
                 needs_proof: tables.floor() == 0 && waiting > tables.latest_told,
+                needs_version: std::mem::take(&mut tables.needs_upgrade).then_some(core.builds.root.version),
             };
             core.outbox.to_shard(core.likely_owner(&Path::root()), message(Sharing::Ask(ask)));
         }
     }
 
-    pub(crate) fn handle(&mut self, core: &mut Core, from: ShardId, sharing: Sharing) {
+    /// Returns the request that upgrades the root, if a reader waits for that.
+    pub(crate) fn handle(&mut self, core: &mut Core, from: ShardId, sharing: Sharing) -> Option<Request> {
         match sharing {
             Sharing::Ask(ask) => {
                 let now = core.now.moment;
@@ -115,7 +169,9 @@ impl Distribution {
                     self.asked_since = now;
                 }
                 self.askers.insert(from, (now, ask.held));
+                let upgrade = ask.needs_version.and_then(|version| self.upgrade_to(core, version));
                 self.answer(core, from, ask, false);
+                return upgrade;
             }
             Sharing::Answer(token, answer) => {
                 if let Some((_, waiting)) = self.asked.take_if(|(asked, _)| *asked == token) {
@@ -124,41 +180,64 @@ impl Distribution {
             }
             Sharing::Floor(floor) => raise_floor(core, floor),
         }
+        None
+    }
+
+    fn upgrade_to(&mut self, core: &mut Core, version: u32) -> Option<Request> {
+        let root = open_root(core).filter(|_| core.now.moment >= self.upgrade_at)?;
+        self.upgrade_at = core.now.moment + ASK_EVERY;
+        let is_due = Manifest::of(&core.state.pages[root].cells).version < version.min(core.builds.root.version);
+        is_due.then(|| super::view_feeds::upgrade(core, Path::root()))
     }
 
     /// Unless it `has_turn`, a question that needs a piece is queued.
     fn answer(&mut self, core: &mut Core, asker: ShardId, ask: SharingAsk, has_turn: bool) {
         let reply = |answer| message(Sharing::Answer(ask.token, answer));
-        let root = core.state.open_unless_frozen(&Path::root());
-        let Some(root) = root.filter(|&root| is_whole(&core.state.pages[root].cells)) else {
+        let Some(root) = open_root(core) else {
+            self.round = Round::default();
             let hint = core.state.redirect(&Path::root()).cloned();
             return core.outbox.to_shard(asker, reply(SharingAnswer::NotHere(hint)));
         };
-        let mut manifest = Manifest::of(&core.state.pages[root].cells);
-        if manifest.revision < ask.floor.max(ask.held) {
-            // A restore has replaced what the empty root had published when it was upgraded.
-            manifest.revision = ask.floor.max(ask.held).saturating_add(1);
-            core.state.write(root, Write::Put(&MANIFEST.cell(&[]), &encode(&manifest)));
-        }
-        let revision = manifest.revision;
-        if ask.held == revision {
-            if ask.floor < revision && self.is_everywhere(core.now.moment, revision) {
-                raise_floor(core, revision);
-            }
-            let answer = reply(SharingAnswer::InEffect(core.state.shared.floor()));
+        self.advance_round(core, root, &ask);
+        let (manifest, floor) = (&self.round.revision.manifest, core.state.shared.floor());
+        if ask.held == manifest.revision {
+            let answer = reply(SharingAnswer::UpToDate { floor, version: manifest.version });
             if ask.needs_proof {
                 core.outbox.to_shard_after_commit(asker, answer)
             } else {
                 core.outbox.to_shard(asker, answer)
             }
         } else if has_turn {
-            let after = ask.partial.as_ref().filter(|(number, _)| *number == revision).map_or(&[][..], |(_, key)| key);
-            let (cells, is_last) = manifest.piece(&core.state.pages[root].cells, after, PIECE_BYTES);
-            let piece = SharingAnswer::Piece { revision, cells: cells.into(), is_last };
-            core.outbox.to_shard_after_commit(asker, reply(piece));
+            let piece = self.round.piece_for(&ask, &core.state.pages[root].cells);
+            let answer = SharingAnswer::Piece { floor, manifest: encode(manifest).into_vec().into(), piece };
+            core.outbox.to_shard_after_commit(asker, reply(answer));
         } else {
             self.queue.retain(|(other, _)| *other != asker);
             self.queue.push_back((asker, ask));
+        }
+    }
+
+    /// Has the round's revision take effect once it is everywhere. Begins the next round then, or if this one can't serve the asker.
+    fn advance_round(&mut self, core: &mut Core, root: Slot, ask: &SharingAsk) {
+        let mut latest = Manifest::of(&core.state.pages[root].cells);
+        let least = ask.floor.max(ask.held).max(core.state.shared.floor());
+        if latest.revision < least {
+            // A restore has replaced what the empty root had published when it was upgraded.
+            latest.revision = least.saturating_add(1);
+            core.state.write(root, Write::Put(&MANIFEST.cell(&[]), &latest.to_cell()));
+        }
+        let (number, was_open) = (self.round.revision.manifest.revision, self.round.is_open);
+        if was_open && self.is_everywhere(core.now.moment, number) {
+            raise_floor(core, number);
+            self.round.is_open = false;
+            self.round.revision.editions.clear();
+        }
+        let round = &mut self.round;
+        let is_gone = |id| !round.revision.editions.contains_key(&id) && !latest.editions().contains(&id);
+        if latest != round.revision.manifest
+            && (!round.is_open || number < least || round.lacked_by(ask).is_some_and(is_gone))
+        {
+            round.begin(core, root, was_open);
         }
     }
 
@@ -177,23 +256,29 @@ fn take_in(core: &mut Core, from: ShardId, answer: SharingAnswer, waiting: Optio
             core.routes.borrow_mut().correct(from, &Path::root(), hint);
             ASK_SOON
         }
-        SharingAnswer::InEffect(floor) => {
+        SharingAnswer::UpToDate { floor, version } => {
             raise_floor(core, floor);
             let (floor, latest) = (core.state.shared.floor(), core.state.shared.latest());
             if floor == 0 && waiting > core.state.shared.latest_told {
                 match latest {
                     // There is no earlier revision to go on with, and nobody knows that there never was one.
                     Some(first) => raise_floor(core, first),
-                    None => core.state.shared.latest_told = waiting,
+                    None => (core.state.shared.latest_told, core.state.shared.told_version) = (waiting, version),
                 }
                 core.release(FETCH);
             }
             if latest > Some(floor) { ASK_SOON } else { ASK_EVERY }
         }
-        SharingAnswer::Piece { revision, cells, is_last } if has_capacity => {
-            let (cells, state) = (Cells::from_run(&cells).expect("an engine has encoded it"), &mut *core.state);
-            state.shared.add_piece(revision, cells, is_last, &mut state.log);
-            if is_last {
+        SharingAnswer::Piece { floor, manifest, piece } if has_capacity => {
+            if core.state.shared.latest() >= Some(floor) {
+                raise_floor(core, floor);
+            }
+            let state = &mut *core.state;
+            if let Some(TablePiece { edition, cells, is_last }) = piece {
+                let cells = Cells::from_run(&cells).expect("an engine has encoded it");
+                state.shared.add_piece(edition, cells, is_last, &mut state.log);
+            }
+            if state.shared.hold_if_whole(decode(&manifest).expect("an engine has encoded it"), &mut state.log) {
                 core.release(FETCH);
             }
             Duration::ZERO

@@ -9,6 +9,7 @@ use serde_json::{Map, Value, json};
 
 use super::{LAYOUT, fragments};
 use crate::state::layout::{CHILD, FieldId, VERSION_FIELD, read_counter};
+use crate::state::manifest::{MANIFEST, Manifest};
 
 /// A context's state for people, just as it is stored.
 #[derive(Debug, Default)]
@@ -42,6 +43,20 @@ impl StoredContext {
         let mut kinds =
             Vec::from_iter(kinds.iter().filter(|it| it.name == context.last().map_or(ROOT, |(kind, _)| kind)));
         kinds.sort_by_key(|kind| kind.version != version.unwrap_or(1));
+        let tables = kinds.iter().flat_map(|kind| &kind.fields).filter(|(_, field)| field.shape == "shared");
+        let manifest = tables.clone().next().and_then(|_| fields.remove(&MANIFEST.prefix())?.pop_first());
+        let manifest = Manifest::from_cell(manifest.as_ref().map(|(_, cell)| &cell[..]), version.unwrap_or(1));
+        for (name, table) in tables {
+            // Another version may have had another sort of field under this name.
+            if kinds.iter().find_map(|kind| kind.fields.get(name)) != Some(table) {
+                continue;
+            }
+            let labels = [format!("{name}.draft"), name.clone()];
+            for (side, label) in manifest.draft_and_published(FieldId::of(name)).into_iter().zip(labels) {
+                let rows = fields.remove(&side.prefix());
+                stored.fields.extend(rows.map(|rows| (label, show_field("map", table.key.as_ref(), rows))));
+            }
+        }
         for (id, cells) in fields {
             let declared =
                 kinds.iter().flat_map(|kind| &kind.fields).find(|(name, _)| FieldId::of(name).prefix() == id);

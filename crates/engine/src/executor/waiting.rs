@@ -165,6 +165,7 @@ fn describe(now: Moment, job: &Job) -> Wait {
         Some((Blocker::Predecessor(_), _)) => ("its client's previous event", None),
         Some((Blocker::Batch, _)) => ("room in the log", None),
         Some((Blocker::DiskSpace, _)) => ("space on the disks", None),
+        Some((crate::state::shared::FETCH, _)) => ("a revision of the shared tables", None),
         Some((Blocker::Load(_), _)) => ("a page from the disk", None),
         Some((Blocker::Quarantine, _)) => ("a handler that may never return", None),
         None => ("another shard's answer", job.awaited_shard()),

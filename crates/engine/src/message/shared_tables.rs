@@ -23,10 +23,14 @@ pub struct SharingAsk {
     pub(crate) floor: u64,
     /// The latest revision that the asker has whole.
     pub(crate) held: u64,
-    /// The revision of which it has a part, and the last key of that.
+    /// The editions that it has whole.
+    pub(crate) editions: Vec<u64>,
+    /// The edition of which it has a part, and the last key of that.
     pub(crate) partial: Option<(u64, ByteBuf)>,
     /// An event waits to hear whether anything has been published at all.
     pub(crate) needs_proof: bool,
+    /// A reader waits for the root to be upgraded to this version.
+    pub(crate) needs_version: Option<u32>,
 }
 
 /// See [`Sharing::Answer`].
@@ -34,15 +38,30 @@ pub struct SharingAsk {
 pub enum SharingAnswer {
     /// The sender does not own `/`, or `/` is being restored.
     NotHere(Option<Route>),
-    /// The asker has the latest revision, and this one is in effect. If the asker needs proof, this is sent after commit.
-    InEffect(u64),
-    /// More of the latest revision. It is sent after commit.
-    Piece {
-        /// Its number.
-        revision: u64,
-        /// A run of puts.
-        cells: ByteBuf,
-        /// Whether the revision has no more.
-        is_last: bool,
+    /// The asker has the revision that is being handed out. If it needs proof, this is sent after commit.
+    UpToDate {
+        /// The revision in effect.
+        floor: u64,
+        /// The root's version.
+        version: u32,
     },
+    /// More of the revision that is being handed out. It is sent after commit.
+    Piece {
+        /// The revision in effect.
+        floor: u64,
+        /// The encoded manifest of the one that is handed out.
+        manifest: ByteBuf,
+        /// None if the asker has all its editions.
+        piece: Option<TablePiece>,
+    },
+}
+
+/// See [`SharingAnswer::Piece`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TablePiece {
+    pub(crate) edition: u64,
+    /// A run of puts.
+    pub(crate) cells: ByteBuf,
+    /// Whether the edition has no more.
+    pub(crate) is_last: bool,
 }

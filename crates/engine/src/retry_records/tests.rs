@@ -497,7 +497,7 @@ fn a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move() {
     };
 
     let prefix = old.to.clone();
-    let offer = Offer { attempt, prefix, terms: Vec::new(), holes: Vec::new(), kinds: Vec::new() };
+    let offer = Offer { attempt, prefix, terms: Vec::new(), holes: Vec::new(), kinds: Vec::new(), revision: None };
     let acceptance = send(&mut shard, BetweenShards::Offer(Box::new(offer))).into_iter().find_map(|it| match it {
         Outgoing::Shard(_, BetweenShards::Accept(_, acceptance)) => acceptance.ok(),
         _ => None,

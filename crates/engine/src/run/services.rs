@@ -1,13 +1,10 @@
-//! What visits, feeds and shared tables ask of a run.
+//! What visits and feeds ask of a run.
 
-use loom_protocol::Path;
-
-use super::{Interrupt, Scope};
+use super::Scope;
 use crate::fact::{self, FactRecord};
 use crate::limits;
+use crate::state::Usage;
 use crate::state::layout::{self, TIMER, join};
-use crate::state::shared::{self, Manifest};
-use crate::state::{FieldId, Usage};
 
 impl Scope {
     /// Whether this context's timer `name` is set.
@@ -33,40 +30,8 @@ impl Scope {
         self.emit(&emission);
     }
 
-    /// Whether the root's `field` is among those that it has [published](Self::publish).
-    pub fn is_published(&self, field: FieldId) -> bool {
-        self.get(shared::MANIFEST, &[], Manifest::from_cell).fields.contains(&field.prefix())
-    }
-
-    /// Makes a new revision of the shared tables, which has the root's `field` in place of `former`. The field must not change any more.
-    pub fn publish(&self, field: FieldId, former: FieldId) {
-        assert_eq!(self.path(), Path::root(), "only the root has shared tables");
-        let mut manifest = self.get(shared::MANIFEST, &[], Manifest::from_cell);
-        manifest.fields.remove(&former.prefix());
-        manifest.fields.insert(field.prefix());
-        // With the time in it, a restored revision does not have the number of one that it replaces.
-        manifest.revision = manifest.revision.saturating_add(1).max(self.now_ms());
-        self.put(shared::MANIFEST, &[], &layout::encode(&manifest));
-    }
-
-    /// Shows `visit` the cells of a published field in the event's revision, from `key` on, for as long as it returns true. It must not
-    /// use any scope.
-    pub fn scan_shared(&self, field: FieldId, key: &[u8], mut visit: impl FnMut(&[u8], &[u8]) -> bool) {
-        let mut run = self.run();
-        let job = run.job.id;
-        let Some(revision) = run.state.shared.revision_for(job) else {
-            // If no build's root has a table, nothing will ever be fetched.
-            if run.builds.has_shared_tables {
-                run.interrupt_unless_unwinding(Interrupt::Blocked(shared::FETCH));
-            }
-            return;
-        };
-        let prefix = field.prefix();
-        for (key, value) in revision.scan_from(&field.cell(key)) {
-            run.count_step(key.len());
-            if !key.strip_prefix(&prefix).is_some_and(|key| visit(key, value)) {
-                break;
-            }
-        }
+    /// Tells what this shard commits under its present leader from all else, even in a world that was restored or copied.
+    pub fn reign(&self) -> u64 {
+        self.run().state.reign
     }
 }

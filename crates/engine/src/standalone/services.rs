@@ -2,15 +2,16 @@
 
 use std::rc::Rc;
 
-use loom_pages::Cells;
-use loom_protocol::{Path, facts};
+use loom_protocol::schema::UPGRADE;
+use loom_protocol::{Caller, Encoding, Path, Payload, Role, facts};
 use loom_units::ShardId;
 
 use super::Standalone;
 use super::shard::Shard;
 use crate::background::Keeping;
-use crate::message::Request;
-use crate::state::shared::{Manifest, Revision, SharedTables};
+use crate::message::{AdminOp, Purpose, Request};
+use crate::state::manifest::Manifest;
+use crate::state::shared::Revision;
 
 impl Standalone {
     /// From now on every visit lapses at once, as those of a restored world do in the end. Otherwise none ever does.
@@ -23,12 +24,19 @@ impl Standalone {
         let state = &mut *self.shards[0].engine.parts.core.state;
         // An event that has published has just used the root's page.
         let Some(root) = state.was_used(&Path::root()).then(|| state.resident("/")).flatten() else { return };
-        let (root, mut revision) = (&state.pages[root].cells, Revision::default());
-        let manifest = Manifest::of(root);
-        if manifest.revision != self.revision.number && crate::background::is_whole(root) {
-            revision.number = manifest.revision;
-            revision.push(Cells::from_run(&manifest.piece(root, &[], usize::MAX).0).expect("the engine wrote it"));
-            self.revision = Rc::new(revision);
+        let root = &state.pages[root].cells;
+        if Manifest::of(root) != self.revision.manifest && crate::background::is_whole(root) {
+            self.revision = Rc::new(Revision::of(root, &self.revision.editions));
+        }
+    }
+
+    /// In a cluster, the first reader of a table has the root upgraded, and is sent again. If this fails, so do the root's events.
+    pub(super) fn upgrade_tables(&mut self) {
+        if self.builds.has_shared_tables && self.revision.manifest.version < self.builds.root.version {
+            let (seed, purpose) = (self.seed, Purpose::Admin(Box::new(AdminOp::Upgrade)));
+            let (caller, args) = (Caller::new("/", Role::Server), Payload::empty_object(Encoding::Binary));
+            self.request((purpose, None), &caller, &Path::root(), UPGRADE, args);
+            self.seed = seed;
         }
     }
 
@@ -47,8 +55,6 @@ impl Shard {
     pub(super) fn provide(&mut self, revision: &Rc<Revision>, visits: Keeping) {
         let parts = &mut self.engine.parts;
         parts.background.attendance.keeping = visits;
-        if parts.core.state.shared.latest() != Some(revision.number) {
-            parts.core.state.shared = SharedTables::standalone(revision);
-        }
+        parts.core.state.shared.provide(revision);
     }
 }

@@ -206,6 +206,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 client_hash: None,
                 fingerprint: None,
                 upgrades: false,
+                upgrades_root: false,
                 missed_periods: 0,
                 ends_task: false,
                 revision: 0,

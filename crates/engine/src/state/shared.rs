@@ -1,78 +1,55 @@
 //! A shard's own copy of the tables that the root has published. This is a disk format.
 //!
 //! The shard's *floor* is the number of the one revision that its events read. It only rises, and is logged before anything that rests
-//! on it. The shard may also hold a later revision, which has yet to take effect, and a part of one that it is fetching.
+//! on it. The shard may also hold a later revision, which has yet to take effect. Revisions share the editions that they have in common.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use loom_pages::{Cells, Write};
-use serde::{Deserialize, Serialize};
 
-use super::layout::{FieldId, Key, decode, encode, join};
+use super::layout::{Key, decode, encode, join};
+use super::manifest::Manifest;
 use super::{Blocker, Committed, Damaged, Log, read_table};
 use crate::message::JobId;
 
-/// The root's field that holds its [`Manifest`].
-pub(crate) const MANIFEST: FieldId = FieldId::of("$shared");
-/// What a run waits for, if the shard lacks the revision at its floor. No load of a page has this number.
+/// What a run waits for, if the shard lacks the revision that it needs. No load of a page has this number.
 pub(crate) const FETCH: Blocker = Blocker::Load(u64::MAX);
 
-/// This page has the floor, and a [`Stored`] for each revision. Followed by a revision and a number, it is a piece of that revision.
+/// This page has the floor, the manifests, and a [`Stored`] for each edition. Followed by an edition and a number, it is a piece of that.
 const PAGES: &[u8] = b"!tables";
 const FLOOR: &[u8] = b"floor";
+const MANIFESTS: &[u8] = b"manifests";
 
-/// What the root has published last.
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Manifest {
-    /// Zero until it publishes.
-    pub(crate) revision: u64,
-    /// What the keys of the published cells start with.
-    pub(crate) fields: BTreeSet<[u8; 4]>,
-}
-
-impl Manifest {
-    pub(crate) fn from_cell(cell: Option<&[u8]>) -> Self {
-        cell.and_then(|cell| decode(cell).ok()).unwrap_or_default()
-    }
-
-    pub(crate) fn of(root: &Cells) -> Self {
-        Self::from_cell(root.get(&MANIFEST.cell(&[])))
-    }
-
-    /// A run that puts about `max_bytes` of the published cells after the key `after`, and whether those are the last.
-    pub(crate) fn piece(&self, root: &Cells, after: &[u8], max_bytes: usize) -> (Vec<u8>, bool) {
-        let (mut piece, start) = (Cells::default(), join(&[after, &[0]]));
-        let fields = self.fields.iter().map(|field| (field, root.scan_from(start.as_slice().max(field.as_slice()))));
-        let mut cells =
-            fields.flat_map(|(field, onward)| onward.take_while(move |(key, _)| key.starts_with(field))).peekable();
-        while let Some((key, value)) = cells.next_if(|_| piece.bytes() < max_bytes) {
-            piece.apply(Write::Put(key, value));
-        }
-        let mut run = Vec::new();
-        piece.encode(&[], &mut run);
-        (run, cells.peek().is_none())
-    }
-}
-
-/// The cells of one revision.
-#[derive(Default)]
-pub(crate) struct Revision {
-    pub(crate) number: u64,
+/// The cells that one publishing has given a table.
+pub(crate) struct Edition {
+    pub(crate) id: u64,
     /// In order, each with its last key. None is empty.
     pieces: Vec<(Key, Cells)>,
 }
 
-/// How many pieces of a revision are stored, and whether those are all.
+/// Whole editions, by their ids.
+pub(crate) type Editions = BTreeMap<u64, Rc<Edition>>;
+
+/// How many pieces of an edition are stored, and whether those are all.
 type Stored = (u64, bool);
 
-impl Revision {
-    pub(crate) fn new(number: u64) -> Self {
-        Self { number, pieces: Vec::new() }
+/// A run that puts about `max_bytes` of these cells, and whether those are all.
+pub(crate) fn piece_of<'a>(cells: impl Iterator<Item = (&'a [u8], &'a [u8])>, max_bytes: usize) -> (Vec<u8>, bool) {
+    let (mut cells, mut run) = (cells.peekable(), Vec::new());
+    while let Some((key, value)) = cells.next_if(|_| run.len() < max_bytes) {
+        Write::Put(key, value).encode(&mut run);
+    }
+    (run, cells.peek().is_none())
+}
+
+impl Edition {
+    fn new(id: u64) -> Self {
+        Self { id, pieces: Vec::new() }
     }
 
     /// Adds the next piece, unless that is empty.
-    pub(crate) fn push(&mut self, cells: Cells) {
+    fn push(&mut self, cells: Cells) {
         let last = cells.last_before(&[1]).map(|(key, _)| Key::from_slice(key));
         self.pieces.extend(last.map(|last| (last, cells)));
     }
@@ -87,12 +64,40 @@ impl Revision {
     }
 
     fn page(&self, piece: usize) -> Key {
-        join(&[PAGES, &self.number.to_be_bytes(), &(piece as u64).to_be_bytes()])
+        join(&[PAGES, &self.id.to_be_bytes(), &(piece as u64).to_be_bytes()])
     }
 
     fn erase(&self, log: &mut Log) {
         (0..self.pieces.len()).for_each(|piece| log.write_table(&self.page(piece), Write::ERASE));
-        log.write_table(PAGES, Write::Remove(&self.number.to_be_bytes()));
+        log.write_table(PAGES, Write::Remove(&self.id.to_be_bytes()));
+    }
+}
+
+/// A manifest, with all its editions.
+#[derive(Default)]
+pub(crate) struct Revision {
+    pub(crate) manifest: Manifest,
+    pub(crate) editions: Editions,
+}
+
+impl Revision {
+    /// What the root has published last. Only the editions that are not `at_hand` are copied.
+    pub(crate) fn of(root: &Cells, at_hand: &Editions) -> Self {
+        let manifest = Manifest::of(root);
+        let copy = |id| {
+            let (mut edition, (run, _)) = (Edition::new(id), piece_of(manifest.cells_of(id, root, &[]), usize::MAX));
+            edition.push(Cells::from_run(&run).expect("it has just been encoded"));
+            Rc::new(edition)
+        };
+        let editions = manifest.editions().into_iter();
+        let editions = editions.map(|id| (id, at_hand.get(&id).cloned().unwrap_or_else(|| copy(id)))).collect();
+        Self { manifest, editions }
+    }
+
+    /// None if an edition is not at hand.
+    fn assemble(manifest: Manifest, at_hand: &Editions) -> Option<Rc<Self>> {
+        let editions = manifest.editions().into_iter().map(|id| Some((id, at_hand.get(&id)?.clone())));
+        Some(Rc::new(Self { editions: editions.collect::<Option<_>>()?, manifest }))
     }
 }
 
@@ -101,39 +106,57 @@ pub(crate) struct SharedTables {
     floor: u64,
     /// The whole revisions: the one at the floor and the latest, as far as they have come.
     held: BTreeMap<u64, Rc<Revision>>,
-    pub(crate) partial: Option<Revision>,
+    /// Those of the revisions that it holds, and of the one that it is fetching.
+    editions: Editions,
+    pub(crate) partial: Option<Edition>,
     /// At floor zero, the world may be a restored one that has tables. So a job reads none only once the root has said so, in answer
     /// to a question from after the job's start. These are the latest job that waits for that, and the latest that has been told.
     pub(crate) latest_asker: Option<JobId>,
     pub(crate) latest_told: Option<JobId>,
+    /// The version that the root had when it said so.
+    pub(crate) told_version: u32,
+    /// Since the last question to the root, a reader has found that older than its own build.
+    pub(crate) needs_upgrade: bool,
 }
 
 impl SharedTables {
     pub(super) fn load(committed: &dyn Committed) -> Result<Self, Damaged> {
-        let mut tables = Self::default();
+        // Until data format 8 a shard stored no manifests. It keeps its editions, and the root tells it what they are.
+        let (mut tables, mut manifests) = (Self::default(), Vec::<Manifest>::new());
         for (key, value) in read_table(committed, PAGES)?.scan(&[]) {
-            if key == FLOOR {
-                tables.floor = decode(value)?;
-                continue;
+            match key {
+                FLOOR => tables.floor = decode(value)?,
+                MANIFESTS => manifests = decode(value)?,
+                _ => {
+                    let (pieces, is_whole): Stored = decode(value)?;
+                    let mut edition = Edition::new(u64::from_be_bytes(key.try_into().map_err(|_| Damaged)?));
+                    for piece in 0..pieces as usize {
+                        edition.push(read_table(committed, &edition.page(piece))?);
+                    }
+                    tables.keep(edition, is_whole);
+                }
             }
-            let (pieces, is_whole): Stored = decode(value)?;
-            let mut revision = Revision::new(u64::from_be_bytes(key.try_into().map_err(|_| Damaged)?));
-            for piece in 0..pieces as usize {
-                revision.push(read_table(committed, &revision.page(piece))?);
-            }
-            if is_whole {
-                tables.held.insert(revision.number, Rc::new(revision));
-            } else {
-                tables.partial = Some(revision);
-            }
+        }
+        for manifest in manifests {
+            tables.held.insert(manifest.revision, Revision::assemble(manifest, &tables.editions).ok_or(Damaged)?);
         }
         Ok(tables)
     }
 
-    /// The tables of a shard in a standalone world, which is given each revision whole.
-    pub(crate) fn standalone(revision: &Rc<Revision>) -> Self {
-        let held = [(revision.number, revision.clone())].into();
-        Self { floor: revision.number, held, ..Self::default() }
+    fn keep(&mut self, edition: Edition, is_whole: bool) {
+        if is_whole {
+            self.editions.insert(edition.id, Rc::new(edition));
+        } else {
+            self.partial = Some(edition);
+        }
+    }
+
+    /// A shard in a standalone world is given each revision whole.
+    pub(crate) fn provide(&mut self, revision: &Rc<Revision>) {
+        if !self.in_effect().is_some_and(|held| Rc::ptr_eq(held, revision)) {
+            self.floor = revision.manifest.revision;
+            self.held = [(self.floor, revision.clone())].into();
+        }
     }
 
     #[inline]
@@ -141,17 +164,32 @@ impl SharedTables {
         self.floor
     }
 
+    /// The revision at the floor, if the shard has it.
+    pub(crate) fn in_effect(&self) -> Option<&Rc<Revision>> {
+        self.held.get(&self.floor)
+    }
+
     /// The number of the latest revision that it has whole.
     pub(crate) fn latest(&self) -> Option<u64> {
         self.held.last_key_value().map(|(&number, _)| number)
     }
 
+    pub(crate) fn editions(&self) -> &Editions {
+        &self.editions
+    }
+
+    /// Whether a context that reads this revision elsewhere would wait here for all the tables, or for one of several pieces.
+    pub(crate) fn is_far_from(&self, revision: u64) -> bool {
+        self.latest().is_none_or(|latest| latest < revision && self.partial.is_some())
+    }
+
     /// What the job is to read, unless it must wait for that.
     pub(crate) fn revision_for(&mut self, job: JobId) -> Option<Rc<Revision>> {
-        let held = self.held.get(&self.floor).cloned();
+        let held = self.in_effect().cloned();
         if held.is_none() && self.floor == 0 {
             self.latest_asker = self.latest_asker.max(Some(job));
-            return (Some(job) <= self.latest_told).then(Rc::default);
+            let manifest = Manifest::from_cell(None, self.told_version);
+            return Revision::assemble(manifest, &self.editions).filter(|_| Some(job) <= self.latest_told);
         }
         held
     }
@@ -162,29 +200,61 @@ impl SharedTables {
         floor > self.floor && self.settle(floor, log)
     }
 
+    /// Has readers wait for a later revision than any that the shard knows of, and than `other`.
+    pub(crate) fn outdate(&mut self, other: u64, log: &mut Log) {
+        let known = self.floor.max(self.latest().unwrap_or(0)).max(other);
+        if known > 0 {
+            self.raise(known.saturating_add(1), log);
+        }
+    }
+
+    /// The earlier revisions stay until there is one to read, since that may need their editions.
     #[cold]
     fn settle(&mut self, least: u64, log: &mut Log) -> bool {
         let floor = self.held.range(least..).next().map_or(least, |(&number, _)| number);
-        self.held.extract_if(..floor, |_, _| true).for_each(|(_, old)| old.erase(log));
+        if self.held.contains_key(&floor) {
+            self.forget(|number| number < floor, log);
+        }
         log.write_table(PAGES, Write::Put(FLOOR, &encode(&floor)));
         std::mem::replace(&mut self.floor, floor) < floor
     }
 
-    /// Stores the next piece of the revision `number`, or its first.
-    pub(crate) fn add_piece(&mut self, number: u64, cells: Cells, is_last: bool, log: &mut Log) {
-        self.partial.take_if(|partial| partial.number != number).inspect(|outdated| outdated.erase(log));
-        let revision = self.partial.get_or_insert_with(|| Revision::new(number));
-        let page = revision.page(revision.pieces.len());
+    /// Drops some revisions, with the editions that only they have, and logs which are left.
+    fn forget(&mut self, is_dropped: impl Fn(u64) -> bool, log: &mut Log) {
+        let dropped = Vec::from_iter(self.held.extract_if(.., |&number, _| is_dropped(number)));
+        self.erase_unheld(|id| dropped.iter().any(|(_, revision)| revision.editions.contains_key(&id)), log);
+        let manifests = Vec::from_iter(self.held.values().map(|revision| &revision.manifest));
+        log.write_table(PAGES, Write::Put(MANIFESTS, &encode(&manifests)));
+    }
+
+    fn erase_unheld(&mut self, is_erased: impl Fn(u64) -> bool, log: &mut Log) {
+        let is_held = |id: &u64| self.held.values().any(|revision| revision.editions.contains_key(id));
+        self.editions.extract_if(.., |id, _| is_erased(*id) && !is_held(id)).for_each(|(_, old)| old.erase(log));
+    }
+
+    /// Stores the next piece of an edition, or its first.
+    pub(crate) fn add_piece(&mut self, id: u64, cells: Cells, is_last: bool, log: &mut Log) {
+        self.partial.take_if(|partial| partial.id != id).inspect(|outdated| outdated.erase(log));
+        let mut edition = self.partial.take().unwrap_or_else(|| Edition::new(id));
+        let page = edition.page(edition.pieces.len());
         cells.scan(&[]).for_each(|(key, value)| log.write_table(&page, Write::Put(key, value)));
-        revision.push(cells);
-        let stored: Stored = (revision.pieces.len() as u64, is_last);
-        log.write_table(PAGES, Write::Put(&number.to_be_bytes(), &encode(&stored)));
-        if let Some(whole) = self.partial.take_if(|_| is_last) {
-            self.held.extract_if(self.floor + 1.., |_, _| true).for_each(|(_, skipped)| skipped.erase(log));
-            self.held.insert(number, Rc::new(whole));
-            if self.floor > 0 && !self.held.contains_key(&self.floor) {
-                self.settle(self.floor, log);
-            }
+        edition.push(cells);
+        let stored: Stored = (edition.pieces.len() as u64, is_last);
+        log.write_table(PAGES, Write::Put(&id.to_be_bytes(), &encode(&stored)));
+        self.keep(edition, is_last);
+    }
+
+    /// Holds the revision that it is fetching, if it has all the editions of that. Returns whether it does.
+    pub(crate) fn hold_if_whole(&mut self, manifest: Manifest, log: &mut Log) -> bool {
+        let (number, floor, needed) = (manifest.revision, self.floor, manifest.editions());
+        self.erase_unheld(|id| !needed.contains(&id), log);
+        let Some(revision) = Revision::assemble(manifest, &self.editions) else { return false };
+        self.partial.take().inspect(|outdated| outdated.erase(log));
+        self.held.insert(number, revision);
+        self.forget(|other| other != floor && other != number, log);
+        if floor > 0 && self.in_effect().is_none() {
+            self.settle(floor, log);
         }
+        true
     }
 }

@@ -19,6 +19,15 @@ pub const fn field_id(name: &str) -> [u8; 4] {
     [0, hash[0] | 0x80, hash[1], hash[2]]
 }
 
+/// The second id of a shared table, whose draft and published rows take turns under the two.
+///
+/// ```
+/// assert_eq!(loom_protocol::schema::twin_id([0, 231, 217, 123]), [0, 231, 217, 122]);
+/// ```
+pub const fn twin_id(id: [u8; 4]) -> [u8; 4] {
+    [id[0], id[1], id[2], id[3] ^ 1]
+}
+
 impl Kind {
     /// What this kind would lose or misread of the fields of `old`, whose version is no higher.
     pub(super) fn changed_fields(&self, old: &Self) -> Vec<Difference> {
@@ -52,8 +61,14 @@ impl Kind {
     /// Where this kind would take for its own what was left behind by `old`, which is one of `earlier`.
     pub(super) fn inherited_cells(&self, old: &Self, earlier: &[&Self]) -> Vec<Difference> {
         let (kind, mut differences) = (self.title(), Vec::new());
-        for name in self.fields.keys() {
-            for other in old.fields.keys().filter(|other| *other != name && field_id(other) == field_id(name)) {
+        for (name, is) in &self.fields {
+            let overlaps = |(other, was): &(&String, &Field)| {
+                // An earlier release let one build have both, and the next must be able to rename either.
+                let has_twin = (is.shape == "shared" || was.shape == "shared") && !old.fields.contains_key(name);
+                (*other != name && field_id(other) == field_id(name))
+                    || (has_twin && twin_id(field_id(other)) == field_id(name))
+            };
+            for (other, _) in old.fields.iter().filter(overlaps) {
                 differences.push(Difference {
                     change: format!(
                         "in {kind}, the field `{name}` would share its storage with the former field `{other}`"

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 pub use self::feeds::Keeping;
-pub use self::fields::field_id;
+pub use self::fields::{field_id, twin_id};
 pub use self::key_parts::{read_key_part, write_key_part};
 pub use self::methods::Method;
 pub use self::rules::{Rule, Rules};

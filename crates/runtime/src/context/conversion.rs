@@ -5,7 +5,7 @@ use loom_protocol::message_pack::{Token, Tokens};
 
 use crate::context::FieldVisitor;
 use crate::encoding::recode;
-use crate::{Context, Data};
+use crate::{Context, Data, MapKey};
 
 type IsWhole = fn(&[u8], &[u8]) -> bool;
 
@@ -19,11 +19,14 @@ pub(crate) fn unconverted<C: Context>(scope: &Scope, stored: u32, start: usize) 
         let has_no_order = |scope: &Scope, id| scope.count(&Collection::Order(id).all()) == 0;
         let mut reader = Reader { field, is_whole: |_, _| false, is_in_order: has_no_order };
         C::each_field(&mut reader);
-        let mut is_converted = true;
-        scope.scan(FieldId::of(field), |key, value| is_converted = is_converted && (reader.is_whole)(key, value));
-        !is_converted
-            || scope.has_garbled_keys(FieldId::of(field), stored, start)
-            || !(reader.is_in_order)(scope, FieldId::of(field))
+        // A shared table has cells under a second id too, once it has been published.
+        let id = FieldId::of(field);
+        let has_twin = C::OWNERS.is_empty() && scope.draft_and_published(id).1.is_some();
+        let (sides, mut is_converted) = (&[id, id.twin()][..=usize::from(has_twin)], true);
+        for &side in sides {
+            scope.scan(side, |key, value| is_converted = is_converted && (reader.is_whole)(key, value));
+        }
+        !is_converted || scope.has_garbled_keys(id, sides, stored, start) || !(reader.is_in_order)(scope, id)
     })
 }
 
@@ -48,6 +51,11 @@ impl<C> FieldVisitor<C> for Reader {
     }
 
     fn children<T: Context>(&mut self, _: &'static str) {}
+}
+
+/// Whether a cell is a whole entry of a map from `K` to `V`.
+pub(crate) fn is_whole_entry<K: MapKey, V: Data>(key: &[u8], value: &[u8]) -> bool {
+    K::from_stored(key).is_some() && is_whole::<V>(value)
 }
 
 /// Whether `stored` is a `T`, and has no member that would be missing once that is written again.

@@ -1,14 +1,12 @@
 //! Tables that the root publishes, and that every context reads.
-//!
-//! A table has two sides, which are two fields of the root. One is published, and the other holds the draft. Publishing swaps them, so
-//! it takes the same short time however large the table is. The engine copies the published sides to every shard.
 
 use std::marker::PhantomData;
 
-use loom_engine::{FieldId, Scope};
+use loom_engine::{Collection, FieldId, Scope};
 
 use crate::cell::unreadable;
 use crate::context::FieldVisitor;
+use crate::context::conversion::is_whole_entry;
 use crate::data::{Reading, read_stored};
 use crate::wrong_build::note_gaps;
 use crate::{Cx, Data, Field, Map, MapKey, Root};
@@ -70,6 +68,7 @@ pub trait Row: Data {
 /// ```
 pub struct Shared<T> {
     scope: Scope,
+    id: FieldId,
     rows: PhantomData<fn(T) -> T>,
 }
 
@@ -87,32 +86,21 @@ pub struct Table<'a, T> {
     rows: PhantomData<fn() -> T>,
 }
 
-const fn sides<T: Row>() -> [FieldId; 2] {
-    const { [FieldId::of(T::TABLE), FieldId::of(T::TABLE).twin()] }
-}
-
 impl<T: Row> Shared<T> {
     /// Puts a row into the draft of the next revision. No handler sees it yet.
     pub fn stage(&self, key: &T::Key, row: T) {
-        self.side(self.draft_and_published()[0]).insert(key, row);
+        self.side(self.scope.open_draft(self.id)).insert(key, row);
     }
 
     /// Empties the draft. An upload in several events begins with this, since an earlier one may have broken off.
     pub fn discard_draft(&self) {
-        self.scope.clear(self.draft_and_published()[0]);
+        self.scope.discard_draft(self.id);
     }
 
     /// Replaces the whole table with the draft, and leaves the draft empty. In a cluster, events see the new revision once every
     /// shard has a copy, which takes about a second.
     pub fn publish(&self) {
-        let [draft, published] = self.draft_and_published();
-        self.scope.clear(published);
-        self.scope.publish(draft, published);
-    }
-
-    fn draft_and_published(&self) -> [FieldId; 2] {
-        let [one, other] = sides::<T>();
-        if self.scope.is_published(one) { [other, one] } else { [one, other] }
+        self.scope.publish(self.id);
     }
 
     fn side(&self, id: FieldId) -> Map<T::Key, T> {
@@ -121,18 +109,21 @@ impl<T: Row> Shared<T> {
 }
 
 impl<C: Root, T: Row> Field<C> for Shared<T> {
+    const HAS_TWIN: bool = true;
+
     #[inline]
-    fn bind(scope: &Scope, _: FieldId) -> Self {
-        Self { scope: scope.clone(), rows: PhantomData }
+    fn bind(scope: &Scope, id: FieldId) -> Self {
+        Self { scope: scope.clone(), id, rows: PhantomData }
     }
 
     fn accept(name: &'static str, visitor: &mut impl FieldVisitor<C>) {
         assert!(name == T::TABLE, "the field `{name}` of `{}` has rows whose `TABLE` is `{}`", C::KIND, T::TABLE);
-        visitor.data::<T::Key, T>(name, "shared", |scope, _| {
-            let table = Self { scope: scope.clone(), rows: PhantomData };
-            let [staged, published] = table.draft_and_published().map(|side| table.side(side).len());
-            serde_json::json!({ "published_rows": published, "staged_rows": staged })
+        visitor.data::<T::Key, T>(name, "shared", |scope, id| {
+            let (draft, published) = scope.draft_and_published(id);
+            let rows = |side| scope.count(&Collection::Entries(side).all());
+            serde_json::json!({ "published_rows": published.map_or(0, rows), "staged_rows": rows(draft) })
         });
+        visitor.reads(name, is_whole_entry::<T::Key, T>);
     }
 }
 
@@ -145,27 +136,25 @@ impl<C> Cx<C> {
 }
 
 impl<T: Row> Table<'_, T> {
+    const ID: FieldId = FieldId::of(T::TABLE);
+
     /// The row at `key`.
     pub fn get(&self, key: &T::Key) -> Option<T> {
         let (wanted, mut found) = (key.stored(), None);
-        for side in sides::<T>() {
-            self.scope.scan_shared(side, wanted.as_ref(), |key, row| {
-                found = (key == wanted.as_ref()).then(|| read_stored(row));
-                false
-            });
-        }
+        self.scope.scan_shared(Self::ID, wanted.as_ref(), |key, row| {
+            found = (key == wanted.as_ref()).then(|| read_stored(row));
+            false
+        });
         found.map(|reading| self.accept(reading))
     }
 
     /// Every row, by key.
     pub fn entries(&self) -> Vec<(T::Key, T)> {
         let mut rows = Vec::new();
-        for side in sides::<T>() {
-            self.scope.scan_shared(side, &[], |key, row| {
-                rows.push((T::Key::from_stored(key), read_stored(row)));
-                true
-            });
-        }
+        self.scope.scan_shared(Self::ID, &[], |key, row| {
+            rows.push((T::Key::from_stored(key), read_stored(row)));
+            true
+        });
         let known = |key: Option<T::Key>| key.unwrap_or_else(|| unreadable(self.scope, "a key is of another type"));
         rows.into_iter().map(|(key, reading)| (known(key), self.accept(reading))).collect()
     }
@@ -175,7 +164,7 @@ impl<T: Row> Table<'_, T> {
         let Reading { value, passed_over } =
             reading.unwrap_or_else(|error| unreadable(self.scope, format_args!("a row of `{}`: {error}", T::TABLE)));
         if let Some(row) = passed_over
-            && let Some(unknown_members) = self.scope.unknown_in_table(FieldId::of(T::TABLE))
+            && let Some(unknown_members) = self.scope.unknown_in_table(Self::ID)
         {
             note_gaps::<T>(self.scope, &unknown_members, "a shared row", &row.bytes);
         }

@@ -11,6 +11,7 @@ use loom_engine::{CallKind, Collection, End, FactChunk, FieldId, Placement, Scop
 use loom_protocol::facts::{ACK, APPEND, KIND, Place, READ};
 use loom_protocol::schema::Keeping;
 use loom_protocol::{CallError, ErrorCode, Path, Payload, is_name};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -37,6 +38,8 @@ const TOTALS: FieldId = FieldId::of("totals");
 const SEGMENTS: FieldId = FieldId::of("segments");
 /// The position after the last record that each consumer has acknowledged.
 const CONSUMERS: FieldId = FieldId::of("consumers");
+/// Each [reign](Scope::reign) in which records were appended, by the position of its first. They outlast the records.
+const REIGNS: FieldId = FieldId::of("reigns");
 /// In a segment: each chunk by the position after its last record.
 const CHUNKS: FieldId = FieldId::of("chunks");
 
@@ -169,11 +172,6 @@ fn place(args: &Payload) -> Result<Place, CallError> {
     }
 }
 
-/// A cursor is a position, and the id of the chunk that ends there.
-fn cursor_at(end: u64, chunk: &FactChunk) -> String {
-    format!("{end}.{}", chunk.id)
-}
-
 fn position_in(cursor: &str) -> Option<u64> {
     cursor.split_once('.')?.0.parse().ok()
 }
@@ -196,6 +194,9 @@ impl Archive<'_> {
         if is_new {
             self.create_if_missing();
             self.scope.create_child(SEGMENT_KIND, &Name::from(next));
+        }
+        if self.reign_before(next) != Some(self.scope.reign()) {
+            Cell::new(self.scope, REIGNS, &next.to_be_bytes()).write(&self.scope.reign());
         }
         let end = next + self.decoded(chunk).count;
         self.ask(&segment, &Errand::Put { end, chunk: chunk.to_vec().into() });
@@ -248,7 +249,7 @@ impl Archive<'_> {
         let chunks = self.chunks(from + 1, usize::MAX);
         let end = from + chunks.iter().map(|chunk| chunk.count).sum::<u64>();
         let before = if chunks.is_empty() { self.chunks(end, 1).pop() } else { None }.unwrap_or_default();
-        let cursor = cursor_at(end, chunks.last().unwrap_or(&before));
+        let cursor = self.cursor_at(end, chunks.last().unwrap_or(&before));
 
         let (mut records, mut count) = (Vec::new(), 0);
         for chunk in &chunks {
@@ -282,8 +283,22 @@ impl Archive<'_> {
 
     /// None if the cursor is of a history that a restore has undone. Other records have its position now, and must not be passed over.
     fn position_of(&self, cursor: &str) -> Option<u64> {
-        let is_known = |&end: &u64| self.chunks(end, 1).first().is_some_and(|chunk| cursor_at(end, chunk) == cursor);
-        position_in(cursor).filter(|end| *end <= self.oldest() || is_known(end))
+        let end = position_in(cursor).filter(|end| *end <= self.totals().next)?;
+        let is_known = match end <= self.oldest() {
+            true => self.reign_before(end).is_none() || self.cursor_at(end, &FactChunk::default()) == cursor,
+            false => self.chunks(end, 1).first().is_some_and(|chunk| self.cursor_at(end, chunk) == cursor),
+        };
+        is_known.then_some(end)
+    }
+
+    /// A cursor is a position, and the reign of the record before it. For a record of data format 8 or earlier, which has none, the
+    /// id of its chunk stands in.
+    fn cursor_at(&self, end: u64, chunk: &FactChunk) -> String {
+        self.reign_before(end).map_or_else(|| format!("{end}.{}", chunk.id), |reign| format!("{end}.{reign:x}"))
+    }
+
+    fn reign_before(&self, end: u64) -> Option<u64> {
+        self.entry(REIGNS, Bound::Excluded(&end.to_be_bytes()), End::Back)
     }
 
     /// Up to `most` chunks of one segment, from the one that has the record before the position `end`.
@@ -300,9 +315,13 @@ impl Archive<'_> {
     }
 
     fn segment(&self, upper: Bound<&[u8]>, from: End) -> Option<Segment> {
-        let mut span = Collection::Entries(SEGMENTS).between(Bound::Unbounded, upper);
-        let segment = self.scope.next(&mut span, from, |_, segment| decode(segment))?;
-        Some(segment.unwrap_or_else(|error| fail(self.scope, error)))
+        self.entry(SEGMENTS, upper, from)
+    }
+
+    fn entry<T: DeserializeOwned>(&self, field: FieldId, upper: Bound<&[u8]>, from: End) -> Option<T> {
+        let mut span = Collection::Entries(field).between(Bound::Unbounded, upper);
+        let entry = self.scope.next(&mut span, from, |_, entry| decode(entry))?;
+        Some(entry.unwrap_or_else(|error| fail(self.scope, error)))
     }
 
     fn totals(&self) -> Totals {

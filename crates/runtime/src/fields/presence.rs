@@ -14,7 +14,7 @@ use loom_protocol::{Encoding, Payload, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Admission, permit};
-use crate::context::{FieldVisitor, enter, unknown_event};
+use crate::context::{DISMISSALS, FieldVisitor, enter, unknown_event};
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
 use crate::invocation::{Invocation, Mode};
 use crate::view::{Audience, ViewBuilder, Visible};
@@ -29,8 +29,6 @@ const FORGET: &str = "loom.forget_visit";
 const ON_LEAVE: &str = "loom.left";
 const LAPSED: &str = "lapsed";
 const SHAPE: &str = "presence";
-/// The reasons of dismissals, by name and ticket, for clients that have not heard of them yet.
-const DISMISSALS: FieldId = FieldId::of("$dismissals");
 const DISMISSALS_KEPT: Duration = Duration::from_secs(600);
 /// The most visits that a player has to one context, and the most dismissals that are kept for one name. Each takes one of the
 /// context's timers, and a player must not be able to use those up.

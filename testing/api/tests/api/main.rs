@@ -3,6 +3,7 @@
 mod becoming_findable;
 mod changed_feeds;
 mod changed_presences;
+mod changed_tables;
 mod checks;
 mod conversions;
 mod counters;

@@ -1,10 +1,12 @@
 //! Shorthand for the scripts in which nodes of different builds run side by side.
 
 use loom::Root;
+use loom_engine::Rescue;
 use loom_lane::ConnectionId;
+use loom_protocol::backup::{self, Import, Restore};
 use loom_protocol::{Call, ClientMessage, Encoding, NodeMessage, Outcome, Payload};
 use loom_sim::workloads::Workload;
-use loom_sim::{Shape, Simulation, Violation};
+use loom_sim::{Rescued, Shape, Simulation, Violation};
 use serde_json::Value;
 
 use crate::stage::{Verdict, ms, path};
@@ -61,4 +63,21 @@ pub(crate) fn reply_on(stage: &mut Simulation<impl Workload>, connection: Connec
 pub(crate) fn result(outcome: &Outcome) -> Value {
     let Outcome::Ok(_, result) = outcome else { panic!("{outcome:?}") };
     result.to_value().unwrap()
+}
+
+/// Loads a world into a running cluster, and wakes it.
+pub(crate) fn restore(stage: &mut Simulation<impl Workload>, world: &Rescued) -> Verdict {
+    let parts = || world.chunks.iter().flatten();
+    let imports = parts().map(|part| {
+        let restore = Restore { id: 1, run: 0, extent: Rescue::extent() };
+        let import = Import { stamp: world.stamp, parts: vec![part.clone()], restore };
+        (part, backup::IMPORT, Payload::from_value(Encoding::Binary, &import))
+    });
+    let sleepers = parts().filter(|part| part.sleeps);
+    let wakes = sleepers.map(|part| (part, backup::WAKE, Payload::from_value(Encoding::Binary, &[&part.context])));
+    for (number, (part, event, args)) in imports.chain(wakes).enumerate() {
+        let step = call(stage, &format!("restorer{number}"), (part.context.as_str(), event, Value::Null));
+        assert_eq!(result(&send(stage, 0, &Call { args: args.unwrap(), ..step })?), Value::Array(Vec::new()));
+    }
+    Ok(())
 }

@@ -1,4 +1,4 @@
-//! Visits, outputs for groups, a feed, a shared table and calls by name, all at three tents that keep moving.
+//! Visits, outputs for groups, a feed, two shared tables and calls by name, all at three tents that keep moving.
 
 mod model;
 
