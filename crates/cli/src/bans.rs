@@ -29,7 +29,9 @@ pub(crate) async fn ban(BanArgs { subject, duration }: BanArgs, cluster: &Connec
 }
 
 pub(crate) async fn unban(subject: &str, cluster: &Connection, screen: Screen) -> Result<()> {
-    let answer = cluster.operator()?.post("bans/lift", &json!({"subject": subject})).await?;
+    let known: Value = cluster.operator()?.get("bans", &[("subject", subject)]).await?;
+    let answer =
+        cluster.operator()?.post("bans/lift", &json!({"subject": subject, "version": known["version"]})).await?;
     screen.show(&answer, |_| format!("{subject} is not banned."))
 }
 

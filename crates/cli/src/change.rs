@@ -24,6 +24,8 @@ pub(crate) struct InitArgs {
 pub(crate) async fn init(args: InitArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let operator = cluster.operator()?;
     let spinner = screen.spinner("Founding the cluster".into());
+    // If any of the nodes knows of a cluster, this finds it, and it then refuses.
+    operator.status().await?;
     operator.init(Some(args.tolerate)).await?;
     let status = await_readiness(&operator).await?;
     drop(spinner);

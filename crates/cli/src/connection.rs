@@ -1,6 +1,7 @@
 //! The flags that say where the cluster is and who is asking.
 
 use std::path::PathBuf;
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result};
 use clap::Args;
@@ -22,11 +23,18 @@ pub(crate) struct Connection {
     /// Be this player, at a cluster that `dev` runs
     #[arg(long = "as", global = true, value_name = "SUBJECT", conflicts_with_all = ["token", "ca"])]
     player: Option<String>,
+    /// One for the whole command, which so stays with a node that has proved to be in touch.
+    #[arg(skip)]
+    operator: OnceLock<Operator>,
 }
 
 impl Connection {
     pub(crate) fn operator(&self) -> Result<Operator> {
-        Ok(Operator::new(self.settings()?)?)
+        if let Some(operator) = self.operator.get() {
+            return Ok(operator.clone());
+        }
+        let operator = Operator::new(self.settings()?)?;
+        Ok(self.operator.get_or_init(|| operator).clone())
     }
 
     /// For requests that are shared out among the nodes.

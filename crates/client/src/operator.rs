@@ -24,11 +24,13 @@ use crate::{Error, Settings};
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 /// For a `GET`. A `POST` has no limit while its node lives, since a drain takes as long as it takes.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// For a `GET` that a node which is out of touch has answered already. All may be, in a cluster that is sick.
+const SECOND_OPINION_TIMEOUT: Duration = Duration::from_secs(2);
 /// A `POST` is given up when its node has answered no probe for so many times the allowed silence.
 const SILENCES_BEFORE_GIVING_UP: u32 = 15;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 
-/// Sends requests to the first node that can be reached, and stays with it. Cheap to clone.
+/// Sends requests to the first node that can be reached and is in touch with its cluster, and stays with it. Cheap to clone.
 ///
 /// ```
 /// use loom_client::{Operator, Settings};
@@ -122,8 +124,8 @@ impl Operator {
         self.request(&format!("/v1/{endpoint}{separator}{query}"), None).await
     }
 
-    /// Posts to `/v1/ENDPOINT`. Once a node may have had the request, it is not sent to another. If that node falls
-    /// silent, this fails with [`Error::NoAnswer`].
+    /// Posts to `/v1/ENDPOINT`. Once a node may have had the request, it is not sent to another, unless the first
+    /// says that it is out of touch. If that node falls silent, this fails with [`Error::NoAnswer`].
     pub async fn post<T: DeserializeOwned>(&self, endpoint: &str, body: &Value) -> Result<T, Error> {
         self.request(&format!("/v1/{endpoint}"), Some(body)).await
     }
@@ -131,9 +133,11 @@ impl Operator {
     async fn request<T: DeserializeOwned>(&self, target: &str, body: Option<&Value>) -> Result<T, Error> {
         let addresses = &self.transport.addresses;
         let first = self.preferred.load(Ordering::Relaxed);
-        let mut faults = Vec::new();
+        let (mut faults, mut doubtful) = (Vec::new(), Vec::<(StatusCode, Bytes)>::new());
         for index in (first..addresses.len()).chain(0..first) {
             let address = &addresses[index];
+            let has_answer = doubtful.iter().any(|(status, _)| status.is_success());
+            let limit = if has_answer { SECOND_OPINION_TIMEOUT } else { READ_TIMEOUT };
             let dialled = self.transport.dial(address, DIAL_TIMEOUT, |stream, at| async move { Ok((stream, at)) });
             let answer = match dialled.await {
                 Ok((stream, at)) if body.is_some() => {
@@ -143,10 +147,13 @@ impl Operator {
                     };
                     Ok(answer.map_err(|fault| Error::NoAnswer(format!("{address}: {fault}")))?)
                 }
-                Ok((stream, _)) => within(READ_TIMEOUT, self.exchange(stream, address, target, None)).await,
+                Ok((stream, _)) => within(limit, self.exchange(stream, address, target, None)).await,
                 Err(fault) => Err(fault),
             };
             match answer {
+                Ok((status, said)) if (body.is_none() || !status.is_success()) && is_out_of_touch(&said) => {
+                    doubtful.push((status, said));
+                }
                 Ok((status, body)) => {
                     self.preferred.store(index, Ordering::Relaxed);
                     return interpret(status, &body);
@@ -154,7 +161,12 @@ impl Operator {
                 Err(fault) => faults.push(format!("{address}: {fault}")),
             }
         }
-        Err(Error::Unreachable(faults.join("; ")))
+        // A node that knows of no cluster has the least to say.
+        let best = doubtful
+            .iter()
+            .min_by_key(|(status, _)| (!status.is_success(), *status == StatusCode::PRECONDITION_FAILED));
+        let (status, body) = best.ok_or_else(|| Error::Unreachable(faults.join("; ")))?;
+        interpret(*status, body)
     }
 
     /// A machine that loses power closes no connection, so its node is probed on others. Any answer is a sign of life.
@@ -205,6 +217,14 @@ impl Operator {
 
 async fn within<T>(limit: Duration, work: impl Future<Output = Result<T, Fault>>) -> Result<T, Fault> {
     timeout(limit, work).await.map_err(|_| "timed out")?
+}
+
+fn is_out_of_touch(body: &[u8]) -> bool {
+    #[derive(Deserialize)]
+    struct Mark {
+        out_of_touch: bool,
+    }
+    serde_json::from_slice(body).is_ok_and(|Mark { out_of_touch }| out_of_touch)
 }
 
 fn interpret<T: DeserializeOwned>(status: StatusCode, body: &[u8]) -> Result<T, Error> {

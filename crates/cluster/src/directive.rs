@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BanRecord, Directory, Place, Record, RuleRecord};
+use crate::{BanRecord, Directory, Place, Record, RuleRecord, Topic};
 
 /// A change that an operator has asked for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -24,11 +24,11 @@ pub enum Directive {
 }
 
 impl Directive {
-    /// The record that this would replace.
-    pub fn in_force(&self, directory: &Directory) -> Option<Record> {
+    /// That of the record which this would replace.
+    pub fn topic(&self) -> Topic {
         match self {
-            Self::Rule { target, .. } => directory.rule(target).cloned().map(Record::Rule),
-            Self::Ban { subject, .. } => directory.ban(subject).cloned().map(Record::Ban),
+            Self::Rule { .. } => Topic::Rules,
+            Self::Ban { subject, .. } => Topic::Ban(subject.clone()),
         }
     }
 
@@ -44,15 +44,6 @@ impl Directive {
                 let version = after(directory.ban(&subject).map(|it| it.version));
                 Record::Ban(BanRecord { subject: subject.into(), version, until_ms })
             }
-        }
-    }
-
-    /// Whether `saved` is `published`, or has replaced it.
-    pub fn is_covered(published: &Record, saved: &Record) -> bool {
-        match (published, saved) {
-            (Record::Rule(published), Record::Rule(saved)) => saved.rank() >= published.rank(),
-            (Record::Ban(published), Record::Ban(saved)) => saved.rank() >= published.rank(),
-            _ => false,
         }
     }
 }

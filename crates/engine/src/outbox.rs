@@ -19,6 +19,8 @@ pub(crate) struct Outbox {
     for_open_batch: Vec<Outgoing>,
     /// Whether one of those is for a shard, where a lock or a frozen subtree may be waiting for it.
     holds_up_shard: bool,
+    /// Whether the lane itself waits for the open batch.
+    pub(crate) is_commit_wanted: bool,
     /// The marks that are to follow the open batch in the log, and the messages that wait for it to be sealed.
     open_marks: Vec<CutMark>,
     until_seal: Vec<Outgoing>,
@@ -96,7 +98,7 @@ impl Outbox {
     }
 
     pub(crate) fn waits_for_open_batch(&self) -> bool {
-        !self.for_open_batch.is_empty() || !self.open_marks.is_empty()
+        !self.for_open_batch.is_empty() || !self.open_marks.is_empty() || self.is_commit_wanted
     }
 
     pub(crate) fn held_for_open_batch(&self) -> (usize, bool) {
@@ -105,7 +107,7 @@ impl Outbox {
 
     /// The open batch has been sealed.
     pub(crate) fn seal(&mut self) {
-        self.holds_up_shard = false;
+        (self.holds_up_shard, self.is_commit_wanted) = (false, false);
         self.sealed_marks = std::mem::take(&mut self.open_marks);
         self.ready.append(&mut self.until_seal);
         let fresh = self.spare.pop().unwrap_or_default();

@@ -1,7 +1,9 @@
 //! The `keys` command, which makes a cluster's key folder.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, OpenOptions};
 use std::io::Write;
+use std::net::IpAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -10,6 +12,7 @@ pub use loom_protocol::NODE_NAME;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
+use x509_parser::extensions::GeneralName;
 
 pub(crate) const AUTHORITY_CERTIFICATE: &str = "ca.pem";
 const AUTHORITY_KEY: &str = "ca.key";
@@ -43,7 +46,7 @@ pub struct KeysArgs {
     /// The names and addresses by which clients reach nodes, besides loopback. `*.example.com` covers many.
     #[arg(long = "host", value_name = "HOST,...", value_delimiter = ',')]
     pub hosts: Vec<String>,
-    /// Replaces only the nodes' certificate, as for new hosts. Nodes take it as soon as it is in their folders.
+    /// Replaces only the nodes' certificate, and adds --host to the hosts that it had. Nodes take it as soon as it is in their folders.
     #[arg(long)]
     pub renew: bool,
 }
@@ -69,7 +72,9 @@ impl KeysArgs {
         };
 
         let always = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from);
-        let mut node = CertificateParams::new([&always[..], &self.hosts].concat()).context("a host is malformed")?;
+        let earlier = if self.renew { earlier_hosts(folder)? } else { Vec::new() };
+        let hosts = BTreeSet::from_iter([&always[..], &earlier, &self.hosts].concat());
+        let mut node = CertificateParams::new(Vec::from_iter(hosts)).context("a host is malformed")?;
         node.distinguished_name.push(DnType::CommonName, "Loom node");
         node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         node.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
@@ -84,6 +89,28 @@ impl KeysArgs {
 /// The file in a key folder that clients should trust.
 pub fn authority_certificate(folder: &Path) -> PathBuf {
     folder.join(AUTHORITY_CERTIFICATE)
+}
+
+/// Those of the folder's certificate for nodes, if it has one.
+fn earlier_hosts(folder: &Path) -> anyhow::Result<Vec<String>> {
+    if !folder.join(NODE_CERTIFICATE).exists() {
+        return Ok(Vec::new());
+    }
+    let damaged = || format!("{NODE_CERTIFICATE} is damaged. Remove it, and give every host with --host");
+    let (_, pem) =
+        x509_parser::pem::parse_x509_pem(read(folder, NODE_CERTIFICATE)?.as_bytes()).ok().with_context(damaged)?;
+    let certificate = pem.parse_x509().ok().with_context(damaged)?;
+    let names = certificate.subject_alternative_name().ok().flatten().with_context(damaged)?;
+    let hosts = names.value.general_names.iter().filter_map(|name| match *name {
+        GeneralName::DNSName(name) => Some(name.to_owned()),
+        GeneralName::IPAddress(bytes) => {
+            let address =
+                <[u8; 4]>::try_from(bytes).map(IpAddr::from).or(<[u8; 16]>::try_from(bytes).map(IpAddr::from));
+            Some(address.ok()?.to_string())
+        }
+        _ => None,
+    });
+    Ok(hosts.collect())
 }
 
 fn found_authority(folder: &Path) -> anyhow::Result<KeyPair> {
@@ -133,4 +160,15 @@ fn write(folder: &Path, file: &str, text: &str, mode: u32) -> anyhow::Result<()>
     let file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&path);
     let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
     written.with_context(|| format!("can't write {}", path.display()))
+}
+
+#[test]
+fn a_renewal_keeps_the_earlier_hosts() {
+    let folder = tempfile::tempdir().unwrap();
+    for (host, renew) in [("*.old.example", false), ("10.0.0.7", true), ("new.example", true), ("new.example", true)] {
+        KeysArgs { keys: folder.path().into(), hosts: vec![host.into()], renew }.make().unwrap();
+    }
+    let mut expected = ["*.old.example", "10.0.0.7", "new.example", NODE_NAME, "localhost", "127.0.0.1", "::1"];
+    expected.sort_unstable();
+    assert_eq!(earlier_hosts(folder.path()).unwrap(), expected);
 }

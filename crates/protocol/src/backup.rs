@@ -280,6 +280,11 @@ impl Extent {
         self.root.is_root() && self.without.is_empty()
     }
 
+    /// Whether it lacks at most Loom's own directory of names, as a rescued world does. A restore rebuilds that.
+    pub fn has_every_context(&self) -> bool {
+        self.root.is_root() && self.without.iter().all(|kind| kind.starts_with("loom."))
+    }
+
     /// Whether it covers this path.
     pub fn contains(&self, path: impl AsRef<str>) -> bool {
         let top = path.as_ref().strip_prefix('/').and_then(|rest| rest.split_once(':'));

@@ -101,3 +101,12 @@ pub struct Placement {
     #[serde(default)]
     pub shard: String,
 }
+
+/// One of the answer to `GET /v1/bans`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ban {
+    /// As handlers see it.
+    pub subject: String,
+    /// When it ends, in Unix ms, unless it is for good.
+    pub until: Option<u64>,
+}

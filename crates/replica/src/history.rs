@@ -5,7 +5,7 @@
 //! index, and its terms never fall. So a replica that has committed past another's branch, and lacks it, is not of the same
 //! shard. That rests on committed entries alone, and no honest group can show it.
 
-use loom_units::{LogIndex, Term};
+use loom_units::{Commit, LogIndex, Term};
 use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
@@ -61,6 +61,19 @@ impl History {
         self.branches.len()
     }
 
+    /// Whether it has left this entry's timeline too early, or has never been on it, as a history of old copies of disks may.
+    /// A history that merely ends before that timeline begins looks the same.
+    pub fn has_dropped(&self, commit: Commit) -> bool {
+        let mut onwards = std::iter::once(Branch::default()).chain(self.branches.iter().copied());
+        let has_timeline = onwards.any(|branch| branch.timeline() == commit.timeline);
+        !has_timeline || onwards.next().is_some_and(|next| next.at.index <= commit.index)
+    }
+
+    /// Names the timeline on which it ends.
+    pub fn timeline(&self) -> u32 {
+        self.branches.last().map_or(0, |branch| branch.timeline())
+    }
+
     /// How `other` stands to it, if its holder has a leader of `served_term`. Only both ways together find every divergence.
     pub fn judge(&self, served_term: Option<Term>, other: &Self) -> Kinship {
         // Earlier releases made no branches, so only terms and indexes can tell a copy that has run under one.
@@ -99,6 +112,11 @@ impl Tip {
 }
 
 impl Branch {
+    /// Short, since every message between shards has one. That of the founding is 0.
+    fn timeline(self) -> u32 {
+        self.id as u32 ^ self.at.index.0 as u32
+    }
+
     fn is_passed_by(self, committed: Position) -> bool {
         committed.index >= self.at.index || committed.term > self.at.term
     }

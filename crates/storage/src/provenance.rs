@@ -65,8 +65,12 @@ impl Provenance {
 
     /// The id of its cluster, unless it has none or that can't be read.
     pub fn cluster(&self) -> io::Result<Option<u64>> {
-        let saved = || Some(u64::from_le_bytes(self.0.read_cluster_id().ok()??.try_into().ok()?));
-        Ok(self.fork()?.map(|fork| fork.cluster).or_else(saved))
+        Ok(self.fork()?.map(|fork| fork.cluster).or_else(|| self.last_cluster()))
+    }
+
+    /// The cluster in which it last ran.
+    fn last_cluster(&self) -> Option<u64> {
+        Some(u64::from_le_bytes(self.0.read_cluster_id().ok()??.try_into().ok()?))
     }
 
     /// What [`Self::make_fork`] last made of it.
@@ -77,10 +81,20 @@ impl Provenance {
     /// Makes it a part of a new cluster, and returns that one's id. All directories of one cluster get the same id from the
     /// same label. `None` if it belongs to no cluster. `nonce` is a random number.
     pub fn make_fork(&self, label: &str, nonce: u64) -> io::Result<Option<u64>> {
-        let (id, nonce) = match (self.fork()?, self.cluster()?) {
-            (Some(fork), _) if fork.label == label => (fork.cluster, fork.nonce),
-            (_, Some(original)) => (stable_hash(&[&original.to_le_bytes(), label.as_bytes()].concat()).max(1), nonce),
-            (_, None) => return Ok(None),
+        let last = self.last_cluster();
+        let (id, nonce) = match (self.fork()?.filter(|fork| fork.label == label), last.or(self.cluster()?)) {
+            // The command is repeated.
+            (Some(fork), _) if last.is_some_and(|last| last != fork.cluster) => (fork.cluster, fork.nonce),
+            // A copy of that fork would keep its id, and the fork itself must not get another.
+            (Some(_), _) => {
+                return Err(io::Error::other(format!(
+                    "it has already run in a fork with the label `{label}`. If it is a copy of that fork, give another --label"
+                )));
+            }
+            (None, Some(original)) => {
+                (stable_hash(&[&original.to_le_bytes(), label.as_bytes()].concat()).max(1), nonce)
+            }
+            (None, None) => return Ok(None),
         };
         self.write(FORK, &format!("{id:016x} {nonce:016x} {label}"))?;
         for name in [ADDRESS, COPY] {

@@ -34,6 +34,8 @@ pub struct StoppedDirectory {
     pub cluster: Option<u64>,
     /// Each with the reader of its entries and segments. A page store whose log is lost, or that was set aside, has no state.
     pub replicas: Vec<(SavedReplica, Rc<dyn Reader>)>,
+    /// The node metadata that was asked for, if its log has that.
+    pub metadata: Option<Vec<u8>>,
     /// What could not be read.
     pub damage: Vec<String>,
     _lock: Option<File>,
@@ -60,8 +62,9 @@ pub enum Unusable {
 }
 
 impl StoppedDirectory {
-    /// Reads the directory at `path`. It needs room in `scratch` for a copy of the log, and leaves nothing there.
-    pub fn open(path: &Path, scratch: &Path) -> Result<Self, Unusable> {
+    /// Reads the directory at `path`, with its node `metadata` of that name. It needs room in `scratch` for a copy of the log, and
+    /// leaves nothing there.
+    pub fn open(path: &Path, scratch: &Path, metadata: &str) -> Result<Self, Unusable> {
         fs::read_dir(path).map_err(Unusable::Unreadable)?;
         let lock = unless_missing(File::open(path.join("lock"))).map_err(Unusable::Unreadable)?;
         // A file system that has no locks can't have a node running on it.
@@ -91,7 +94,8 @@ impl StoppedDirectory {
         }
 
         let spool = Rc::new(tempfile::tempfile_in(scratch).map_err(Unusable::Scratch)?);
-        let mut logged = spool_log(&path.join("log"), scratch, &spool, &mut damage).map_err(Unusable::Scratch)?;
+        let LogContents { replicas: mut logged, metadata } =
+            spool_log(&path.join("log"), metadata, scratch, &spool, &mut damage).map_err(Unusable::Scratch)?;
         let mut stores = BTreeMap::from_iter(logged.keys().map(|&shard| (store_path(path, shard), shard)));
         stores.extend(list_stores(path).unwrap_or_else(|error| {
             damage.push(format!("its page stores can't be listed: {error}"));
@@ -109,7 +113,7 @@ impl StoppedDirectory {
                 Err(error) => damage.push(format!("{} can't be read: {error}", store.display())),
             }
         }
-        Ok(Self { node, cluster, replicas, damage, _lock: lock })
+        Ok(Self { node, cluster, replicas, metadata, damage, _lock: lock })
     }
 }
 
@@ -146,13 +150,20 @@ fn saved_replica(
 /// The term of each entry that could be read, and its place in the spool.
 type Spooled = BTreeMap<LogIndex, (Term, Range<u64>)>;
 
+#[derive(Default)]
+struct LogContents {
+    replicas: BTreeMap<ShardId, (LoggedReplica, Spooled)>,
+    metadata: Option<Vec<u8>>,
+}
+
 /// Writes the live entries of a log to `spool`. Only the scratch folder can make it fail.
 fn spool_log(
     log: &Path,
+    metadata: &str,
     scratch: &Path,
     mut spool: &File,
     damage: &mut Vec<String>,
-) -> io::Result<BTreeMap<ShardId, (LoggedReplica, Spooled)>> {
+) -> io::Result<LogContents> {
     let copy = tempfile::Builder::new().prefix(".loom-log-").tempdir_in(scratch)?;
     let mut replicas = BTreeMap::new();
     let recovered = match copy_log(log, &copy.path().join("log")) {
@@ -165,7 +176,7 @@ fn spool_log(
         Ok(recovered) => recovered,
         Err(error) => {
             damage.push(format!("its log can't be read, so only its checkpoints are left: {error}"));
-            return Ok(replicas);
+            return Ok(LogContents::default());
         }
     };
     for replica in logged {
@@ -182,7 +193,11 @@ fn spool_log(
         }
         replicas.insert(shard, (replica, spooled));
     }
-    Ok(replicas)
+    let metadata = log.metadata(metadata).unwrap_or_else(|error| {
+        damage.push(format!("what it knew of its cluster can't be read: {error}"));
+        None
+    });
+    Ok(LogContents { replicas, metadata })
 }
 
 fn copy_log(from: &Path, to: &Path) -> io::Result<()> {

@@ -28,6 +28,15 @@ impl Term {
     }
 }
 
+/// An entry that its shard has committed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Commit {
+    /// Its place.
+    pub index: LogIndex,
+    /// Names the last recovery election before it. Copies of a shard's disks go on under other names.
+    pub timeline: u32,
+}
+
 /// An entry's place in one shard's log, from 1.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]

@@ -119,6 +119,7 @@ pub(super) fn assemble(
     let mut writer = Writer::new(BufWriter::new(&file), Header { needs: Vec::new(), ..header })?;
     while let Some(items) = changes.items()? {
         changes.kinds.drain(..).try_for_each(|kind| writer.kind(kind))?;
+        writer.bans(&std::mem::take(&mut changes.bans))?;
         let mut parts = Vec::new();
         for item in items {
             match item {

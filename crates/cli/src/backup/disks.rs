@@ -5,10 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use indicatif::ProgressBar;
+use loom_cluster::{DIRECTORY_METADATA, saved_records};
 use loom_engine::{Committed, Damaged, is_salvage_unfinished};
+use loom_protocol::schema::SchemaId;
 use loom_replica::{BestReplica, StoppedPages, StoppedReplica};
 use loom_storage::{StoppedDirectory, Unusable};
-use loom_units::{NodeId, ShardId};
+use loom_units::{Moment, NodeId, ShardId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 
@@ -19,6 +21,8 @@ pub(super) struct Disks {
     pub(super) directories: Vec<Directory>,
     /// None for a shard of which every replica is unusable.
     pub(super) shards: BTreeMap<ShardId, Option<BestReplica>>,
+    /// The latest of all that the nodes had saved of their gossip.
+    pub(super) remembered: loom_cluster::Directory,
     /// They keep nodes from starting meanwhile.
     _locked: Vec<(usize, StoppedDirectory)>,
 }
@@ -50,7 +54,7 @@ impl Disks {
                 directories.push(Directory { skipped: Some("it is given twice".into()), ..directory });
                 continue;
             }
-            match StoppedDirectory::open(path, scratch) {
+            match StoppedDirectory::open(path, scratch, DIRECTORY_METADATA) {
                 Ok(stopped) => {
                     directory.damage.clone_from(&stopped.damage);
                     opened.push((place, stopped));
@@ -81,7 +85,18 @@ impl Disks {
             directories[*place].skipped.is_none() || stopped.replicas.is_empty() && stopped.cluster == cluster
         });
         let shards = choose_replicas(&opened, &mut directories, bar);
-        Ok(Self { cluster, directories, shards, _locked: opened })
+        let mut remembered = loom_cluster::Directory::default();
+        for record in opened.iter().filter_map(|(_, stopped)| saved_records(stopped.metadata.as_ref()?)).flatten() {
+            remembered.merge(Moment::default(), record);
+        }
+        Ok(Self { cluster, directories, shards, remembered, _locked: opened })
+    }
+
+    /// The stored schemas with which the nodes last ran, of those that were up or had a replica.
+    pub(super) fn running(&self) -> Vec<SchemaId> {
+        let members = BTreeSet::from_iter(self.remembered.shards().flat_map(|shard| &shard.members));
+        let nodes = self.remembered.nodes().filter(|(id, node)| node.is_up() || members.contains(id));
+        BTreeSet::from_iter(nodes.filter_map(|(_, node)| node.schema)).into_iter().collect()
     }
 
     /// The pages of a shard that has a replica.

@@ -1,7 +1,7 @@
 //! The backup file.
 //!
 //! ```text
-//! file   = "LOOMBACK", version (u32), a header, any number of kinds, any number of chunks, a trailer
+//! file   = "LOOMBACK", version (u32), a header, any number of kinds, of lists of bans and of chunks, a trailer
 //! record = length (u32), MessagePack, checksum (u32)
 //! ```
 //!
@@ -14,6 +14,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail, ensure};
 use crc32fast::Hasher;
 use loom_protocol::backup::{DIRECTORY_KIND, Extent, Part};
+use loom_protocol::operator::Ban;
 use loom_protocol::schema::{Kind, SchemaId};
 use loom_protocol::{Encoding, Path, Payload, Stamp};
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,8 @@ const MAGIC: &[u8; 8] = b"LOOMBACK";
 const VERSION: u32 = 1;
 /// A chunk fits a call, so a longer record has a damaged length.
 const MAX_RECORD_BYTES: usize = loom_protocol::MAX_CALL_BYTES;
+/// So many of the longest fill a fifth of a record.
+const BANS_PER_RECORD: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Header {
@@ -95,6 +98,8 @@ enum Record {
     Trailer(Totals),
     /// A chunk of which earlier files have some parts. The trailer does not count those.
     Changes(Vec<Item>),
+    /// Some of the cluster's bans. Backups before layout 6 have none.
+    Bans(Vec<Ban>),
 }
 
 /// Some of a chunk.
@@ -112,7 +117,7 @@ impl Record {
         match self {
             Self::Chunk(parts) => parts.into_iter().map(Item::New).collect(),
             Self::Changes(items) => items,
-            Self::Header(_) | Self::Kind(_) | Self::Trailer(_) => Vec::new(),
+            Self::Header(_) | Self::Kind(_) | Self::Bans(_) | Self::Trailer(_) => Vec::new(),
         }
     }
 }
@@ -134,6 +139,10 @@ impl<W: Write> Writer<W> {
 
     pub(super) fn kind(&mut self, kind: Kind) -> Result<()> {
         self.record(&Record::Kind(kind))
+    }
+
+    pub(super) fn bans(&mut self, bans: &[Ban]) -> Result<()> {
+        bans.chunks(BANS_PER_RECORD).try_for_each(|bans| self.record(&Record::Bans(bans.into())))
     }
 
     pub(super) fn chunk(&mut self, parts: Vec<Part>) -> Result<()> {
@@ -173,11 +182,13 @@ pub(super) struct Reader<R> {
     pub(super) totals: Totals,
     /// Those read so far.
     pub(super) kinds: Vec<Kind>,
+    pub(super) bans: Vec<Ban>,
 }
 
 impl<R: Read> Reader<R> {
     pub(super) fn new(input: R) -> Result<(Self, Header)> {
-        let mut reader = Self { input, checksum: Hasher::new(), totals: Totals::default(), kinds: Vec::new() };
+        let mut reader =
+            Self { input, checksum: Hasher::new(), totals: Totals::default(), kinds: Vec::new(), bans: Vec::new() };
         ensure!(reader.array()? == *MAGIC, "it is not a backup");
         let version = u32::from_le_bytes(reader.array()?);
         ensure!(version == VERSION, "its format is version {version}, and this command knows version {VERSION}");
@@ -201,6 +212,10 @@ impl<R: Read> Reader<R> {
         match self.record()? {
             Record::Kind(kind) => {
                 self.kinds.push(kind);
+                Ok(Some(Vec::new()))
+            }
+            Record::Bans(bans) => {
+                self.bans.extend(bans);
                 Ok(Some(Vec::new()))
             }
             record @ (Record::Chunk(_) | Record::Changes(_)) => {

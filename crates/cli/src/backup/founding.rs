@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use loom_client::Operator;
-use loom_protocol::backup::Extent;
 use loom_protocol::schema::Build;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -14,11 +13,6 @@ use super::PATIENCE;
 use crate::change::{await_readiness, id_advice};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
-
-/// Whether a file has every context. A rescued world's lacks only Loom's own directory of names, which the restore rebuilds.
-pub(super) fn is_whole_world(extent: &Extent) -> bool {
-    extent.root.is_root() && extent.without.iter().all(|kind| kind.starts_with("loom."))
-}
 
 /// Founds a cluster that serves nobody, unless there is one already. It would admit no other build, so that is checked first.
 pub(super) async fn found(

@@ -1,5 +1,6 @@
 //! `backup` and `restore`, by way of the events in [`loom_protocol::backup`]; and `rescue`, which reads disks instead.
 
+mod bans;
 mod bucket;
 mod changes;
 mod destination;

@@ -12,12 +12,13 @@ use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
 use loom_engine::{Rescue, Side, Sort};
 use loom_protocol::backup::Extent;
+use loom_protocol::operator::Ban;
 use serde_json::json;
 
 use super::destination::Destination;
 use super::disks::{Directory, Disks};
 use super::file::{Header, Totals, Writer};
-use super::summary;
+use super::{bans, summary};
 use crate::screen::Screen;
 
 #[derive(Args)]
@@ -75,14 +76,16 @@ pub(crate) fn rescue(args: &RescueArgs, screen: Screen) -> Result<()> {
     }
     bar.set_message("Putting the world together");
     let open = |shard| disks.pages(shard);
-    let rescue = Rescue::new(&found, &open).context(FAILED_MEANWHILE)?;
+    let lacks = |shard, commit| disks.shards[&shard].as_ref().is_none_or(|best| best.lacks(commit));
+    let rescue = Rescue::new(&found, &open, lacks).context(FAILED_MEANWHILE)?;
 
     bar.set_message("Writing the backup");
     let has_left_out = rescue.findings.iter().any(|finding| finding.sort == Sort::LeftOut);
     let side_file = has_left_out.then(|| args.file.with_added_extension("left-out"));
     let beside = side_file.as_ref().map(|path| Destination::open(path, args.force)).transpose()?;
-    let header = header(&rescue, disks.cluster)?;
-    let totals = write(&rescue, &header, destination.partial(), beside.as_ref().map(Destination::partial))?;
+    let header = header(&rescue, &disks)?;
+    let bans = bans::of_directory(&disks.remembered);
+    let totals = write(&rescue, &header, &bans, destination.partial(), beside.as_ref().map(Destination::partial))?;
     beside.map(Destination::deliver).transpose()?;
     destination.deliver()?;
     drop(bar);
@@ -106,7 +109,7 @@ fn check_outside(file: &Path, directories: &[PathBuf]) -> Result<()> {
     }
 }
 
-fn header(rescue: &Rescue<'_>, cluster: Option<u64>) -> Result<Header> {
+fn header(rescue: &Rescue<'_>, disks: &Disks) -> Result<Header> {
     let Extent { root, without } = Rescue::extent();
     Ok(Header {
         root,
@@ -115,16 +118,17 @@ fn header(rescue: &Rescue<'_>, cluster: Option<u64>) -> Result<Header> {
         at: SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?,
         layout: Rescue::LAYOUT,
         application: String::new(),
-        running: Vec::new(),
+        running: disks.running(),
         needs: Vec::new(),
-        cluster: cluster.map(|cluster| format!("{cluster:016x}")),
+        cluster: disks.cluster.map(|cluster| format!("{cluster:016x}")),
     })
 }
 
-fn write(rescue: &Rescue<'_>, header: &Header, file: &File, side_file: Option<&File>) -> Result<Totals> {
+fn write(rescue: &Rescue<'_>, header: &Header, bans: &[Ban], file: &File, side_file: Option<&File>) -> Result<Totals> {
     let begin = |file| -> Result<_> {
         let mut writer = Writer::new(BufWriter::new(file), header.clone())?;
         rescue.kinds.iter().try_for_each(|kind| writer.kind(kind.clone()))?;
+        writer.bans(bans)?;
         Ok(writer)
     };
     let (mut world, mut left_out) = (begin(file)?, side_file.map(begin).transpose()?);

@@ -21,7 +21,7 @@ use super::file::Header;
 use super::selection::{self, Selection};
 use super::series::parse_time;
 use super::side_by_side::{After, send_all};
-use super::{call, cluster_id, fit, founding, mixing, summary};
+use super::{bans, call, cluster_id, fit, founding, mixing, summary};
 use crate::connection::Connection;
 use crate::screen::Screen;
 
@@ -84,7 +84,8 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             args.renamed || was == is || was.is_empty(),
             "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
         );
-        let is_whole_world = founding::is_whole_world(&header.extent());
+        let bans = bans::vet(&cluster.operator()?, &selection).await?;
+        let is_whole_world = header.extent().has_every_context();
         let check_build = |build: &Build| if args.force_schema { Ok(()) } else { fit::check(build, &selection) };
         if is_whole_world {
             founding::found(&cluster.operator()?, args.tolerate, header.layout, check_build).await?;
@@ -111,6 +112,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             if is_whole_world {
                 founding::close(&cluster.operator()?).await?;
             }
+            bans::restore(&cluster.operator()?, bans).await?;
             cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
             loader.load(findings, stage.max(Stage::Loading), progress("Restoring")).await
         };
@@ -131,9 +133,10 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         let taken = humantime::format_rfc3339_millis(header.taken());
         let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
         format!(
-            "{opening} {} with {} contexts, as of {taken}.{id_advice}",
+            "{opening} {} with {} contexts{}, as of {taken}.{id_advice}",
             header.contents(),
-            HumanCount(totals.contexts)
+            HumanCount(totals.contexts),
+            bans::mention(&selection.bans)
         )
     })
 }

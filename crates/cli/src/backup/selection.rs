@@ -11,6 +11,7 @@ use loom_client::Path;
 use loom_engine::{BACKUP_LAYOUT, Survey};
 use loom_protocol::Rejection;
 use loom_protocol::backup::Part;
+use loom_protocol::operator::Ban;
 use loom_protocol::schema::Kind;
 
 use super::file::{Header, Reader, Totals};
@@ -26,6 +27,7 @@ pub(super) struct Selection {
     pub(super) header: Header,
     pub(super) totals: Totals,
     pub(super) kinds: Vec<Kind>,
+    pub(super) bans: Vec<Ban>,
     pub(super) survey: Survey,
 }
 
@@ -78,8 +80,8 @@ impl Selection {
         survey.finish().map_err(unsound)?;
         let is_there = header == whole || (extent.contains(&header.root) && totals.contexts > 0);
         ensure!(is_there, "it holds {}, and has no context {}", whole.contents(), header.root);
-        let kinds = reader.kinds;
-        Ok(Self { file, whole, header, totals, kinds, survey })
+        let (kinds, bans) = (reader.kinds, reader.bans);
+        Ok(Self { file, whole, header, totals, kinds, bans, survey })
     }
 
     /// Reads the selected parts from the start, a chunk at a time.

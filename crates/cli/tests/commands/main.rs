@@ -3,11 +3,14 @@
 mod arcade;
 mod auction;
 mod backups;
+mod bans;
+mod cut_off;
 mod dead_letters;
 mod deploys;
 mod destinations;
 mod erasure;
 mod everyday;
+mod forks;
 mod founding;
 mod inn;
 mod insight;
@@ -46,7 +49,7 @@ macro_rules! trials {
 }
 
 fn main() -> ExitCode {
-    if matches!(std::env::args().nth(1).as_deref(), Some("node" | "stored-schema")) {
+    if matches!(std::env::args().nth(1).as_deref(), Some("node" | "fork" | "stored-schema")) {
         return match std::env::var(APPLICATION).as_deref() {
             Ok("arcade") => loom::main::<arcade::Arcade>(),
             Ok("archive") => loom::main::<loom_test_apps::archive::Archive>(),
@@ -102,6 +105,16 @@ fn main() -> ExitCode {
         everyday::a_caller_can_be_any_player,
         everyday::contexts_and_nodes_are_rearranged,
         everyday::failures_say_what_to_do_next,
+        bans::they_are_in_force_before_a_restored_world_opens,
+        bans::as_many_as_a_cluster_keeps_go_through_a_series_and_a_rescue,
+        bans::a_subtree_brings_them_along_but_none_that_was_lifted_here,
+        bans::an_operator_whom_the_backup_bans_is_refused_before_anything_changes,
+        bans::an_unban_that_was_held_up_lifts_no_later_ban,
+        cut_off::commands_go_past_a_node_that_is_cut_off,
+        cut_off::commands_go_past_a_node_that_has_met_nobody,
+        forks::one_of_snapshots_from_different_moments_says_so_and_so_does_their_rescue,
+        forks::a_copy_of_a_fork_needs_another_label,
+        forks::a_mistyped_label_can_be_corrected,
         founding::a_restore_founds_a_cluster_that_serves_nobody_until_it_ends,
         founding::a_restore_closes_a_cluster_that_init_has_founded_unless_it_is_refused,
         insight::the_context_with_a_few_slow_events_comes_first_and_each_event_is_counted,
@@ -116,6 +129,7 @@ fn main() -> ExitCode {
         places::a_backup_relies_on_no_damaged_object_of_a_real_s3_server,
         places::the_next_backup_removes_the_file_of_one_that_was_stopped,
         restored_builds::a_timer_does_not_lose_an_argument_that_has_been_retired_since,
+        restored_builds::a_rescue_after_a_deploy_was_turned_back_fits_the_build_that_ran,
         restored_builds::a_restore_that_is_refused_founds_no_cluster,
         restored_builds::a_backup_from_amid_a_deploy_is_refused_by_the_earlier_build,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,

@@ -59,6 +59,9 @@ fn relay(client: TcpStream, mut node: TcpStream, gate: &Gate) -> io::Result<()> 
     thread::spawn(move || (io::copy(&mut answers, &mut to_client), to_client.shutdown(Shutdown::Both)));
     let (mut client, mut head) = (BufReader::new(client), String::new());
     while !head.ends_with("\r\n\r\n") && client.read_line(&mut head)? > 0 {}
+    if head.starts_with("POST /v1/bans") {
+        gate.lock().unwrap()(&head);
+    }
     node.write_all(head.as_bytes())?;
     if !head.starts_with("GET /v1/ws") {
         return io::copy(&mut client, &mut node).map(drop);

@@ -29,3 +29,11 @@ pub(crate) fn a_backup_from_amid_a_deploy_is_refused_by_the_earlier_build() {
     Game::with_farms("first", &[]).loom.ends_with(1, &restore, "can't take over");
     Game::with_farms("cents", &[]).loom.says(&restore, "Restored");
 }
+
+pub(crate) fn a_rescue_after_a_deploy_was_turned_back_fits_the_build_that_ran() {
+    let mut old = Game::of(LocalCluster::start(Game::options("first", 3)).unwrap());
+    old.settle("a");
+    old.restart(2, "retired");
+    old.restart(2, "first");
+    Game::with_farms("first", &[]).loom.says(&format!("restore {}", old.rescue()), "Restored");
+}

@@ -118,6 +118,15 @@ impl Game {
         file
     }
 
+    /// Kills all nodes, and returns the file.
+    pub(crate) fn rescue(&mut self) -> String {
+        self.cluster.kill_all(&self.cluster.running());
+        let disks = Vec::from_iter(self.cluster.all().map(|it| self.cluster.data_directory(it).display().to_string()));
+        let file = self.file("rescued");
+        self.loom.says(&format!("rescue {file} {}", disks.join(" ")), "contexts");
+        file
+    }
+
     pub(crate) fn restart(&mut self, node: usize, build: &str) {
         self.cluster.options_mut().environment = Self::options(build, 0).environment;
         assert!(self.cluster.terminate(node).unwrap().success());

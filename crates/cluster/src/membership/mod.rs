@@ -23,6 +23,7 @@ use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
 
 pub use founding::InitError;
 pub use message::Message;
+pub use saved::{DIRECTORY_METADATA, saved_records};
 
 use crate::record::LANES;
 use crate::{ClusterId, Directive, Directory, GateRecord, Health, HistoryRecord, Record, ShardRecord, Standing};
@@ -281,15 +282,13 @@ impl Membership {
     /// Tells the cluster an operator's rule or ban, or that there is none any more. Returns its record.
     pub fn direct(&mut self, now: Now, directive: &Directive) -> Record {
         let record = directive.record(self.directory(), now.unix_ms);
-        self.handle_directive(now.moment, record.clone());
+        self.handle_record(now.moment, record.clone());
         record
     }
 
-    /// A rule or a ban that has come ahead of gossip.
-    pub fn handle_directive(&mut self, now: Moment, record: Record) {
-        if matches!(record, Record::Rule(_) | Record::Ban(_)) {
-            self.state.learn(now, record);
-        }
+    /// A record that has come ahead of gossip.
+    pub fn handle_record(&mut self, now: Moment, record: Record) {
+        self.state.learn(now, record);
     }
 
     /// Call this now and then, with the cluster's time.
@@ -297,7 +296,7 @@ impl Membership {
         self.state.directory.forget_old_bans(unix_ms);
     }
 
-    /// Whether every rule and ban in the directory has been in an [`Action::Save`].
+    /// Whether every rule, ban and kind in the directory, and its gate, has been in an [`Action::Save`].
     pub fn has_saved_rules(&self) -> bool {
         self.speaker.as_ref().is_some_and(|speaker| !speaker.saver.has_unsaved_rules(&self.state))
     }

@@ -11,6 +11,8 @@ use super::Action;
 use super::state::State;
 use crate::{ClusterConfig, Cursor, Health, Load, NodeRecord, Record, ShardFlags, ShardRecord};
 
+/// The name of the node metadata in which the directory is saved.
+pub const DIRECTORY_METADATA: &str = "cluster";
 const FORMAT: u8 = 2;
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 /// The directory grows with the cluster, so it is saved less often in a large one.
@@ -106,6 +108,11 @@ impl SavedDirectory {
     }
 }
 
+/// The records of a saved directory, unless this release can't read it.
+pub fn saved_records(bytes: &[u8]) -> Option<Vec<Record>> {
+    SavedDirectory::decode(bytes).map(|saved| saved.records)
+}
+
 /// Reads what was saved into the directory. An error is advice for the operator.
 pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<(), String> {
     let saved = SavedDirectory::decode(bytes)
@@ -126,6 +133,9 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
             (Record::Node(node), Some(_)) => {
                 Record::Node(NodeRecord { peer_address: String::new(), client_address: String::new(), ..node })
             }
+            // They may be later than the snapshots of the shard's own disks, and must not outrank what the fork makes of those.
+            (Record::History(_), Some(_)) => continue,
+            (Record::Shard(shard), Some(_)) => Record::Shard(ShardRecord { term: shard.term.min(Term(1)), ..shard }),
             (record, _) => record,
         };
         // Addresses and members are worth remembering. Who was well is not, so all of it ranks below any live record.
@@ -182,9 +192,10 @@ impl Saver {
         Moment::NEVER
     }
 
-    /// A rule can't wait, since an operator may be waiting for it to be saved.
+    /// A rule or a kind can't wait, since an operator may be waiting for it to be saved.
     pub(super) fn has_unsaved_rules(&self, state: &State) -> bool {
         self.saved_rule_changes != state.directory.rule_changes()
+            || self.saved_schemas.0 != state.directory.kind_count()
     }
 
     /// Whether this node shares a shard with one that has appeared since the last save. That can't wait: after a

@@ -1,6 +1,7 @@
 //! What a rescue has to tell.
 
 use loom_protocol::Path;
+use loom_units::ShardId;
 use serde::Serialize;
 
 /// One thing that is lost, half done or mended.
@@ -22,7 +23,7 @@ pub enum Sort {
     Lost,
     /// A subtree is taken from the copy that a move had made.
     FromCopy,
-    /// Two shards that seemed intact both own a subtree, so the disks of one are from before its move.
+    /// A shard that seemed intact is read from old disks: it lacks a commit that another has heard of, or owns what has moved away.
     OldCopy,
     /// An event has taken effect on one shard, and another has lost its part.
     HalfDone,
@@ -41,6 +42,16 @@ pub enum Sort {
 }
 
 impl Finding {
+    pub(super) fn of_missing_commits(shard: ShardId, contexts: Vec<Path>) -> Self {
+        let names = Vec::from_iter(contexts.iter().map(Path::as_str)).join(", ");
+        let message = format!(
+            "The shard {:016x} lacks commits that another has heard of, so it comes from old copies of disks. It has {}.",
+            shard.0,
+            if names.is_empty() { "no context" } else { &names }
+        );
+        Self { sort: Sort::OldCopy, contexts, message }
+    }
+
     pub(super) fn at(sort: Sort, context: &Path, message: String) -> Self {
         Self { sort, contexts: vec![context.clone()], message }
     }

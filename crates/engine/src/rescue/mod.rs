@@ -30,7 +30,7 @@ use loom_pages::{Cells, Write};
 use loom_protocol::backup::{DIRECTORY_KIND, Extent, Part};
 use loom_protocol::schema::Kind;
 use loom_protocol::{Path, Stamp};
-use loom_units::ShardId;
+use loom_units::{Commit, ShardId};
 
 use self::chunks::Chunks;
 pub use self::finding::{Finding, Sort};
@@ -74,8 +74,13 @@ impl<'a> Rescue<'a> {
         Extent { root: Path::root(), without: vec![DIRECTORY_KIND.into()] }
     }
 
-    /// `shards` has those of which something is left, each with whether it is intact. `open` gives the pages of one.
-    pub fn new(shards: &BTreeMap<ShardId, bool>, open: OpenShard<'a>) -> Result<Self, Damaged> {
+    /// `shards` has those of which something is left, each with whether it is intact. `open` gives the pages of one, and
+    /// `lacks` says whether those are without a commit.
+    pub fn new(
+        shards: &BTreeMap<ShardId, bool>,
+        open: OpenShard<'a>,
+        lacks: impl Fn(ShardId, Commit) -> bool,
+    ) -> Result<Self, Damaged> {
         let (mut tables, mut kinds) = (BTreeMap::new(), BTreeMap::new());
         for (&shard, &is_intact) in shards {
             let pages = open(shard)?;
@@ -85,6 +90,11 @@ impl<'a> Rescue<'a> {
         let kinds: Vec<Kind> = kinds.into_values().collect();
         let mut findings = Vec::new();
         let mut world = World::new(open, Owners::settle(&tables, &mut findings));
+        let relied_on = tables.values().flat_map(|tables| tables.reliances.all());
+        let missed = relied_on.filter(|&(_, shard, commit)| shards.get(&shard) == Some(&true) && lacks(shard, commit));
+        for shard in BTreeSet::from_iter(missed.map(|(_, shard, _)| shard)) {
+            findings.push(Finding::of_missing_commits(shard, world.owners.subtrees(shard)));
+        }
         moves::finish(&tables, &mut world)?;
         world.edit(&Path::root(), Effect::Clear, &join(&[CHILD, DIRECTORY_KIND.as_bytes(), b":"]), &[]);
         let mut clock = tables.values().map(|tables| tables.clock).max().unwrap_or(0);

@@ -7,7 +7,7 @@ use loom_units::ShardId;
 use crate::expiry::Expiry;
 use crate::message::{AttemptId, Seal};
 use crate::state::layout::{EXPIRY, INCOMING_MOVES_PAGE, INTENTS_PAGE, SHARD_PAGE, decode};
-use crate::state::{Committed, Damaged, Map, ShardFloors, Subtree, Totals, read_map, read_table};
+use crate::state::{Committed, Damaged, Map, Reliances, ShardFloors, Subtree, Totals, read_map, read_table};
 use crate::txn::{Decision, Intent};
 
 pub(super) struct Tables {
@@ -21,6 +21,7 @@ pub(super) struct Tables {
     pub(super) decisions: BTreeMap<AttemptId, Decision>,
     pub(super) expiry: Expiry,
     pub(super) floors: ShardFloors,
+    pub(super) reliances: Reliances,
 }
 
 impl Tables {
@@ -44,6 +45,7 @@ impl Tables {
             decisions: Decision::load_all(pages)?,
             expiry,
             floors: ShardFloors::load(pages)?,
+            reliances: Reliances::load(pages)?,
         })
     }
 }

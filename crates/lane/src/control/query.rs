@@ -264,6 +264,14 @@ impl ClusterQuery {
 }
 
 impl Row {
+    /// The shard whose stored state it lists.
+    pub(super) fn listed_shard(&self) -> Option<ShardId> {
+        match *self {
+            Self::DeadLetters { shard, .. } | Self::ParkedTasks { shard, .. } => Some(shard),
+            _ => None,
+        }
+    }
+
     /// Busier, longer and later are higher.
     pub(super) fn rank(&self) -> f64 {
         match *self {

@@ -6,9 +6,8 @@ use std::time::Duration;
 use loom_engine::{Search, Sought};
 use loom_units::{Moment, ShardId, Term};
 
-use super::Effect;
 use crate::Lane;
-use crate::network::control_message::{Message, Row, TaskId};
+use crate::network::control_message::{Row, TaskId};
 use crate::network::packet::Peer;
 
 /// After this the node that asked has stopped waiting.
@@ -28,7 +27,7 @@ struct LaneSearch {
     asker: (Peer, TaskId),
     deadline: Moment,
     unfinished: Vec<(ShardId, Term, Search)>,
-    rows: Vec<Row>,
+    rows: Vec<(ShardId, Term, Row)>,
 }
 
 impl Lane {
@@ -39,7 +38,7 @@ impl Lane {
         if self.control.searches.open.len() < MAX_SEARCHES {
             self.control.searches.open.push_back(search);
         } else {
-            self.control.effects.push(search.answer());
+            self.end_search(now, search);
         }
     }
 
@@ -56,22 +55,23 @@ impl Lane {
                     search.unfinished.push((shard, term, part));
                 } else if !leading.engine.is_damaged() {
                     let contexts = part.found.into_iter().collect();
-                    search.rows.extend([Row::Led(shard), Row::Found { contexts, is_doubtful: part.is_doubtful }]);
+                    let rows = [Row::Led(shard), Row::Found { contexts, is_doubtful: part.is_doubtful }];
+                    search.rows.extend(rows.map(|row| (shard, term, row)));
                 }
             }
             if search.unfinished.is_empty() {
-                self.control.effects.push(search.answer());
+                self.end_search(now, search);
             } else if now < search.deadline {
                 open.push_back(search);
             }
         }
+        let Searches { open, next_step } = &self.control.searches;
         if open.is_empty() { Moment::NEVER } else { *next_step }
     }
-}
 
-impl LaneSearch {
-    fn answer(self) -> Effect {
-        let (Peer(node, lane), task_id) = self.asker;
-        Effect::Send(node, lane, Message::Rows { task_id, rows: self.rows })
+    fn end_search(&mut self, now: Moment, mut search: LaneSearch) {
+        let term_of = |shard| self.hosted.get(&shard)?.leading.as_ref().map(|leading| leading.term);
+        search.rows.retain(|&(shard, term, _)| term_of(shard) == Some(term));
+        self.send_once_confirmed(now, search.asker, search.rows.into_iter().map(|(shard, _, row)| (Some(shard), row)));
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use loom_cluster::{Directive, GateRecord, Record};
+use loom_cluster::{GateRecord, Record, Topic};
 use loom_engine::{
     ContextCost, Cost, CostOrder, DeadLetterId, DeadLetterListing, EventName, ExportError, NearlyFull, PackedStretch,
     Sighting, Sought, TaskListing, TaskRef,
@@ -33,10 +33,10 @@ pub(crate) enum Message {
     AskIfStaying(TaskId),
     /// That answer.
     Staying(TaskId),
-    /// Asks a node to take in `record`, if there is one, and to answer once its disk has all the rules and bans that it knows.
-    SaveDirective { task_id: TaskId, directive: Directive, record: Option<Record> },
-    /// That answer, with the node's record for the directive's target or subject.
-    SavedDirective { task_id: TaskId, record: Option<Record> },
+    /// Asks a node for its records of a topic, unless they have this digest.
+    Consult { task_id: TaskId, topic: Topic, digest: u64 },
+    /// That answer, which also has the root shard's record.
+    Told { task_id: TaskId, records: Vec<Record> },
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
     /// An operator declares these nodes lost to the replicas that still stand as they did, and asks how all of the lane's stand.
@@ -49,12 +49,20 @@ pub(crate) enum Message {
     ReadBackup { task_id: TaskId, read: Read },
     /// That answer.
     BackupStretch { task_id: TaskId, stretch: Result<PackedStretch, ExportError> },
+    /// Asks a node to take in these records, and to answer once its disk has them.
+    Save { task_id: TaskId, records: Vec<Record> },
+    /// That answer.
+    Saved(TaskId),
 }
 
 impl Message {
     /// Such a message must not delay the vital ones.
     pub(crate) fn may_be_large(&self) -> bool {
-        matches!(self, Self::Rows { .. } | Self::Enroll(_) | Self::BackupStretch { .. })
+        match self {
+            Self::Told { records, .. } => records.len() > 2,
+            Self::Save { records, .. } => records.len() > 1,
+            _ => matches!(self, Self::Rows { .. } | Self::Enroll(_) | Self::BackupStretch { .. }),
+        }
     }
 }
 

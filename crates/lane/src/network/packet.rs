@@ -1,7 +1,7 @@
 //! What lanes send each other. A packet is a header and then any number of envelopes, all in postcard.
 
 use loom_engine::{BetweenShards, FromGateway, GatewayId, Route, ToGateway};
-use loom_units::{LaneKey, LogIndex, NodeId, ShardId, Term};
+use loom_units::{Commit, LaneKey, LogIndex, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -36,8 +36,9 @@ pub(crate) enum Envelope {
     FromGateway(ShardId, FromGateway),
     /// From a shard's engine, for the receiving lane's gateway.
     ToGateway(ShardId, ToGateway),
-    /// From one shard's engine to another's. It is dropped unless the receiver has heard of its `authors`.
-    Between { from: ShardId, to: ShardId, message: BetweenShards, authors: Authors },
+    /// From one shard's engine to another's. It is dropped unless the receiver has heard of its `authors`. It was sent `after`
+    /// that commit.
+    Between { from: ShardId, to: ShardId, message: BetweenShards, authors: Authors, after: Commit },
     /// Asks a replica who leads its shard, and perhaps for the shard's map.
     Lookup { shard: ShardId, with_map: bool },
     /// What a replica knows of its shard. It answers a lookup, or an envelope for an engine that is not here.
@@ -258,7 +259,8 @@ mod tests {
         assert_eq!(postcard::to_stdvec(&header()).unwrap(), [1, 2, 3, 4, 0, 0, 0, 0, 0, 0, 0, 0, 0]);
 
         let (shard, to) = (ShardId(5), ShardId(6));
-        let between = |message| Envelope::Between { from: shard, to, message, authors: Authors::new() };
+        let between =
+            |message| Envelope::Between { from: shard, to, message, authors: Authors::new(), after: Commit::default() };
         let attempt = AttemptId { shard, term: Term(7), number: 8 };
         let leader_info = LeaderInfo { shard, term: Term(6), serving: true, members: vec![NodeId(7)], map: None };
         let allowances =
@@ -275,8 +277,8 @@ mod tests {
             (response(Response::Declined(Duration::from_secs(7))), &[2, 5, 0, 6, 4, 7, 0]),
             (response(Response::Misnumbered(7)), &[2, 5, 0, 6, 5, 7]),
             (Envelope::ToGateway(shard, ToGateway::Allowances(allowances)), &[2, 5, 3, 255, 1, 1, b'/', 6, 1]),
-            (between(BetweenShards::QueryStatus { attempt, wound: true }), &[3, 5, 6, 7, 5, 7, 8, 1, 0]),
-            (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 14, 5, 7, 8, 9, 0]),
+            (between(BetweenShards::QueryStatus { attempt, wound: true }), &[3, 5, 6, 7, 5, 7, 8, 1, 0, 0, 0]),
+            (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 14, 5, 7, 8, 9, 0, 0, 0]),
             (Envelope::Lookup { shard, with_map: true }, &[4, 5, 1]),
             (Envelope::LeaderInfo(Box::new(leader_info)), &[5, 5, 6, 1, 1, 7, 0]),
             (Envelope::Control(Box::new(crate::network::control_message::Message::EndProbation(shard))), &[6, 4, 5]),

@@ -7,11 +7,11 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use loom_units::Term;
+use loom_units::{Commit, Term};
 
 use super::StoppedReplica;
 use crate::store::StoppedPages;
-use crate::{DiskError, Kinship, Members};
+use crate::{DiskError, History, Kinship, Members};
 
 const KEYS_AT_ONCE: usize = 4096;
 
@@ -60,6 +60,13 @@ impl BestReplica {
     /// The term of its last entry.
     pub fn term(&self) -> Term {
         self.replica.last.term
+    }
+
+    /// Whether it lacks an entry that its shard is known to have committed.
+    pub fn lacks(&self, commit: Commit) -> bool {
+        let StoppedReplica { lineages, last, .. } = &self.replica;
+        commit.index > last.index
+            || History { branches: lineages.branches().collect(), committed: *last }.has_dropped(commit)
     }
 
     /// Its pages, of which the damaged ones are empty.

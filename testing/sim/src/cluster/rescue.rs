@@ -47,7 +47,8 @@ impl Cluster {
         let best = BTreeMap::from_iter(best);
         let intact = BTreeMap::from_iter(best.iter().map(|(&shard, best)| (shard, best.doubts.is_empty())));
         let open = |shard| Ok(Box::new(Store(best[&shard].pages().map_err(|_| Damaged)?)) as Box<dyn Committed>);
-        let rescue = Rescue::new(&intact, &open).expect("the best replicas have been checked");
+        let rescue = Rescue::new(&intact, &open, |shard, commit| best[&shard].lacks(commit))
+            .expect("the best replicas have been checked");
 
         let (mut chunks, mut left_out) = (Vec::new(), Vec::new());
         let written = rescue.write(|side, parts| {

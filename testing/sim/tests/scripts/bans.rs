@@ -89,3 +89,28 @@ fn a_banned_operator_lifts_no_ban_through_a_node_that_has_yet_to_hear_of_it() ->
     }
     Ok(())
 }
+
+#[test]
+fn a_lift_that_has_timed_out_at_a_paused_node_does_not_outrank_a_later_ban() -> Verdict {
+    let mut stage = stage()?;
+    let cases = (100..3000).step_by(400).flat_map(|micros| [(micros, None), (micros, Some(0))]);
+    for (number, (micros, version)) in cases.enumerate() {
+        let subject = format!("p{number}");
+        stage.ask(GATEWAY, "bans/lift", json!({"subject": subject, "version": version}));
+        if version.is_none() {
+            // Nothing tells the age of such a request but its node's deadline, so the node gets to take it, and no further.
+            stage.cluster.set_isolated(GATEWAY, true);
+            stage.run_for(ms(24))?;
+            stage.cluster.set_isolated(GATEWAY, false);
+            stage.run_for(ms(1))?;
+        }
+        stage.run_for(std::time::Duration::from_micros(micros))?;
+        stage.cluster.set_paused(GATEWAY, true);
+        stage.run_for(ms(5000))?;
+        assert_eq!(ask(&mut stage, FIRST, "bans", &subject)?, 200);
+        stage.cluster.set_paused(GATEWAY, false);
+        stage.run_for(ms(2000))?;
+        assert_eq!(banning(&stage, 7, &subject), Vec::from_iter(0..7), "paused after {micros} µs");
+    }
+    Ok(())
+}

@@ -193,3 +193,17 @@ fn a_move_to_a_node_that_has_failed_twice_does_not_wait_for_its_probation() -> V
     assert!(stage.cluster.time() - began < ms(500), "{:?}", stage.cluster.time() - began);
     stage.finish()
 }
+
+#[test]
+fn a_leader_that_may_be_deposed_gives_no_list_as_its_shards() -> Verdict {
+    for (endpoint, arguments) in [("dead-letters", json!({})), ("tasks", json!({})), ("find", json!({"name": "1"}))] {
+        let mut stage = stage()?;
+        let shards = get(&mut stage, "status", json!({}))?["shards"].as_array().unwrap().len();
+        stage.cluster.set_isolated(FIRST, true);
+        let request = stage.ask(FIRST, endpoint, arguments);
+        stage.run_until("an answer", |stage| stage.answer(request).is_some())?;
+        let answer = &stage.answer(request).unwrap().body;
+        assert_eq!(answer["missing_shards"].as_array().unwrap().len(), shards, "{endpoint}: {answer}");
+    }
+    Ok(())
+}

@@ -491,6 +491,18 @@ fn a_follow_up_that_was_sent_by_name_arrives_once_though_the_names_are_made_anew
 }
 
 #[test]
+fn a_follow_up_to_a_name_that_nobody_has_is_rejected_as_without_a_rescue() -> Verdict {
+    let mut scene = Scene::with(&[BOB], &[])?;
+    scene.town.run_for(ms(500))?;
+    hold_all!(scene.town, BetweenShards::Resolve(_));
+    commit(&mut scene.town, "/", "prompt", json!({"from": ADA, "name": "nobody", "to": BOB}))?;
+    scene.town.await_held()?;
+    let letters = Restored::of(&mut scene.town).world.dead_letters();
+    assert_eq!(Vec::from_iter(letters.iter().map(|it| it.rejection.code.as_str())), ["no_such_context"]);
+    Ok(())
+}
+
+#[test]
 fn an_event_whose_participant_has_lost_its_part_is_reported_half_done() -> Verdict {
     let restored = Scene::with(&[BOB], &[])?.forget(|scene| {
         hold_all!(scene.town, BetweenShards::Resolve(_));

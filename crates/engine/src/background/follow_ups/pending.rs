@@ -169,7 +169,9 @@ impl Pending {
     /// Whether it was restored, and its next stop is outside what was restored with it.
     pub(in crate::background) fn leaves_backup(&self) -> bool {
         let next = self.redirect.as_ref().map_or(&self.follow_up.to, |redirect| &redirect.to);
-        self.restored.as_ref().is_some_and(|restored| !restored.extent.contains(next))
+        self.restored
+            .as_ref()
+            .is_some_and(|Restored { extent, .. }| !extent.contains(next) && !extent.has_every_context())
     }
 
     /// Whether it must not be sent, since it may have been applied where it would go. An alias only shows the way.

@@ -1,6 +1,7 @@
 //! The operator's calls about bans. A ban is saved and spread like a placement rule, and each node's driver enforces it.
 
 use loom_cluster::{BanRecord, Directive, Directory, MAX_BANS};
+use loom_protocol::operator::Ban;
 use serde_json::{Value, json};
 
 use super::error::ApiError;
@@ -42,12 +43,49 @@ pub(super) fn directive(
     Ok(Directive::Ban { subject, until_ms })
 }
 
+/// A request that was held up on its way must not lift a ban that has been made since.
+pub(super) fn lift(subject: &str, version: u64, directory: &Directory) -> Result<Directive, ApiError> {
+    if directory.ban(subject).is_some_and(|ban| ban.version > version && ban.until_ms > 0) {
+        return Err(ApiError::new(
+            409,
+            "banned_again",
+            "the subject has been banned again meanwhile, and stays banned",
+        ));
+    }
+    directive(subject.into(), 0, 0, directory)
+}
+
+/// A backup's ban. Whatever is decided about its subject in this cluster outranks it, whether earlier or later.
+pub(super) fn restored(Ban { subject: text, until }: Ban) -> Result<BanRecord, ApiError> {
+    Ok(BanRecord { subject: subject(&text)?.into(), version: 1, until_ms: until.unwrap_or(u64::MAX) })
+}
+
+/// Refuses bans that would stop their own restore halfway.
+pub(super) fn check_restorer(asker: &str, now_ms: u64, restored: &[BanRecord]) -> Result<(), ApiError> {
+    if restored.iter().any(|ban| *ban.subject == *asker && ban.until_ms > now_ms) {
+        let why = format!("the backup bans {asker}. Restore it with the token of another subject");
+        return Err(ApiError::new(409, "banned_in_backup", why));
+    }
+    Ok(())
+}
+
+pub(super) fn check_room(restored: &[BanRecord], directory: &Directory) -> Result<(), ApiError> {
+    let fresh = restored.iter().filter(|ban| directory.ban(&ban.subject).is_none()).count();
+    // Bans that were made at once may have taken the backup's cluster a little beyond the limit.
+    if fresh > 0 && directory.bans().len() + fresh > restored.len().clamp(MAX_BANS, 2 * MAX_BANS) {
+        let why =
+            format!("with the backup's bans, the cluster would know of over {MAX_BANS}. Restore it into a new cluster");
+        return Err(ApiError::new(409, "too_many_bans", why));
+    }
+    Ok(())
+}
+
 /// The answer to a change. A ban for good has no `until`.
 pub(super) fn describe(subject: &str, until_ms: u64) -> Value {
     json!({ "subject": subject, "banned": until_ms > 0, "until": (1..u64::MAX).contains(&until_ms).then_some(until_ms) })
 }
 
-pub(super) fn list(bans: &[BanRecord], now_ms: u64) -> Value {
-    let lasting = bans.iter().filter(|ban| ban.until_ms > now_ms);
+pub(super) fn list<'a>(bans: impl IntoIterator<Item = &'a BanRecord>, now_ms: u64) -> Value {
+    let lasting = bans.into_iter().filter(|ban| ban.until_ms > now_ms);
     json!({ "bans": lasting.map(|ban| describe(&ban.subject, ban.until_ms)).collect::<Vec<_>>() })
 }

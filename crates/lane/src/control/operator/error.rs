@@ -1,7 +1,7 @@
 //! Why an operator's request was not carried out, in the terms of `docs/operator-api.md`.
 
 use loom_cluster::InitError;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::OperatorResponse;
 
@@ -10,11 +10,23 @@ pub(super) struct ApiError {
     status: u16,
     code: &'static str,
     message: String,
+    is_out_of_touch: bool,
 }
 
 impl ApiError {
     pub(super) fn new(status: u16, code: &'static str, message: impl Into<String>) -> Self {
-        Self { status, code, message: message.into() }
+        Self { status, code, message: message.into(), is_out_of_touch: false }
+    }
+
+    /// Another node may do better, and may be sent the same request.
+    pub(super) fn out_of_touch(self) -> Self {
+        Self { is_out_of_touch: true, ..self }
+    }
+
+    /// The same for those of an isolated node's errors that may come from its isolation.
+    pub(super) fn at_node(self, is_isolated: bool) -> Self {
+        let is_doubtful = matches!(self.code, "unavailable" | "no_such_node" | "node_down" | "node_up" | "last_node");
+        if is_isolated && is_doubtful { self.out_of_touch() } else { self }
     }
 
     pub(super) fn bad_request(message: impl Into<String>) -> Self {
@@ -39,7 +51,15 @@ impl From<InitError> for ApiError {
 }
 
 impl From<ApiError> for OperatorResponse {
-    fn from(ApiError { status, code, message }: ApiError) -> Self {
-        Self { status, body: json!({ "error": { "code": code, "message": message } }) }
+    fn from(ApiError { status, code, message, is_out_of_touch }: ApiError) -> Self {
+        Self { status, body: marked(json!({ "error": { "code": code, "message": message } }), is_out_of_touch) }
     }
+}
+
+/// Lets an answer say that another node may give a better one.
+pub(super) fn marked(mut body: Value, is_out_of_touch: bool) -> Value {
+    if is_out_of_touch {
+        body["out_of_touch"] = true.into();
+    }
+    body
 }

@@ -3,19 +3,19 @@
 
 mod backup;
 mod bans;
-mod directive;
 mod drain;
 mod error;
 mod forget;
 mod inspection;
 mod lost;
+mod records;
 mod request;
 mod status;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_cluster::{Directive, Directory, InitError, Membership, NodeRecord, Overview, Place, Record, ShardState, Why};
+use loom_cluster::{Directive, Directory, InitError, Membership, NodeRecord, Overview, Place, ShardState, Why};
 use loom_engine::{AdminOp, ExportError, PackedStretch};
 use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
@@ -24,16 +24,16 @@ use serde_json::{Value, json};
 use super::failing_disks::FailingDisks;
 use super::query::ClusterQuery;
 use super::searches::SEARCH_LIMIT;
-use super::{Effect, name_of};
+use super::{Effect, keepers, name_of};
 use crate::history::{RECORDED_WITHIN_MS, REMEMBERED_MS};
 use crate::network::control_message::{Message, Question, Row, Stance, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use backup::BackupRead;
-use directive::DirectiveChange;
 use drain::Drain;
-use error::ApiError;
+use error::{ApiError, marked};
 use inspection::Target;
 use lost::Declaration;
+use records::{Consultation, Wish};
 use request::Request;
 use status::Survey;
 
@@ -49,6 +49,7 @@ const HOLDING_LIMIT: Duration = Duration::from_millis(500);
 const LOOKUP_LIMIT: Duration = Duration::from_secs(4);
 const INIT_LIMIT: Duration = Duration::from_secs(25);
 const MOVE_LIMIT: Duration = Duration::from_secs(25);
+const RESTORE_LIMIT: Duration = Duration::from_secs(25);
 const DRAIN_LIMIT: Duration = Duration::from_secs(120);
 
 /// The body of a 200, or else `None` while there is nothing to say yet.
@@ -86,7 +87,7 @@ enum Work {
     Remedy(Path, AdminOp, OpState),
     Drain(Drain),
     Lost(Declaration),
-    Directive(DirectiveChange),
+    Consult(Consultation),
     Query(ClusterQuery),
     /// With the query for the contexts that are nearly full.
     Status(Box<Survey>, ClusterQuery),
@@ -120,7 +121,7 @@ impl OperatorApi {
         let must_wait = !membership.is_settled() && membership.directory().config().is_some();
         let progress = Request::try_from(request).and_then(|parsed| {
             bans::check(&request.subject, now.unix_ms, membership.directory())?;
-            if !must_wait || matches!(parsed, Request::Status) {
+            if !must_wait || matches!(parsed, Request::Status | Request::Init { .. }) {
                 self.begin(now, (id, &request.subject), parsed, membership, effects)
             } else if self.held.len() < MAX_TASKS {
                 self.held.push((id, request.clone(), now.moment + HOLDING_LIMIT));
@@ -129,7 +130,9 @@ impl OperatorApi {
                 Err(just_started())
             }
         });
-        effects.extend(respond(progress).map(|response| Effect::Answer(id, response)));
+        effects.extend(
+            respond(progress, is_isolated(now.moment, membership)).map(|response| Effect::Answer(id, response)),
+        );
     }
 
     /// The oldest `init` gets the outcome. To any others at this node, it came first.
@@ -187,9 +190,10 @@ impl OperatorApi {
         }
     }
 
-    pub(super) fn handle_saved_directive(&mut self, task_id: TaskId, node: NodeId, record: Option<&Record>) {
-        if let Some(Task { work: Work::Directive(change), .. }) = self.tasks.get_mut(&task_id) {
-            change.handle_saved(node, record);
+    pub(super) fn handle_keeper(&mut self, now: Moment, task_id: TaskId, node: NodeId, has_saved: bool) {
+        if let Some(Task { work: Work::Consult(consultation), .. }) = self.tasks.get_mut(&task_id) {
+            consultation.round.handle_answer(node, has_saved);
+            self.next_review = now;
         }
     }
 
@@ -218,23 +222,25 @@ impl OperatorApi {
                     query.repeat_if_doubtful(task_id, membership.directory(), effects);
                 }
             }
+            let is_isolated = is_isolated(now, membership);
+            let is_out_of_touch = is_out_of_touch(now, membership);
+            self.tasks.retain(|&task_id, task| {
+                let consulted = task.consult(time, tokens_ms, task_id, membership, effects);
+                let ending = consulted.or_else(|| {
+                    let response = respond(task.advance(time, task_id, membership, effects), is_isolated)?;
+                    Some(Effect::Answer(task.request, response))
+                });
+                ending.map(|ending| effects.push(ending)).is_none()
+            });
             let is_gathered = |task: &Task| matches!(&task.work, Work::Query(query) | Work::Status(_, query) if query.is_complete() || now >= task.deadline);
             for (_, task) in self.tasks.extract_if(.., |_, task| is_gathered(task)) {
-                effects.push(Effect::Report(
-                    task.request,
-                    match task.work {
-                        Work::Query(query) => Box::new(move || query.report()),
-                        Work::Status(survey, query) => {
-                            Box::new(move || survey.report(query.report()["nearly_full"].take()))
-                        }
-                        _ => unreachable!("only queries are gathered"),
-                    },
-                ));
+                let report = move || match task.work {
+                    Work::Query(query) => query.report(),
+                    Work::Status(survey, query) => survey.report(query.report()["nearly_full"].take()),
+                    _ => unreachable!("only queries are gathered"),
+                };
+                effects.push(Effect::Report(task.request, Box::new(move || marked(report(), is_out_of_touch))));
             }
-            self.tasks.retain(|&task_id, task| {
-                let response = respond(task.advance(time, task_id, membership, effects));
-                response.map(|response| effects.push(Effect::Answer(task.request, response))).is_none()
-            });
         }
         let review = if self.tasks.is_empty() { Moment::NEVER } else { self.next_review };
         self.held.first().map_or(review, |&(.., deadline)| deadline.min(review))
@@ -243,7 +249,7 @@ impl OperatorApi {
     /// A change that is published goes on, so that an operator who bans itself gets its answer.
     fn end_tasks_of_the_banned(&mut self, now_ms: u64, directory: &Directory, effects: &mut Vec<Effect>) {
         self.tasks.retain(|_, task| {
-            let is_published = matches!(&task.work, Work::Directive(change) if change.is_published());
+            let is_published = matches!(&task.work, Work::Consult(it) if it.round.writes());
             let refusal = bans::check(&task.subject, now_ms, directory).err().filter(|_| !is_published);
             refusal.map(|refusal| effects.push(Effect::Answer(task.request, refusal.into()))).is_none()
         });
@@ -259,6 +265,7 @@ impl OperatorApi {
     ) -> Progress {
         let directory = membership.directory();
         let task_id = self.next_task_id;
+        let consult = |wish| (Work::Consult(Consultation::new(wish)), LOOKUP_LIMIT);
         let (work, limit) = match request {
             Request::Status => {
                 let survey = Survey {
@@ -271,7 +278,9 @@ impl OperatorApi {
                 };
                 let mut asked = status::leaders_near_a_limit(directory).peekable();
                 if asked.peek().is_none() || self.tasks.len() >= MAX_TASKS {
-                    effects.push(Effect::Report(id, Box::new(move || survey.report(json!([])))));
+                    let is_out_of_touch = is_out_of_touch(now, membership);
+                    effects
+                        .push(Effect::Report(id, Box::new(move || marked(survey.report(json!([])), is_out_of_touch))));
                     return Ok(None);
                 }
                 let question = Question::NearlyFull { limit: status::MAX_NAMED };
@@ -292,6 +301,23 @@ impl OperatorApi {
                 }
                 (Work::Init(None), INIT_LIMIT)
             }
+            Request::Build => {
+                let build = membership.build().clone();
+                effects.push(Effect::Report(id, Box::new(move || status::build(&build))));
+                return Ok(None);
+            }
+            Request::RestoreBans { bans, only_check: true } => {
+                bans::check_restorer(asker, unix_ms, &bans)?;
+                return bans::check_room(&bans, directory).map(|()| Some(json!({})));
+            }
+            _ if directory.config().is_none() && !matches!(request, Request::Query { whole_cluster: false, .. }) => {
+                let why = "this node knows of no cluster yet. See `loom status`";
+                return Err(ApiError::new(412, "not_founded", why).out_of_touch());
+            }
+            Request::RestoreBans { bans, only_check: false } => {
+                bans::check_restorer(asker, unix_ms, &bans)?;
+                (Work::Consult(Consultation::new(Wish::RestoreBans(bans))), RESTORE_LIMIT)
+            }
             Request::Query { question, whole_cluster } => {
                 let asked = directory.nodes().filter(|&(id, node)| id == self.me || (whole_cluster && node.is_up()));
                 let limit = if matches!(question, Question::Find(_)) { SEARCH_LIMIT } else { QUERY_LIMIT };
@@ -305,43 +331,10 @@ impl OperatorApi {
                 let asked = directory.nodes().filter(|&(id, node)| id == self.me || node.is_up());
                 (Work::Query(ClusterQuery::begin(task_id, question, asked, directory, effects)), QUERY_LIMIT)
             }
-            Request::Build => {
-                let build = membership.build().clone();
-                effects.push(Effect::Report(id, Box::new(move || status::build(&build))));
-                return Ok(None);
-            }
-            Request::Rules => return Ok(Some(status::rules(directory))),
-            _ if directory.config().is_none() => {
-                return Err(ApiError::new(412, "not_founded", "this node knows of no cluster yet. See `loom status`"));
-            }
-            Request::Restoring(is_restoring) => {
-                let question = Question::Gate(membership.set_restoring(now, is_restoring));
-                let directory = membership.directory();
-                let asked = directory.nodes().filter(|(_, node)| node.is_up());
-                (Work::Query(ClusterQuery::begin(task_id, question, asked, directory, effects)), QUERY_LIMIT)
-            }
-            Request::StoredSchema => {
-                let (directory, build) = (directory.clone(), membership.build().clone());
-                effects.push(Effect::Report(id, Box::new(move || status::stored_schema(&directory, &build))));
-                return Ok(None);
-            }
-            Request::RememberKinds(kinds) => {
-                for kind in &kinds {
-                    membership.remember_kind(now, kind);
-                }
-                return Ok(Some(json!({})));
-            }
-            Request::SetRule { target, place } => {
-                (Work::Directive(rule_change(target, place, directory)?), LOOKUP_LIMIT)
-            }
-            Request::Bans => {
-                let all: Vec<_> = directory.bans().cloned().collect();
-                effects.push(Effect::Report(id, Box::new(move || bans::list(&all, unix_ms))));
-                return Ok(None);
-            }
+            Request::Consult(wish) => consult(wish),
+            Request::SetRule { target, place } => consult(Wish::Direct(rule_change(target, place, directory)?)),
             Request::Ban { subject, seconds } => {
-                let directive = bans::directive(subject, seconds, unix_ms, directory)?;
-                (Work::Directive(DirectiveChange::new(directive)), LOOKUP_LIMIT)
+                consult(Wish::Direct(bans::directive(subject, seconds, unix_ms, directory)?))
             }
             Request::ReadBackup(read) => (Work::Backup(BackupRead::new(read)), LOOKUP_LIMIT),
             Request::Lost(names) => (Work::Lost(Declaration::new(now, &names, membership)?), LOOKUP_LIMIT),
@@ -378,10 +371,50 @@ impl OperatorApi {
 }
 
 fn just_started() -> ApiError {
-    ApiError::unavailable("this node has only just started. Try again")
+    ApiError::unavailable("this node has only just started. Try again").out_of_touch()
+}
+
+/// A node that has yet to be founded is no such one: a failed `init` is not to be repeated elsewhere.
+fn is_isolated(now: Moment, membership: &Membership) -> bool {
+    membership.is_isolated(now) && membership.directory().config().is_some()
+}
+
+fn is_out_of_touch(now: Moment, membership: &Membership) -> bool {
+    membership.is_isolated(now) || !keepers::are_in_reach(membership.directory())
 }
 
 impl Task {
+    /// Advances a consultation, and returns its answer once it has one.
+    fn consult(
+        &mut self,
+        time: Now,
+        tokens_ms: u64,
+        task_id: TaskId,
+        membership: &mut Membership,
+        effects: &mut Vec<Effect>,
+    ) -> Option<Effect> {
+        let Work::Consult(consultation) = &mut self.work else { return None };
+        // This comes first. A node that was paused must not publish what its operator has long given up.
+        let progress = if time.moment >= self.deadline {
+            let why = "too few of the root shard's nodes have answered this one. See `loom status`, and try again";
+            Err(ApiError::unavailable(why).out_of_touch())
+        } else {
+            consultation.advance(time, task_id, membership, effects)
+        };
+        match (progress, &consultation.wish) {
+            (Err(error), _) => Some(Effect::Answer(self.request, error.into())),
+            (Ok(false), _) => None,
+            (Ok(true), Wish::SetRestoring(_)) => {
+                let directory = membership.directory();
+                let (question, up) = (Question::Gate(directory.gate()), directory.nodes().filter(|(_, it)| it.is_up()));
+                self.work = Work::Query(ClusterQuery::begin(task_id, question, up, directory, effects));
+                self.deadline = time.moment + QUERY_LIMIT;
+                None
+            }
+            (Ok(true), _) => Some(Effect::Report(self.request, consultation.report(tokens_ms, membership))),
+        }
+    }
+
     fn advance(
         &mut self,
         time: Now,
@@ -448,14 +481,8 @@ impl Task {
                 drain.advance(now, task_id, node, directory, effects)?
             }
             Work::Lost(declaration) => declaration.advance(now, is_late, task_id, membership, effects)?,
-            Work::Directive(change) => {
-                change.advance(time, task_id, membership, effects).then(|| match &change.directive {
-                    Directive::Rule { .. } => status::rules(membership.directory()),
-                    Directive::Ban { subject, until_ms } => bans::describe(subject, *until_ms),
-                })
-            }
             Work::Backup(read) => read.advance(now, task_id, directory, effects)?,
-            Work::Query(_) | Work::Status(..) => None,
+            Work::Consult(_) | Work::Query(_) | Work::Status(..) => return Ok(None),
         };
         if body.is_none() && is_late {
             return Err(ApiError::unavailable("it did not finish in time. See `loom status`, and try again"));
@@ -482,7 +509,8 @@ impl OpState {
     }
 }
 
-fn respond(progress: Progress) -> Option<OperatorResponse> {
+fn respond(progress: Progress, is_isolated: bool) -> Option<OperatorResponse> {
+    let progress = progress.map_err(|error| error.at_node(is_isolated));
     progress.transpose().map(|result| result.map_or_else(Into::into, |body| OperatorResponse { status: 200, body }))
 }
 
@@ -508,12 +536,12 @@ fn destination(directory: &Directory, name: &str) -> Result<Option<ShardId>, Api
     Ok(there.min_by(|a, b| a.load.lane.total_cmp(&b.load.lane)).map(|shard| shard.id))
 }
 
-fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> Result<DirectiveChange, ApiError> {
+fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> Result<Directive, ApiError> {
     if let Some(Place::Pinned(name)) = &place {
         known_node(directory, name)?;
     }
     if directory.rule(&target).is_none() && directory.rules().count() >= MAX_RULES {
         return Err(ApiError::bad_request(format!("there can be rules for {MAX_RULES} targets at most")));
     }
-    Ok(DirectiveChange::new(Directive::Rule { target, place }))
+    Ok(Directive::Rule { target, place })
 }

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use loom_cluster::Place;
+use loom_cluster::{BanRecord, Place, Topic};
 use loom_engine::limits::PATH_BYTES;
 use loom_engine::{CostOrder, DeadLetterId, Remedy, Sought, TaskKey, TaskRef, TaskRemedy};
 use loom_protocol::backup::Read;
-use loom_protocol::schema::Kind;
 use loom_protocol::{Path, is_name};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -15,6 +14,7 @@ use serde_json::Value;
 use super::bans;
 use super::error::ApiError;
 use super::inspection::Target;
+use super::records::Wish;
 use crate::OperatorRequest;
 use crate::control::query::{MAX_HISTORY, MAX_TREE};
 use crate::network::control_message::Question;
@@ -31,7 +31,6 @@ const MAX_LOOK_BACK: u64 = 300;
 #[derive(Debug, PartialEq)]
 pub(super) enum Request {
     Init { tolerate: u8, is_for_restore: bool },
-    Restoring(bool),
     Status,
     Where(Target),
     Inspect { context: Target, as_stored: bool },
@@ -41,13 +40,11 @@ pub(super) enum Request {
     Lost(Vec<String>),
     Forget(String),
     ReadBackup(Read),
-    Rules,
     History { after_ms: u64 },
-    Bans,
     Ban { subject: String, seconds: u64 },
     Build,
-    StoredSchema,
-    RememberKinds(Vec<Kind>),
+    Consult(Wish),
+    RestoreBans { bans: Vec<BanRecord>, only_check: bool },
     DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
     Tasks { context: Path, keys: Vec<TaskKey>, remedy: TaskRemedy },
     SetRule { target: String, place: Option<Place> },
@@ -72,7 +69,7 @@ impl TryFrom<&OperatorRequest> for Request {
                 tolerate: arguments.number("tolerate", DEFAULT_TOLERATE, 2)? as u8,
                 is_for_restore: !arguments.0["restoring"].is_null() && arguments.flag("restoring")?,
             },
-            (true, "restoring") => Self::Restoring(arguments.flag("restoring")?),
+            (true, "restoring") => Self::Consult(Wish::SetRestoring(arguments.flag("restoring")?)),
             (true, "backup/keep") => query(Question::KeepBackup(arguments.body()?)),
             (true, "backup/read") => Self::ReadBackup(arguments.body()?),
             (true, "move") => Self::Move { context: arguments.path("context")?, node: arguments.text("node")?.into() },
@@ -89,12 +86,9 @@ impl TryFrom<&OperatorRequest> for Request {
                 after: if arguments.0["after"].is_null() { None } else { Some(dead_letter_id(&arguments.0["after"])?) },
                 limit: list_length()?.max(1),
             }),
-            (true, "stored-schema") => Self::RememberKinds(
-                Vec::deserialize(&arguments.0["kinds"])
-                    .map_err(|error| ApiError::bad_request(format!("`kinds`: {error}")))?,
-            ),
+            (true, "stored-schema") => Self::Consult(Wish::RememberKinds(arguments.list("kinds")?)),
             (false, "build") => Self::Build,
-            (false, "stored-schema") => Self::StoredSchema,
+            (false, "stored-schema") => Self::Consult(Wish::Read(Topic::Schemas)),
             (true, "tasks/retry") => arguments.tasks(TaskRemedy::Retry)?,
             (true, "tasks/discard") => arguments.tasks(TaskRemedy::Discard)?,
             (false, "tasks") => query(Question::ParkedTasks {
@@ -106,9 +100,19 @@ impl TryFrom<&OperatorRequest> for Request {
                 0 => return Err(ApiError::bad_request("`seconds` must be 1 or more: `bans/lift` ends a ban")),
                 seconds => Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds },
             },
+            (true, "bans/lift") if !arguments.0["version"].is_null() => Self::Consult(Wish::Lift {
+                subject: bans::subject(arguments.text("subject")?)?,
+                version: arguments.number("version", 0, u64::MAX)?,
+            }),
             (true, "bans/lift") => Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds: 0 },
-            (false, "bans") => Self::Bans,
-            (false, "rules") => Self::Rules,
+            (true, "bans/restore") => Self::RestoreBans {
+                bans: arguments.list("bans")?.into_iter().map(bans::restored).collect::<Result<_, _>>()?,
+                only_check: !arguments.0["check"].is_null() && arguments.flag("check")?,
+            },
+            (false, "bans") => {
+                Self::Consult(Wish::Read(arguments.text("subject").map_or(Topic::Bans, |it| Topic::Ban(it.into()))))
+            }
+            (false, "rules") => Self::Consult(Wish::Read(Topic::Rules)),
             (false, "status") => Self::Status,
             (false, "where") => Self::Where(target()?),
             (false, "inspect") if arguments.text("field").or(arguments.text("key")).is_ok() => Self::InspectEntry {
@@ -172,6 +176,10 @@ struct Arguments<'a>(&'a Value);
 impl Arguments<'_> {
     fn body<T: DeserializeOwned>(&self) -> Result<T, ApiError> {
         T::deserialize(self.0).map_err(|error| ApiError::bad_request(error.to_string()))
+    }
+
+    fn list<T: DeserializeOwned>(&self, name: &str) -> Result<Vec<T>, ApiError> {
+        Vec::deserialize(&self.0[name]).map_err(|error| ApiError::bad_request(format!("`{name}`: {error}")))
     }
 
     /// The names in `nodes`, or the one in `node`.

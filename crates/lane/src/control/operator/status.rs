@@ -114,6 +114,7 @@ fn status(
         "isolated": isolated,
         "unavailable_shards": overview.unavailable_shards(),
         "full_shards": overview.full_shards(),
+        "torn_shards": torn_shards(&overview),
         "failing_disks": names(directory, failing_disks),
         "dead_letters": dead_letters(&overview),
         "parked_tasks": parked_tasks(&overview),
@@ -131,6 +132,11 @@ fn status(
         "awaited": awaited.iter().map(|node| json!({ "node": node.name, "machine": node.machine })).collect::<Vec<_>>(),
         "advice": advice,
     })
+}
+
+fn torn_shards(overview: &Overview) -> Vec<String> {
+    let torn = overview.shards.iter().filter(|shard| shard.record.flags.torn);
+    torn.map(|shard| format!("{:016x}", shard.record.id.0)).collect()
 }
 
 fn dead_letters(overview: &Overview) -> u64 {
@@ -223,6 +229,14 @@ fn advice(
             "Some contexts have no leader, though all their nodes are up. If that lasts, and their disks have room and \
              their links work, too many disks are empty or old. Put the right ones back if you can. {LAST_RESORT}"
         ));
+    }
+    if !torn_shards(overview).is_empty() {
+        advice.push(
+            "The world is not whole: some shards have lost commits on which others rely, as when disks are copied at different \
+             moments. Contexts may be missing or doubled, and events half done. Make a fork anew from disks of one moment, or \
+             restore a backup into a new cluster. To mend the tree and keep the rest, see: loom rescue --help"
+                .into(),
+        );
     }
     if directory.gate().is_restoring {
         advice.push(

@@ -1,0 +1,55 @@
+//! Takes a cluster's bans into a backup, and from there into another cluster.
+
+use anyhow::{Context, Result};
+use indicatif::HumanCount;
+use loom_client::Operator;
+use loom_cluster::Directory;
+use loom_protocol::operator::Ban;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use serde_json::json;
+
+use super::cluster_id;
+use super::selection::Selection;
+
+/// Those that last.
+pub(super) async fn of_cluster(operator: &Operator) -> Result<Vec<Ban>> {
+    #[derive(Deserialize)]
+    struct Listed {
+        bans: Vec<Ban>,
+    }
+    match operator.get::<Listed>("bans", &[]).await {
+        // The nodes of 0.1.0 have no bans.
+        Err(error) if error.code() == Some("no_such_endpoint") => Ok(Vec::new()),
+        listed => Ok(listed.context("the bans can't be read")?.bans),
+    }
+}
+
+/// Those that were not lifted. This machine's clock has no say in which have ended.
+pub(super) fn of_directory(directory: &Directory) -> Vec<Ban> {
+    let unlifted = directory.bans().filter(|ban| ban.until_ms > 0);
+    unlifted.map(|ban| Ban { subject: ban.subject.to_string(), until: Some(ban.until_ms) }).collect()
+}
+
+/// The bans that a restore is to bring along. Fails, with nothing changed, if the cluster would refuse them.
+pub(super) async fn vet<'a>(operator: &Operator, selection: &'a Selection) -> Result<&'a [Ban]> {
+    // A cluster has the bans of its own backup already, or has lifted them.
+    if selection.bans.is_empty() || cluster_id(operator).await?.is_some_and(|id| Some(id) == selection.header.cluster) {
+        return Ok(&[]);
+    }
+    operator.post::<IgnoredAny>("bans/restore", &json!({ "bans": selection.bans, "check": true })).await?;
+    Ok(&selection.bans)
+}
+
+/// Returns once every running node enforces them.
+pub(super) async fn restore(operator: &Operator, bans: &[Ban]) -> Result<()> {
+    if !bans.is_empty() {
+        operator.post::<IgnoredAny>("bans/restore", &json!({ "bans": bans })).await?;
+    }
+    Ok(())
+}
+
+/// The end of a sentence about what a backup holds.
+pub(super) fn mention(bans: &[Ban]) -> String {
+    if bans.is_empty() { String::new() } else { format!(" and {} bans", HumanCount(bans.len() as u64)) }
+}

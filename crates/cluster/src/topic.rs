@@ -1,0 +1,36 @@
+//! The parts of the directory that a node asks others for, when gossip is not sure enough.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Cursor, Directory, Record};
+
+/// Some of a directory's records.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Topic {
+    /// All rules of placement.
+    Rules,
+    /// All bans.
+    Bans,
+    /// The ban of this subject.
+    Ban(String),
+    /// What builds have stored, and which of them the nodes run.
+    Schemas,
+    /// Whom the cluster serves.
+    Gate,
+}
+
+impl Topic {
+    /// What the directory has of it.
+    pub fn records(&self, directory: &Directory) -> Vec<Record> {
+        match self {
+            Self::Rules => directory.rules().cloned().map(Record::Rule).collect(),
+            Self::Bans => directory.bans().cloned().map(Record::Ban).collect(),
+            Self::Ban(subject) => Vec::from_iter(directory.ban(subject).cloned().map(Record::Ban)),
+            Self::Schemas => {
+                let all = directory.changes_since(Cursor::default()).map(|(_, record)| record);
+                all.filter(|record| matches!(record, Record::Kind(_) | Record::Build(_) | Record::Node(_))).collect()
+            }
+            Self::Gate => vec![Record::Gate(directory.gate())],
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Reads and writes records of the directory so that a change outlasts a failure, and is seen by all that begins after its answer.
+//!
+//! Gossip alone would do neither, since it takes time and starts from one node's memory. So the nodes of the root shard's
+//! replicas are the *keepers*. A reader asks a majority of them what they have. A writer does that too, and then has a majority
+//! save its records. Gossip tells all other nodes, and so those that get such a replica later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use loom_cluster::{Directory, Record, ShardRecord, Topic};
+use loom_units::{LaneKey, Moment, NodeId, stable_hash};
+
+use super::Effect;
+use crate::network::control_message::{Message, TaskId};
+
+/// How long an answer is awaited before the question is repeated, if that has one record or may have megabytes.
+const SHORT_PAUSE: Duration = Duration::from_millis(25);
+const LONG_PAUSE: Duration = Duration::from_millis(500);
+
+/// One question to the keepers.
+#[derive(Debug)]
+pub(super) struct Round {
+    errand: Errand,
+    answered: BTreeSet<NodeId>,
+    ask_at: BTreeMap<NodeId, Moment>,
+}
+
+#[derive(Debug)]
+pub(super) enum Errand {
+    Read(Topic),
+    Write(Vec<Record>),
+    /// The same, but every node that is up must save them too.
+    WriteEverywhere(Vec<Record>),
+}
+
+impl Round {
+    pub(super) fn new(errand: Errand) -> Self {
+        Self { errand, answered: BTreeSet::new(), ask_at: BTreeMap::new() }
+    }
+
+    pub(super) fn writes(&self) -> bool {
+        !matches!(self.errand, Errand::Read(_))
+    }
+
+    /// `node` has saved the records, or else the directory has taken in what it has told.
+    pub(super) fn handle_answer(&mut self, node: NodeId, has_saved: bool) {
+        if has_saved == self.writes() {
+            self.answered.insert(node);
+        }
+    }
+
+    /// Returns whether enough nodes have answered.
+    pub(super) fn advance(
+        &mut self,
+        now: Moment,
+        task_id: TaskId,
+        directory: &Directory,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        let Some(root) = root_of(directory) else { return false };
+        let needed = match &self.errand {
+            // It is the first to know of a build that has been let in.
+            Errand::Read(Topic::Schemas) => vec![root.leader],
+            Errand::WriteEverywhere(_) => directory.nodes().filter(|(_, it)| it.is_up()).map(|(id, _)| id).collect(),
+            _ => Vec::new(),
+        };
+        let is_awaited = |node: &&NodeId| !self.answered.contains(node);
+        if root.members.iter().filter(is_awaited).count() * 2 < root.members.len()
+            && !needed.iter().any(|it| is_awaited(&it))
+        {
+            return true;
+        }
+        let mut own_digest = None;
+        for &node in root.members.iter().chain(&needed).filter(is_awaited) {
+            if self.ask_at.get(&node).is_some_and(|&at| now < at) {
+                continue;
+            }
+            let (message, is_short) = match &self.errand {
+                Errand::Read(topic) => {
+                    let digest = *own_digest.get_or_insert_with(|| digest_of(&topic.records(directory)));
+                    (
+                        Message::Consult { task_id, topic: topic.clone(), digest },
+                        !matches!(topic, Topic::Bans | Topic::Schemas),
+                    )
+                }
+                Errand::Write(records) | Errand::WriteEverywhere(records) => {
+                    (Message::Save { task_id, records: records.clone() }, records.len() == 1)
+                }
+            };
+            self.ask_at.insert(node, now + if is_short { SHORT_PAUSE } else { LONG_PAUSE });
+            effects.push(Effect::Send(node, LaneKey::FIRST, message));
+        }
+        false
+    }
+}
+
+/// A keeper's answer to a reader whose own records have this digest.
+pub(super) fn tell(topic: &Topic, digest: u64, directory: &Directory) -> Vec<Record> {
+    let mut records = Some(topic.records(directory)).filter(|own| digest_of(own) != digest).unwrap_or_default();
+    // The reader may have asked the keepers of an earlier time.
+    records.extend(root_of(directory).cloned().map(Record::Shard));
+    records
+}
+
+/// Whether most keepers are thought to be up.
+pub(super) fn are_in_reach(directory: &Directory) -> bool {
+    root_of(directory)
+        .is_some_and(|root| root.members.iter().filter(|&&it| directory.is_up(it)).count() * 2 > root.members.len())
+}
+
+fn root_of(directory: &Directory) -> Option<&ShardRecord> {
+    directory.shard(directory.root_shard()?)
+}
+
+/// The same in any order.
+fn digest_of(records: &[Record]) -> u64 {
+    let hashes = records.iter().map(|it| stable_hash(&postcard::to_stdvec(it).expect("a record always encodes")));
+    hashes.fold(0, u64::wrapping_add)
+}
