@@ -1,8 +1,10 @@
 //! What a sender learns of a follow-up that was rejected.
 
+use loom_engine::Scope;
 use loom_protocol::{Path, Payload, Rejection};
 
 use super::{Address, Context, is_receiver};
+use crate::wrong_build::check_whole;
 
 /// A follow-up that its receiver rejected, as an `#[on_rejected]` method is told of it.
 ///
@@ -66,4 +68,11 @@ impl Undelivered {
 /// The arguments that a rejected follow-up had.
 pub fn arguments_of(undelivered: &Undelivered) -> &Payload {
     &undelivered.0.args
+}
+
+/// Ends the event if a later build has added more to those arguments than the method `knows`. That build's method may have another name.
+pub fn check_returned(scope: &Scope, Undelivered(undelivered): &Undelivered, knows: impl FnOnce() -> Vec<u8>) {
+    if let Some(unknown_members) = scope.unknown_in_follow_up(&undelivered.to, &undelivered.event) {
+        check_whole(scope, &unknown_members, "a rejected follow-up", &undelivered.args.bytes, &knows());
+    }
 }

@@ -667,6 +667,75 @@ fn a_task_with_a_new_member_in_its_input_is_not_tried_by_the_old_build() {
     assert_eq!(inn.inspect("/")["purse"]["coins"], 8);
 }
 
+#[test]
+fn a_rejected_follow_up_keeps_its_new_member_though_the_later_build_has_renamed_its_handler() {
+    macro_rules! build {
+        ($name:ident, $refund:ident, { $($members:tt)* }) => {
+            mod $name {
+                use loom::prelude::*;
+
+                #[loom::data]
+                struct Money {
+                    coins: u32,
+                    $($members)*
+                }
+
+                #[loom::context]
+                pub(super) struct Bank {
+                    accounts: Children<Account>,
+                    refunded: Outputs<Money>,
+                    level: Value<u8>,
+                }
+
+                #[loom::context(owner = Bank)]
+                struct Account {}
+
+                #[loom::events]
+                impl Bank {
+                    /// No build can read the level, so the rejection is postponed until that is repaired.
+                    #[event]
+                    fn pay(&self, cx: &Cx<Self>, amount: Money) {
+                        cx.former::<Value<u16>>("level").set(300);
+                        cx.send(&cx.address().child::<Account>(&loom::name!("none"))).credit(amount, 0);
+                    }
+
+                    #[event]
+                    fn repair(&self, cx: &Cx<Self>) {
+                        cx.former::<Value<u16>>("level").take();
+                    }
+
+                    #[on_rejected(Account::credit)]
+                    fn $refund(&self, amount: Money) {
+                        self.level.get();
+                        self.refunded.emit(amount);
+                    }
+                }
+
+                #[loom::events]
+                impl Account {
+                    #[internal]
+                    fn credit(&self, amount: Money, fee: u32) -> u32 {
+                        amount.coins - fee
+                    }
+                }
+            }
+        };
+    }
+    build!(old, refund, {});
+    build!(new, take_back, { #[serde(default)] gems: u32 });
+
+    for (gems, refund) in [(0, json!({"coins": 3})), (500, json!({"coins": 3, "gems": 500}))] {
+        let bank = Sandbox::<new::Bank>::new();
+        bank.call("/", "pay", json!({"amount": {"coins": 3, "gems": gems}})).unwrap();
+        let bank = bank.force_upgrade::<old::Bank>();
+        bank.root().repair();
+        bank.advance(Duration::from_secs(60));
+        let bank = bank.upgrade::<new::Bank>();
+        bank.advance(Duration::from_secs(60));
+        assert_eq!(bank.outputs("/"), [refund]);
+    }
+}
+
 /// Pushes so many entries, and checks that the last `kept` of all `total` are there, in a mirror too.
 #[track_caller]
 fn record<R: Root>(inn: &Sandbox<R>, count: u64, total: &mut u64, kept: u64) {
