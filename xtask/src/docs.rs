@@ -20,7 +20,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/protocol.md", 4040),
     ("docs/dashboard.md", 480),
     ("docs/operations.md", 2590),
-    ("docs/recovery.md", 2930),
+    ("docs/recovery.md", 3320),
     ("docs/configuration.md", 1880),
     ("docs/monitoring.md", 1820),
     ("docs/operator-api.md", 2530),

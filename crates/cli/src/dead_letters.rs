@@ -3,6 +3,7 @@
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use loom_client::{Operator, Path};
+use serde_json::{Value, json};
 
 use crate::connection::Connection;
 use crate::listing::{Listing, change, report};
@@ -21,6 +22,7 @@ const COLUMNS: &[Column] = &[
     Column("TO", "to", Form::Text),
     Column("EVENT", "event", Form::Text),
     Column("REJECTED WITH", "code", Form::Text),
+    Column("MAY BE APPLIED", "may_be_applied", Form::Text),
     Column("NOT HANDLED BECAUSE", "why", Form::Text),
 ];
 
@@ -49,6 +51,9 @@ enum Action {
         /// Send them to this context instead
         #[arg(long, value_name = "PATH")]
         to: Option<Path>,
+        /// Also send those that may have had their effects before their senders were restored from a backup
+        #[arg(long)]
+        even_if_applied: bool,
     },
     /// Give dead letters up for good
     Discard {
@@ -74,17 +79,26 @@ pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Scr
     let operator = cluster.operator()?;
     match args.action {
         None => LISTING.show(&operator, screen, &args.from, args.after, args.limit).await,
-        Some(Action::Retry { choice, to }) => {
-            let ids = choice.ids(&operator).await?;
-            let found = change(&operator, "dead-letters/retry", &ids, to.as_ref()).await?;
-            report(screen, "Sent again", found, ids.len())
+        Some(Action::Retry { choice, to, even_if_applied }) => {
+            let (ids, left) = choice.ids(&operator, even_if_applied).await?;
+            let body = json!({ "to": to, "even_if_applied": even_if_applied });
+            let found = change(&operator, "dead-letters/retry", &ids, body).await?;
+            if left == 0 {
+                return report(screen, "Sent again", found, ids.len());
+            }
+            screen.show(&json!({ "found": found, "may_be_applied": left }), |_| {
+                format!(
+                    "Sent again: {found}. Left, since their senders were restored and they may have had their effects: \
+                     {left}. To send those too, add --even-if-applied."
+                )
+            })
         }
         Some(Action::Discard { choice, yes }) => {
-            let ids = choice.ids(&operator).await?;
+            let (ids, _) = choice.ids(&operator, true).await?;
             if !yes && !ids.is_empty() {
                 screen.confirm(&format!("Dead letters that will never be applied: {}.", ids.len()))?;
             }
-            let found = change(&operator, "dead-letters/discard", &ids, None).await?;
+            let found = change(&operator, "dead-letters/discard", &ids, json!({})).await?;
             report(screen, "Discarded", found, ids.len())
         }
     }
@@ -92,11 +106,16 @@ pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Scr
 
 impl Choice {
     /// All are listed before any is retried, since one that is rejected again would be listed anew.
-    async fn ids(self, operator: &Operator) -> Result<Vec<String>> {
-        let mut ids = self.ids;
+    /// Also counts those that are left out because they may have been applied.
+    async fn ids(self, operator: &Operator, even_if_applied: bool) -> Result<(Vec<String>, usize)> {
+        let (mut ids, mut left) = (self.ids, 0);
         if let Some(subtree) = &self.from {
-            LISTING.visit(operator, subtree, None, usize::MAX, |letter| ids.push(text(&letter["id"]))).await?;
+            let choose = |letter: &Value| match even_if_applied || letter["may_be_applied"] != true {
+                true => ids.push(text(&letter["id"])),
+                false => left += 1,
+            };
+            LISTING.visit(operator, subtree, None, usize::MAX, choose).await?;
         }
-        Ok(ids)
+        Ok((ids, left))
     }
 }

@@ -72,13 +72,14 @@ impl Listing {
 }
 
 /// Returns how many of them were still there.
-pub(crate) async fn change(operator: &Operator, endpoint: &str, ids: &[String], to: Option<&Path>) -> Result<usize> {
+pub(crate) async fn change(operator: &Operator, endpoint: &str, ids: &[String], mut body: Value) -> Result<usize> {
     fn address(id: &str) -> Option<&str> {
         Some(id.rsplit_once('@')?.0)
     }
     let mut found = 0;
     for ids in ids.chunk_by(|a, b| address(a) == address(b)).flat_map(|ids| ids.chunks(PER_REQUEST)) {
-        let answer: Value = operator.post(endpoint, &json!({"ids": ids, "to": to})).await?;
+        body["ids"] = json!(ids);
+        let answer: Value = operator.post(endpoint, &body).await?;
         found += answer["found"].as_u64().unwrap_or(0) as usize;
     }
     Ok(found)

@@ -4,6 +4,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use loom_client::{Operator, Path};
 use serde_json::Value;
+use serde_json::json;
 
 use crate::connection::Connection;
 use crate::listing::{Listing, change, report};
@@ -69,7 +70,7 @@ pub(crate) async fn run(args: TasksArgs, cluster: &Connection, screen: Screen) -
         Some(Action::Retry(choice)) => {
             // Another context may be at a deleted one's address by now, and would get its result.
             let ids = choice.ids(&operator, |task| task["orphaned"] != true).await?;
-            let found = change(&operator, "tasks/retry", &ids, None).await?;
+            let found = change(&operator, "tasks/retry", &ids, json!({})).await?;
             report(screen, "Retried", found, ids.len())
         }
         Some(Action::Discard { choice, yes }) => {
@@ -80,7 +81,7 @@ pub(crate) async fn run(args: TasksArgs, cluster: &Connection, screen: Screen) -
                     ids.len()
                 ))?;
             }
-            let found = change(&operator, "tasks/discard", &ids, None).await?;
+            let found = change(&operator, "tasks/discard", &ids, json!({})).await?;
             report(screen, "Discarded", found, ids.len())
         }
     }

@@ -34,11 +34,17 @@ pub const RESUME: &str = "loom.restore.resume";
 pub const SUPERSEDE: &str = "loom.restore.supersede";
 /// Sent to `/` with a [`Claim`], notes which backup a subtree is restored from. Gives the [`Source`]s of all others.
 pub const CLAIM: &str = "loom.restore.claim";
+/// Sent to `/`, gives the [`Source`]s of all subtrees.
+pub const SOURCES: &str = "loom.restore.sources";
+/// Gives the version of its target's state as it is stored, or 0 if there is no such context.
+pub const VERSION: &str = "loom.restore.version";
 /// Gives whether its target exists.
 pub const PROBE: &str = "loom.restore.probe";
 /// Sent to the first part's context with an [`Import`]. Gives the positions of the parts that live on other shards,
-/// which must be sent again.
+/// which must be sent again. A part that [exists](Part::exists) and has no cells closes its address until the context has come.
 pub const IMPORT: &str = "loom.restore.import";
+/// The same for a restore [in place](Progress::is_in_place).
+pub const IMPORT_IN_PLACE: &str = "loom.restore.import_in_place";
 /// Sent to a context with the path of a child, lists that child. A missing owner is created empty. A deeper path is not listed.
 pub const ADOPT: &str = "loom.restore.adopt";
 /// Like [`ADOPT`], for an owner with a unique name, which only [`EnlistStep::Create`] creates. Rejects with `no_such_context` if it is missing.
@@ -57,6 +63,8 @@ pub const UNSETTLED: &str = "unsettled";
 pub const DIRECTORY_KIND: &str = "loom.names";
 /// Starts the path of each of those, and of each alias beneath them.
 pub const DIRECTORY_PREFIX: &str = "/loom.names:";
+/// The kind of the addresses from which shards send facts to their feeds.
+pub const SPOOL_KIND: &str = "loom.spool";
 /// The follow-up that changes an entry of the directory.
 pub const RELIST: &str = "loom.relist";
 
@@ -440,6 +448,14 @@ pub struct Progress {
     pub restore: Restore,
     /// What it is doing.
     pub stage: Stage,
+    /// Whether the subtree has been in this world before, which may so have seen what it did after the backup.
+    #[serde(default, deserialize_with = "false_if_cut_off", skip_serializing_if = "std::ops::Not::not")]
+    pub is_in_place: bool,
+}
+
+/// A stored note may end before its last field.
+fn false_if_cut_off<'de, D: serde::Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(from).unwrap_or(false))
 }
 
 /// See [`Progress`]. Each can be done again from its start, but not once the next has begun.

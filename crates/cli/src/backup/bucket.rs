@@ -5,6 +5,7 @@ use std::io::{self, Read, Seek, Write};
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
+use futures_util::stream::FuturesUnordered;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
@@ -14,6 +15,7 @@ const MIN_UPLOAD_PART_BYTES: u64 = 8 << 20;
 /// S3's own limit.
 const MAX_UPLOAD_PARTS: u64 = 10_000;
 const UPLOADS_AT_ONCE: usize = 8;
+const PAGES_AT_ONCE: usize = 16;
 /// How long a server may send nothing.
 const SILENCE: &str = "30s";
 /// An upload's progress can't be seen before a part ends. This is enough for all at once at 0.6 Mbit/s.
@@ -44,10 +46,16 @@ impl Bucket {
     /// Nothing else is listed, since one key of another program that the library can't parse would fail the whole listing.
     pub(super) async fn list(&self, wanted: impl Fn(&str) -> bool) -> Result<Vec<(String, String, ObjectMeta)>> {
         let top = if self.prefix.as_ref().is_empty() { String::new() } else { format!("{}/", self.prefix) };
-        let (mut pages, mut found) = (Vec::from_iter((0..=9).map(|digit| (format!("{top}{digit}"), None))), Vec::new());
-        while let Some((prefix, page_token)) = pages.pop() {
+        let ask = async |prefix: String, page_token| {
             let options = PaginatedListOptions { delimiter: Some("/".into()), page_token, ..Default::default() };
-            let page = self.reads.list_paginated(Some(&prefix), options).await?;
+            self.reads.list_paginated(Some(&prefix), options).await.map(|page| (prefix, page))
+        };
+        let mut pages = Vec::from_iter((0..=9).map(|digit| (format!("{top}{digit}"), None)));
+        let (mut asked, mut found) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            let next = pages.split_off(pages.len().saturating_sub(PAGES_AT_ONCE - asked.len()));
+            asked.extend(next.into_iter().map(|(prefix, page_token)| ask(prefix, page_token)));
+            let Some((prefix, page)) = asked.try_next().await? else { return Ok(found) };
             for folder in page.result.common_prefixes {
                 if folder.as_ref().strip_prefix(&top).is_some_and(|name| !name.contains('/') && wanted(name)) {
                     pages.push((format!("{folder}/"), None));
@@ -61,7 +69,6 @@ impl Bucket {
             }
             pages.extend(page.page_token.map(|token| (prefix, Some(token))));
         }
-        Ok(found)
     }
 
     /// Copies an object, or at least its first `bytes`. The library goes on after a broken connection only for three minutes.

@@ -8,6 +8,7 @@
 //! Numbers are little-endian. Each checksum is the CRC-32 of all the file before it but the checksums, so records that
 //! are missing or swapped are caught as well as flipped bits; and a file without its trailer is partial.
 
+use std::collections::BTreeMap;
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::time::{Duration, SystemTime};
 
@@ -44,6 +45,9 @@ pub(super) struct Header {
     /// See [`Extent::without`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) without: Vec<String>,
+    /// The versions of the state of the root's owners, as far as they are known and its kinds don't tell.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(super) owners: BTreeMap<Path, u32>,
     /// The earlier files of its series that it takes parts from, by name.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) needs: Vec<String>,
@@ -290,6 +294,7 @@ mod tests {
             running: Vec::new(),
             cluster: None,
             without: Vec::new(),
+            owners: BTreeMap::new(),
             needs: Vec::new(),
         };
         let mut bytes = Vec::new();

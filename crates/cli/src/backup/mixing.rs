@@ -8,7 +8,7 @@ use loom_client::{Path, Session};
 use loom_protocol::backup::{self, Claim, Progress, Source};
 use serde::de::IgnoredAny;
 
-use super::call;
+use super::{ask_first, call};
 use crate::screen::Screen;
 
 /// Notes the source of a restore that has its note, and refuses it if the cluster has a subtree of another moment.
@@ -23,7 +23,7 @@ pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, 
         if (undoes_deletion || other.stamp != source.stamp) && is_there(session, &other.extent.root).await? {
             if undoes_deletion {
                 // The source of the subtree around it stands for it too, or no other deletion could be undone.
-                return release(session, &source.extent.root).await;
+                return release(session, &source.extent.root, None).await;
             }
             mixed.push(other);
         } else if other.stamp != source.stamp {
@@ -40,22 +40,20 @@ pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, 
     if let Some(other) = mixed.iter().find(|other| other.cluster.is_some() && other.cluster == source.cluster) {
         bail!("{}. Restore one backup of `/`, or take each subtree out of it with --context", differ(other));
     }
-    match mixed
-        .iter()
-        .chain(&departed)
-        .next()
-        .map(|other| format!("The stamps differ: {}, if it touched both.", differ(other)))
-    {
-        Some(warning) if has_agreed => eprintln!("{warning}"),
-        Some(warning) => screen.confirm(&warning)?,
-        None => {}
-    }
-    Ok(())
+    let Some(other) = mixed.iter().chain(&departed).next() else { return Ok(()) };
+    ask_first(&format!("The stamps differ: {}, if it touched both.", differ(other)), has_agreed, screen)
 }
 
-/// Takes back the claim of a restore that was refused, or that needs none.
-pub(super) async fn release(session: &Session, root: &Path) -> Result<()> {
-    let claim = Claim { root: root.clone(), source: None };
+/// The sources of the restores that have brought any of the subtree at `root` into this cluster before.
+pub(super) async fn overlapping(session: &Session, root: &Path) -> Result<Vec<Source>> {
+    let mut sources: Vec<Source> = call(session, &Path::root(), backup::SOURCES, &()).await?;
+    sources.retain(|other| other.extent.contains(root) || root.contains(&other.extent.root));
+    Ok(sources)
+}
+
+/// Takes back the claim of a restore that was refused, or that needs none, and puts back what it has `replaced`.
+pub(super) async fn release(session: &Session, root: &Path, replaced: Option<Source>) -> Result<()> {
+    let claim = Claim { root: root.clone(), source: replaced };
     call::<IgnoredAny>(session, &Path::root(), backup::CLAIM, &claim).await.map(drop)
 }
 

@@ -5,12 +5,14 @@ mod bucket;
 mod changes;
 mod destination;
 mod disks;
+mod doubles;
 mod file;
 mod fit;
 mod founding;
 mod history;
 mod inspect;
 mod mixing;
+mod owners;
 mod place;
 mod rescue;
 mod restore;
@@ -20,11 +22,12 @@ mod shares;
 mod side_by_side;
 mod take;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 pub(crate) use inspect::inspect;
-use loom_client::{Operator, Path, Session};
+use loom_client::{Error, Operator, Path, Session};
+use loom_protocol::backup::UNSETTLED;
 pub(crate) use rescue::{NotProvenWhole, RescueArgs, rescue};
 pub(crate) use restore::{RestoreArgs, restore};
 use serde::Serialize;
@@ -34,9 +37,13 @@ pub(crate) use series::parse_time;
 pub(crate) use take::{BackupArgs, backup, list_contexts};
 
 use self::file::{Header, Totals};
+use crate::screen::Screen;
 
 /// Far longer than any failover.
 const PATIENCE: Duration = Duration::from_secs(60);
+/// How long a subtree's deletion is given to settle, and how often that is asked.
+const SETTLING: Duration = Duration::from_secs(10);
+const ASK_EVERY: Duration = Duration::from_millis(100);
 
 async fn call<R: DeserializeOwned + 'static>(
     session: &Session,
@@ -46,6 +53,27 @@ async fn call<R: DeserializeOwned + 'static>(
 ) -> Result<R> {
     let answer = tokio::time::timeout(PATIENCE, session.call(to, event, args)).await;
     Ok(answer.with_context(|| format!("{to} is not being served; `loom status` says why"))??.value)
+}
+
+/// Asks again for as long as a deletion may take to settle.
+async fn once_settled<T>(ask: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let is_unsettled = |error: &anyhow::Error| error.downcast_ref().and_then(Error::code) == Some(UNSETTLED);
+    let start = Instant::now();
+    loop {
+        match ask().await {
+            Err(error) if is_unsettled(&error) && start.elapsed() < SETTLING => tokio::time::sleep(ASK_EVERY).await,
+            answer => return answer,
+        }
+    }
+}
+
+/// Goes on only if the operator agrees, or `has_agreed` beforehand.
+fn ask_first(warning: &str, has_agreed: bool, screen: Screen) -> Result<()> {
+    if !has_agreed {
+        return screen.confirm(warning);
+    }
+    eprintln!("{warning}");
+    Ok(())
 }
 
 /// Nothing, if the node is in no founded cluster.

@@ -119,6 +119,7 @@ fn header(rescue: &Rescue<'_>, disks: &Disks) -> Result<Header> {
         layout: Rescue::LAYOUT,
         application: String::new(),
         running: disks.running(),
+        owners: [].into(),
         needs: Vec::new(),
         cluster: disks.cluster.map(|cluster| format!("{cluster:016x}")),
     })

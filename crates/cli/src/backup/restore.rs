@@ -4,12 +4,13 @@ use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::path::PathBuf;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Client, Encoding, Error, Path, Session};
+use loom_engine::Surroundings;
 use loom_protocol::backup::{
     self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Source, Stage, Step, Unfinished, Vet, Vetted,
 };
@@ -21,7 +22,7 @@ use super::file::Header;
 use super::selection::{self, Selection};
 use super::series::parse_time;
 use super::side_by_side::{After, send_all};
-use super::{bans, call, cluster_id, fit, founding, mixing, summary};
+use super::{ask_first, bans, call, cluster_id, doubles, fit, founding, mixing, once_settled, owners, summary};
 use crate::connection::Connection;
 use crate::screen::Screen;
 
@@ -29,9 +30,6 @@ use crate::screen::Screen;
 const FIRST_LAYOUT: u32 = 1;
 const WAKES_PER_EVENT: usize = 128;
 const NAMES_AT_ONCE: usize = 256;
-/// How long a subtree's deletion is given to settle, and how often that is asked.
-const SETTLING: Duration = Duration::from_secs(10);
-const ASK_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(Args)]
 pub(crate) struct RestoreArgs {
@@ -55,7 +53,7 @@ pub(crate) struct RestoreArgs {
     /// Finish an interrupted restore of this subtree's backup. If the command that began it still runs, that fails
     #[arg(long)]
     resume: bool,
-    /// Don't ask before adding it to subtrees of another stamp, if it is from 0.1.0 or they are of another cluster
+    /// Don't ask before restoring a subtree that may not fit the world around it
     #[arg(long, short)]
     yes: bool,
     /// If the restore founds the cluster: how many machines may be lost at once
@@ -65,9 +63,7 @@ pub(crate) struct RestoreArgs {
 
 pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let name = args.file.display();
-    // A subtree takes the expired dates of its owners along.
-    let wanted =
-        |part: &Part| args.context.as_ref().is_none_or(|root| root.contains(&part.context) || part.is_expiry());
+    let wanted = |part: &Part| args.context.as_ref().is_none_or(|root| Surroundings::needs(root, part));
     let file = selection::open(&args.file, args.at, wanted).await.with_context(|| format!("can't read {name}"))?;
     let size = Some(file.metadata()?.len());
     let progress =
@@ -76,7 +72,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     let selection = selection.with_context(|| format!("{name} can't be restored"))?;
     let Selection { header, totals, kinds, .. } = &selection;
 
-    let mut id_advice = String::new();
+    let mut advice = String::new();
     if !args.check {
         let schema: Value = cluster.operator()?.get("schema", &[]).await?;
         let (was, is) = (&header.application, schema["title"].as_str().unwrap_or_default());
@@ -90,23 +86,44 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         if is_whole_world {
             founding::found(&cluster.operator()?, args.tolerate, header.layout, check_build).await?;
         }
-        let Remembered { build, kinds: remembered, .. } = cluster.operator()?.get("stored-schema", &[]).await?;
-        check_build(&build)?;
+        let remembered: Remembered = cluster.operator()?.get("stored-schema", &[]).await?;
+        let build = &remembered.build;
+        check_build(build)?;
         let client = cluster.client(Encoding::Binary).await?;
         let session = client.session();
-        let Progress { restore, stage, .. } = where_to_begin(&session, header, args.resume).await?;
-        let loader =
-            Loader { client, session, selection: &selection, header, restore, resumes: stage > Stage::Checking };
-        let findings = loader.vet(&build, &[&remembered[..], kinds].concat(), progress("Vetting")).await?;
+        // A cluster's own backup only undoes a deletion.
+        let is_own = header.cluster.is_some() && header.cluster == cluster_id(&cluster.operator()?).await?;
+        let earlier = mixing::overlapping(&session, &header.root).await?;
+        let undoes_history = !header.root.is_root() && (is_own || !earlier.is_empty());
+        let Progress { restore, stage, is_in_place, .. } =
+            where_to_begin(&session, header, args.resume, undoes_history).await?;
+        let resumes = stage > Stage::Checking;
+        let loader = Loader { client, session, selection: &selection, header, restore, resumes, is_in_place };
+        let findings = loader.vet(build, &[&remembered.kinds[..], kinds].concat(), progress("Vetting")).await?;
         if stage <= Stage::Naming {
-            // A cluster's own backup only undoes a deletion.
-            let is_own = header.cluster.is_some() && header.cluster == cluster_id(&cluster.operator()?).await?;
             let source = Source { extent: header.extent(), cluster: header.cluster.clone(), stamp: header.stamp };
-            let claim = async || match is_own {
-                true => mixing::release(&loader.session, &header.root).await,
-                false => mixing::claim(&loader.session, &source, args.yes, screen).await,
+            let replaced = earlier.into_iter().find(|other| is_in_place && other.extent.root == header.root);
+            let claim = async || {
+                let mut harms = owners::missed_upgrades(&selection, &remembered);
+                if is_in_place {
+                    harms.extend(doubles::find(&loader.client, cluster, &selection, build).await?);
+                }
+                if !harms.is_empty() {
+                    ask_first(&harms.join("\n"), args.yes, screen)?;
+                }
+                match is_own {
+                    true => mixing::release(&loader.session, &header.root, None).await?,
+                    false => mixing::claim(&loader.session, &source, args.yes, screen).await?,
+                }
+                owners::upgrade(&loader.session, &header.root, &build.kinds).await
             };
-            loader.begin(&findings, claim).await?;
+            loader.begin(&findings, claim, replaced).await?;
+        }
+        if is_in_place {
+            advice = format!(
+                "\nWhat it may have sent to the rest of the world already is held: see `loom dead-letters --from {}`.",
+                header.root
+            );
         }
         let load = async {
             if is_whole_world {
@@ -125,7 +142,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             header.root
         );
         if is_whole_world {
-            id_advice = format!("\n{}", founding::open(&cluster.operator()?).await?);
+            advice = format!("\n{}", founding::open(&cluster.operator()?).await?);
         }
     }
     screen.show(&summary(header, totals), |_| {
@@ -133,7 +150,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         let taken = humantime::format_rfc3339_millis(header.taken());
         let opening = if args.check { format!("{name} is whole. It holds") } else { "Restored".into() };
         format!(
-            "{opening} {} with {} contexts{}, as of {taken}.{id_advice}",
+            "{opening} {} with {} contexts{}, as of {taken}.{advice}",
             header.contents(),
             HumanCount(totals.contexts),
             bans::mention(&selection.bans)
@@ -141,10 +158,10 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     })
 }
 
-async fn where_to_begin(session: &Session, header: &Header, resumes: bool) -> Result<Progress> {
+async fn where_to_begin(session: &Session, header: &Header, resumes: bool, is_in_place: bool) -> Result<Progress> {
     let (root, backup, extent) = (&header.root, header.stamp.to_string(), header.extent());
     let restore = Restore { id: RandomState::new().hash_one(header.at), run: 0, extent };
-    let anew = Progress { backup, restore, stage: Stage::Checking };
+    let anew = Progress { backup, restore, stage: Stage::Checking, is_in_place };
     let Some(earlier) = call::<Option<Progress>>(session, root, backup::PROGRESS, &()).await? else {
         ensure!(!resumes, "no restore of {root} is unfinished; run it without --resume");
         return Ok(anew);
@@ -185,6 +202,8 @@ struct Loader<'a> {
     restore: Restore,
     /// Whether an earlier run has begun this restore.
     resumes: bool,
+    /// See [`Progress::is_in_place`].
+    is_in_place: bool,
 }
 
 #[derive(Default)]
@@ -199,6 +218,8 @@ struct Findings {
     forwarding: BTreeSet<Path>,
     /// The addresses beneath the root, chunk by chunk.
     within: Vec<Vec<Path>>,
+    /// All the contexts of a subtree.
+    contexts: Vec<Path>,
 }
 
 impl Loader<'_> {
@@ -208,7 +229,19 @@ impl Loader<'_> {
 
     async fn import(&self, session: &Session, parts: Vec<Part>) -> Result<Vec<usize>> {
         let import = self.import_of(parts);
-        call(session, &import.parts[0].context, backup::IMPORT, &import).await
+        let event = if self.is_in_place { backup::IMPORT_IN_PLACE } else { backup::IMPORT };
+        call(session, &import.parts[0].context, event, &import).await
+    }
+
+    /// Closes the addresses of all contexts before any is loaded, so that none seems missing. The root's keeps its owner out.
+    async fn close(&self, contexts: Vec<Path>) -> Result<()> {
+        let awaited = |context| Part { context, exists: true, sleeps: true, cells: Vec::new().into() };
+        let close = async |session: &Session, paths: Vec<Path>| {
+            self.import(session, paths.into_iter().map(awaited).collect()).await
+        };
+        let (root, rest): (Vec<_>, Vec<_>) = contexts.into_iter().partition(|path| *path == self.header.root);
+        self.send_paths(root.chunks(1), &close).await?;
+        self.send_paths(rest.chunks(WAKES_PER_EVENT), &close).await
     }
 
     /// Has `send` take the chunks side by side. The first goes alone, since it has the root, and a path's parts keep their order.
@@ -236,13 +269,14 @@ impl Loader<'_> {
     }
 
     fn owners(&self) -> impl Iterator<Item = Path> {
-        std::iter::successors(self.header.root.parent(), Path::parent)
+        owners::of(&self.header.root)
     }
 
     /// Notes the stage that is about to begin, or the end.
     async fn note(&self, stage: Option<Stage>) -> Result<()> {
         let backup = self.header.stamp.to_string();
-        let progress = stage.map(|stage| Progress { backup, restore: self.restore.clone(), stage });
+        let progress =
+            stage.map(|stage| Progress { backup, restore: self.restore.clone(), stage, is_in_place: self.is_in_place });
         call::<IgnoredAny>(&self.session, &self.header.root, backup::NOTE, &self.step(progress)).await.map(drop)
     }
 
@@ -268,10 +302,11 @@ impl Loader<'_> {
             !extent.is_whole() && !needs_name(path) && path.last().is_some_and(|(kind, _)| findable.contains(kind))
         };
         let mut findings = Findings::default();
-        let chunks = self.selection.chunks(&bar)?.inspect(|parts| {
+        let chunks = self.selection.chunks(self.is_in_place, &bar)?.inspect(|parts| {
             let parts = parts.iter().flatten();
             let contexts = parts.clone().filter(|part| part.exists).map(|part| &part.context);
             findings.findable.extend(contexts.clone().filter(|path| needs_listing(path)).cloned());
+            findings.contexts.extend(contexts.clone().filter(|_| !extent.root.is_root()).cloned());
             findings.unique.extend(contexts.filter(|path| needs_name(path)).cloned());
             let addresses = parts.map(|part| &part.context).filter(|path| **path != extent.root);
             findings.within.push(addresses.cloned().collect());
@@ -307,6 +342,7 @@ impl Loader<'_> {
         &self,
         Findings { unique, within, .. }: &Findings,
         claim: impl AsyncFn() -> Result<()>,
+        replaced: Option<Source>,
     ) -> Result<()> {
         let mut names = BTreeSet::new();
         if let Some(path) = unique.iter().find(|path| !names.insert(path.last())) {
@@ -339,7 +375,7 @@ impl Loader<'_> {
         if may_have_claim {
             // This too fails if another run has taken over, and the claim is that one's.
             self.note(Some(if may_have_names { Stage::Naming } else { Stage::Checking })).await?;
-            mixing::release(&self.session, &self.header.root).await?;
+            mixing::release(&self.session, &self.header.root, replaced).await?;
         }
         self.note(None).await?;
         Err(refusal)
@@ -414,7 +450,7 @@ impl Loader<'_> {
     /// Returns false if a resumed restore finds that the subtree has left since it was loaded.
     async fn load(
         &self,
-        Findings { unique, mut present, mut findable, forwarding, .. }: Findings,
+        Findings { unique, mut present, mut findable, forwarding, contexts, .. }: Findings,
         from: Stage,
         bar: ProgressBar,
     ) -> Result<bool> {
@@ -432,7 +468,7 @@ impl Loader<'_> {
         }
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         let mut has_root = false;
-        let mut chunks = self.selection.chunks(&bar)?.map(|parts| {
+        let mut chunks = self.selection.chunks(self.is_in_place, &bar)?.map(|parts| {
             let mut parts = parts?;
             for part in &mut parts {
                 has_root |= part.exists && part.context == self.header.root;
@@ -449,6 +485,7 @@ impl Loader<'_> {
             Ok(parts)
         });
         if from == Stage::Loading {
+            self.close(contexts).await?;
             self.send_chunks(chunks, async |session, parts| self.import(session, parts).await).await?;
         } else {
             chunks.try_for_each(|parts| parts.map(drop))?;
@@ -504,18 +541,6 @@ impl Loader<'_> {
         }
         self.note(None).await?;
         Ok(is_there)
-    }
-}
-
-/// Asks again for as long as a deletion may take to settle.
-async fn once_settled<T>(ask: impl AsyncFn() -> Result<T>) -> Result<T> {
-    let is_unsettled = |error: &anyhow::Error| error.downcast_ref().and_then(Error::code) == Some(backup::UNSETTLED);
-    let start = Instant::now();
-    loop {
-        match ask().await {
-            Err(error) if is_unsettled(&error) && start.elapsed() < SETTLING => tokio::time::sleep(ASK_EVERY).await,
-            answer => return answer,
-        }
     }
 }
 

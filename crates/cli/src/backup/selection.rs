@@ -8,9 +8,9 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use loom_client::Path;
-use loom_engine::{BACKUP_LAYOUT, Survey};
+use loom_engine::{BACKUP_LAYOUT, Surroundings, Survey};
 use loom_protocol::Rejection;
-use loom_protocol::backup::Part;
+use loom_protocol::backup::{Part, SPOOL_KIND};
 use loom_protocol::operator::Ban;
 use loom_protocol::schema::Kind;
 
@@ -29,6 +29,7 @@ pub(super) struct Selection {
     pub(super) kinds: Vec<Kind>,
     pub(super) bans: Vec<Ban>,
     pub(super) survey: Survey,
+    surroundings: Surroundings,
 }
 
 /// Opens a backup so that it can be read again. It may lack the parts that are not `wanted`.
@@ -68,30 +69,57 @@ impl Selection {
             "its layout is version {}, and this command knows versions up to {BACKUP_LAYOUT}",
             whole.layout
         );
-        let (mut survey, unsound) = (Survey::new(header.extent()), |why: Rejection| anyhow!(why.message));
+        let (mut survey, mut surroundings) = (Survey::new(header.extent()), Surroundings::new(header.root.clone()));
         while let Some(parts) = reader.chunk()? {
             if let Some(Part { context, .. }) = parts.iter().find(|part| !extent.contains(&part.context)) {
                 bail!("it says that it holds {}, but has a part of {context}", whole.contents());
+            }
+            if header.root != whole.root {
+                parts.iter().try_for_each(|part| surroundings.add(part)).map_err(unsound)?;
             }
             let parts = within(&header.root, parts);
             parts.iter().try_for_each(|part| survey.add(part)).map_err(unsound)?;
             totals.add(&parts);
         }
+        surroundings.finish();
         survey.finish().map_err(unsound)?;
         let is_there = header == whole || (extent.contains(&header.root) && totals.contexts > 0);
         ensure!(is_there, "it holds {}, and has no context {}", whole.contents(), header.root);
         let (kinds, bans) = (reader.kinds, reader.bans);
-        Ok(Self { file, whole, header, totals, kinds, bans, survey })
+        Ok(Self { file, whole, header, totals, kinds, bans, survey, surroundings })
+    }
+
+    /// The version that an owner of the selection had at the backup, if the file tells.
+    pub(super) fn version_of_owner(&self, owner: &Path) -> Option<u32> {
+        match self.whole.root.contains(owner) {
+            true => Some(self.surroundings.owners.get(owner).copied().unwrap_or(1)),
+            false => self.whole.owners.get(owner).copied(),
+        }
     }
 
     /// Reads the selected parts from the start, a chunk at a time.
-    pub(super) fn chunks(&self, bar: &ProgressBar) -> Result<impl Iterator<Item = Result<Vec<Part>>>> {
+    ///
+    /// A shard's spool of facts serves other subtrees too, and a deletion leaves it alone. So does a restore in place.
+    pub(super) fn chunks(
+        &self,
+        is_in_place: bool,
+        bar: &ProgressBar,
+    ) -> Result<impl Iterator<Item = Result<Vec<Part>>>> {
         let mut file = &self.file;
         file.rewind()?;
         let (mut reader, header) = Reader::new(BufReader::new(bar.wrap_read(file)))?;
         ensure!(header == self.whole, "the file changed while it was read");
-        Ok(std::iter::from_fn(move || reader.chunk().transpose()).map(|parts| Ok(within(&self.header.root, parts?))))
+        Ok(std::iter::from_fn(move || reader.chunk().transpose()).map(move |parts| {
+            let mut parts = within(&self.header.root, parts?);
+            parts.retain(|part| !is_in_place || part.context.last().is_none_or(|(kind, _)| kind != SPOOL_KIND));
+            parts.iter_mut().try_for_each(|part| self.surroundings.settle(part)).map_err(unsound)?;
+            Ok(parts)
+        }))
     }
+}
+
+fn unsound(why: Rejection) -> anyhow::Error {
+    anyhow!(why.message)
 }
 
 /// The calls that have expired at an owner of `root` have expired in the subtree too, so those parts are taken along.
@@ -131,7 +159,7 @@ mod tests {
         file.rewind().unwrap();
         let bar = ProgressBar::hidden();
         let selection = Selection::verify(file, selected.map(|root| root.parse().unwrap()), &bar)?;
-        Ok(selection.chunks(&bar)?.collect::<Result<Vec<_>>>()?.concat())
+        Ok(selection.chunks(true, &bar)?.collect::<Result<Vec<_>>>()?.concat())
     }
 
     #[test]
@@ -144,12 +172,18 @@ mod tests {
     }
 
     #[test]
+    fn a_restore_in_place_leaves_a_spool_of_facts_alone() {
+        let parts = vec![part("/a:1", &[]), part("/a:1/loom.spool:facts", &[1, 0x16, 1, 1, 1])];
+        assert_eq!(select("/a:1", &[], parts, None).unwrap(), [part("/a:1", &[])]);
+    }
+
+    #[test]
     fn a_subtree_takes_along_what_has_expired_at_its_owners() {
         let expiry = [1, Part::EXPIRY_KEY, 1, 9, 1];
         let world = || {
             vec![
                 part("/", &expiry),
-                part("/", &[2, 0, 2]),
+                part("/", &[2, 0, 4, 0, 1]),
                 part("/a:2", &expiry),
                 part("/a:1", &[]),
                 part("/a:10", &[]),

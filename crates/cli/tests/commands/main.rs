@@ -12,6 +12,7 @@ mod erasure;
 mod everyday;
 mod forks;
 mod founding;
+mod in_place;
 mod inn;
 mod insight;
 mod mint;
@@ -132,6 +133,16 @@ fn main() -> ExitCode {
         restored_builds::a_rescue_after_a_deploy_was_turned_back_fits_the_build_that_ran,
         restored_builds::a_restore_that_is_refused_founds_no_cluster,
         restored_builds::a_backup_from_amid_a_deploy_is_refused_by_the_earlier_build,
+        in_place::what_a_timer_has_set_off_outside_is_not_done_again,
+        in_place::a_visit_that_has_ended_does_not_end_again_for_the_outside,
+        in_place::a_timer_and_the_dead_letter_that_it_has_become_pay_once,
+        in_place::a_dead_letter_that_was_retried_is_sent_again_only_if_the_operator_insists,
+        in_place::a_context_that_has_left_is_doubled_only_if_the_operator_agrees,
+        in_place::a_later_forwarding_address_stays,
+        in_place::a_context_that_is_yet_to_be_loaded_is_not_missing,
+        restored_builds::an_owners_upgrade_does_not_run_again_over_a_restored_subtree,
+        restored_builds::a_subtree_that_has_missed_its_owners_upgrade_is_restored_only_if_the_operator_agrees,
+        in_place::a_follow_up_that_had_reached_another_subtree_of_its_backup_is_not_sent_again,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
         subtrees::regions_are_taken_out_of_a_world,
         nested_pieces::long_values_that_were_read_side_by_side_come_back_whole,

@@ -37,3 +37,35 @@ pub(crate) fn a_rescue_after_a_deploy_was_turned_back_fits_the_build_that_ran() 
     old.restart(2, "first");
     Game::with_farms("first", &[]).loom.says(&format!("restore {}", old.rescue()), "Restored");
 }
+
+/// The backups of the world and of its farm, from before and from after the root's upgrade has turned 5 coins into 500.
+fn turned_into_cents() -> (Game, [[String; 2]; 2]) {
+    let mut game = Game::with_farms("first", &["a"]);
+    game.call(r#"/farm:a earn {"coins":5}"#);
+    let before = ["/", "/farm:a"].map(|root| game.back_up(root));
+    game.restart(0, "cents");
+    game.settle("b");
+    let after = ["/", "/farm:a"].map(|root| game.back_up(root));
+    (game, [before, after])
+}
+
+pub(crate) fn an_owners_upgrade_does_not_run_again_over_a_restored_subtree() {
+    let (_old, [_, after]) = turned_into_cents();
+    for file in after {
+        let new = Game::with_farms("cents", &[]);
+        new.loom.says(&format!("restore {file} --context /farm:a"), "Restored");
+        new.settle("b");
+        assert_eq!(new.call("/farm:a coins"), 500);
+    }
+}
+
+pub(crate) fn a_subtree_that_has_missed_its_owners_upgrade_is_restored_only_if_the_operator_agrees() {
+    let (game, [before, after]) = turned_into_cents();
+    for (early, late) in before.iter().zip(&after) {
+        game.call(r#"/ raze {"farm":"a"}"#);
+        game.loom.ends_with(1, &format!("restore {early} --context /farm:a"), "upgrade");
+        game.loom.says(&format!("restore {late} --context /farm:a"), "Restored");
+        game.call(r#"/ raze {"farm":"a"}"#);
+        game.loom.says(&format!("restore {early} --context /farm:a --yes"), "Restored");
+    }
+}

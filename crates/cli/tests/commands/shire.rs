@@ -1,7 +1,8 @@
 //! An application whose pending work pays coins, in three builds. `cents` has an upgrade of the root that converts each farm's
 //! coins, and `retired` has renamed the argument of a timer's method.
 
-use std::time::Duration;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::{Duration, Instant};
 
 use loom::prelude::*;
 use loom_local::{LocalCluster, Options};
@@ -9,10 +10,25 @@ use serde_json::Value as Json;
 
 use crate::shell::Shell;
 
+#[loom::refusal]
+enum Refusal {
+    Offended,
+}
+
+#[loom::task(concurrency = 1, timeout = "5s", backoff = "1s", deadline = "1h")]
+async fn invoice(_task: &Task, _coins: u32) -> Result<bool, Retry> {
+    Ok(true)
+}
+
 macro_rules! build {
     ($build:ident, [$($shire:tt)*], [$($upgrade:tt)*], [$($farm:tt)*], $argument:ident) => {
         pub(crate) mod $build {
             use super::*;
+
+            /// Its coins count the guests of all farms.
+            fn inn() -> Address<Farm> {
+                Address::<Shire>::root().child(&loom::name!("inn"))
+            }
 
             #[loom::context($($shire)*)]
             pub(crate) struct Shire {
@@ -22,6 +38,24 @@ macro_rules! build {
             #[loom::context(owner = Shire, $($farm)*)]
             pub(crate) struct Farm {
                 coins: Counter,
+                is_barren: Value<bool>,
+                grudge: Value<Option<String>>,
+                sheep: Children<Sheep>,
+                guests: Presence,
+            }
+
+            #[loom::context(owner = Farm)]
+            pub(crate) struct Sheep {
+                wool: Counter,
+            }
+
+            #[loom::events]
+            impl Sheep {
+                #[event]
+                fn grow(&self, wool: i64) -> i64 {
+                    self.wool.add(wool);
+                    self.wool.get()
+                }
             }
 
             #[loom::events]
@@ -37,18 +71,117 @@ macro_rules! build {
                 fn raze(&self, farm: Name) {
                     self.farms.delete(&farm);
                 }
+
+                #[event]
+                fn drive(&self, cx: &Cx<Self>, from: Address<Farm>, to: Address<Farm>) {
+                    cx.owned(&to).unwrap().pen(cx.owned(&from).unwrap().let_go(&to));
+                }
             }
 
             #[loom::events]
             impl Farm {
                 #[event]
                 fn earn(&self, coins: i64) {
+                    assert!(!self.is_barren.get(), "the farm is barren");
                     self.coins.add(coins);
                 }
 
                 #[query]
                 fn coins(&self) -> i64 {
                     self.coins.get()
+                }
+
+                #[event]
+                fn lamb(&self) {
+                    self.sheep.create(&loom::name!("dolly"));
+                }
+
+                #[event]
+                fn breed(&self, count: u64) {
+                    (0..count).for_each(|number| drop(self.sheep.create(&Name::from(number))));
+                }
+
+                #[internal]
+                fn let_go(&self, to: &Address<Self>) -> Parcel<Sheep> {
+                    self.sheep.detach(&loom::name!("dolly"), to).unwrap()
+                }
+
+                #[internal]
+                fn pen(&self, sheep: Parcel<Sheep>) {
+                    assert!(self.sheep.attach(sheep).is_ok());
+                }
+
+                #[event]
+                fn feed(&self, cx: &Cx, sheep: Address<Sheep>) {
+                    cx.send(&sheep).grow(1);
+                }
+
+                #[event]
+                fn blight(&self, is_barren: bool) {
+                    self.is_barren.set(is_barren);
+                }
+
+                #[event]
+                fn pay(&self, cx: &Cx<Self>, to: Address<Self>) {
+                    self.coins.add(-1);
+                    cx.send(&to).earn(1);
+                }
+
+                /// Pays behind a follow-up whose rejection can't be reported, so that the payment arrives and stays pending.
+                #[event]
+                fn pay_after_insult(&self, cx: &Cx<Self>, to: Address<Self>) {
+                    self.grudge.set(Some("for ever".into()));
+                    cx.send(&to).insult();
+                    self.pay(cx, to);
+                }
+
+                #[internal]
+                fn insult(&self) -> Result<(), Refusal> {
+                    Err(Refusal::Offended)
+                }
+
+                #[on_rejected(Farm::insult)]
+                fn sulk(&self, cx: &Cx<Self>) {
+                    cx.former::<Value<Option<u32>>>("grudge").get();
+                }
+
+                /// Pays after a chain of so many timers, each of which sends a follow-up to this farm, and then starts a task.
+                #[event]
+                fn promise(&self, cx: &Cx<Self>, to: Address<Self>, ms: u64, timers: u32) {
+                    if timers == 0 {
+                        self.pay(cx, to);
+                        cx.start::<invoice>(1);
+                    } else {
+                        cx.timer("promise").after(Duration::from_millis(ms)).remind(to, timers);
+                    }
+                }
+
+                #[internal]
+                fn remind(&self, cx: &Cx<Self>, to: Address<Self>, timers: u32) {
+                    cx.send(&cx.address()).promise(to, 10, timers - 1);
+                }
+
+                #[on_finished(invoice)]
+                fn invoiced(&self, _is_sent: bool) {}
+
+                #[event]
+                fn earn_later(&self, cx: &Cx<Self>, ms: u64) {
+                    cx.timer("wage").after(Duration::from_millis(ms)).earn(100);
+                }
+
+                #[on_join(allow = true, grace = "3s")]
+                fn welcome(&self, cx: &Cx, _visit: &Visit) {
+                    cx.send(&inn()).earn(1);
+                }
+
+                #[on_leave]
+                fn see_off(&self, cx: &Cx) {
+                    cx.send(&inn()).earn(-1);
+                }
+
+                #[query]
+                fn guests(&self) -> usize {
+                    self.guests.len()
                 }
 
                 #[event]
@@ -107,13 +240,31 @@ impl Game {
         answer["ok"].take()
     }
 
+    /// Waits until `look` gives what is expected.
+    #[track_caller]
+    pub(crate) fn awaits(&self, expected: impl Into<Json>, look: impl Fn(&Self) -> Json) {
+        let (expected, start) = (expected.into(), Instant::now());
+        while let found = look(self)
+            && found != expected
+        {
+            assert!(start.elapsed() < Duration::from_secs(60), "it is {found}, and not {expected}");
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    }
+
+    #[track_caller]
+    pub(crate) fn awaits_coins(&self, farm: &str, coins: i64) {
+        self.awaits(coins, |game| game.call(&format!("/farm:{farm} coins")));
+    }
+
     pub(crate) fn file(&self, name: &str) -> String {
         self.cluster.folder().join(name).display().to_string()
     }
 
     /// Returns the file.
     pub(crate) fn back_up(&self, context: &str) -> String {
-        let file = self.file(&context.replace('/', "backup-"));
+        static BACKUPS: AtomicU32 = AtomicU32::new(0);
+        let file = self.file(&format!("backup-{}", BACKUPS.fetch_add(1, Ordering::Relaxed)));
         self.loom.says(&format!("backup {file} --context {context}"), "contexts");
         file
     }

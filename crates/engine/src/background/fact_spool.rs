@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 
 use compact_str::CompactString;
+use loom_protocol::backup::SPOOL_KIND;
 use loom_protocol::facts::{APPEND, address_of};
 use loom_protocol::{Encoding, Path, Payload, Stamp};
 
@@ -79,7 +80,7 @@ impl Spool {
             return slot;
         }
         let top = state.map.route(origin).map_or_else(|| origin.clone(), |route| route.prefix.clone());
-        let vacant = top.child("loom.spool", feed).ok().filter(|path| path.as_str().len() <= limits::PATH_BYTES);
+        let vacant = top.child(SPOOL_KIND, feed).ok().filter(|path| path.as_str().len() <= limits::PATH_BYTES);
         let found =
             vacant.into_iter().chain([origin.clone()]).find_map(|path| Some((state.open_unless_frozen(&path)?, path)));
         let (slot, carrier) = found.expect("facts are flushed before their contexts are frozen");

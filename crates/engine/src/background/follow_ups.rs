@@ -36,7 +36,7 @@ use super::timers::TimerEntry;
 use crate::addressee::Addressee;
 use crate::core::Core;
 use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
-use crate::retry_records::restored_client;
+use crate::retry_records::{restored_client, sender_key};
 use crate::state::layout::{DORMANT, FOLLOW_UP, FOLLOW_UP_COUNT, Key, join, read_counter, write_counter};
 use crate::state::{Slot, State};
 
@@ -174,6 +174,15 @@ impl Destination {
             Some(Redirect { to, journey }) => Self::new(pending, to, &journey.client_name(queue)),
             None => Self::original(pending),
         }
+    }
+}
+
+impl Pending {
+    /// Where its next stop records its outcome, as an address and the key of a head, and under which `seq`. `key` is its cell's.
+    pub(crate) fn next_record(&self, sender: &Path, key: &[u8]) -> ((Path, Key), u64) {
+        let (queue, seq) = split_key(key);
+        let Destination { address, client } = Destination::next(self, queue);
+        ((address, sender_key(sender.as_str(), &client)), seq)
     }
 }
 
@@ -553,7 +562,7 @@ impl FollowUps {
             }
             let request = Request {
                 id: sent.request,
-                purpose: Purpose::FollowUp(Box::new(pending.addressee())),
+                purpose: Purpose::FollowUp(Box::new((pending.addressee(), pending.ties.replay.clone()))),
                 caller: Caller::new(sender.as_str(), Role::Server),
                 call: Call {
                     client: destination.client,

@@ -16,6 +16,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use super::postponed::{Postponed, Work};
 use crate::core::Core;
 use crate::message::EventFacts;
+use crate::replay::Replay;
 use crate::state::layout::{DORMANT, FOLLOW_UP, Key, TIMER, TIMER_INDEX_PAGES, decode, join};
 use crate::state::{Committed, Damaged, Log, Slot, State, read_table};
 
@@ -53,6 +54,9 @@ pub struct Timer {
     /// The most of those that its next event is told, if a handler may have failed because they were so many.
     #[serde(deserialize_with = "default_if_absent")]
     pub most_told: Option<u64>,
+    /// Set if it may have fired before its context was restored.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub replay: Option<Box<Replay>>,
 }
 
 /// Timers that were stored before they had their last fields end without them.
@@ -76,6 +80,7 @@ impl Timer {
             never_skips: false,
             failed_periods: 0,
             most_told: None,
+            replay: None,
         }
     }
 
@@ -149,7 +154,9 @@ impl Timer {
         // It outlasts the event that is told the last part, since that may fail too.
         let most_told =
             self.most_told.filter(|_| self.failed_periods > 0).map(|most| most.saturating_add(most / 2 + 1));
-        Some(Self { due: period_after(self.due).end, by_later_clock, failed_periods, most_told, ..self })
+        let due = period_after(self.due).end;
+        let replay = self.replay.as_ref().and_then(|replay| replay.after(due - self.due));
+        Some(Self { due, by_later_clock, failed_periods, most_told, replay, ..self })
     }
 
     /// Gives the [`next`](Self::next) timer back the periods of an event that has failed.

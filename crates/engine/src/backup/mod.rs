@@ -10,6 +10,7 @@ mod export;
 #[cfg(feature = "packing")]
 mod packing;
 mod stored_context;
+mod surroundings;
 mod survey;
 mod vetting;
 
@@ -25,6 +26,7 @@ pub use self::export::{Export, ExportError, part_that_expires};
 #[cfg(feature = "packing")]
 pub use self::packing::PackedStretch;
 pub use self::stored_context::StoredContext;
+pub use self::surroundings::{Surroundings, hallmarks};
 pub use self::survey::{StoredArgument, Survey};
 pub(crate) use self::vetting::{RESTORED_EVENT_BYTES, garbled_record, unended_value, vet_part};
 use crate::message::{AdminOp, AttemptId, Purpose};

@@ -64,6 +64,7 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
             job.history.timer_waited_ms = parts.background.timers.note_due(parts.core.now.moment, entry, &timer);
             job.method = timer.method.into();
             job.args = timer.args;
+            job.facts.replay = timer.replay;
         }
         Origin::Task { task, step } => {
             let stored = state.pages[slot].cells.get(&task.key.cell()).map(StoredTask::decode);

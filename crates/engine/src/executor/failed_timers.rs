@@ -31,7 +31,14 @@ pub(super) fn keep(parts: &mut Parts, job: &Job, slot: Slot, entry: &TimerEntry,
         }
         None => {
             let event = FollowUp { to: job.to.clone(), method: job.method.to_string(), args: job.args.clone() };
-            parts.background.dead_letters.keep_timer(core, slot, entry.name(), event, why.clone());
+            parts.background.dead_letters.keep_timer(
+                core,
+                slot,
+                entry.name(),
+                event,
+                job.facts.replay.clone(),
+                why.clone(),
+            );
         }
     }
 }

@@ -6,7 +6,10 @@ use loom_protocol::{Caller, Role, Stamp};
 use serde::Deserialize;
 use serde_bytes::ByteBuf;
 
-use super::{Record, SPILLED, client_key, is_follow_up, join_to_head, latest_at, parse, parse_spilled, sender_key};
+use super::{
+    Known, Record, SPILLED, client_key, is_follow_up, join_to_head, latest_at, parse, parse_spilled, read_record,
+    sender_key,
+};
 use crate::expiry::Floor;
 use crate::state::layout::{Key, SPILLED_IN_LAYOUT_1, decode};
 use crate::state::record_key::{END, client_of, head_of, is_record, sender_of, spilled_key};
@@ -103,6 +106,20 @@ impl Imported {
             parse_spilled(&series)?;
         }
         Ok(Self { clients, is_head, series })
+    }
+
+    /// The key of its head, of which a follow-up's record has only one.
+    pub(crate) fn head(&self) -> &Key {
+        &self.clients[0]
+    }
+
+    /// What all the cells of one head say of the call `seq`, if anything.
+    pub(crate) fn look_up(cells: &[Self], seq: u64) -> Option<Known> {
+        let mut all = cells.iter().filter_map(|cell| Some((cell.is_head, parse(&cell.series).ok()?)));
+        match all.clone().flat_map(|(_, series)| series.items()).find(|item| item.number == seq) {
+            Some(record) => read_record(record, None).ok(),
+            None => all.any(|(is_head, series)| is_head && seq <= series.floor).then_some(Known::GivenUp),
+        }
     }
 
     /// Stores it at the address whose page is `home`. Doing so again changes nothing.

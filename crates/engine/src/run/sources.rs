@@ -9,15 +9,19 @@ use crate::state::layout::{RESTORED_FROM, decode, encode, join};
 use crate::state::{Kind, Slot, Usage};
 
 impl Run {
+    pub(super) fn sources(&mut self, slot: Slot) -> Result<Vec<Source>, Rejection> {
+        let all = self.read(slot, RESTORED_FROM, Usage::ReadAll).scan(RESTORED_FROM);
+        all.map(|(_, source)| decode(source).map_err(malformed)).collect()
+    }
+
     /// Returns the sources of all other subtrees. Of two restores that run at once, the later one thus sees the earlier.
     pub(super) fn claim(&mut self, slot: Slot, Claim { root, source }: Claim) -> Result<Vec<Source>, Rejection> {
         if !self.job.to.is_root() || root.as_str().len() > crate::limits::PATH_BYTES {
             return Err(malformed("a claim goes to `/`, and names a context"));
         }
         let own = join(&[RESTORED_FROM, root.as_str().as_bytes()]);
-        let others = self.read(slot, RESTORED_FROM, Usage::ReadAll).scan(RESTORED_FROM);
-        let others = others.filter(|(key, _)| **key != *own).map(|(_, source)| decode(source).map_err(malformed));
-        let others = others.collect::<Result<_, _>>()?;
+        let mut others = self.sources(slot)?;
+        others.retain(|other| other.extent.root != root);
         match source {
             Some(source) => self.write(slot, Kind::Put, &own, &encode(&source)),
             None => self.write(slot, Kind::Remove, &own, &[]),

@@ -20,8 +20,12 @@ impl Scope {
         run.check_limit(input.len() <= limits::TASK_BYTES, "TASK_BYTES");
         let orphaned = read_counter(run.state.pages[slot].cells.get(ORPHANED_TASK_BYTES)).unwrap_or(0);
         run.check_total(orphaned < limits::ORPHANED_TASK_BYTES, "ORPHANED_TASK_BYTES");
-        let task =
+        let mut task =
             StoredTask::new(kind, input, run.job.facts.time_ms).started_for(caller_digest(&run.job.facts.caller));
+        if run.job.facts.replay.is_some() {
+            task =
+                task.park("a restore has run its event again, which may have started it before", run.job.facts.time_ms);
+        }
         let of_caller = run.count_task(slot, &task);
         run.check_share_of_context(slot, of_caller);
         run.check_share_of_shard(of_caller);

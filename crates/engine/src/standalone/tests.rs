@@ -65,6 +65,7 @@ impl Application for Obliging {
                     never_skips: false,
                     failed_periods: 0,
                     most_told: None,
+                    replay: None,
                 };
                 (0..limits::TIMERS).for_each(|number| scope.set_timer(&number.to_string(), &timer));
                 Vec::new()
@@ -99,6 +100,7 @@ impl Application for Obliging {
                         never_skips: false,
                         failed_periods: 0,
                         most_told: None,
+                        replay: None,
                     };
                     scope.set_timer(&number.to_string(), &timer);
                 }
@@ -209,6 +211,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 upgrades_root: false,
                 missed_periods: 0,
                 ends_task: false,
+                replay: None,
                 revision: 0,
             },
             to: Path::root(),

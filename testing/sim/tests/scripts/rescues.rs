@@ -635,7 +635,12 @@ fn a_restore_that_has_not_ended_is_reported_and_what_it_has_loaded_is_kept() -> 
 
     let mut town = Scene::new()?.town;
     let restore = Restore { id: 2, run: 0, extent: backup::Extent::subtree(path(ANNEX)) };
-    let progress = Progress { backup: stamp.to_string(), restore: restore.clone(), stage: backup::Stage::Loading };
+    let progress = Progress {
+        backup: stamp.to_string(),
+        restore: restore.clone(),
+        stage: backup::Stage::Loading,
+        is_in_place: false,
+    };
     commit(&mut town, ANNEX, backup::NOTE, json!(Step::Of { by: restore.clone(), args: progress }))?;
     commit(&mut town, ANNEX, backup::IMPORT, json!(Import { stamp, parts, restore }))?;
     let restored = Restored::of(&mut town);

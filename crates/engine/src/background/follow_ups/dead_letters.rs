@@ -21,8 +21,9 @@ use crate::addressee::{Addressee, Journey};
 use crate::core::Core;
 use crate::limits;
 use crate::message::Remedy;
+use crate::replay::Replay;
 use crate::state::layout::{
-    DEAD_LETTER, DEAD_LETTER_PAGES, DEAD_LETTER_SHARE, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, Key, decode,
+    DEAD_LETTER, DEAD_LETTER_PAGES, DEAD_LETTER_SHARE, DEAD_LETTER_TALLY, DORMANT, DOUBT, DeadLetterTally, Key, decode,
     encode, join, page_key, parse_page_key,
 };
 use crate::state::{Damaged, Log, Slot, State, read_table};
@@ -98,6 +99,8 @@ pub struct DeadLetter {
     pub why: String,
     /// When it was kept, in Unix ms.
     pub at_ms: u64,
+    /// Its sender was restored in place, and a retry may do twice what was meant once.
+    pub may_be_applied: bool,
 }
 
 impl DeadLetter {
@@ -113,6 +116,7 @@ impl DeadLetter {
             "message": self.rejection.message,
             "why": self.why,
             "at": self.at_ms,
+            "may_be_applied": self.may_be_applied,
         })
     }
 }
@@ -182,6 +186,9 @@ impl DeadLetters {
         if pending.as_ref().is_some_and(Pending::is_marker) {
             return;
         }
+        if pending.as_ref().is_some_and(|pending| pending.ties.replay.is_some() && pending.is_held_back()) {
+            core.state.write(slot, Write::Put(&doubt_about(key), &[]));
+        }
         let caller = pending.as_ref().map_or(0, |pending| pending.caller);
         let (Undelivered { to, event, args, rejection, has_handler, ties }, why, redirect) = match returned {
             Some(original) => (original, undelivered.rejection.message.as_str(), None),
@@ -202,13 +209,18 @@ impl DeadLetters {
         slot: Slot,
         name: &str,
         event: FollowUp,
+        replay: Option<Box<Replay>>,
         rejection: Rejection,
     ) {
         let id = DeadLetterId { sender: event.to.clone(), number: core.state.tick().clock };
         tracing::warn!(%id, timer = name, event = event.method, rejection.message, "a failed timer is kept as a dead letter");
         let context = Journey::of_resident(&core.state.pages[slot].cells, &event.to).map(|journey| journey.id);
-        let pending =
-            Pending::new(event, false).tied(Ties { sender: context, leg: None, addressee: Addressee::of(context) });
+        let pending = Pending::new(event, false).tied(Ties {
+            sender: context,
+            leg: None,
+            addressee: Addressee::of(context),
+            replay,
+        });
         self.store(core, slot, id.number, pending, rejection, &format!("it was the timer `{name}`"));
     }
 
@@ -243,6 +255,9 @@ impl DeadLetters {
         }
         for (key, value) in [(&key[..], stored), (DEAD_LETTER_TALLY, new.as_deref())] {
             state.write(slot, value.map_or(Write::Remove(key), |value| Write::Put(key, value)));
+        }
+        if stored.is_none() && state.pages[slot].cells.get(&doubt_about(&key)).is_some() {
+            state.write(slot, Write::Remove(&doubt_about(&key)));
         }
         state.watch_fullness(slot);
         self.note_tally(&state.pages[slot].path, old.as_deref(), new.as_deref(), &mut state.log);
@@ -292,7 +307,7 @@ impl DeadLetters {
                 let first = cell_key(first);
                 for (key, cell) in cells.scan_from(&first).take_while(|(key, _)| key.starts_with(DEAD_LETTER)) {
                     let id = DeadLetterId { sender: sender.clone(), number: split_key(key).1 };
-                    listing.letters.push(describe(id.clone(), cell));
+                    listing.letters.push(describe(id.clone(), cell, cells.get(&doubt_about(key)).is_some()));
                     if listing.letters.len() >= limit {
                         listing.stopped_at = Some(id);
                         return listing;
@@ -318,7 +333,7 @@ pub(in crate::background) fn objection(state: &State, slot: Slot, numbers: &[u64
     fn kind(path: &Path) -> Option<&str> {
         Some(path.last()?.0)
     }
-    let Remedy::Retry { to } = remedy else { return None };
+    let Remedy::Retry { to, even_if_applied } = remedy else { return None };
     let page = &state.pages[slot];
     for &number in numbers {
         let Some(cell) = page.cells.get(&cell_key(number)) else { continue };
@@ -326,6 +341,11 @@ pub(in crate::background) fn objection(state: &State, slot: Slot, numbers: &[u64
         let id = DeadLetterId { sender: page.path.clone(), number };
         if follow_up.method.is_empty() {
             return Some(format!("{id} can't be decoded, so it can only be discarded"));
+        } else if !even_if_applied && page.cells.get(&doubt_about(&cell_key(number))).is_some() {
+            return Some(format!(
+                "{id} may have had its effect, since its sender was restored from a backup. If you know that it has not, \
+                 retry it with --even-if-applied"
+            ));
         } else if to.as_ref().is_some_and(|to| kind(to) != kind(&follow_up.to)) {
             return Some(format!("{id} can only go to a context of the same kind as {}", follow_up.to));
         }
@@ -348,6 +368,11 @@ fn cell_key(number: u64) -> Key {
 /// The cell in which the follow-up with this key would be kept.
 pub(crate) fn dead_letter_of(follow_up: &[u8]) -> Key {
     cell_key(split_key(follow_up).1)
+}
+
+/// The [`DOUBT`] cell of the dead letter or the follow-up with this key.
+pub(crate) fn doubt_about(letter: &[u8]) -> Key {
+    join(&[DOUBT, &split_key(letter).1.to_be_bytes()])
 }
 
 fn share_key(caller: u64) -> Key {
@@ -390,12 +415,12 @@ fn read(sender: &Path, cell: &[u8]) -> Stored {
     })
 }
 
-fn describe(id: DeadLetterId, cell: &[u8]) -> DeadLetter {
+fn describe(id: DeadLetterId, cell: &[u8], may_be_applied: bool) -> DeadLetter {
     let Stored { pending, mut rejection, mut why, at_ms } = read(&id.sender, cell);
     let FollowUp { to, method, args } = pending.follow_up;
     for text in [&mut rejection.message, &mut why] {
         text.truncate(text.floor_char_boundary(LISTED_BYTES));
     }
     let args = if args.bytes.len() <= LISTED_BYTES { Some(args) } else { None };
-    DeadLetter { id, to, event: method, args, rejection, why, at_ms }
+    DeadLetter { id, to, event: method, args, rejection, why, at_ms, may_be_applied }
 }

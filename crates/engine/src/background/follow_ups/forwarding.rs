@@ -12,6 +12,7 @@
 pub(in crate::background) mod succession;
 
 use loom_pages::{Cells, Write};
+use loom_protocol::backup::Extent;
 use loom_protocol::{Outcome, Path, Rejection};
 use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
@@ -173,6 +174,20 @@ pub(crate) fn displaced_forwarding(cells: &Cells) -> Option<(Key, Vec<u8>)> {
         return None;
     }
     Some((earlier_key(latest.1), encode(&vec![latest]).into_vec()))
+}
+
+/// What to store for a backup's forwarding address, at an address that may know of a later departure.
+///
+/// That one stands, unless it took the same context to a place within `extent`, which the restore undoes.
+pub(crate) fn restored_forwarding(cells: &Cells, key: &[u8], cell: &[u8], extent: &Extent) -> Option<(Key, Vec<u8>)> {
+    let read = |cell| if key == FORWARDING { decode(cell).ok() } else { departures_in(cell).into_iter().next() };
+    match cells.get(key).and_then(read).zip(read(cell)) {
+        Some(((_, later), restored)) if key == FORWARDING && later.id != restored.1.id => {
+            restored_forwarding(cells, &earlier_key(restored.1), &encode(&vec![restored]), extent)
+        }
+        Some(((later, _), _)) if !extent.contains(&later.to) => None,
+        _ => Some((key.into(), cell.to_vec())),
+    }
 }
 
 /// Whether the cell with this key holds a forwarding address.

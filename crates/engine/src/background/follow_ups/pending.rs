@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::forwarding::Redirect;
 use crate::addressee::{Addressee, Journey};
+use crate::replay::Replay;
 use crate::state::Damaged;
 use crate::state::layout::{FOLLOW_UP, Key, encode, join};
 
@@ -55,11 +56,14 @@ pub(crate) struct Ties {
     /// The leg of its journey on which that sent it. A retried dead letter has none, since nothing is to wait for it.
     pub(crate) leg: Option<u64>,
     pub(crate) addressee: Addressee,
+    /// Set if it may have been delivered before its sender was restored in place.
+    #[serde(default)]
+    pub(crate) replay: Option<Box<Replay>>,
 }
 
 impl Ties {
     pub(crate) fn from_sender(journey: Option<Journey>) -> Self {
-        Self { sender: journey.map(|it| it.id), leg: journey.map(|it| it.leg), addressee: Addressee::Whoever }
+        Self { sender: journey.map(|it| it.id), leg: journey.map(|it| it.leg), ..Self::default() }
     }
 }
 
@@ -142,6 +146,35 @@ impl Pending {
             extent.without.dedup();
         }
         Self { restored: Some(Restored { id, extent, is_lost: false }), chase: Chase::default(), ..self }
+    }
+
+    pub(crate) fn restored_in_place(mut self, restore: &Restore, now_ms: u64) -> Self {
+        self.ties.replay = Replay::new(&restore.extent.root, self.at.min(now_ms), now_ms);
+        self.restored_by(restore)
+    }
+
+    /// Its event may have run before, so it stays within the restored subtree. Loom's own follow-ups keep the tree true, and go on.
+    #[cold]
+    pub(crate) fn sent_again(mut self, replay: &Replay) -> Self {
+        if self.follow_up.method.starts_with("loom.") {
+            return self;
+        }
+        self.ties.replay = Some(Box::new(replay.clone()));
+        self.restored_by(&Restore { extent: Extent::subtree(replay.root.clone()), ..Restore::default() })
+    }
+
+    pub(crate) fn without_arguments(mut self) -> Self {
+        self.follow_up.args.bytes = Vec::new();
+        self
+    }
+
+    /// Takes a redirect, unless that leads no further.
+    pub(crate) fn follow(&mut self, redirect: Redirect) -> bool {
+        let leads_further = self.redirect.as_ref().is_none_or(|known| redirect.is_later_than(known));
+        if leads_further {
+            self.redirect = Some(redirect);
+        }
+        leads_further
     }
 
     /// Whether it was sent by name, or tells the directory of names of a change.

@@ -153,6 +153,13 @@ pub(crate) fn last_end(cells: &Cells) -> Option<(u64, u64)> {
     Some((shard_clock, unix_ms))
 }
 
+/// When the last context at an address was deleted, in Unix ms, if that is still known.
+pub(crate) fn time_of_deletion(state: &mut State, slot: Slot) -> Option<u64> {
+    let Incarnations { current, oldest, .. } = Incarnations::load(state, slot);
+    let last = record(state, slot, (oldest..current).next_back()?);
+    last.end.moved_to.is_none().then_some(last.unix_ms)
+}
+
 fn key(incarnation: u64) -> Key {
     join(&[END, &incarnation.to_be_bytes()])
 }

@@ -157,5 +157,6 @@ pub(super) fn timer_of(method: &str, number: u64) -> Timer {
         never_skips: false,
         failed_periods: 0,
         most_told: None,
+        replay: None,
     }
 }

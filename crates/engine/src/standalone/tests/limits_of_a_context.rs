@@ -13,6 +13,7 @@ fn handler(scope: &Scope, method: &str, number: u64) {
         never_skips: false,
         failed_periods: 0,
         most_told: None,
+        replay: None,
     };
     match method {
         "set_many" => (0..number).for_each(|number| scope.set_timer(&number.to_string(), &timer)),

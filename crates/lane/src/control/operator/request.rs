@@ -78,7 +78,8 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "forget") => Self::Forget(arguments.text("node")?.into()),
             (true, "rules") => Self::SetRule { target: arguments.target()?, place: arguments.place()? },
             (true, "dead-letters/retry") => {
-                arguments.dead_letters(Remedy::Retry { to: arguments.optional_path("to")? })?
+                let even_if_applied = arguments.0["even_if_applied"] == true;
+                arguments.dead_letters(Remedy::Retry { to: arguments.optional_path("to")?, even_if_applied })?
             }
             (true, "dead-letters/discard") => arguments.dead_letters(Remedy::Discard)?,
             (false, "dead-letters") => query(Question::DeadLetters {
