@@ -7,14 +7,16 @@
 
 use bytes::Bytes;
 use loom_units::{LogIndex, NodeId, Term};
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2, Entry, Message, MessageType, Snapshot};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, Entry, Message, MessageType, Snapshot,
+};
 use raft::{GetEntriesContext, INVALID_ID, Raft, RaftState, StateRole, StorageError};
 
 use crate::disk::{DiskError, LogEntry};
 use crate::lineages::LoggedLineages;
 use crate::log::{Log, Position};
 use crate::message::{Ballot, Body};
-use crate::payload;
+use crate::{Members, payload};
 
 /// How `raft` marks the vote requests of a leadership transfer.
 const TRANSFER_CONTEXT: &[u8] = b"CampaignTransfer";
@@ -349,22 +351,39 @@ impl Consensus {
     }
 
     /// Brings `raft`'s voters from `old` to `new`, adding before it removes so that some are always left. The caller
-    /// passes only committed memberships, and so each differs from the last by one voter at most, unless `old` is
+    /// passes only committed memberships, in their order, and so `raft` takes one step at most, unless `old` is
     /// empty. A leader may commit more here, by the progress that [`Self::commit_by_quorum`] was given earlier in the
     /// same poll.
-    pub(crate) fn change_voters(&mut self, old: &[NodeId], new: &[NodeId]) {
-        for node in new.iter().filter(|node| !old.contains(node)) {
-            self.change_voter(ConfChangeType::AddNode, *node);
+    pub(crate) fn change_voters(&mut self, old: &Members, new: &Members) {
+        use ConfChangeType::{AddNode, RemoveNode};
+        let (mut present, mut wanted) = (old.voters.clone(), new.voters.clone());
+        if let Some((_, leaving)) = old.joining.zip(old.leaving) {
+            // This is how `raft` is told to leave a joint membership.
+            self.reconfigure(&[]);
+            present.retain(|node| *node != leaving);
         }
-        for node in old.iter().filter(|node| !new.contains(node)) {
-            self.change_voter(ConfChangeType::RemoveNode, *node);
+        wanted.retain(|node| Some(*node) != new.joining);
+        for &node in wanted.iter().filter(|node| !present.contains(node)) {
+            self.reconfigure(&[(AddNode, node)]);
+        }
+        for &node in present.iter().filter(|node| !wanted.contains(node)) {
+            self.reconfigure(&[(RemoveNode, node)]);
+        }
+        if let Some((joining, leaving)) = new.joining.zip(new.leaving) {
+            self.reconfigure(&[(AddNode, joining), (RemoveNode, leaving)]);
         }
     }
 
-    fn change_voter(&mut self, change_type: ConfChangeType, node: NodeId) {
-        let change = ConfChangeSingle { change_type, node_id: node.0, ..ConfChangeSingle::default() };
-        let change = ConfChangeV2 { changes: vec![change].into(), ..ConfChangeV2::default() };
-        self.raft.apply_conf_change(&change).expect("a committed membership has a voter");
+    /// Several changes at once begin a joint membership.
+    fn reconfigure(&mut self, changes: &[(ConfChangeType, NodeId)]) {
+        let single = |&(change_type, node): &(_, NodeId)| ConfChangeSingle {
+            change_type,
+            node_id: node.0,
+            ..Default::default()
+        };
+        let transition = if changes.len() > 1 { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
+        let change = ConfChangeV2 { transition, changes: changes.iter().map(single).collect(), ..Default::default() };
+        self.raft.apply_conf_change(&change).expect("each side of a committed membership has a voter");
     }
 
     /// Raises the log's compaction index. `raft` never looks behind the last applied entry.

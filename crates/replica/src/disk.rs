@@ -150,8 +150,8 @@ pub enum LogJob {
         entries: Vec<LogEntry>,
         /// The new [`SavedReplica::state`].
         state: Bytes,
-        /// The new [`SavedReplica::guarded_mark`].
-        mark: FlushMark,
+        /// The new [`SavedReplica::guarded_mark`]. With none, the guard is left as it is.
+        mark: Option<FlushMark>,
         /// No other replica need have these entries before they count as committed. So after a loss of power, damage
         /// to this write must not pass for a write that was torn.
         is_only_copy: bool,

@@ -51,6 +51,11 @@ impl History {
         self.committed.index
     }
 
+    /// Its last entry.
+    pub fn end(&self) -> Position {
+        self.committed
+    }
+
     /// Whether it has more entries than an earlier history of the same shard.
     pub fn is_beyond(&self, other: &Self) -> bool {
         self.committed > other.committed

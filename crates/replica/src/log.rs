@@ -15,9 +15,14 @@ pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 32;
 
 /// An entry's identity. Of two logs, the one whose last position is greater is the more up to date.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Position {
+pub struct Position {
     pub(crate) term: Term,
     pub(crate) index: LogIndex,
+}
+
+impl Position {
+    /// No log reaches it.
+    pub(crate) const UNREACHED: Self = Self { term: Term(u64::MAX), index: LogIndex(u64::MAX) };
 }
 
 /// The first entry of every log, which lists the founding voters.

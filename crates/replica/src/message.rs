@@ -124,6 +124,8 @@ pub(crate) enum Body {
     /// The committed membership with this version leaves the receiver out.
     Removed {
         version: LogIndex,
+        /// The last entry that the sender has applied. That membership still holds there.
+        as_of: Position,
     },
     /// The sender's disk has the position of this term's first entry, and it votes as if its log ended there.
     Pledge,
@@ -154,7 +156,7 @@ pub struct Append {
     pub entries: Vec<(Term, Bytes)>,
     /// The index up to which the leader has committed.
     pub committed: LogIndex,
-    /// The last membership that all of its voters are known to hold.
+    /// The last membership whose commit all of its voters have flushed.
     pub(crate) settled_version: LogIndex,
     /// Lets a recovering replica acknowledge in this term. It may vote once it holds the entry with this index,
     /// committed.
@@ -207,6 +209,7 @@ pub(crate) struct Ack {
     pub(crate) flushed: LogIndex,
     /// Whether its disk keeps failing a read.
     pub(crate) has_bad_sector: bool,
+    /// The last membership that its disk knows to be committed.
     pub(crate) members_version: LogIndex,
     /// Whether it could serve almost at once.
     pub(crate) is_ready_to_lead: bool,
@@ -235,7 +238,8 @@ pub(crate) struct Status {
     /// Whether the sender is among the voters that it knows of.
     pub(crate) is_voter: bool,
     pub(crate) has_leader: bool,
-    pub(crate) last: Position,
+    /// In a recovery election, it votes for no log that ends before this.
+    pub(crate) floor: Position,
     pub(crate) committed: Position,
     /// The furthest entry that an append of this term has asked it about.
     pub(crate) probed: Position,

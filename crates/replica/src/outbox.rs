@@ -43,7 +43,7 @@ pub(crate) struct Contact {
 pub(crate) struct LastStatus {
     pub(crate) warm_bytes: usize,
     pub(crate) at: Moment,
-    pub(crate) last: Position,
+    pub(crate) floor: Position,
     pub(crate) has_leader: bool,
     pub(crate) probed: Position,
 }

@@ -75,6 +75,7 @@ pub(crate) struct HardState {
     /// The base of the last snapshot that this replica gave up its log for. It votes for nobody whose log is worse, as
     /// it would not have with that log: a candidate with an old membership may not have to ask anyone who knows better.
     /// Or else the first entry of a recovery election's winner, if it had to pledge that before it could take it.
+    /// Or the entry as of which it was last told that it is no member.
     pub(crate) least_candidate: Position,
 }
 
@@ -98,6 +99,8 @@ pub(crate) enum Contents {
     Damaged,
     /// They are being cleared, or are part of a snapshot.
     Partial,
+    /// There are none: the state is a [`Tombstone`](crate::Tombstone). Since data format 9.
+    Erased,
 }
 
 /// What ends a checkpoint: an entry of the log, and then the page store's record. The default stands for none.

@@ -3,7 +3,7 @@
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::Fullness;
+use crate::{Fullness, Members};
 
 /// One replica's knowledge of its group. Only a leader's is complete.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,41 +36,6 @@ pub struct View {
     pub counters: Counters,
 }
 
-/// Who holds a shard's replicas.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Members {
-    /// The index of the entry that set this. It rises with every change, and is 0 if nothing is known.
-    pub version: LogIndex,
-    /// The replicas that count. There is one more than usual for a moment in each replacement.
-    pub voters: Vec<NodeId>,
-    /// The replica that is catching up, and will then be a voter.
-    pub learner: Option<NodeId>,
-    /// The voter that goes once there is no learner.
-    pub leaving: Option<NodeId>,
-}
-
-impl Members {
-    /// The voters, then the learner.
-    pub fn all(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.voters.iter().copied().chain(self.learner)
-    }
-
-    /// Whether this node is a voter or the learner.
-    pub fn contains(&self, node: NodeId) -> bool {
-        self.all().any(|member| member == node)
-    }
-
-    /// How many voters commit an entry or elect a leader.
-    pub fn quorum(&self) -> usize {
-        self.voters.len() / 2 + 1
-    }
-
-    /// How many voters' disks can be lost without losing a committed entry.
-    pub fn tolerance(&self) -> usize {
-        self.voters.len().saturating_sub(1) / 2
-    }
-}
-
 /// What one replica knows of another, or of itself.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplicaView {
@@ -92,7 +57,7 @@ pub struct ReplicaView {
 
 /// How far a replica's disk can be trusted, best first. Until it is trusted, the replica is *recovering*: it does not
 /// vote in ordinary elections, and acknowledges only with a rejoin grant.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum RecoveryStatus {
     /// It holds all that it ever acknowledged.
     Trusted,

@@ -154,7 +154,7 @@ fn a_torn_write_whose_entry_looks_like_later_batches_is_no_damage() {
     node.log(LogJob::Append {
         entries,
         state: Bytes::new(),
-        mark: FlushMark { lineage: 7, serial: 2 },
+        mark: Some(FlushMark { lineage: 7, serial: 2 }),
         is_only_copy: false,
     });
     drop(node);
@@ -213,7 +213,7 @@ fn a_few_large_entries_are_purged_like_many_small_ones() {
         node.log(LogJob::Append {
             entries,
             state: Bytes::new(),
-            mark: FlushMark { lineage: 7, serial: index },
+            mark: Some(FlushMark { lineage: 7, serial: index }),
             is_only_copy: false,
         });
         node.log(LogJob::Trim(LogIndex(index)));
@@ -234,7 +234,7 @@ fn copies_of_large_entries_are_purged_beside_many_small_ones_that_live_on() {
         node.log(LogJob::Append {
             entries,
             state: Bytes::new(),
-            mark: FlushMark { lineage: 7, serial: index },
+            mark: Some(FlushMark { lineage: 7, serial: index }),
             is_only_copy: false,
         });
         let holder = log_files(&machine, "raftlog").pop().unwrap();

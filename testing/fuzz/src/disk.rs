@@ -66,7 +66,7 @@ static FILES: LazyLock<Vec<(PathBuf, Vec<u8>)>> = LazyLock::new(|| {
     let entries = (1..=ENTRIES).map(LogIndex).map(entry).collect();
     disk.submit_log(
         SHARD,
-        LogJob::Append { entries, state: "state".into(), mark: FlushMark::default(), is_only_copy: false },
+        LogJob::Append { entries, state: "state".into(), mark: Some(FlushMark::default()), is_only_copy: false },
     );
     let parts = vec![SegmentPart { segment: SegmentId::default(), offset: 0, pages: 1, data: run().into() }];
     disk.submit_pages(SHARD, PageJob::Write { parts, record: Some("record".into()) });

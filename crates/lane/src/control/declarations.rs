@@ -1,37 +1,36 @@
 //! Hands an operator's declaration that nodes are lost to this lane's replicas, and says how they stand.
 
-use loom_replica::Occasion;
+use loom_replica::{Occasion, Position};
 use loom_units::{Moment, NodeId, ShardId};
 
 use crate::Lane;
-use crate::network::control_message::Stance;
+use crate::network::control_message::{Stance, Stances};
 
 impl Lane {
-    /// Only the replicas that have an occasion are told. A follower that has a leader gives no answer.
+    /// Only the replicas that have an occasion are told.
     pub(super) fn take_declaration(
         &mut self,
         now: Moment,
         nodes: &[NodeId],
-        occasions: &[(ShardId, Occasion)],
-    ) -> Vec<(ShardId, Stance)> {
-        for (shard, occasion) in occasions {
+        occasions: &[(ShardId, Occasion, Position)],
+    ) -> Stances {
+        for (shard, occasion, committed) in occasions {
             if let Some(hosted) = self.hosted.get_mut(shard) {
+                hosted.replica.hear_of_commit(*committed);
                 hosted.replica.declare_lost(now, *occasion, nodes);
             }
         }
-        let stances = self.hosted.iter().filter_map(|(&shard, hosted)| {
-            let (replica, members) = (&hosted.replica, hosted.replica.members());
+        let stances = self.replicas().map(|replica| {
             let view = replica.view(now);
-            let is_left = |node: &NodeId| members.voters.contains(node) && !nodes.contains(node);
-            let healthy = view.replicas.iter().filter(|it| it.healthy && is_left(&it.node)).count();
-            match view.leader {
+            let is_left = |node| view.replicas.iter().any(|it| it.node == node && it.healthy) && !nodes.contains(&node);
+            let stance = match view.leader {
                 // A leader that has lost its quorum serves for a moment longer.
-                Some(_) => {
-                    (replica.serving_term().is_some() && healthy >= members.quorum()).then_some((shard, Stance::Serves))
-                }
-                None if replica.holds_lost(nodes) => Some((shard, Stance::Holds)),
-                None => Some((shard, Stance::Lacks(replica.occasion()))),
-            }
+                Some(_) if replica.serving_term().is_some() && view.members.is_quorum(is_left) => Stance::Serves,
+                Some(_) => Stance::Follows,
+                None if replica.holds_lost(nodes) => Stance::Holds,
+                None => Stance::Lacks(replica.occasion()),
+            };
+            (replica.shard(), stance, replica.history().end())
         });
         stances.collect()
     }

@@ -9,7 +9,7 @@ use loom_engine::{
 };
 use loom_protocol::Path;
 use loom_protocol::backup::{Keep, Read};
-use loom_replica::Occasion;
+use loom_replica::{Occasion, Position};
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -40,9 +40,10 @@ pub(crate) enum Message {
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
     /// An operator declares these nodes lost to the replicas that still stand as they did, and asks how all of the lane's stand.
-    DeclareLost { task_id: TaskId, nodes: Vec<NodeId>, occasions: Vec<(ShardId, Occasion)> },
+    /// Each is also told the last entry that any replica of its shard knows to be committed.
+    DeclareLost { task_id: TaskId, nodes: Vec<NodeId>, occasions: Vec<(ShardId, Occasion, Position)> },
     /// That answer.
-    Stances { task_id: TaskId, stances: Vec<(ShardId, Stance)> },
+    Stances { task_id: TaskId, stances: Stances },
     /// A replica of the sender's waits for its disk to take writes again. This is repeated for as long as that lasts.
     DiskFails,
     /// Asks a replica for a stretch of a backup.
@@ -66,11 +67,16 @@ impl Message {
     }
 }
 
+/// That of each of a lane's replicas, with the last entry that it knows to be committed.
+pub(crate) type Stances = Vec<(ShardId, Stance, Position)>;
+
 /// How a replica stands towards an operator's declaration that nodes are lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Stance {
     /// It leads, and has a quorum without them.
     Serves,
+    /// It has a leader, which may not serve.
+    Follows,
     /// It has no leader, and holds the declaration.
     Holds,
     /// It has neither.

@@ -117,7 +117,7 @@ impl Disorder {
 
     fn members(&mut self) -> Members {
         let voters = (1..=2 + self.random.below(3)).map(NodeId).collect();
-        Members { version: LogIndex(1), voters, learner: None, leaving: None }
+        Members { version: LogIndex(1), voters, ..Members::default() }
     }
 
     fn append(&mut self, term: Term) -> Append {
@@ -169,7 +169,7 @@ impl Disorder {
             },
             4 => Body::AskRecoveryVote { last, omitted: Vec::new() },
             5 => Body::TimeoutNow { generations: Vec::new() },
-            6 if self.one_in(30) => Body::Removed { version: self.index() },
+            6 if self.one_in(30) => Body::Removed { version: self.index(), as_of: last },
             6..=8 => Body::Mismatch { previous: self.index(), hint: last },
             9 | 10 => Body::WantChunk {
                 snapshot: self.random.below(3),
@@ -203,7 +203,7 @@ impl Disorder {
                     is_voter: true,
 
                     has_leader,
-                    last,
+                    floor: last,
                     committed: last,
                     probed: last,
                     receiver: None,

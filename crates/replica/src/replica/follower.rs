@@ -25,6 +25,7 @@ pub(super) struct Following {
     pub(super) recovery_vote_for: Option<GenerationId>,
     pub(super) canvass: Option<Canvass>,
     acknowledged: LogIndex,
+    acknowledged_members: LogIndex,
     acknowledged_at: Moment,
     was_ready_to_lead: bool,
     was_warm: bool,
@@ -43,6 +44,7 @@ impl Following {
             recovery_vote_for: None,
             canvass: None,
             acknowledged: LogIndex::NONE,
+            acknowledged_members: LogIndex::NONE,
             acknowledged_at: Moment(0),
             was_ready_to_lead: false,
             was_warm: false,
@@ -164,11 +166,14 @@ impl Replica {
             && !self.following.was_ready_to_lead
             && self.campaign.succession() == Succession::Transferee
             || is_warm && !self.following.was_warm;
+        let members_version = self.writer.flushed_members_version;
+        self.following.owes_ack |= agreed > LogIndex::NONE && members_version > self.following.acknowledged_members;
         if self.following.owes_ack || flushed > self.following.acknowledged || has_got_ready && self.may_acknowledge() {
             (self.following.was_ready_to_lead, self.following.was_warm) = (is_ready_to_lead, is_warm);
             self.following.owes_ack = false;
             self.following.has_refused_credit = credit == 0;
             self.following.acknowledged = flushed;
+            self.following.acknowledged_members = members_version;
             self.following.acknowledged_at = now;
             self.send(
                 leader,
@@ -176,7 +181,7 @@ impl Replica {
                     agreed,
                     flushed,
                     has_bad_sector: self.has_bad_sector(),
-                    members_version: self.members.version,
+                    members_version,
                     is_ready_to_lead,
                     is_warm,
                     reached: self.following.canvass.as_ref().map_or(Vec::new(), |canvass| canvass.reached.clone()),

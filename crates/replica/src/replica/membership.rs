@@ -1,15 +1,14 @@
 //! Adding, removing and replacing replicas, one voter at a time.
 //!
-//! A replacement goes from five voters to five and a learner, to six, to five. A commit needs three, three, four and
-//! three disks. Each step is an entry that holds the whole membership and what is still to do, so any leader can carry
-//! on; it takes effect when applied, and the next is not proposed before that.
+//! A replacement goes from five voters to five and a learner, to a joint membership of the old five and the new five, to the new
+//! five. Each step is an entry that holds the whole membership and what is still to do, so any leader can carry on; it takes
+//! effect when applied, and the next is not proposed before that.
 
-use loom_units::{LogIndex, Moment, NodeId, Term};
+use loom_units::{LogIndex, Moment, NodeId};
 
 use super::Replica;
 use super::peer::Peer;
 use crate::consensus::Role;
-use crate::message::Body;
 use crate::{CommandError, Members, payload};
 
 /// The changes of membership that a leader has made in its term.
@@ -77,7 +76,10 @@ impl Replica {
         let (old, new) = (&self.members.voters, &members.voters);
         let added = new.iter().filter(|node| !old.contains(node)).count();
         let removed = old.iter().filter(|node| !new.contains(node)).count();
-        assert!(added + removed <= 1 && !new.is_empty(), "the voters would go from {old:?} to {new:?} in one step");
+        assert!(
+            added + removed <= 1 && members.is_well_formed(),
+            "the voters would go from {old:?} to {new:?} in one step"
+        );
         let lead = self.lead.as_mut().expect("only a leader changes the membership");
         lead.changes.last_index = self.consensus.append_own(payload::encode_members(members));
     }
@@ -90,12 +92,10 @@ impl Replica {
 
     /// Takes the next step of a change, if it is due.
     pub(super) fn steer_membership(&mut self, now: Moment) {
+        let knows_it = |peer: &Peer| peer.members_version >= self.members.version;
         if let Some(lead) = &mut self.lead
             && self.writer.flushed_members_version == self.members.version
-            && lead
-                .peers
-                .iter()
-                .all(|peer| peer.matched >= self.members.version || Some(peer.node) == self.members.learner)
+            && lead.peers.iter().all(|peer| knows_it(peer) || Some(peer.node) == self.members.learner)
         {
             self.settled_version = self.members.version;
             for node in std::mem::take(&mut lead.changes.dismissed) {
@@ -108,7 +108,10 @@ impl Replica {
         let mut next = self.members.clone();
         if let Some(learner) = next.learner.take() {
             let peer = self.lead.as_ref().and_then(|lead| lead.peer(learner));
-            if self.is_healthy(now, learner) && peer.is_some_and(|peer| peer.members_version == next.version) {
+            let is_named = |peer: &Peer| self.lineages.of(learner).is_some_and(|named| peer.matched >= named.at.index);
+            let is_ready = peer.is_some_and(|peer| peer.members_version == next.version && is_named(peer));
+            if is_ready && self.is_healthy(now, learner) {
+                next.joining = next.leaving.and(Some(learner));
                 next.voters.push(learner);
                 next.voters.sort_unstable();
                 self.propose_members(&next);
@@ -116,6 +119,7 @@ impl Replica {
         } else if let Some(old) = next.leaving.take().filter(|old| self.can_do_without(now, *old)) {
             if old != self.host.node {
                 next.voters.retain(|node| *node != old);
+                next.joining = None;
                 self.propose_members(&next);
             } else if let Err(error) = self.transfer_leadership(now, None) {
                 tracing::debug!(shard = ?self.shard, %error, "this replica can't leave yet");
@@ -131,7 +135,7 @@ impl Replica {
         if self.lead.is_some() && !is_voter || self.lead.is_none() && self.consensus.role() != Role::Follower {
             self.resign(now);
         }
-        self.consensus.change_voters(&old.voters, &self.members.voters);
+        self.consensus.change_voters(&old, &self.members);
         let next = self.log().last().index.next();
         let Some(lead) = &mut self.lead else { return };
         lead.changes.dismissed.extend(old.all().filter(|node| !self.members.contains(*node)));
@@ -140,39 +144,6 @@ impl Replica {
         lead.peers.extend(joined.map(|node| Peer::new(now, node, next)));
         for peer in &mut lead.peers {
             peer.owes_heartbeat = true;
-        }
-    }
-
-    /// Not before every voter holds the change. Until then some may still count on the removed replica, and its erasure
-    /// would be one more lost disk to them.
-    pub(super) fn tell_if_removed(&mut self, node: NodeId) {
-        // A salvage may have given up the change, unless this replica has applied what came after that.
-        let is_of_this_era = self.log().position(self.applied()).term.era() == self.term().era();
-        let is_settled = self.settled_version >= self.members.version && is_of_this_era;
-        if !self.members.contains(node) && is_settled {
-            self.send(node, Body::Removed { version: self.members.version });
-        }
-    }
-
-    pub(super) fn handle_removed(&mut self, now: Moment, term: Term, version: LogIndex) {
-        if term.era() < self.term().era() {
-            return;
-        }
-        if self.is_in_doubt(term, self.log().last().index) {
-            // The salvage is committed without this disk. It may have given up the entry by which this node joined, so
-            // their versions can't be compared.
-            return self.give_up_contents(now, "it is no member since a salvage");
-        }
-        // A membership from before this replica joined leaves it out too. Replay may yet show that it joined again.
-        let is_replaying = self.applied() < self.committed() && self.committed() > version;
-        // A recovery election lets every voter rejoin, also one whose removal is in the log and commits with the very
-        // entry that the grant names.
-        let sees_it_too = version == self.members.version
-            && self.applied() >= self.rejoined_at
-            && !self.members.contains(self.host.node);
-        if version >= self.members.version && (version > self.rejoined_at || sees_it_too) && !is_replaying {
-            tracing::info!(shard = ?self.shard, "this replica was removed from its group");
-            self.destroy_at(now);
         }
     }
 }

@@ -108,7 +108,7 @@ enum Step {
 }
 
 impl Replica {
-    /// Whether this replica has been erased from the disk. The lane then drops it.
+    /// Whether this replica has been erased from the disk. The lane then keeps only its [tombstone](Self::tombstone).
     pub fn is_destroyed(&self) -> bool {
         self.lifecycle == Lifecycle::Destroyed
     }
@@ -154,7 +154,12 @@ impl Replica {
 
     pub(super) fn finish_clearing(&mut self, now: Moment) {
         if self.lifecycle == Lifecycle::Destroying {
-            self.submit_log(now, LogJob::Remove, OpenLogJob::Remove);
+            self.contents = Contents::Erased;
+            if self.needs_tombstone() {
+                self.write(now);
+            } else {
+                self.submit_log(now, LogJob::Remove, OpenLogJob::Other);
+            }
         } else if self.incoming.is_some() {
             self.finish_snapshot_step(now);
         } else {

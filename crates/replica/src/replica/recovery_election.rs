@@ -48,8 +48,8 @@ struct Tally {
     present: Vec<NodeId>,
     absent: Vec<NodeId>,
     stale: Vec<NodeId>,
-    voting: usize,
-    best: Position,
+    voting: Vec<NodeId>,
+    floor: Position,
     someone_has_leader: bool,
 }
 
@@ -70,11 +70,13 @@ impl Replica {
             return;
         }
         let tally = self.tally(now);
-        let declared = tally.absent.iter().filter(|&&node| is_said_to_be_lost(node)).count();
+        let is_declared = |node| tally.absent.contains(&node) && is_said_to_be_lost(node);
         let is_waiting = self.leader().is_none() && self.needs_recovery_election(&tally) && !tally.absent.is_empty();
         // The founder may forget that it gave up, so the others stay while it could still succeed.
         let counts_as_lost = self.recovery_status == RecoveryStatus::Stale && (is_waiting || is_founder);
-        let is_hopeless = is_waiting && declared > 0 && declared + tally.stale.len() > self.members.tolerance();
+        let is_hopeless = is_waiting
+            && self.members.all().any(is_declared)
+            && !self.members.tolerates(|node| is_declared(node) || tally.stale.contains(&node));
         if counts_as_lost || is_hopeless {
             self.destroy_at(now);
         }
@@ -102,7 +104,7 @@ impl Replica {
             asks,
             is_voter: self.members.voters.contains(&self.host.node),
             has_leader: self.leader().is_some(),
-            last: self.log().last(),
+            floor: self.recovery_floor(),
             committed: self.log().position(self.committed()),
             probed: self.following.probed,
             receiver: self.rejoined(to),
@@ -146,8 +148,8 @@ impl Replica {
             self.lose_leader(now);
         }
         if let Some(contact) = self.outbox.contact_mut(from) {
-            let Status { last, has_leader, probed, warm_bytes, .. } = *status;
-            contact.last_status = Some(LastStatus { at: now, last, has_leader, probed, warm_bytes });
+            let Status { floor, has_leader, probed, warm_bytes, .. } = *status;
+            contact.last_status = Some(LastStatus { at: now, floor, has_leader, probed, warm_bytes });
         }
         self.fence_if_recovering(from);
         self.note_reached(from);
@@ -169,8 +171,8 @@ impl Replica {
     }
 
     fn tally(&self, now: Moment) -> Tally {
-        let (last, probed) = (self.log().last(), self.following.probed);
-        let own = LastStatus { at: now, last, has_leader: self.leader().is_some(), probed, warm_bytes: 0 };
+        let (floor, probed) = (self.recovery_floor(), self.following.probed);
+        let own = LastStatus { at: now, floor, has_leader: self.leader().is_some(), probed, warm_bytes: 0 };
         let mut tally = Tally::default();
         for &node in &self.members.voters {
             let known = match self.outbox.contact(node) {
@@ -183,40 +185,37 @@ impl Replica {
             };
             tally.present.push(node);
             tally.stale.extend((recovery_status == RecoveryStatus::Stale).then_some(node));
-            tally.voting += usize::from(recovery_status == RecoveryStatus::Trusted);
-            tally.best = tally.best.max(last_status.last);
+            tally.voting.extend((recovery_status == RecoveryStatus::Trusted).then_some(node));
+            tally.floor = tally.floor.max(last_status.floor);
             tally.someone_has_leader |= last_status.has_leader;
         }
         tally
     }
 
     fn needs_recovery_election(&self, tally: &Tally) -> bool {
-        self.members.version != LogIndex::NONE && !tally.someone_has_leader && tally.voting < self.members.quorum()
+        self.members.version != LogIndex::NONE
+            && !tally.someone_has_leader
+            && !self.members.is_quorum(|node| tally.voting.contains(&node))
     }
 
     /// Whether some replica that answers is sure to hold each committed entry.
     fn is_within_tolerance(&self, tally: &Tally) -> bool {
         let is_founding =
             self.founding == Founding::Open && self.committed() <= FOUNDING.index && tally.absent.is_empty();
-        is_founding || tally.absent.len() + tally.stale.len() <= self.members.tolerance()
+        is_founding || self.members.tolerates(|node| tally.absent.contains(&node) || tally.stale.contains(&node))
     }
 
     /// The recovery election that this replica can hold now, if any.
     fn plan_recovery_election(&self, now: Moment) -> Option<RecoveryElection> {
         let mut tally = self.tally(now);
         let is_allowed = self.holds_lost(&tally.absent) && self.is_within_tolerance(&tally);
-        let has_best_log = self.log().last() >= tally.best && self.is_good_enough(self.log().last());
+        let has_best_log = self.log().last() >= tally.floor.max(self.recovery_floor());
         tally.present.retain(|node| *node != self.host.node);
         (self.needs_recovery_election(&tally) && is_allowed && has_best_log).then(|| RecoveryElection {
             awaited: tally.present.clone(),
             named: tally.present,
             omitted: tally.absent,
         })
-    }
-
-    /// Whether a candidate with this last entry holds all that this replica holds, or gave up for a snapshot.
-    fn is_good_enough(&self, last: Position) -> bool {
-        last >= self.log().last() && last >= self.least_candidate
     }
 
     pub(super) fn recovery_election_view(&self, now: Moment) -> Option<RecoveryElectionView> {
@@ -244,17 +243,14 @@ impl Replica {
     /// election is allowed and would end that. Those that can take no entries still answer and vote, so nobody else would hold one.
     pub(super) fn are_rejoins_blocked(&self, now: Moment) -> bool {
         let lead = self.lead.as_ref().expect("only a leader lets replicas rejoin");
-        let (mut fenced, mut held_up, mut stale) = (0, 0, 0);
-        for peer in lead.peers.iter().filter(|peer| self.members.voters.contains(&peer.node)) {
-            if !self.outbox.has_heard_within(now, peer.node, Silence::Suspect) {
-                return false;
-            }
-            fenced += usize::from(peer.is_fenced());
-            held_up += usize::from(!peer.is_fenced() && peer.is_held_up());
-            stale += usize::from(self.outbox.recovery_status_of(peer.node) == Some(RecoveryStatus::Stale));
-        }
-        let (with_headroom, quorum) = (self.members.voters.len() - held_up, self.members.quorum());
-        held_up > 0 && with_headroom >= quorum && with_headroom - fenced < quorum && stale <= self.members.tolerance()
+        let voters = || lead.peers.iter().filter(|peer| self.members.voters.contains(&peer.node));
+        let is_fenced = |node| lead.peer(node).is_some_and(|peer| peer.is_fenced());
+        let is_held_up = |node| lead.peer(node).is_some_and(|peer| !peer.is_fenced() && peer.is_held_up());
+        voters().all(|peer| self.outbox.has_heard_within(now, peer.node, Silence::Suspect))
+            && voters().any(|peer| is_held_up(peer.node))
+            && self.members.is_quorum(|node| !is_held_up(node))
+            && !self.members.is_quorum(|node| !is_held_up(node) && !is_fenced(node))
+            && self.members.tolerates(|node| self.outbox.recovery_status_of(node) == Some(RecoveryStatus::Stale))
     }
 
     /// A leader ends its term with a recovery election that names every voter. Its followers vote at once.
@@ -303,7 +299,7 @@ impl Replica {
         if !is_repeat {
             // Strictly above, because a recovering replica can't know whom it voted for in its own term.
             let has_other_leader = self.has_living_leader(now) && self.leader() != Some(from);
-            if term <= self.term() || !self.is_good_enough(last) || has_other_leader || !self.holds_lost(omitted) {
+            if term <= self.term() || last < self.recovery_floor() || has_other_leader || !self.holds_lost(omitted) {
                 return self.send_status(from, false);
             }
             self.become_follower(now, term);

@@ -41,8 +41,8 @@ impl Replica {
 
     /// A stuck disk, like a full one, counts against a follower only while the others can do without it.
     fn may_avoid_stuck_disks(&self) -> bool {
-        let peers = self.lead.iter().flat_map(|lead| &lead.peers);
-        peers.filter(|peer| self.is_stuck(peer.disk_wait)).count() <= self.members.tolerance()
+        let peer = |node| self.lead.as_ref()?.peer(node);
+        self.members.tolerates(|node| peer(node).is_some_and(|peer| self.is_stuck(peer.disk_wait)))
     }
 
     fn replica_view(&self, now: Moment, node: NodeId) -> ReplicaView {

@@ -242,8 +242,15 @@ fn the_formats_stay_as_they_are() {
     state.is_unguarded = true;
     assert_eq!(saved::encode(&state), [&earlier[..], &[1, 9, 0, 0, 0, 10, 1]].concat());
 
-    let members = Members { version: LogIndex(1), voters: vec![NodeId(2)], learner: Some(NodeId(3)), leaving: None };
+    let members =
+        Members { version: LogIndex(1), voters: vec![NodeId(2)], learner: Some(NodeId(3)), ..Members::default() };
     assert_eq!(payload::encode_members(&members), [3, 1, 1, 2, 1, 3, 0][..]);
+    let (voters, leaving) = (vec![NodeId(2), NodeId(3)], Some(NodeId(2)));
+    for (joining, data) in [(None, &[3, 1, 2, 2, 3, 0, 1, 2][..]), (Some(NodeId(3)), &[3, 1, 2, 2, 3, 1, 3, 1, 2])] {
+        let changing = Members { version: LogIndex(1), voters: voters.clone(), learner: None, leaving, joining };
+        assert_eq!(payload::encode_members(&changing), data);
+        assert!(matches!(payload::decode(&data.into()), Ok(payload::Payload::Members(read)) if read == changing));
+    }
     let id = SegmentId { term: Term(4), number: 5 };
     let segments = vec![saved::SegmentFile { id, index_offset: 6, bytes: 7 }];
     let (entry, covers, public_page, lineages) = (at(8, 10), at(8, 9), "p".into(), Lineages::default());

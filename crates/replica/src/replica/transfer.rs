@@ -242,7 +242,7 @@ impl Replica {
         // A link that is down for good must not keep the lead here, so in the end a majority is enough.
         let is_reached = |node: NodeId| node == to || node == self.host.node || peer.reached.contains(&node);
         let voters = self.members.voters.iter().copied();
-        let reaches_quorum = voters.clone().filter(|&node| is_reached(node)).count() >= self.members.quorum();
+        let reaches_quorum = self.members.is_quorum(is_reached);
         let reaches_all = voters.filter(|&node| self.is_healthy(now, node)).all(is_reached);
         if is_late && (!reaches_quorum || occasion == Occasion::Inheritance) {
             return self.call_off_transfer();

@@ -13,9 +13,9 @@ use crate::{Completion, FlushMark, LogJob, Outcome, PageJob};
 pub(super) struct Writer {
     /// Of the last append submitted.
     mark: FlushMark,
-    /// The mark of another disk of this node's, which the rollback guard keeps until this one votes or may acknowledge.
-    /// Till then that disk can be put back, and has forgotten nothing.
-    pub(super) foreign_mark: Option<FlushMark>,
+    /// Whether the rollback guard is told of its flushes. Unless the guard has vouched for this disk, it is not, until the replica
+    /// votes or may acknowledge. Till then another disk of this node's can be put back, and has forgotten nothing.
+    pub(super) is_guarded: bool,
     pub(super) ancestry: Ancestry,
     /// As last submitted, or `None` to write them even if they have not changed.
     written: Option<HardState>,
@@ -47,7 +47,6 @@ pub(super) enum OpenLogJob {
         members_version: LogIndex,
     },
     Clear,
-    Remove,
     /// Nothing waits for it.
     Other,
 }
@@ -65,7 +64,7 @@ impl Writer {
     pub(super) fn new(mark: FlushMark) -> Self {
         Self {
             mark,
-            foreign_mark: None,
+            is_guarded: false,
             ancestry: Ancestry::default(),
             written: Some(HardState::NONE),
             written_term: Term::NONE,
@@ -93,7 +92,7 @@ impl Writer {
     }
 
     pub(super) fn begin_lineage(&mut self, lineage: u64) {
-        if self.foreign_mark.is_none() {
+        if self.is_guarded {
             self.ancestry.add(self.mark);
         }
         self.mark.lineage = lineage;
@@ -101,7 +100,7 @@ impl Writer {
 
     /// The replica is about to promise something, which the node's other disks won't know.
     pub(super) fn claim_guard(&mut self) {
-        if self.foreign_mark.take().is_some() {
+        if !std::mem::replace(&mut self.is_guarded, true) {
             self.insist();
         }
     }
@@ -221,8 +220,10 @@ impl Replica {
                 self.finish_clearing(now)
             }
             OpenLogJob::Clear => self.submit_pages(PageJob::Clear, OpenPageJob::Clear),
-            OpenLogJob::Remove => self.lifecycle = Lifecycle::Destroyed,
             OpenLogJob::Other => {}
+        }
+        if self.contents == Contents::Erased && self.writer.log_jobs.is_empty() {
+            self.lifecycle = Lifecycle::Destroyed;
         }
         if self.outbox.release(None, self.writer.flushed_serial) {
             self.allow_time_for_votes(now);
@@ -241,10 +242,8 @@ impl Replica {
         }
     }
 
-    /// Submits, as one job, whatever has changed since the last round.
-    pub(super) fn write(&mut self, now: Moment) {
-        self.check_invariants();
-        let hard_state = HardState {
+    fn hard_state(&self) -> HardState {
+        HardState {
             term: self.term(),
             vote: self.consensus.vote().map_or(0, |node| node.0),
             recovery_status: self.recovery_status,
@@ -252,11 +251,27 @@ impl Replica {
             rejoined_at: self.rejoined_at,
             least_candidate: self.least_candidate,
             members_version: self.members.version,
-        };
+        }
+    }
+
+    pub(super) fn state(&self) -> State {
+        State {
+            mark: self.writer.mark,
+            hard_state: self.hard_state(),
+            committed: self.committed(),
+            last_index: self.log().last().index,
+            ancestry: self.writer.ancestry.clone(),
+            is_unguarded: !self.writer.is_guarded,
+        }
+    }
+
+    /// Submits, as one job, whatever has changed since the last round.
+    pub(super) fn write(&mut self, now: Moment) {
+        self.check_invariants();
+        let hard_state = self.hard_state();
         let last_index = self.log().last().index;
         let has_entries = self.writer.submitted < last_index;
-        // An empty replica that has only heard of a term has promised nothing. A write would take over the rollback
-        // guard from the node's right disk, which may only have failed to mount.
+        // An empty replica that has only heard of a term has promised nothing.
         let is_blank = self.writer.written == Some(HardState::NONE)
             && HardState { term: Term::NONE, ..hard_state } == HardState::NONE;
         if has_entries || self.writer.written != Some(hard_state) && !is_blank {
@@ -272,18 +287,10 @@ impl Replica {
             self.writer.written = Some(hard_state);
             self.writer.submitted = last_index;
             let mark = self.writer.mark;
-            let (ancestry, is_unguarded) = (self.writer.ancestry.clone(), self.writer.foreign_mark.is_some());
-            let state = saved::encode(&State {
-                mark,
-                hard_state,
-                committed: self.committed(),
-                last_index,
-                ancestry,
-                is_unguarded,
-            });
+            let state = saved::encode(&self.state());
             let open_job =
                 OpenLogJob::Append { serial: mark.serial, last_index, members_version: self.members.version };
-            let mark = self.writer.foreign_mark.unwrap_or(mark);
+            let mark = self.writer.is_guarded.then_some(mark);
             let is_only_copy = has_entries && self.members.quorum() == 1;
             self.submit_log(now, LogJob::Append { entries, state, mark, is_only_copy }, open_job);
         }

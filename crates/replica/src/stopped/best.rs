@@ -104,7 +104,8 @@ fn doubts_about(best: &StoppedReplica, all: &[StoppedReplica]) -> Vec<String> {
     if !best.has_whole_events() {
         doubts.push("its checkpoint lacks the log that goes with it, so it may hold some events in part".to_owned());
     }
-    if let Some(later) = all.iter().find(|other| other.last_committed > best.last.max(best.last_committed)) {
+    let reach = best.last.max(best.last_committed);
+    if let Some(later) = all.iter().find(|other| other.last_committed.max(other.removed_at) > reach) {
         doubts.push(format!("the disk of {} knows of later commits", later.node));
     }
     let rivals = all.iter().filter(|other| contradicts(other, best));

@@ -31,6 +31,8 @@ pub struct StoppedReplica {
     committed: LogIndex,
     /// The last committed entry whose term it knows.
     last_committed: Position,
+    /// If it is a tombstone, an entry that its group had when it went.
+    removed_at: Position,
     /// The last committed membership, and those after it.
     memberships: Vec<Members>,
     lineages: Lineages,
@@ -51,7 +53,8 @@ impl StoppedReplica {
     pub fn open(id: NodeId, node: &str, disk: Rc<dyn Reader>, saved: &SavedReplica) -> Result<Self, DiskError> {
         let damaged = |what: &str| DiskError::Damaged(what.to_owned());
         let state = State::decode(&saved.state);
-        let is_partial = state.as_ref().is_some_and(|state| state.hard_state.contents == Contents::Partial);
+        let contents = state.as_ref().map(|state| state.hard_state.contents);
+        let is_partial = contents == Some(Contents::Partial);
         let manifest = match saved.record.as_ref().filter(|_| !is_partial) {
             Some(record) => Manifest::decode(record).ok_or_else(|| damaged("the manifest is unreadable"))?,
             None => Manifest::default(),
@@ -64,6 +67,7 @@ impl StoppedReplica {
             last: manifest.covers,
             committed: state.as_ref().map_or(LogIndex::NONE, |state| state.committed).max(manifest.entry.index),
             last_committed: manifest.entry,
+            removed_at: Position::default(),
             memberships: vec![manifest.members.clone()],
             lineages: manifest.lineages.clone(),
             word: None,
@@ -73,6 +77,9 @@ impl StoppedReplica {
         if let Some(state) = state {
             is_log_whole =
                 is_partial || replica.follow_log(saved, &state).is_ok() && replica.last.index == state.last_index;
+            if contents == Some(Contents::Erased) {
+                replica.removed_at = state.hard_state.least_candidate;
+            }
             let status = state.hard_state.recovery_status.max(state.ancestry.judge(state.mark, saved.guarded_mark));
             let word = Word { lineage: state.mark.lineage, reach: replica.last.max(state.hard_state.least_candidate) };
             replica.word = Some(word).filter(|_| is_log_whole && status < RecoveryStatus::Stale);

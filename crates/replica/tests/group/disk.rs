@@ -63,8 +63,8 @@ impl MemoryDisk {
                 self.ever_flushed.borrow_mut().extend(entries.iter().map(|entry| (entry.index, entry.term)));
                 directory.entries.extend(entries.into_iter().map(|entry| (entry.index, entry)));
                 directory.state = Some(state);
-                if tell_guard {
-                    self.rollback_guard.replace(Some(mark));
+                if tell_guard && mark.is_some() {
+                    self.rollback_guard.replace(mark);
                 }
             }
             Some(LogJob::Trim(index)) => {

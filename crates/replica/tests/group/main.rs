@@ -3,6 +3,7 @@
 mod copies;
 mod disk;
 mod elections;
+mod former_members;
 mod full_disks;
 mod lineages;
 mod pledges;

@@ -67,14 +67,20 @@ fn the_rollback_guard_tells_an_intact_disk_from_an_unverified_and_a_stale_one() 
 
 #[test]
 fn a_directory_from_before_a_reboot_is_not_taken_for_a_later_one() {
-    let (mut world, before) = with_writes_on_three();
-    let longer = world.directory(2);
-    world.power_off(2);
-    world.restart_with(2, before[2].clone());
-    world.cut(&[2]);
-    world.run(10);
-    world.restart_with(2, longer);
-    assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Stale));
+    for (has_rejoined, status) in [(false, RecoveryStatus::Unverified), (true, RecoveryStatus::Stale)] {
+        let (mut world, before) = with_writes_on_three();
+        world.write(100);
+        let longer = world.directory(2);
+        world.power_off(2);
+        world.restart_with(2, before[2].clone());
+        world.cut(&[2]);
+        world.run(10);
+        if has_rejoined {
+            heal(&mut world);
+        }
+        world.restart_with(2, longer);
+        assert_eq!(world.recovery_status(2), Some(status));
+    }
 }
 
 #[test]
@@ -484,9 +490,7 @@ fn a_disk_that_keeps_restarting_under_two_guards_before_it_has_rejoined_is_not_t
     heal(&mut world);
 }
 
-/// It is still open: the new replica knows nothing of the old one's lineages.
 #[test]
-#[should_panic(expected = "guard-1")]
 fn a_disk_whose_replica_was_removed_and_made_again_under_another_guard_is_not_taken_for_old() {
     let mut world = World::five();
     let first = *world.nodes[2].disk.rollback_guard.borrow();
@@ -501,7 +505,7 @@ fn a_disk_whose_replica_was_removed_and_made_again_under_another_guard_is_not_ta
     world.stop(2);
     world.nodes[2].disk.rollback_guard.replace(first);
     world.start(2);
-    assert_ne!(world.recovery_status(2), Some(RecoveryStatus::Stale), "guard-1");
+    assert_ne!(world.recovery_status(2), Some(RecoveryStatus::Stale));
 }
 
 #[test]

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use loom_pages::{Batch, Write};
 use loom_replica::{
-    CommandError, Completion, Disk, FlushMark, Host, KeptPages, Members, Message, Outcome, RecoveryStatus, Replica,
-    Settings, Space, Timetable, View,
+    CommandError, Completion, Disk, FlushMark, Host, KeptPages, Members, Message, Outcome, Position, RecoveryStatus,
+    Replica, Settings, Space, Timetable, Tombstone, View,
 };
 use loom_units::{LogIndex, Moment, NodeId, Now, Random, ShardId, Term};
 
@@ -33,6 +33,7 @@ pub(crate) fn number(node: NodeId) -> usize {
 pub(crate) struct Node {
     pub(crate) disk: Rc<MemoryDisk>,
     pub(crate) replica: Option<Replica>,
+    tombstone: Option<Tombstone>,
     pub(crate) is_down: bool,
     pub(crate) is_paused: bool,
     pub(crate) is_full: bool,
@@ -73,6 +74,9 @@ pub(crate) struct World {
     pub(crate) longest_message: usize,
     /// How many replicas the cluster is said to take for healthy, if that is not the leader's latest count.
     pub(crate) hearsay: Option<usize>,
+    /// What directories say of the shard. Unless a test sets it, no gossip ever arrives.
+    pub(crate) gossiped_voters: Vec<NodeId>,
+    pub(crate) gossiped_commit: Position,
     pub(crate) sent: BTreeMap<&'static str, u64>,
     /// While this is set, it gets each message that is sent, with its sender and receiver.
     pub(crate) overheard: Option<Vec<(usize, usize, Vec<u8>)>>,
@@ -141,6 +145,8 @@ impl World {
             unreliability: 0,
             longest_message: usize::MAX,
             hearsay: None,
+            gossiped_voters: Vec::new(),
+            gossiped_commit: Position::default(),
             sent: BTreeMap::new(),
             overheard: None,
             members: Members::default(),
@@ -318,6 +324,13 @@ impl World {
             let saved = self.nodes[node].disk.saved_replicas().unwrap().pop();
             let (host, seed) = (self.host(node), self.random.next_u64());
             self.nodes[node].replica = saved.map(|saved| Replica::open(self.now, host, saved, seed).unwrap());
+            self.bury(node);
+        }
+    }
+
+    fn bury(&mut self, node: usize) {
+        if let Some(replica) = self.nodes[node].replica.take_if(|replica| replica.is_destroyed()) {
+            self.nodes[node].tombstone = replica.tombstone();
         }
     }
 
@@ -428,13 +441,21 @@ impl World {
         }
         let (now, message) = (self.now, postcard::from_bytes::<Message>(&bytes).unwrap());
         if self.nodes[to].replica.is_none() && !self.nodes[to].is_down && message.creates_replica() {
-            self.nodes[to].replica = Some(Replica::empty(now, self.host(to), SHARD, self.random.next_u64()));
+            let tombstone = self.nodes[to].tombstone.take();
+            self.nodes[to].replica = Some(Replica::empty(now, self.host(to), SHARD, tombstone, self.random.next_u64()));
         }
         if self.nodes[to].replica.is_some() {
             let is_founded = self.served_term > Term::NONE;
             self.replica(to).handle_founding(is_founded);
+            self.gossip(to);
             self.replica(to).handle_message(now, id(from), message);
         }
+    }
+
+    fn gossip(&mut self, node: usize) {
+        let (voters, committed) = (self.gossiped_voters.clone(), self.gossiped_commit);
+        self.replica(node).hear_of_commit(committed);
+        self.replica(node).hear_of_voters(&voters);
     }
 
     fn run_disk(&mut self, index: usize) {
@@ -477,6 +498,7 @@ impl World {
         let leader = self.leader().and_then(|leader| self.nodes[leader].replica.as_ref());
         let healthy = self.hearsay.unwrap_or(leader.map_or(0, Replica::healthy_replicas));
         self.replica(node).handle_healthy_replicas(healthy);
+        self.gossip(node);
         let disk = &self.nodes[node].disk;
         if disk.space().is_some() {
             disk.budget.borrow().review(now, &**disk, &self.settings, 1, 1, 0);
@@ -491,7 +513,7 @@ impl World {
             self.members = replica.members().clone();
         }
         let (serving, applied) = (replica.serving_term(), replica.applied());
-        self.nodes[node].replica.take_if(|replica| replica.is_destroyed());
+        self.bury(node);
         if std::mem::replace(&mut self.nodes[node].serving, serving) != serving {
             self.nodes[node].open.clear();
             serving.inspect(|term| self.check_new_leader(node, *term));

@@ -43,8 +43,10 @@ impl SubmittedLogs {
 }
 
 impl SubmittedLog {
-    fn append(&mut self, shard: ShardId, entries: &[LogEntry], mark: FlushMark) {
-        if let Some(earlier) = self.mark.replace(mark) {
+    fn append(&mut self, shard: ShardId, entries: &[LogEntry], mark: Option<FlushMark>) {
+        if let Some(mark) = mark
+            && let Some(earlier) = self.mark.replace(mark)
+        {
             let goes_back = mark.lineage == earlier.lineage && mark.serial < earlier.serial;
             assert!(!goes_back, "at {shard:?}, {mark:?} follows {earlier:?}");
         }
@@ -73,7 +75,12 @@ mod tests {
     fn append(indexes: impl IntoIterator<Item = u64>, serial: u64) -> LogJob {
         let entry = |index| LogEntry { index: LogIndex(index), term: Term(1), data: Bytes::new() };
         let entries = indexes.into_iter().map(entry).collect();
-        LogJob::Append { entries, state: Bytes::new(), mark: FlushMark { lineage: 1, serial }, is_only_copy: false }
+        LogJob::Append {
+            entries,
+            state: Bytes::new(),
+            mark: Some(FlushMark { lineage: 1, serial }),
+            is_only_copy: false,
+        }
     }
 
     /// Whether these jobs may follow the append of entries 1 to 9.

@@ -24,7 +24,7 @@ fn append(shard: ShardId, indexes: RangeInclusive<u64>, term: u64) -> Job {
     let entries = indexes.map(|index| LogEntry { index: LogIndex(index), term: Term(term), data: data(index) });
     Job::Shard(
         shard,
-        LogJob::Append { entries: entries.collect(), state, mark: FlushMark::default(), is_only_copy: false },
+        LogJob::Append { entries: entries.collect(), state, mark: Some(FlushMark::default()), is_only_copy: false },
     )
 }
 
@@ -243,7 +243,7 @@ fn append_only_copy(passing: usize, lacks_space: bool) -> Vec<String> {
             (faults.passing, faults.failing, faults.lacks_space) = (passing, 1, lacks_space);
         }
         let mark = FlushMark { lineage: 1, serial: index };
-        disk.submit_log(BUSY, LogJob::Append { entries, state, mark, is_only_copy: true });
+        disk.submit_log(BUSY, LogJob::Append { entries, state, mark: Some(mark), is_only_copy: true });
         disk.dispatch();
         while !matches!(completions.recv().unwrap()[..], [Completion::Log(_, Outcome::Done)]) {}
     }

@@ -436,6 +436,7 @@ fn encode(
                 let entries: Vec<_> = entries.iter().map(to_protobuf).collect();
                 batch.add_entries::<Entries>(*group, &entries)?;
                 ends.extend(entries.last().map(|last| (*group, Some(last.index))));
+                let mark = mark.unwrap_or_default();
                 let value = [&mark.lineage.to_le_bytes()[..], &mark.serial.to_le_bytes(), state].concat();
                 states.insert(*group, Some(value));
             }

@@ -45,7 +45,7 @@ impl Shard {
                     indexes.map(|index| LogEntry { index, term: Term(serial), data: data.clone() }).collect();
                 self.entries.splice(kept as usize.., entries.clone());
                 let state = self.state.insert(serial.to_string().into()).clone();
-                LogJob::Append { entries, state, mark: FlushMark::default(), is_only_copy: false }
+                LogJob::Append { entries, state, mark: Some(FlushMark::default()), is_only_copy: false }
             }
         }
     }
@@ -115,7 +115,7 @@ fn a_shard_that_must_wait_for_a_purge_holds_up_no_other() {
         let entries = vec![LogEntry { index: LogIndex(index), term: Term(1), data: Bytes::new() }];
         Job::Shard(
             shard,
-            LogJob::Append { entries, state: "s".into(), mark: FlushMark::default(), is_only_copy: false },
+            LogJob::Append { entries, state: "s".into(), mark: Some(FlushMark::default()), is_only_copy: false },
         )
     };
     let ends = || Vec::from_iter(log.replicas().unwrap().into_iter().map(|it| it.entries.unwrap().end().0));

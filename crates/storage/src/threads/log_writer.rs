@@ -155,7 +155,7 @@ impl LogWriter {
         }
         jobs.iter()
             .try_for_each(|job| match job {
-                Job::Shard(shard, LogJob::Append { mark, .. }) => self.rollback_guard.record(*shard, *mark),
+                Job::Shard(shard, LogJob::Append { mark: Some(mark), .. }) => self.rollback_guard.record(*shard, *mark),
                 Job::Shard(shard, LogJob::Remove) => self.rollback_guard.forget(*shard),
                 _ => Ok(()),
             })

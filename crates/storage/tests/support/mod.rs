@@ -93,7 +93,7 @@ pub(crate) fn append(indexes: impl IntoIterator<Item = u64>, term: u64, serial: 
     LogJob::Append {
         entries,
         state: format!("state {serial:06}").into(),
-        mark: FlushMark { lineage: 7, serial },
+        mark: Some(FlushMark { lineage: 7, serial }),
         is_only_copy: false,
     }
 }

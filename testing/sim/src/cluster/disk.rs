@@ -334,7 +334,7 @@ impl Platter {
                 *highest = entries.last().map_or(LogIndex::NONE, |entry| entry.index).max(*highest);
                 log.append(entries);
                 log.state = Some(state);
-                self.rollback_guard.insert(shard, mark);
+                self.rollback_guard.extend(mark.map(|mark| (shard, mark)));
             }
             LogJob::Trim(last) => {
                 let record = self.image.stores.get(&shard).and_then(|store| store.record.as_deref());

@@ -2,17 +2,22 @@
 //!
 //! No replica passes it on. So every lane of every other node is asked how its replicas stand, and is then told, until the shards
 //! of the named nodes serve or the request ends. Lanes are asked, and not the shards' members, since this node's list of those may be old.
+//!
+//! The replicas that wait may be left over from a group that has been replaced, and the lost nodes may be the only ones among them
+//! that knew. So each is told what every other replica of its shard has committed, and none is told while the nodes that have not
+//! answered could be a quorum.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Directory, Membership, ShardRecord};
+use loom_replica::Position;
 use loom_units::{LaneKey, Moment, NodeId, ShardId};
 use serde_json::json;
 
 use super::{ApiError, Progress, known_node};
 use crate::control::{Effect, name_of};
-use crate::network::control_message::{Message, Stance, TaskId};
+use crate::network::control_message::{Message, Stance, Stances, TaskId};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// Lanes are asked less often in a large cluster.
@@ -22,7 +27,7 @@ const ASK_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 pub(super) struct Declaration {
     nodes: Vec<NodeId>,
     /// Each lane's latest answer.
-    answers: BTreeMap<(NodeId, LaneKey), Vec<(ShardId, Stance)>>,
+    answers: BTreeMap<(NodeId, LaneKey), Stances>,
     next_ask: Moment,
     /// A lane has had time to answer and to be told once it has been asked three times.
     rounds: u32,
@@ -37,7 +42,7 @@ impl Declaration {
         Ok(Self { nodes: nodes.into_iter().collect(), answers: BTreeMap::new(), next_ask: now, rounds: 0 })
     }
 
-    pub(super) fn handle_stances(&mut self, from: (NodeId, LaneKey), stances: Vec<(ShardId, Stance)>) {
+    pub(super) fn handle_stances(&mut self, from: (NodeId, LaneKey), stances: Stances) {
         self.answers.insert(from, stances);
     }
 
@@ -70,14 +75,17 @@ impl Declaration {
             return Ok(Some(json!({ "nodes": names, "serving": true })));
         }
         if is_late {
-            let untold = self.untold(&waiting, directory);
+            let (untold, unheard) = (self.untold(&waiting, directory), self.unheard_quorum(directory));
             if untold.is_empty() {
                 return Ok(Some(json!({ "nodes": names, "serving": false })));
             }
+            let obstacle = match unheard {
+                Some(unheard) => format!("{} have not answered, and may have gone on with them", unheard.join(", ")),
+                None => format!("their replicas on {} have not taken the declaration", untold.join(", ")),
+            };
             let why = format!(
-                "some contexts have no leader, and their replicas on {} have not taken the declaration. Try again once \
-                 those nodes run and can be reached, or name them too if they are lost",
-                untold.join(", ")
+                "some contexts have no leader, and {obstacle}. Try again once those nodes run and can be reached, or \
+                 name them too if they are lost"
             );
             return Err(ApiError::new(503, "awaiting_replicas", why));
         }
@@ -88,7 +96,9 @@ impl Declaration {
     }
 
     fn stances(&self) -> impl Iterator<Item = (ShardId, NodeId, Stance)> {
-        self.answers.iter().flat_map(|(&(node, _), all)| all.iter().map(move |&(shard, stance)| (shard, node, stance)))
+        self.answers
+            .iter()
+            .flat_map(|(&(node, _), all)| all.iter().map(move |&(shard, stance, _)| (shard, node, stance)))
     }
 
     /// The names of the members of these shards that are not declared lost, and do not hold the declaration.
@@ -100,14 +110,33 @@ impl Declaration {
         untold.map(|(_, node)| name_of(directory, node)).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
+    /// The names of the nodes that have replicas, are not declared lost and have not answered, if they could be a shard's quorum.
+    fn unheard_quorum(&self, directory: &Directory) -> Option<Vec<String>> {
+        let has_answered = |node, lanes| (0..lanes).all(|lane| self.answers.contains_key(&(node, LaneKey(lane as u8))));
+        let unheard = directory.nodes().filter(|&(node, record)| {
+            !self.nodes.contains(&node) && !has_answered(node, record.lanes) && directory.is_in_a_shard(node)
+        });
+        let names: Vec<_> = unheard.map(|(_, record)| record.name.clone()).collect();
+        (names.len() > usize::from(directory.config()?.tolerate)).then_some(names)
+    }
+
     /// Nodes that seem to be down are asked too, since this one may have had no news of them.
     fn ask(&mut self, now: Moment, task_id: TaskId, directory: &Directory, effects: &mut Vec<Effect>) {
         self.next_ask = now + ASK_INTERVAL + ASK_INTERVAL_PER_NODE * directory.nodes().len() as u32;
         self.rounds += 1;
+        let may_tell = self.unheard_quorum(directory).is_none();
+        let mut commits = BTreeMap::<ShardId, Position>::new();
+        for &(shard, _, committed) in self.answers.values().flatten() {
+            let latest = commits.entry(shard).or_default();
+            *latest = committed.max(*latest);
+        }
         for (node, record) in directory.nodes().filter(|(node, _)| !self.nodes.contains(node)) {
             for lane in (0..record.lanes).map(|lane| LaneKey(lane as u8)) {
                 let stances = self.answers.get(&(node, lane)).into_iter().flatten();
-                let lacking = |&(shard, stance)| if let Stance::Lacks(it) = stance { Some((shard, it)) } else { None };
+                let lacking = |&(shard, stance, _)| match stance {
+                    Stance::Lacks(occasion) if may_tell => Some((shard, occasion, commits[&shard])),
+                    _ => None,
+                };
                 let (nodes, occasions) = (self.nodes.clone(), stances.filter_map(lacking).collect());
                 effects.push(Effect::Send(node, lane, Message::DeclareLost { task_id, nodes, occasions }));
             }

@@ -26,7 +26,7 @@ use super::query::ClusterQuery;
 use super::searches::SEARCH_LIMIT;
 use super::{Effect, keepers, name_of};
 use crate::history::{RECORDED_WITHIN_MS, REMEMBERED_MS};
-use crate::network::control_message::{Message, Question, Row, Stance, TaskId};
+use crate::network::control_message::{Message, Question, Row, Stances, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use backup::BackupRead;
 use drain::Drain;
@@ -184,7 +184,7 @@ impl OperatorApi {
         }
     }
 
-    pub(super) fn handle_stances(&mut self, task_id: TaskId, from: (NodeId, LaneKey), stances: Vec<(ShardId, Stance)>) {
+    pub(super) fn handle_stances(&mut self, task_id: TaskId, from: (NodeId, LaneKey), stances: Stances) {
         if let Some(Task { work: Work::Lost(declaration), .. }) = self.tasks.get_mut(&task_id) {
             declaration.handle_stances(from, stances);
         }

@@ -9,13 +9,13 @@
 
 use loom_units::{GenerationId, LogIndex, Moment, NodeId, Term};
 
-use crate::RecoveryStatus;
 use crate::lineages::Rejoined;
 use crate::log::Position;
 use crate::message::Status;
 use crate::outbox::Outbox;
 use crate::replica::Replica;
 use crate::replica::follower::Following;
+use crate::{RecoveryStatus, payload};
 
 impl Replica {
     /// How this node last rejoined, committed or not. It may be out of date until all that is committed is applied,
@@ -36,6 +36,22 @@ impl Replica {
         let probed = contact.last_status.map_or(Position::default(), |status| status.probed);
         let is_latest = self.rejoined(node).is_none_or(|last| last.lineage == contact.lineage || last.at <= probed);
         is_latest.then_some(contact.lineage)
+    }
+
+    /// Logs the lineage of each member that has none in the log. A group forgets the lineages of those that it removes, and
+    /// may take one back whose replica is still trusted, and so does not rejoin. Earlier releases made voters of such replicas.
+    pub(in crate::replica) fn name_unknown_lineages(&mut self) {
+        let lead = self.lead.as_ref().expect("only a leader ticks");
+        if self.applied() < lead.first_index || self.is_transferring() {
+            return;
+        }
+        let following = lead.peers.iter().filter(|peer| peer.matched >= lead.first_index);
+        let contacts = following.filter_map(|peer| self.outbox.contact(peer.node));
+        let lineages = contacts.map(|it| (it.node, it.lineage)).chain([(self.host.node, self.writer.lineage())]);
+        let unknown: Vec<_> = lineages.filter(|&(node, _)| self.rejoined(node).is_none()).collect();
+        if !unknown.is_empty() {
+            self.consensus.append_own(payload::encode_lineages(&unknown));
+        }
     }
 
     /// The last entry that this replica holds, or has given up its log for.

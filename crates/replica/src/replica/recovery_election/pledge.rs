@@ -19,8 +19,7 @@ impl Replica {
         let lead = self.lead.as_mut().expect("only a leader ticks");
         let first_index = lead.first_index;
         let held_by = |node: NodeId| lead.peer(node).map_or(self.writer.flushed, |peer| peer.matched);
-        let holders = self.members.voters.iter().filter(|&&node| held_by(node) >= first_index).count();
-        let may_ask = holders >= self.members.quorum() && !is_founding;
+        let may_ask = self.members.is_quorum(|node| held_by(node) >= first_index) && !is_founding;
         for peer in lead.peers.iter_mut().filter(|peer| peer.pledge != Pledge::Given) {
             let is_awaited = lead.named.contains(&peer.node) && peer.matched < first_index;
             if !is_awaited {

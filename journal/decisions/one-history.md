@@ -1,0 +1,27 @@
+# One history through changes of members
+
+2027-01-09 · replication · current
+
+## The problem
+
+Six bugs lay where changes of members meet old disks. The rules for old disks had been argued for a fixed group. A change of members then erased a disk, forgot a lineage, and passed through six voters, and no rule counted those.
+[The manual](../../docs/internals/replication.md#why-a-shard-has-one-history) has the new argument.
+
+## Options
+
+| for | option | verdict |
+| --- | --- | --- |
+| a former group | Erase left-over replicas when gossip says so | It is a race, and a partition wins it. |
+| | An empty node never answers a recovery election | A blackout with one wiped disk would need an operator. |
+| | Each recovery election asks the whole cluster | A shard would wait for machines that it has never used. Only `loom lost` does this. |
+| | **Tombstones** | Chosen. A snapshot already had a replica vote as if it held what it gave up, and erasure now uses the same field. |
+| a lost tombstone | Compare the directory's term | A first guess, and wrong: one leader can replace all its fellows in one term. |
+| | **Publish the committed position after each change** | Chosen. It is a true fact however late it comes. |
+| six voters | Remove first, then add | Four voters tolerate one loss. |
+| | Never move within a zone | With three zones there may be nowhere else. |
+| | **A joint membership** | Chosen. `raft` has it, and it fits the stored form: the newcomer is also among the voters. |
+
+## What no rule can do
+
+Take an old group that is cut off from all later members, and in which every node that knew of the change has lost its disk and heard nothing since. It is in the same state as a group that never changed, which must go on.
+So such nodes count as lost until they have the directory again. An image that includes the machine's memory restores the rollback guard too, and can't be seen through either.
