@@ -13,7 +13,7 @@ A ticket has its context's id. `loom.visit` and `loom.leave` answer `no_such_con
 A ticket of an earlier release has no id, and still goes by the path.
 
 ## Test
-`namesakes::a_visit_goes_on_and_can_be_left_past_a_namesake` and `a_visitor_hears_that_its_context_was_deleted_though_it_has_a_namesake`, among the API's tests.
+`namesakes::a_visit_goes_on_and_can_be_left_past_a_namesake` and `a_visitor_hears_that_its_context_was_deleted_though_it_has_a_namesake`, among the API's tests. The clients' suite has "visits follow their context past namesakes".
 
 ## Cost
 A ticket has 64 digits, and had 50.

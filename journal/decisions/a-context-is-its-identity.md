@@ -34,5 +34,9 @@ Only an address that is used again records a *succession*. The newest stays as l
 After a deletion the boundary is the deletion, so "have the owner create it, and send to it" works for a used name as for a fresh one.
 A record at each deletion was rejected, since a deletion must need no room. One at each creation would have the sweep rewrite every page.
 
+## In the simulator
+Only the caravan had namesakes, and its check let a letter reach any rider who had ever had its address. In the new *inn* all lodgers have one name, and each address is refilled in the event that empties it.
+Letters, reports, retried timers and results carry serial numbers. Scripts hold letters, visits and mirrors at the worst moments. The other workloads are as they were, so that their seeds keep their meaning.
+
 ## What went wrong on the way
 A queue can now hold follow-ups for several contexts. One for the newcomer was turned back behind one that was redirected, and the queue stood still until its timeout, which never comes in a standalone world. It now starts over at once.

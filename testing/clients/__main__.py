@@ -56,6 +56,7 @@ async def main(languages, pattern):
         "packages: all have one version, and Unity's has a `.meta` for each file": check_packages,
         "real nodes: nothing is lost or doubled when one is killed, and another paused": real.through_faults,
         "real nodes: the realm's visits, feed, ranges and names work through its bindings": real.in_the_realm,
+        "real nodes: visits follow their context past namesakes": real.past_namesakes,
         "real nodes: certificates are checked, and tokens presented": real.with_tls_and_tokens,
         "real nodes: a slow or absent name server, and dead addresses, cost only time": names.through_trouble,
     }.items():

@@ -21,9 +21,11 @@ TURNS = 300
 
 
 @contextlib.asynccontextmanager
-async def cluster(application=EMBERFALL):
+async def cluster(application=EMBERFALL, **variables):
     """Starts five nodes, and gives each one's process id by its address."""
-    dev = await asyncio.create_subprocess_exec(application, "dev", "--port", "0", stdout=asyncio.subprocess.PIPE)
+    dev = await asyncio.create_subprocess_exec(
+        application, "dev", "--port", "0", stdout=asyncio.subprocess.PIPE, env=os.environ | variables
+    )
     try:
         nodes = {}
         while "is ready" not in (line := (await dev.stdout.readline()).decode()):
@@ -184,3 +186,24 @@ async def check_access(language, options):
 async def in_the_realm(languages):
     async with cluster(BINARIES / "realm") as nodes:
         await bindings.for_realm(languages, next(iter(nodes)))
+
+
+async def past_namesakes(languages):
+    async with cluster(BINARIES / "test-app", LOOM_TEST_APP="inn") as nodes, contextlib.AsyncExitStack() as stack:
+        options = {"addresses": list(nodes)}
+        players = {name: await stack.enter_async_context(driver(name, options)) for name in languages}
+        keeper = next(iter(players.values()))
+        for chamber in range(3):
+            await keeper.ask("call", to="/", event="open", args={"id": chamber})
+        for name, player in players.items():
+            player.do("attend", "visit", to="/chamber:0/lodger:x")
+            expect("visit" in await player.report("visit"), f"{name} can't attend")
+        for number, turn in enumerate(([0, 1], [1, 2], [0, 1])):
+            await keeper.ask("call", to="/", event="act", args={"id": 10 + number, "turn": turn})
+        await asyncio.sleep(7)  # Longer than a lease and the grace together.
+        visitors = (await keeper.ask("call", to="/chamber:2/lodger:x", event="visitors"))["ok"]
+        expect(visitors == len(players), f"{visitors} of {len(players)} visits have gone on")
+        await keeper.ask("call", to="/", event="act", args={"id": 20, "turn": [1, 2]})
+        for name, player in players.items():
+            report = await player.report("visit")
+            expect(report == {"ended": "no_such_context"}, f"its context was deleted, and {name} heard {report}")

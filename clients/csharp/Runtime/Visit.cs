@@ -9,6 +9,7 @@ namespace Loom
         /// <summary>The wait before a subscription is asked for again, if it has ended though its visit goes on.</summary>
         const double Pause = 0.05;
 
+        readonly Client client;
         readonly Session session;
         readonly Json ticket;
         string context;
@@ -16,10 +17,11 @@ namespace Loom
 
         internal Visit(Client client, Committed<Json> joined)
         {
+            this.client = client;
             session = client.Session();
             ticket = joined.Value;
             context = joined.Path;
-            Ended = Keep(client);
+            Ended = Keep();
         }
 
         /// <summary>The id that handlers see.</summary>
@@ -34,7 +36,7 @@ namespace Loom
             isLeaving = true;
             try
             {
-                await session.CallFollowing(context, "loom.leave", ticket);
+                await Call("loom.leave");
             }
             catch (RejectedException rejection) when (rejection.Code == "no_such_context")
             {
@@ -42,7 +44,25 @@ namespace Loom
             }
         }
 
-        async Task<string> Keep(Client client)
+        /// <summary>Goes after the context, however often that has changed owner.</summary>
+        async Task<Committed<Json>> Call(string name)
+        {
+            var to = context;
+            while (true)
+            {
+                try
+                {
+                    return await session.CallFollowing(to, name, ticket);
+                }
+                catch (RejectedException rejection) when (rejection.MovedTo != null)
+                {
+                    to = rejection.MovedTo;
+                }
+                await client.Delay(Pause);
+            }
+        }
+
+        async Task<string> Keep()
         {
             try
             {
@@ -52,7 +72,7 @@ namespace Loom
                     var end = new TaskCompletionSource<LoomException>();
                     client.Subscribe(Names.ChildPath(context, "loom.visit", Id), output => { }).Ended += end.SetResult;
                     await end.Task;
-                    var state = await session.CallFollowing(context, "loom.visit", ticket);
+                    var state = await Call("loom.visit");
                     if (!state.Value["ended"].IsNull) return isLeaving ? "left" : state.Value["ended"].AsString();
                     context = state.Path;
                     await client.Delay(Pause);

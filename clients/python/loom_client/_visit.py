@@ -5,9 +5,9 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any
 
-from ._errors import LoomError
+from ._errors import LoomError, Rejected
 from ._names import child_path
-from ._session import Session
+from ._session import Committed, Session
 from ._subscription import Subscription
 
 # The wait before a subscription is asked for again, if it has ended though its visit goes on.
@@ -36,7 +36,7 @@ class Visit:
         """Ends it at once. If the client is just closed, the visit ends only after its grace."""
         self._is_leaving = True
         try:
-            await self._session.call_following(self._context, "loom.leave", {"visit": self.id})
+            await self._call("loom.leave")
         except LoomError as error:
             if error.code != "no_such_context":
                 raise
@@ -50,9 +50,21 @@ class Visit:
                 return "left" if self._is_leaving else why
             await asyncio.sleep(PAUSE)
 
+    async def _call(self, event: str) -> Committed[Any]:
+        """Goes after the context, however often that has changed owner."""
+        context = self._context
+        while True:
+            try:
+                return await self._session.call_following(context, event, {"visit": self.id})
+            except Rejected as rejection:
+                if not rejection.moved_to:
+                    raise
+                context = rejection.moved_to
+            await asyncio.sleep(PAUSE)
+
     async def _ask_why(self) -> str | None:
         try:
-            state = await self._session.call_following(self._context, "loom.visit", {"visit": self.id})
+            state = await self._call("loom.visit")
         except LoomError as error:
             return error.code
         self._context = state.path

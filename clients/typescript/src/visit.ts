@@ -1,12 +1,14 @@
 // Attending a context. A visit is begun and ended by events, and kept in between by a subscription to its address.
 
-import { LoomError } from "./errors.js";
+import { LoomError, Rejected } from "./errors.js";
 import type { AnyApplication } from "./schema.js";
-import type { Session } from "./session.js";
+import type { Committed, Session } from "./session.js";
 import type { Subscription } from "./subscription.js";
 
 /** The wait before a subscription is asked for again, if it has ended though its visit goes on. */
 const PAUSE_MS = 50;
+
+const pause = (): Promise<void> => new Promise((wake) => setTimeout(wake, PAUSE_MS));
 
 type Subscribe = (address: string) => Promise<Subscription<unknown>>;
 
@@ -33,7 +35,7 @@ export class Visit {
   /** Ends it at once. If the client is just closed, the visit ends only after its grace. */
   async leave(): Promise<void> {
     this.isLeaving = true;
-    await this.session.callFollowing(this.context, "loom.leave", { visit: this.id }).catch((error: unknown) => {
+    await this.call("loom.leave").catch((error: unknown) => {
       if (!(error instanceof LoomError && error.code === "no_such_context")) throw error;
     });
   }
@@ -43,11 +45,25 @@ export class Visit {
       // Whatever ends the subscription, the query tells what that means for the visit.
       await Promise.allSettled([subscribe(this.address()).then((subscription) => subscription.next())]);
       if (this.isLeaving) return "left";
-      const { value, path } = await this.session.callFollowing(this.context, "loom.visit", { visit: this.id });
+      const { value, path } = await this.call("loom.visit");
       const { ended } = value as { ended: string | null };
       if (ended !== null) return this.isLeaving ? "left" : ended;
       this.context = path;
-      await new Promise((wake) => setTimeout(wake, PAUSE_MS));
+      await pause();
+    }
+  }
+
+  /** Goes after the context, however often that has changed owner. */
+  private async call(event: string): Promise<Committed<unknown> & { path: string }> {
+    let context = this.context;
+    for (;;) {
+      try {
+        return await this.session.callFollowing(context, event, { visit: this.id });
+      } catch (error) {
+        if (!(error instanceof Rejected) || !error.movedTo) throw error;
+        context = error.movedTo;
+      }
+      await pause();
     }
   }
 

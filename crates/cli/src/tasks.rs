@@ -1,6 +1,8 @@
 //! `tasks`: the calls to the outside that are parked.
 
-use anyhow::Result;
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
 use loom_client::{Operator, Path};
 use serde_json::Value;
@@ -19,6 +21,9 @@ const COLUMNS: &[Column] = &[
     Column("PARKED", "at", Form::Ago),
     Column("BECAUSE", "why", Form::Text),
 ];
+
+/// How often a task is looked for whose context keeps changing owner.
+const MAX_ROUNDS: usize = 16;
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -69,8 +74,9 @@ pub(crate) async fn run(args: TasksArgs, cluster: &Connection, screen: Screen) -
         None => LISTING.show(&operator, screen, &args.from, args.after, args.limit).await,
         Some(Action::Retry(choice)) => {
             // Another context may be at a deleted one's address by now, and would get its result.
-            let ids = choice.ids(&operator, |task| task["orphaned"] != true).await?;
-            let found = change(&operator, "tasks/retry", &ids, json!({})).await?;
+            let has_context = |task: &Value| task["orphaned"] != true;
+            let ids = choice.ids(&operator, has_context).await?;
+            let found = pursue(&operator, "tasks/retry", &ids, has_context).await?;
             report(screen, "Retried", found, ids.len())
         }
         Some(Action::Discard { choice, yes }) => {
@@ -81,10 +87,39 @@ pub(crate) async fn run(args: TasksArgs, cluster: &Connection, screen: Screen) -
                     ids.len()
                 ))?;
             }
-            let found = change(&operator, "tasks/discard", &ids, json!({})).await?;
+            let found = pursue(&operator, "tasks/discard", &ids, |_| true).await?;
             report(screen, "Discarded", found, ids.len())
         }
     }
+}
+
+/// Changes tasks, and returns how many. One whose id has changed meanwhile, since its context has left, is found again by its key.
+async fn pursue(operator: &Operator, endpoint: &str, ids: &[String], is_wanted: fn(&Value) -> bool) -> Result<usize> {
+    let (mut ids, mut changed, mut left) = (ids.to_vec(), 0, Vec::new());
+    for _ in 0..MAX_ROUNDS {
+        let asked = std::mem::take(&mut ids);
+        let found = change(operator, endpoint, &asked, json!({})).await?;
+        changed += found;
+        if found == asked.len() {
+            break;
+        }
+        let by_key: BTreeMap<_, _> = asked.iter().filter_map(|id| Some((id.rsplit_once('@')?.1, id))).collect();
+        let look = |task: &Value| {
+            if by_key.get(&*text(&task["key"])).is_some_and(|id| task["id"] != **id) {
+                if is_wanted(task) { &mut ids } else { &mut left }.push(text(&task["id"]));
+            }
+        };
+        LISTING.visit(operator, &Path::root(), None, usize::MAX, look).await?;
+    }
+    left.extend(ids);
+    if let Some(first) = left.first() {
+        bail!(
+            "{changed} tasks were dealt with, but {} are still parked, such as {first}: their contexts have been deleted \
+             meanwhile, or keep changing owner",
+            left.len()
+        );
+    }
+    Ok(changed)
 }
 
 impl Choice {

@@ -4,11 +4,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use loom_protocol::{Path, visit};
-use serde::de::IgnoredAny;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{oneshot, watch};
 
-use crate::{Client, Error};
+use crate::{Client, Error, Session};
 
 /// The wait before a subscription is asked for again, if it has ended though its visit goes on.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -33,6 +33,19 @@ struct Ticket {
     visit: String,
 }
 
+impl Ticket {
+    /// Goes after the visit's context, however often that has changed owner.
+    async fn call<R: DeserializeOwned>(&self, session: &Session, context: &mut Path, event: &str) -> Result<R, Error> {
+        loop {
+            match session.call_following(context, event, self).await {
+                Ok(committed) => return Ok(committed.value),
+                Err(error) => *context = error.moved_to().cloned().ok_or(error)?,
+            }
+            tokio::time::sleep(PAUSE).await;
+        }
+    }
+}
+
 #[derive(Deserialize)]
 struct State {
     ended: Option<String>,
@@ -47,10 +60,7 @@ impl Client {
         tokio::spawn(async move {
             let why = tokio::select! {
                 why = client.keep(&mut context, &ticket) => why,
-                _ = is_left => {
-                    let session = client.session();
-                    session.call_following::<IgnoredAny>(&mut context, visit::LEAVE, &ticket).await.map(|_| "left".into())
-                }
+                _ = is_left => ticket.call::<IgnoredAny>(&client.session(), &mut context, visit::LEAVE).await.map(|_| "left".into()),
             };
             tell.send_replace(Some(why.unwrap_or_else(|error| error.code().unwrap_or("closed").into())));
         });
@@ -67,7 +77,7 @@ impl Client {
             {
                 while subscription.next().await.is_ok() {}
             }
-            if let Some(why) = session.call_following::<State>(context, visit::STATE, ticket).await?.value.ended {
+            if let Some(why) = ticket.call::<State>(&session, context, visit::STATE).await?.ended {
                 return Ok(why);
             }
             tokio::time::sleep(PAUSE).await;

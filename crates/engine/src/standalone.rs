@@ -276,7 +276,7 @@ impl Standalone {
 
     /// Retries or discards a parked task, as an operator does.
     pub fn remedy_task(&mut self, task: &TaskRef, remedy: TaskRemedy) -> Outcome {
-        self.operate(&task.context, AdminOp::Tasks { keys: vec![task.key], remedy })
+        self.operate(&task.context, AdminOp::Tasks(vec![(task.key, remedy)]))
     }
 
     /// The same for a dead letter.

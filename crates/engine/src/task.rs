@@ -15,6 +15,9 @@ use serde::{Deserialize, Serialize};
 /// array of the input and the result.
 pub const TASK_FINISHED: &str = ".finished";
 
+/// Ends the id under which a deleted context's task is listed. An id from before the deletion thus gives it to no namesake.
+pub(crate) const ORPHANED: &str = ".orphaned";
+
 /// A task's idempotency key: the time of the event that started it, and 64 random bits. It is written as 32 hex digits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TaskKey(pub(crate) [u8; 16]);
@@ -54,6 +57,7 @@ impl FromStr for TaskRef {
             let key = TaskKey(u128::from_str_radix(key, 16).ok()?.to_be_bytes());
             Some(Self { context: context.parse().ok()?, key })
         };
+        let text = text.strip_suffix(ORPHANED).unwrap_or(text);
         text.rsplit_once('@').and_then(parse).ok_or("the id of a task is `PATH@KEY`")
     }
 }
@@ -145,4 +149,14 @@ pub enum TaskRemedy {
     Retry,
     /// Gives them up.
     Discard,
+    /// Retries them, even those of a deleted context, which go to the one that has its address now.
+    Adopt,
+}
+
+impl TaskRemedy {
+    /// What it means for the task that was listed with this id.
+    #[must_use]
+    pub fn for_id(self, id: &str) -> Self {
+        if self == Self::Retry && id.ends_with(ORPHANED) { Self::Adopt } else { self }
+    }
 }

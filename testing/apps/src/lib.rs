@@ -11,6 +11,7 @@ pub mod cellar;
 pub mod fair;
 pub mod guild;
 pub mod harbor;
+pub mod inn;
 pub mod ladders;
 pub mod market;
 pub mod realm;

@@ -89,6 +89,10 @@ static class Driver
             case "name": return new JsonObject { { "name", Names.OfSubject(text("subject")) } };
             case "subscribe": return await Subscribe(label, text("to"), command.Find("from")?.AsInt64());
             case "mirror": return await Mirror(label, text("to"), command["changes"]);
+            case "attend":
+                var visit = await client.Attend(text("to"), command["args"]);
+                Report(label, new JsonObject { { "visit", visit.Id } });
+                return new JsonObject { { "ended", await visit.Ended } };
             case "close":
                 Open[label].Dispose();
                 return null;

@@ -46,6 +46,11 @@ const commands = {
     report(label, { first: outputs.first });
     for await (const update of outputs) report(label, update.op === "gap" ? { gap: update.next } : update);
   },
+  async attend({ as: label, to, args }) {
+    const visit = await client.attend(to, args);
+    report(label, { visit: visit.id });
+    return { ended: await visit.ended };
+  },
   async mirror({ as: label, to, changes }) {
     const mirror = await client.mirror(to);
     open.set(label, mirror);

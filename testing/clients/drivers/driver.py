@@ -53,6 +53,11 @@ class Driver:
         async for update in outputs:
             report(label, {"gap": update.next} if isinstance(update, Gap) else vars(update))
 
+    async def attend(self, command):
+        visit = await self.client.attend(command["to"], command["args"])
+        report(command["as"], {"visit": visit.id})
+        return {"ended": await visit.ended()}
+
     async def mirror(self, command):
         label = command["as"]
         mirror = self.open[label] = await self.client.mirror(command["to"])

@@ -94,6 +94,11 @@ impl Driver {
             }
             "name" => report(&label, Ok(json!({"name": name_of_subject(&text("subject"))}))),
             "subscribe" => self.spawn(label.clone(), listen(client, label, to, command["from"].as_u64())),
+            "attend" => self.spawn(label.clone(), async move {
+                let mut visit = client.attend(&to, &args).await?;
+                report(&label, Ok(json!({"visit": visit.id()})));
+                Ok(json!({"ended": visit.ended().await}))
+            }),
             "mirror" => {
                 let (sender, wishes) = mpsc::unbounded_channel();
                 let pattern = serde_json::from_value(command["changes"].clone())?;

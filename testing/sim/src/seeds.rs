@@ -16,7 +16,7 @@ use crate::simulation::Simulation;
 use crate::trace::trace;
 use crate::violation::Violation;
 use crate::workloads::{
-    Arcade, Caravan, Emberfall, Fair, Grove, Guild, Harbor, Ladders, Orchard, Programs, Realm, Skirmish, Workload,
+    Arcade, Caravan, Emberfall, Fair, Grove, Guild, Harbor, Inn, Ladders, Orchard, Programs, Realm, Skirmish, Workload,
 };
 
 /// What a run did.
@@ -88,6 +88,9 @@ pub const OVERLOAD_SEEDS: Range<u64> = 4_500_000_000..5_000_000_000;
 /// These seeds play the skirmish (mirrors).
 pub const MIRROR_SEEDS: Range<u64> = 6_700_000_000..6_800_000_000;
 
+/// These seeds play the inn (namesakes).
+pub const NAMESAKE_SEEDS: Range<u64> = 6_200_000_000..6_300_000_000;
+
 /// These seeds play the ladders (ranges and ranks).
 pub const RANGE_SEEDS: Range<u64> = 6_300_000_000..6_400_000_000;
 
@@ -115,6 +118,7 @@ fn run_guarded(seed: u64, backups: bool) -> Result<Summary, Failure> {
         (_, false) if OVERLOAD_SEEDS.contains(&seed) => run::<Grove>(seed, backups),
         _ if seed >= FIRST_CARAVAN_SEED => run::<Caravan>(seed, backups),
         _ if REALM_SEEDS.contains(&seed) => run::<Realm>(seed, backups),
+        _ if NAMESAKE_SEEDS.contains(&seed) => run::<Inn>(seed, backups),
         _ if RANGE_SEEDS.contains(&seed) => run::<Ladders>(seed, backups),
         _ if FAIR_SEEDS.contains(&seed) => run::<Fair>(seed, backups),
         _ if MIRROR_SEEDS.contains(&seed) => run::<Skirmish>(seed, backups),

@@ -202,6 +202,7 @@ fn main() -> ExitCode {
         rescues::directories_of_formats_4_and_5_are_rescued_with_all_that_they_held,
         rescues::disks_from_before_a_salvage_undo_nothing,
         rescues::a_lone_node_whose_log_is_damaged_gives_its_checkpoint_even_once_that_is_set_aside,
+        tasks::a_parked_task_is_retried_by_the_id_that_it_had_before_its_context_changed_owner,
         tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
         tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];

@@ -179,3 +179,18 @@ pub(crate) fn tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_
     loom.says(&format!("tasks discard --yes {}", id(0)), "Discarded: 1.");
     loom.says("tasks", "No task is parked.");
 }
+
+pub(crate) fn a_parked_task_is_retried_by_the_id_that_it_had_before_its_context_changed_owner() {
+    let provider = Provider::start();
+    let (_cluster, loom) = provider.cluster(Options { nodes: 1, ..Options::default() });
+    join(&loom, "ada");
+    buy(&loom, ADA, 20);
+    provider.next().answer(401);
+    loom.soon_says("tasks", "the provider said 401");
+    let id = loom.json("tasks")["tasks"][0]["id"].take();
+    loom.says(r#"call / foster {"ward":"ada","guardian":"bob"}"#, "");
+    join(&loom, "ada");
+    loom.soon_says("tasks", "/player:bob/player:ada@");
+    loom.says(&format!("tasks retry {}", id.as_str().unwrap()), "Retried: 1.");
+    provider.pay_until(&loom, "/player:bob/player:ada", 20);
+}

@@ -38,10 +38,11 @@ pub(crate) struct Till {
     players: Children<Player>,
 }
 
-#[loom::context(owner = Till, placement = Apart)]
+#[loom::context(owner = [Till, Self], placement = Apart)]
 pub(crate) struct Player {
     gems: Counter,
     clock: Value<Clock>,
+    wards: Children<Player>,
 }
 
 #[loom::data]
@@ -59,6 +60,12 @@ impl Till {
     fn join(&self, player: Name) {
         self.players.create(&player);
     }
+
+    #[event]
+    fn foster(&self, cx: &Cx<Self>, ward: Name, guardian: Name) {
+        let parcel = self.players.detach(&ward, &cx.address().child::<Player>(&guardian)).unwrap();
+        self.players.get_or_create(&guardian).take_in(parcel);
+    }
 }
 
 #[loom::events]
@@ -66,6 +73,11 @@ impl Player {
     #[event]
     fn buy(&self, cx: &Cx<Self>, gems: u32, #[default] in_haste: bool) -> String {
         if in_haste { cx.start::<hurry>(gems) } else { cx.start::<charge>(gems) }
+    }
+
+    #[internal]
+    fn take_in(&self, ward: Parcel<Self>) {
+        assert!(self.wards.attach(ward).is_ok());
     }
 
     #[on_finished(charge)]

@@ -2,22 +2,23 @@
 //!
 //! A visit is a timer of its context that has been due since the visit began. So it fails over, moves, changes owner and is restored
 //! as any timer is, and it ends exactly once. This part only *holds* such timers, in memory, and logs nothing for that. Whoever
-//! comes to own a visit gives the gateways a lease's time to find it, and then the visit's grace.
+//! comes to own a visit gives the gateways a lease's time to find it, and then the visit's grace. A change of owner does
+//! not start those times afresh for a visit whose client has not been heard of.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use loom_protocol::{Path, visit};
+use loom_protocol::{Path, Payload, visit};
 use loom_units::Moment;
 use smallvec::SmallVec;
 
 use super::timers::TimerEntry;
 use crate::core::Core;
-use crate::message::roll_call::{Absence, RollAnswer, RollCall};
-use crate::message::{GatewayId, ToGateway};
+use crate::message::roll_call::{Absence, Absentees, RollAnswer, RollCall};
+use crate::message::{BetweenShards, GatewayId, ToGateway};
 use crate::outbox::Outbox;
 use crate::state::layout::{EXISTS, TIMER, join};
-use crate::state::{Subtree, Usage};
+use crate::state::{Slot, Subtree, Usage};
 
 const REVIEW_EVERY: Duration = Duration::from_millis(100);
 const CHECK_AGAIN_AFTER: Duration = Duration::from_millis(10);
@@ -49,6 +50,10 @@ pub(crate) struct Attendance {
     unchecked: VecDeque<(Path, u8)>,
     /// The timers of contexts that are still on their way here.
     arriving: Vec<TimerEntry>,
+    /// The unvouched visits whose timers the event that is being committed has removed, each with the time that it has left.
+    departing: BTreeMap<Path, Vec<(String, Duration)>>,
+    /// The same for visits that are about to arrive, by their addresses, each with the age until which it is expected.
+    expected: BTreeMap<Path, (Duration, Duration)>,
     /// For how long this part has been running and able to listen. All its deadlines go by this.
     age: Duration,
     aged_at: Moment,
@@ -60,6 +65,8 @@ struct Visit {
     timer: Option<TimerEntry>,
     rolls: SmallVec<[u64; 1]>,
     lapses: Option<Duration>,
+    /// How long before its grace began it was last heard of.
+    delay: Duration,
 }
 
 struct Roll {
@@ -82,7 +89,7 @@ fn context_of(address: &Path) -> Path {
 impl Attendance {
     #[inline]
     fn is_empty(&self) -> bool {
-        self.visits.is_empty() && self.rolls.is_empty() && self.arriving.is_empty()
+        self.visits.is_empty() && self.rolls.is_empty() && self.arriving.is_empty() && self.expected.is_empty()
     }
 
     /// Takes a timer that has come due, if it is a visit's. Any other is handed back, to be fired.
@@ -98,6 +105,9 @@ impl Attendance {
                 self.grow_older(core.now.moment);
                 self.visits.entry(address.clone()).or_default().timer = Some(timer);
                 self.await_voucher(&address, RollCall::LEASE);
+                if let Some((left, _)) = self.expected.remove(&address) {
+                    self.hasten(address, left);
+                }
             }
         }
         None
@@ -120,8 +130,65 @@ impl Attendance {
             let wait = delay + visit::grace_of(visit::ticket_at(address).unwrap_or_default());
             #[cfg(feature = "planted")]
             let wait = if crate::planted::is_planted(crate::planted::Bug::NoGrace) { delay } else { wait };
-            visit.lapses = Some(self.age + wait);
+            (visit.lapses, visit.delay) = (Some(self.age + wait), delay);
             self.unvouched.insert((self.age + wait, address.clone()));
+        }
+    }
+
+    /// Has a visit that is on no roll lapse within `left`, once it has arrived.
+    fn hasten(&mut self, address: Path, left: Duration) {
+        let Some(visit) = self.visits.get_mut(&address) else {
+            self.expected.insert(address, (left, self.age + RollCall::LEASE));
+            return;
+        };
+        if let Some(lapses) = &mut visit.lapses {
+            self.unvouched.remove(&(*lapses, address.clone()));
+            *lapses = self.age.saturating_add(left).min(*lapses);
+            self.unvouched.insert((*lapses, address));
+        }
+    }
+
+    pub(crate) fn handle_absentees(&mut self, core: &mut Core, mut absentees: Box<Absentees>) {
+        if core.state.map.owns(&absentees.context) {
+            self.grow_older(core.now.moment);
+            for (ticket, left) in &absentees.visits {
+                if let Ok(address) = absentees.context.child(visit::KIND, ticket) {
+                    self.hasten(address, *left);
+                }
+            }
+        } else if let Some(shard) = core.next_hop(&absentees.context, &mut absentees.redirects) {
+            core.outbox.to_shard(shard, BetweenShards::Absentees(absentees));
+        }
+    }
+
+    /// A context has left `from`, after its timers.
+    pub(super) fn note_departure(&mut self, core: &mut Core, from: Slot, to: Option<&Path>) {
+        if let Some((visits, to)) = self.departing.remove(&core.state.pages[from].path).zip(to) {
+            self.handle_absentees(core, Box::new(Absentees { context: to.clone(), visits, redirects: 0 }));
+        }
+    }
+
+    #[inline]
+    pub(super) fn end_commit(&mut self) {
+        if !self.departing.is_empty() {
+            self.departing.clear();
+        }
+    }
+
+    /// A client has asked `context` about its visit. It may be following a context that never rests for long enough to be vouched at.
+    pub(crate) fn note_question(&mut self, now: Moment, context: &Path, args: &Payload) {
+        #[derive(serde::Deserialize)]
+        struct Question {
+            visit: String,
+        }
+        if let Ok(Question { visit }) = args.to_value()
+            && let Ok(address) = context.child(visit::KIND, &visit)
+            && let Some(lapses) =
+                self.visits.get_mut(&address).and_then(|it| it.lapses.take_if(|_| !it.delay.is_zero()))
+        {
+            self.grow_older(now);
+            self.unvouched.remove(&(lapses, address.clone()));
+            self.await_voucher(&address, RollCall::LEASE);
         }
     }
 
@@ -185,8 +252,15 @@ impl Attendance {
 
     /// A timer of `context` has been removed: by its visit's end, or with its context.
     #[inline]
-    pub(super) fn note_removed_timer(&mut self, context: &Path, name: &[u8], outbox: &mut Outbox) {
+    pub(super) fn note_removed_timer(&mut self, now: Moment, context: &Path, name: &[u8], outbox: &mut Outbox) {
         if let Some(address) = address_of(context, name) {
+            self.grow_older(now);
+            if let Some(&Visit { lapses: Some(lapses), delay, .. }) = self.visits.get(&address) {
+                // A client that comes back within its grace has yet to find the context.
+                let left = (lapses + RollCall::LEASE).saturating_sub(self.age + delay);
+                let ticket = visit::ticket_at(&address).unwrap_or_default().to_owned();
+                self.departing.entry(context.clone()).or_default().push((ticket, left));
+            }
             self.strike_off(&address, &Absence::Over, outbox);
         }
     }

@@ -1,7 +1,7 @@
 //! How jobs end. An event's stamp, its effects, its decision and its retry record all go into one batch.
 
 use loom_protocol::backup::{self, Opened};
-use loom_protocol::{Encoding, ErrorCode, Outcome, Payload, Rejection, Stamp};
+use loom_protocol::{Encoding, ErrorCode, Outcome, Payload, Rejection, Stamp, visit};
 use loom_units::{Moment, ShardId};
 use serde_bytes::ByteBuf;
 
@@ -79,7 +79,12 @@ impl Executor {
         }
         let Parts { core, background, outgoing_moves, .. } = parts;
         match (&job.origin, &outcome) {
-            (Origin::Call(call), _) if self.runner.footprint.is_query => self.jobs.recent_queries.note(&call.id),
+            (Origin::Call(call), _) if self.runner.footprint.is_query => {
+                self.jobs.recent_queries.note(&call.id);
+                if job.method == visit::STATE {
+                    background.attendance.note_question(core.now.moment, &job.to, &job.args);
+                }
+            }
             (Origin::Call(call), _) => background.reclaimer.remember(core, slot, &call.id, &outcome),
             (Origin::Admin { reply_to, operation }, Outcome::Ok(..)) => {
                 if **operation == AdminOp::ListNames {

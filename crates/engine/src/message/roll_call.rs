@@ -40,6 +40,18 @@ pub enum RollAnswer {
     Unknown,
 }
 
+/// Tells the shard to which a context has gone of the visits for which nobody vouched when it left. They would otherwise never lapse
+/// while it keeps changing owner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Absentees {
+    /// The context's new address.
+    pub(crate) context: Path,
+    /// Their tickets, each with the time that the visit has left.
+    pub(crate) visits: Vec<(String, Duration)>,
+    /// How many shards have passed this on.
+    pub(crate) redirects: u8,
+}
+
 /// Why a visit was struck off a roll.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Absence {

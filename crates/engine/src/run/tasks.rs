@@ -53,10 +53,10 @@ impl Scope {
     }
 
     /// Retries or discards parked tasks at an address, where no context need exist. The result is JSON.
-    pub(super) fn remedy_tasks(&self, keys: &[TaskKey], remedy: TaskRemedy) -> Vec<u8> {
+    pub(super) fn remedy_tasks(&self, remedies: &[(TaskKey, TaskRemedy)]) -> Vec<u8> {
         let (mut run, slot) = self.own_page();
         let mut found = 0;
-        for &key in keys {
+        for &(key, remedy) in remedies {
             found += usize::from(run.remedy_task(slot, key, remedy));
         }
         format!(r#"{{"found":{found}}}"#).into_bytes()
@@ -126,14 +126,16 @@ impl Run {
             let task = StoredTask::decode(&stored);
             match remedy {
                 _ if !task.is_parked() => return false,
-                TaskRemedy::Retry => self.write(slot, Kind::Put, &key.cell(), &task.unpark(now_ms).encode()),
+                TaskRemedy::Retry | TaskRemedy::Adopt => {
+                    self.write(slot, Kind::Put, &key.cell(), &task.unpark(now_ms).encode())
+                }
                 TaskRemedy::Discard => self.remove_task(slot, key, &task),
             }
             return true;
         }
         let Some(orphan) = self.copy_of(slot, &key.orphan_cell()) else { return false };
-        if remedy == TaskRemedy::Retry {
-            if self.copy_of(slot, EXISTS).is_none() {
+        if remedy != TaskRemedy::Discard {
+            if remedy == TaskRemedy::Retry || self.copy_of(slot, EXISTS).is_none() {
                 return false;
             }
             let task = StoredTask::decode(&orphan).unpark(now_ms);

@@ -89,8 +89,9 @@ impl<R: Root> Sandbox<R> {
 
     #[track_caller]
     fn remedy_task(&self, parked: &Value, remedy: TaskRemedy) -> bool {
-        let task: TaskRef = parse(parked["id"].as_str().unwrap_or_default());
-        match self.engine.borrow_mut().remedy_task(&task, remedy) {
+        let id = parked["id"].as_str().unwrap_or_default();
+        let task: TaskRef = parse(id);
+        match self.engine.borrow_mut().remedy_task(&task, remedy.for_id(id)) {
             Outcome::Ok(_, answer) => answer.to_json().is_ok_and(|answer| answer["found"] == 1),
             failure => panic!("{task}: {failure:?}"),
         }

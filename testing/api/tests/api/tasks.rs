@@ -354,6 +354,18 @@ fn a_deleted_context_leaves_its_tasks_parked_at_its_address() {
 }
 
 #[test]
+fn an_id_from_before_a_deletion_gives_the_task_to_no_namesake() {
+    for world in worlds() {
+        buy(&world, "7");
+        world.tasks::<charge>()[0].fail(Retry::by_operator("bad credentials"));
+        let listed = the_parked(&world);
+        world.root().raze();
+        world.root().join();
+        assert!(!world.retry_task(&listed) && the_parked(&world)["orphaned"] == true);
+    }
+}
+
+#[test]
 fn a_task_waits_out_a_build_that_lacks_it() {
     for world in worlds() {
         let key = buy(&world, "7");

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use loom_engine::Application;
-use loom_protocol::{Encoding, Outcome, Path, Payload};
+use loom_protocol::{Encoding, Path, Payload};
 use loom_test_apps::caravan::{Diary, Fallback};
 use loom_units::Random;
 use serde_json::{Value, json};
@@ -242,11 +242,5 @@ enum End<'a> {
 }
 
 fn last_diaries(events: &[CaravanEvent], exchanges: &[Exchange]) -> Result<Vec<Diary>, Violation> {
-    let read = events.iter().zip(exchanges).rfind(|(event, _)| matches!(event, CaravanEvent::Diaries));
-    match read.and_then(|(_, exchange)| exchange.ending.as_ref()) {
-        Some((_, Outcome::Ok(_, result))) => {
-            result.to_value().map_err(|bad| Violation::new("follow_ups", bad.to_string()))
-        }
-        ending => Err(Violation::new("follow_ups", format!("reading the diaries gave {ending:?}"))),
-    }
+    super::last_result("follow_ups", events, exchanges, |event| matches!(event, CaravanEvent::Diaries))
 }

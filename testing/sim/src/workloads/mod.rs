@@ -7,6 +7,7 @@ mod fair;
 mod grove;
 mod guild;
 mod harbor;
+mod inn;
 mod ladders;
 mod programs;
 mod realm;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_engine::Application;
-use loom_protocol::Path;
+use loom_protocol::{Outcome, Path};
 use loom_units::Random;
 use serde_json::Value;
 
@@ -28,6 +29,7 @@ pub(crate) use self::grove::DENSE_ORCHARD_BYTES;
 pub use self::grove::{Grove, GroveEvent, Orchard, Step};
 pub use self::guild::{Guild, GuildEvent};
 pub use self::harbor::{Harbor, HarborEvent};
+pub use self::inn::{Inn, InnEvent};
 pub use self::ladders::{LadderEvent, Ladders};
 pub use self::programs::{Compared, Method, Op, ProgramEvent, Programs, Target, compare_layouts};
 pub use self::realm::{Realm, RealmEvent};
@@ -127,5 +129,19 @@ pub trait Workload {
         _calls: Option<&[OutsideCall]>,
     ) -> Result<(), Violation> {
         Ok(())
+    }
+}
+
+/// The result of the last event that `is_it` picks. If that has none, `check` has failed.
+fn last_result<E, R: serde::de::DeserializeOwned>(
+    check: &'static str,
+    events: &[E],
+    exchanges: &[Exchange],
+    is_it: impl Fn(&E) -> bool,
+) -> Result<R, Violation> {
+    let read = events.iter().zip(exchanges).rfind(|(event, _)| is_it(event));
+    match read.and_then(|(_, exchange)| exchange.ending.as_ref()) {
+        Some((_, Outcome::Ok(_, result))) => result.to_value().map_err(|bad| Violation::new(check, bad.to_string())),
+        ending => Err(Violation::new(check, format!("the closing read gave {ending:?}"))),
     }
 }

@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use loom_test_apps::{archive, attic, caravan, cellar, guild, harbor, market, realm, skirmish, tavern};
+use loom_test_apps::{archive, attic, caravan, cellar, guild, harbor, inn, market, realm, skirmish, tavern};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -16,6 +16,7 @@ fn main() -> ExitCode {
         Ok("guild-first") => loom::main::<guild::first::Guild>(),
         Ok("guild-added") => loom::main::<guild::added::Guild>(),
         Ok("guild-upgraded") => loom::main::<guild::upgraded::Guild>(),
+        Ok("inn") => loom::main::<inn::Inn>(),
         Ok("market") => loom::main::<market::Market>(),
         Ok("realm") => loom::main::<realm::Realm>(),
         Ok("skirmish-first") => loom::main::<skirmish::first::Skirmish>(),

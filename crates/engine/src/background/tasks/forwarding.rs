@@ -17,8 +17,6 @@ use crate::task::TaskRef;
 
 /// How long a shard keeps a result whose task may be about to arrive.
 const PATIENCE: Duration = Duration::from_secs(10);
-/// More mean that the shards' maps are changing.
-const MAX_REDIRECTS: u8 = u8::MAX;
 
 pub(super) struct ResultToForward {
     pub(super) found: StrayResult,
@@ -67,12 +65,8 @@ impl Tasks {
     }
 }
 
-/// Only the first shard guesses, since the guesses of several could lead round in a circle.
 fn pass_on(core: &mut Core, mut found: StrayResult) {
-    let known = core.state.redirect(&found.task.context).filter(|_| found.redirects > 0).map(|route| route.shard);
-    let shard = known.unwrap_or_else(|| core.likely_owner(&found.task.context));
-    if shard != core.shard && found.redirects < MAX_REDIRECTS {
-        found.redirects += 1;
+    if let Some(shard) = core.next_hop(&found.task.context, &mut found.redirects) {
         core.outbox.to_shard(shard, BetweenShards::StrayResult(Box::new(found)));
     }
 }

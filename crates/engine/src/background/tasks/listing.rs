@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::stored::StoredTask;
 use crate::state::State;
-use crate::task::{TaskKey, TaskRef};
+use crate::task::{ORPHANED, TaskKey, TaskRef};
 
 /// One listing stops once it has opened this many bytes of pages.
 const PAGE_BYTES_PER_LISTING: usize = 4 << 20;
@@ -34,7 +34,7 @@ impl ParkedTask {
     pub fn to_json(&self) -> serde_json::Value {
         let json = |payload: &Option<Payload>| payload.as_ref().and_then(|payload| payload.to_json().ok());
         serde_json::json!({
-            "id": self.id.to_string(),
+            "id": format!("{}{}", self.id, if self.is_orphaned { ORPHANED } else { "" }),
             "context": self.id.context,
             "key": self.id.key.to_string(),
             "task": self.kind,

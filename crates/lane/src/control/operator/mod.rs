@@ -351,8 +351,8 @@ impl OperatorApi {
             Request::DeadLetters { sender, numbers, remedy } => {
                 (Work::Remedy(sender, AdminOp::DeadLetters { numbers, remedy }, OpState::ToSend), MOVE_LIMIT)
             }
-            Request::Tasks { context, keys, remedy } => {
-                (Work::Remedy(context, AdminOp::Tasks { keys, remedy }, OpState::ToSend), MOVE_LIMIT)
+            Request::Tasks { context, remedies } => {
+                (Work::Remedy(context, AdminOp::Tasks(remedies), OpState::ToSend), MOVE_LIMIT)
             }
             Request::Drain(name) => {
                 let node = running_node(directory, &name)?;

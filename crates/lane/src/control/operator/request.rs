@@ -46,7 +46,7 @@ pub(super) enum Request {
     Consult(Wish),
     RestoreBans { bans: Vec<BanRecord>, only_check: bool },
     DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
-    Tasks { context: Path, keys: Vec<TaskKey>, remedy: TaskRemedy },
+    Tasks { context: Path, remedies: Vec<(TaskKey, TaskRemedy)> },
     SetRule { target: String, place: Option<Place> },
     Query { question: Question, whole_cluster: bool },
 }
@@ -259,12 +259,13 @@ impl Arguments<'_> {
     fn tasks(&self, remedy: TaskRemedy) -> Result<Request, ApiError> {
         let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {MAX_LIST} tasks of one context"));
         let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= MAX_LIST).ok_or_else(wrong)?;
+        let remedies = ids.iter().map(|id| remedy.for_id(id.as_str().unwrap_or_default()));
         let ids = ids.iter().map(task_ref).collect::<Result<Vec<_>, _>>()?;
         let context = within_limit("ids", ids.first().ok_or_else(wrong)?.context.clone())?;
         if ids.iter().any(|id| id.context != context) {
             return Err(wrong());
         }
-        Ok(Request::Tasks { context, keys: ids.iter().map(|id| id.key).collect(), remedy })
+        Ok(Request::Tasks { context, remedies: ids.iter().map(|id| id.key).zip(remedies).collect() })
     }
 
     /// A query has its numbers as strings.

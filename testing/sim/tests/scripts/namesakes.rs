@@ -1,0 +1,169 @@
+//! Follow-ups, visits and mirrors whose contexts give their addresses up to namesakes.
+
+use loom_lane::Start;
+use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload, visit};
+use loom_sim::workloads::{Inn, InnEvent};
+use loom_sim::{AS_VISITOR, Packet, Shape, Simulation, Violation};
+use loom_test_apps::inn::Diary;
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+
+use crate::stage::{GATEWAY, Script, Verdict, carries, ms, path};
+
+type Stage = Simulation<Inn>;
+
+/// Each chamber is on the node with its number, and its first lodger has that serial number.
+fn stage_in(shape: &Shape) -> Result<Stage, Violation> {
+    let mut inn = Stage::found(shape, 1)?;
+    inn.run_for(ms(1500))?;
+    inn.place(&path("/"), 6)?;
+    for number in 0..5 {
+        inn.place(&path(&format!("/chamber:{number}")), number)?;
+    }
+    Ok(inn)
+}
+
+fn ask<R: DeserializeOwned>(inn: &mut Stage, event: InnEvent) -> Result<R, Violation> {
+    let handle = inn.send(event);
+    let Outcome::Ok(_, result) = inn.reply(handle)? else { panic!("{event:?} has failed") };
+    Ok(result.to_value().unwrap())
+}
+
+fn post(inn: &mut Stage, id: u64, from: u64, to: u64) -> Verdict {
+    ask::<Value>(inn, InnEvent::Act { id, post: Some((from, to)), turn: None }).map(drop)
+}
+
+fn turn(inn: &mut Stage, id: u64, from: u64, to: u64) -> Verdict {
+    ask::<Value>(inn, InnEvent::Act { id, post: None, turn: Some((from, to)) }).map(drop)
+}
+
+/// The ids of the letters that the lodger with this serial number has got, and of those that it has taken back.
+fn letters_of(inn: &mut Stage, serial: u64) -> Result<[Vec<u64>; 2], Violation> {
+    let (living, _): (Vec<Diary>, Vec<Diary>) = ask(inn, InnEvent::Diaries)?;
+    let diary = living.into_iter().find(|diary| diary.serial == serial).unwrap();
+    Ok([diary.received, diary.returned].map(|letters| letters.iter().map(|letter| letter.id).collect()))
+}
+
+fn is_follow_up(packet: &Packet, from: usize, to: usize) -> bool {
+    (packet.from, packet.to) == (from, to) && carries!(packet, BetweenShards::FollowUp(_))
+}
+
+#[test]
+fn letters_under_way_each_reach_the_lodger_who_had_the_address_when_they_were_sent() -> Verdict {
+    for victim in [None, Some(0), Some(1)] {
+        let mut inn = stage_in(&Shape::of(7))?;
+        inn.cluster.hold(|packet| is_follow_up(packet, 0, 1));
+        for (letter, newcomer, next) in [(10, 20, 2), (11, 21, 3)] {
+            post(&mut inn, letter, 0, 1)?;
+            turn(&mut inn, newcomer, 1, next)?;
+        }
+        post(&mut inn, 13, 0, 1)?;
+        victim.inspect(|&node| inn.cluster.kill(node));
+        inn.release_all();
+        inn.finish()?;
+        for (serial, letter) in [(1, 10), (20, 11), (21, 13)] {
+            assert_eq!(letters_of(&mut inn, serial)?[0], [letter]);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_letter_that_outlasts_the_forwarding_address_comes_back_from_a_namesake() -> Verdict {
+    let mut shape = Shape::of(7);
+    shape.tuning.retry_window = ms(4000);
+    let mut inn = stage_in(&shape)?;
+    inn.cluster.hold(|packet| is_follow_up(packet, 0, 1));
+    post(&mut inn, 10, 0, 1)?;
+    turn(&mut inn, 20, 1, 2)?;
+    turn(&mut inn, 21, 1, 3)?;
+    inn.run_for(ms(15_000))?;
+    inn.release_all();
+    inn.finish()?;
+    assert_eq!(letters_of(&mut inn, 0)?[1], [10]);
+    Ok(())
+}
+
+#[test]
+fn a_senders_letters_keep_their_order_through_its_changes_of_owner_and_hold_up_no_others() -> Verdict {
+    for victim in [None, Some(0), Some(1), Some(2)] {
+        let mut inn = stage_in(&Shape::of(7))?;
+        inn.cluster.hold(|packet| is_follow_up(packet, 0, 4));
+        post(&mut inn, 10, 0, 4)?;
+        for (newcomer, letter, from) in [(20, 11, 0), (21, 13, 1)] {
+            turn(&mut inn, newcomer, from, from + 1)?;
+            post(&mut inn, letter, from + 1, 4)?;
+        }
+        post(&mut inn, 14, 2, 3)?;
+        inn.run_for(ms(3000))?;
+        assert_eq!(letters_of(&mut inn, 3)?[0], [14]);
+        victim.inspect(|&node| inn.cluster.kill(node));
+        inn.release_all();
+        inn.finish()?;
+        assert_eq!(letters_of(&mut inn, 4)?[0], [10, 11, 13]);
+    }
+    Ok(())
+}
+
+/// Makes the call with this `seq` for the player who visits.
+fn call_as_visitor(inn: &mut Stage, seq: u64, at: u64, event: &str, args: &Value) -> Result<Value, Violation> {
+    let (to, at, args) = (Inn::lodger(at), inn.cluster.unix_ms(), Payload::from_value(Encoding::Json, args).unwrap());
+    let call = Call { client: "visitor9".into(), seq, at, ack: 0, to, event: event.into(), args };
+    let connection = inn.send_once(GATEWAY, ClientMessage::Call(call));
+    inn.run_until("a reply", |this| !this.received(connection).is_empty())?;
+    let NodeMessage::Reply(reply) = &inn.received(connection)[0] else { panic!("{:?}", inn.received(connection)) };
+    let Outcome::Ok(_, result) = &reply.outcome else { panic!("{reply:?}") };
+    Ok(result.to_json().unwrap())
+}
+
+#[test]
+fn a_visit_to_a_restless_context_lapses_unless_its_client_keeps_asking_for_it() -> Verdict {
+    for (is_followed, pause) in [(false, 1500), (false, 20), (true, 20)] {
+        let mut inn = stage_in(&Shape::of(7))?;
+        let ticket = call_as_visitor(&mut inn, 1, 0, visit::ATTEND, &json!({}))?;
+        let address = Inn::lodger(0).child(visit::KIND, ticket["visit"].as_str().unwrap()).unwrap();
+        inn.subscribe(GATEWAY, &address, Start { cluster: Some(AS_VISITOR + 9), ..Start::default() });
+        inn.run_for(ms(6000))?;
+        let (left_at, mut hops) = (inn.cluster.time(), 0);
+        for (until, visitors) in [(3000, 1), (9000, u64::from(is_followed))] {
+            while inn.cluster.time() < left_at + ms(until) {
+                turn(&mut inn, 100 + hops, hops % 5, (hops + 1) % 5)?;
+                hops += 1;
+                inn.run_for(ms(pause))?;
+                if is_followed {
+                    assert_eq!(
+                        call_as_visitor(&mut inn, 1 + hops, hops % 5, visit::STATE, &ticket)?["ended"],
+                        Value::Null
+                    );
+                }
+            }
+            assert_eq!(ask::<u64>(&mut inn, InnEvent::Visitors(hops % 5))?, visitors, "after {until} ms of {pause}");
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_mirror_is_led_to_its_context_only_if_its_player_still_has_a_seat_there() -> Verdict {
+    let mut inn = stage_in(&Shape::of(7))?;
+    // The mirror with this id is that of the player `p1`.
+    let mirror = |inn: &mut Stage, identity| {
+        let message = ClientMessage::Mirror { id: 1, context: Inn::lodger(0).to_string(), from: None, identity };
+        let connection = inn.send_once(GATEWAY, message);
+        inn.run_for(ms(1000)).map(|()| inn.received(connection)[0].clone())
+    };
+    ask::<Value>(&mut inn, InnEvent::Befriend(0, true))?;
+    let NodeMessage::Update(first) = mirror(&mut inn, None)? else { panic!("a friend was refused") };
+    turn(&mut inn, 20, 0, 1)?;
+    turn(&mut inn, 21, 1, 2)?;
+    for (is_friend, told) in
+        [(true, (ErrorCode::NoSuchContext, Some(Inn::lodger(2)))), (false, (ErrorCode::Forbidden, None))]
+    {
+        ask::<Value>(&mut inn, InnEvent::Befriend(2, is_friend))?;
+        let NodeMessage::MirrorError { error, .. } = mirror(&mut inn, first.identity)? else {
+            panic!("it shows a namesake")
+        };
+        assert_eq!((error.code, error.moved_to.map(|to| *to)), told);
+    }
+    Ok(())
+}
