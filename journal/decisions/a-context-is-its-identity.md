@@ -40,3 +40,7 @@ Letters, reports, retried timers and results carry serial numbers. Scripts hold 
 
 ## What went wrong on the way
 A queue can now hold follow-ups for several contexts. One for the newcomer was turned back behind one that was redirected, and the queue stood still until its timeout, which never comes in a standalone world. It now starts over at once.
+
+At first only the moments of the two steps counted. The record of real clients then showed, in 3 of 14 runs on a starved machine, a follow-up that missed its receiver. In the one that was kept, an event had sent from another shard, stayed open while the address changed hands,
+and been stamped after that. Its follow-up went to the former context, though the event could have seen the newcomer. A postmark now also says when its event committed, and the stamps decide if the change fell in between.
+The opposite overlap is not left to the stamps: a newcomer whose event has been answered, but not yet resolved at its shard, must get what is sent next.

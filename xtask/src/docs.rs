@@ -13,17 +13,17 @@ use regex_lite::Regex;
 const BUDGETS: &[(&str, usize)] = &[
     ("README.md", 930),
     ("docs/guide.md", 1440),
-    ("docs/authoring.md", 3560),
+    ("docs/authoring.md", 3580),
     ("docs/live-game.md", 1600),
     ("docs/evolution.md", 2370),
-    ("docs/guarantees.md", 3110),
-    ("docs/protocol.md", 4040),
-    ("docs/dashboard.md", 480),
+    ("docs/guarantees.md", 3130),
+    ("docs/protocol.md", 4060),
+    ("docs/dashboard.md", 510),
     ("docs/operations.md", 2590),
     ("docs/recovery.md", 3320),
     ("docs/configuration.md", 1880),
     ("docs/monitoring.md", 1820),
-    ("docs/operator-api.md", 2530),
+    ("docs/operator-api.md", 2570),
     ("docs/releases.md", 690),
     ("docs/performance.md", 1080),
     ("docs/glossary.md", 800),
@@ -34,7 +34,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/internals/flow-control.md", 2450),
     ("docs/internals/feeds.md", 720),
     ("docs/internals/cluster.md", 1870),
-    ("docs/internals/testing.md", 1460),
+    ("docs/internals/testing.md", 1480),
 ];
 
 /// The two lists of known issues have no budget, so that no new entry pushes a true one out.

@@ -63,21 +63,39 @@ pub struct Postmark {
     pub(crate) clock: u64,
     /// For a sending, the latest that the time may have been. Otherwise the earliest.
     pub(crate) unix_ms: u64,
+    /// Only if the event spanned shards, and so may have been decided long after this step.
+    pub(crate) commit: Option<Commit>,
+}
+
+/// When an event took effect at the shard of a [`Postmark`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Commit {
+    /// The clock of the event's stamp.
+    pub(crate) stamp: u64,
+    pub(crate) clock: u64,
+    pub(crate) unix_ms: u64,
 }
 
 impl Postmark {
     /// Whether this sending is known to have come before `change`. The time is `now_ms` at most.
     ///
     /// The clocks of two shards say nothing about which of their events came first, so between those only the time can tell.
+    /// If the sending event was still open at the change, it may have seen the newcomer, and the stamps decide.
     pub(crate) fn precedes(&self, change: &Self, now_ms: u64) -> bool {
         if self.event == change.event {
-            self.place < change.place
-        } else if self.shard == change.shard {
-            self.clock < change.clock
-        } else {
-            // A change that lies in the future shows that the clocks have been set back.
-            self.unix_ms < change.unix_ms && change.unix_ms <= now_ms
+            return self.place < change.place;
         }
+        let is_earlier = |clock, unix_ms| {
+            if self.shard == change.shard {
+                clock < change.clock
+            } else {
+                // A change that lies in the future shows that the clocks have been set back.
+                unix_ms < change.unix_ms && change.unix_ms <= now_ms
+            }
+        };
+        let last_stamp_before = change.commit.map_or(change.clock, |commit| commit.stamp.saturating_sub(1));
+        is_earlier(self.clock, self.unix_ms)
+            && self.commit.is_none_or(|it| is_earlier(it.clock, it.unix_ms) || it.stamp <= last_stamp_before)
     }
 }
 

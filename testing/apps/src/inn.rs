@@ -104,6 +104,13 @@ impl Inn {
         }
     }
 
+    /// Has one lodger write to another, and only then looks who that is.
+    #[event]
+    pub fn post_and_look(&self, id: u64, from: u64, to: u64) -> u64 {
+        self.chambers.get_or_create(&from.into()).post(id, to, id);
+        self.chambers.get_or_create(&to.into()).serial()
+    }
+
     /// Reads the diaries of the lodgers who are there, and those of the deleted.
     #[event(read_only)]
     pub fn diaries(&self) -> (Vec<Diary>, Vec<Diary>) {

@@ -93,6 +93,7 @@ impl Run {
             shard: if self.conditions.has_common_clock { 0 } else { digest(self.state.me.0) },
             clock: self.state.totals.clock,
             unix_ms,
+            commit: None,
         }
     }
 

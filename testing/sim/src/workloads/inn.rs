@@ -40,6 +40,8 @@ pub enum InnEvent {
         /// The chamber that gets a new lodger, and the one to which its old lodger goes.
         turn: Option<(u64, u64)>,
     },
+    /// Sends a letter with this id from one chamber to another, whose lodger is to have that serial number. Then it reads the number.
+    PostAndLook(u64, u64, u64),
     /// Replaces a chamber's candle, which has just asked to be deleted.
     Relight(u64),
     /// Gives the player `p1` a seat at a chamber's lodger, or takes it away.
@@ -79,6 +81,9 @@ impl Workload for Inn {
         let (to, event, args) = match *event {
             InnEvent::Open(id) => (Path::root(), "open", json!({"id": id})),
             InnEvent::Act { id, post, turn } => (Path::root(), "act", json!({"id": id, "post": post, "turn": turn})),
+            InnEvent::PostAndLook(id, from, to) => {
+                (Path::root(), "post_and_look", json!({"id": id, "from": from, "to": to}))
+            }
             InnEvent::Relight(at) => (chamber(at), "relight", json!({})),
             InnEvent::Befriend(at, is) => (Self::lodger(at), "befriend", json!({"player": "p1", "is_friend": is})),
             InnEvent::Visitors(at) => (Self::lodger(at), "visitors", json!({})),

@@ -69,6 +69,22 @@ fn letters_under_way_each_reach_the_lodger_who_had_the_address_when_they_were_se
 }
 
 #[test]
+fn a_letter_is_for_the_newcomer_whom_its_event_goes_on_to_see() -> Verdict {
+    let mut inn = stage_in(&Shape::of(7))?;
+    inn.cluster.hold(|packet| packet.to == 1 && carries!(packet, BetweenShards::Prepare(_)));
+    let look = inn.send(InnEvent::PostAndLook(20, 0, 1));
+    inn.await_held()?;
+    inn.run_for(ms(10))?;
+    let held = inn.cluster.stop_holding();
+    turn(&mut inn, 20, 1, 2)?;
+    inn.cluster.release(held);
+    assert!(matches!(inn.reply(look)?, Outcome::Ok(_, seen) if seen.to_json().unwrap() == 20));
+    inn.run_for(ms(1000))?;
+    assert_eq!(letters_of(&mut inn, 20)?[0], [20]);
+    inn.finish()
+}
+
+#[test]
 fn a_letter_that_outlasts_the_forwarding_address_comes_back_from_a_namesake() -> Verdict {
     let mut shape = Shape::of(7);
     shape.tuning.retry_window = ms(4000);

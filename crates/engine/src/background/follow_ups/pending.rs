@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::forwarding::Redirect;
-use crate::addressee::{Addressee, Journey};
+use crate::addressee::{Addressee, Commit, Journey};
 use crate::replay::Replay;
 use crate::state::Damaged;
 use crate::state::layout::{FOLLOW_UP, Key, encode, join};
@@ -231,6 +231,14 @@ impl Pending {
     pub(crate) fn encode(&self) -> Vec<u8> {
         encode(&(self, self.at, self.caller, self.chase, &self.restored, &self.ties)).into_vec()
     }
+}
+
+/// The cell of a follow-up once its event has committed across shards, if that changes it.
+pub(in crate::background) fn with_commit(cell: &[u8], commit: Commit) -> Option<Vec<u8>> {
+    let mut pending = Pending::decode(cell).ok()?;
+    let Addressee::AsOf(postmark) = &mut pending.ties.addressee else { return None };
+    postmark.commit = Some(commit);
+    Some(pending.encode())
 }
 
 /// The next part of a cell, and the rest.

@@ -7,7 +7,7 @@ use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
 use super::latest_departure;
-use crate::addressee::{Journey, Postmark};
+use crate::addressee::{Commit, Journey, Postmark};
 use crate::state::layout::{Key, SUCCESSION, decode, encode, join};
 use crate::state::{Slot, State};
 
@@ -50,6 +50,14 @@ pub(super) fn first_after(cells: &Cells, path: &Path, sent: &Postmark, now_ms: u
     // A restore may have undone the newest.
     let standing = all.skip_while(|it| holder(cells, path).is_some_and(|holder| holder != it.newcomer));
     standing.take_while(|it| sent.precedes(&it.at, now_ms)).last()
+}
+
+/// Completes such a cell that an event across shards has written.
+pub(in crate::background) fn log_commit(state: &mut State, slot: Slot, key: &[u8], commit: Commit) {
+    if let Some(Ok(mut succession)) = state.pages[slot].cells.get(key).map(decode::<Succession>) {
+        succession.at.commit = Some(commit);
+        state.write(slot, Write::Put(key, &encode(&succession)));
+    }
 }
 
 /// Whether [`forget_old`] will find something to do, though nothing is written to the page.
