@@ -10,7 +10,7 @@ use loom_protocol::Path;
 use loom_protocol::message_pack::{Token, Tokens};
 use loom_protocol::schema::{Field, Kind, Member, Type};
 
-use super::kind_of;
+use super::{ids_of, kind_of};
 use crate::state::FieldId;
 
 /// The members of a stored value that its reader has passed over.
@@ -43,10 +43,12 @@ impl StoredMembers {
         for kind in kinds {
             let fields = all.0.entry(kind.name.clone()).or_default();
             for (name, field) in &kind.fields {
-                let (Declared(forms), form) =
-                    (fields.entry(FieldId::of(name).number()).or_default(), Form::of(kind, field));
-                if !forms.contains(&form) {
-                    Arc::make_mut(forms).push(form);
+                let form = Form::of(kind, field);
+                for id in ids_of(name, field) {
+                    let Declared(forms) = fields.entry(id.number()).or_default();
+                    if !forms.contains(&form) {
+                        Arc::make_mut(forms).push(form.clone());
+                    }
                 }
             }
         }

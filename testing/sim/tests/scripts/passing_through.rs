@@ -83,6 +83,11 @@ macro_rules! build {
                 }
 
                 #[event]
+                fn draft(&self, sack: Sack) {
+                    self.table.stage(&0, sack);
+                }
+
+                #[event]
                 fn relay(&self, cx: &Cx, from: String, to: String) -> Option<Sack> {
                     let way = format!("{from}, {to}");
                     let sack = match &*from {
@@ -292,6 +297,20 @@ fn gold_arrives_or_its_event_waits_wherever_the_contexts_are() -> Verdict {
     });
     assert!(count_whole(&outputs.collect(), &(NORTH, "outputs", Value::Null)) >= 5);
     assert!(mint.audit::<new::Town>()? > ways().len());
+    Ok(())
+}
+
+#[test]
+fn an_old_root_waits_to_replace_a_staged_row_with_gold_on_either_side_of_its_table() -> Verdict {
+    let (mut mint, sack) = (Mint::with::<new::Town>(1)?, json!({"sack": {"coins": 5, "gold": 500}}));
+    for _ in 0..2 {
+        assert!(committed(&mint.ask(("/", "mint", sack.clone()))?));
+        assert!(committed(&mint.ask(("/", "draft", sack.clone()))?));
+        mint.place([1, 0, 0])?;
+        let outcome = mint.ask(("/", "draft", json!({"sack": {"coins": 0}})))?;
+        assert!(matches!(&outcome, Outcome::Error(error) if error.code.is_retryable()), "{outcome:?}");
+        mint.place([0; 3])?;
+    }
     Ok(())
 }
 
