@@ -199,7 +199,9 @@ namespace Loom
             }
         }
 
-        void GiveUpAt(int index) => FailAt(index, new LoomException("given_up", "the call could not be sent before its deadline"));
+        void GiveUpAt(int index) => FailAt(index, GivenUp());
+
+        public static LoomException GivenUp() => new LoomException("given_up", "the call could not be sent before its deadline");
 
         void FailAt(int index, LoomException error)
         {

@@ -40,6 +40,8 @@ namespace Loom
         readonly Client client;
         readonly Outbox outbox;
         readonly double deadline;
+        /// <summary>When the time of the call ends whose later steps this sends.</summary>
+        double until = double.PositiveInfinity;
         readonly Whereabouts whereabouts;
 
         internal Session(Client client, Outbox outbox, double deadline, Whereabouts whereabouts)
@@ -58,6 +60,11 @@ namespace Loom
         /// </remarks>
         public Session WithDeadline(TimeSpan deadline) => new Session(client, outbox, deadline.TotalSeconds, whereabouts);
 
+        double DeadlineFromNow() => Math.Min(until, Clock.Now + deadline);
+
+        /// <summary>For the later steps of a call that is made now. They share its deadline.</summary>
+        Session ForLaterSteps() => new Session(client, outbox, deadline, whereabouts) { until = DeadlineFromNow() };
+
         /// <summary>
         /// Sends an event. The task fails with <see cref="RejectedException"/> if it changed nothing, and with
         /// <see cref="RefusedException"/> for a final error.
@@ -71,11 +78,12 @@ namespace Loom
         /// <summary>Sends an event, and reads its result.</summary>
         public Task<Committed<T>> Call<T>(string to, string name, Json args, Func<Json, T> read)
         {
-            var call = new TypedCall<T> { To = to, Deadline = Clock.Now + deadline, Read = read };
-            if (Whereabouts.IsNamed(to)) return call.Await(whereabouts.Call(this, to, name, args));
+            var call = new TypedCall<T> { To = to, Deadline = DeadlineFromNow(), Read = read };
+            if (Whereabouts.IsNamed(to)) return call.Await(whereabouts.Call(ForLaterSteps(), to, name, args));
             try
             {
                 call.Fields = Encode(to, name, args ?? NoArguments);
+                if (Clock.Now > until) throw Outbox.GivenUp();
                 client.Push(outbox, call);
             }
             catch (LoomException error)
@@ -91,11 +99,12 @@ namespace Loom
         /// </summary>
         public async Task<Committed<Json>> CallFollowing(string to, string name, Json args = null)
         {
+            var later = ForLaterSteps();
             for (var hops = 0; ; hops++)
             {
                 try
                 {
-                    return await Call(to, name, args);
+                    return await (hops == 0 ? this : later).Call(to, name, args);
                 }
                 catch (RejectedException rejection) when (rejection.MovedTo != null && hops < MaxHops)
                 {

@@ -33,3 +33,7 @@ class Refused(LoomError):
 
 class Ended(Refused):
     """A subscription or mirror is over: its context is gone, or the caller has lost the right to it."""
+
+
+def given_up() -> LoomError:
+    return LoomError("given_up", "the call could not be sent before its deadline")

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from time import monotonic
 
-from ._errors import LoomError, Refused
+from ._errors import LoomError, Refused, given_up
 from ._link import Link, Message
 from ._pool import OVERDUE, PATIENCE, Pool, backoff
 
@@ -164,7 +164,7 @@ class Outbox:
             self._unsent = deque(call for call in self._unsent if now <= call.deadline)
             self._next_deadline = min((call.deadline for call in self._unsent), default=math.inf)
         for call in late:
-            call.settle(LoomError("given_up", "the call could not be sent before its deadline"))
+            call.settle(given_up())
 
     def _send(self) -> None:
         self._pool.notice_waking()

@@ -10,7 +10,7 @@ from functools import partial
 from time import monotonic
 from typing import Any, Generic, TypeVar
 
-from ._errors import LoomError, Refused, Rejected
+from ._errors import LoomError, Refused, Rejected, given_up
 from ._link import Message
 from ._named import Whereabouts, is_named
 from ._names import check_path
@@ -56,6 +56,18 @@ class Session:
         """
         return Session(self._push, seconds, self._whereabouts)
 
+    def _for_later_steps(self) -> "Session":
+        """For the later steps of a call that is made now. They share its deadline."""
+        deadline = monotonic() + self._deadline
+
+        def push(call: Call) -> None:
+            if monotonic() > deadline:
+                raise given_up()
+            call.deadline = deadline
+            self._push(call)
+
+        return Session(push, whereabouts=self._whereabouts)
+
     def call(self, to: str, event: str, args: object = None) -> asyncio.Future[Committed[Any]]:
         """Sends an event. The future raises `Rejected` if it changed nothing, and `Refused` for a final error.
 
@@ -75,8 +87,9 @@ class Session:
             raise Refused("too_large", "the call is over 1 MiB")
         if by_name:
             # The event is sent later, and its caller may have changed the arguments by then.
-            send = partial(self.call_following, event=event, args=deepcopy(args))
-            return asyncio.shield(self._whereabouts.call(to, self.find, send))
+            later = self._for_later_steps()
+            send = partial(later.call_following, event=event, args=deepcopy(args))
+            return asyncio.shield(self._whereabouts.call(to, later.find, send))
         future: asyncio.Future[Committed[Any]] = asyncio.get_running_loop().create_future()
 
         def settle(reply: Message | LoomError) -> None:
@@ -100,14 +113,15 @@ class Session:
 
         This is a coroutine: each of its events takes its turn after whatever the session has sent by then.
         """
+        session, later, args = self, self._for_later_steps(), deepcopy(args)
         for _ in range(MAX_HOPS):
             try:
-                return await self.call(to, event, args)
+                return await session.call(to, event, args)
             except Rejected as rejection:
                 if not rejection.moved_to:
                     raise
-                to = rejection.moved_to
-        return await self.call(to, event, args)
+                session, to = later, rejection.moved_to
+        return await session.call(to, event, args)
 
     async def find(self, kind: str, name: str) -> str | None:
         """The present path of the context `kind:name`, whose type must be `findable`.

@@ -50,3 +50,8 @@ export class Refused extends LoomError {
 export class Ended extends Refused {
   override name = "Ended";
 }
+
+/** @internal */
+export function givenUp(): LoomError {
+  return new LoomError("given_up", "the call could not be sent before its deadline");
+}

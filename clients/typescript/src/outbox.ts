@@ -1,7 +1,7 @@
 // The client's half of the protocol's rules on order and overload: one session's unanswered calls, and their connection.
 // It changes connection in two cases only: it has nothing in flight, or it sends everything unanswered again.
 
-import { LoomError, Refused } from "./errors.js";
+import { LoomError, Refused, givenUp } from "./errors.js";
 import type { Link } from "./link.js";
 import type { Pool } from "./pool.js";
 import type { CallError, Reply } from "./protocol.js";
@@ -144,7 +144,7 @@ export class Outbox {
 
   private giveUp(call: OpenCall): void {
     this.remove(call);
-    call.reject(new LoomError("given_up", "the call could not be sent before its deadline"));
+    call.reject(givenUp());
   }
 
   private handleRetryable(link: Link, call: OpenCall, error: CallError): void {

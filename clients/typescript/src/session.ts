@@ -1,4 +1,4 @@
-import { Refused, Rejected } from "./errors.js";
+import { Refused, Rejected, givenUp } from "./errors.js";
 import { stringify } from "./json.js";
 import { Whereabouts, isNamed } from "./named.js";
 import { MAX_CALL_BYTES, type Reply, isPath } from "./protocol.js";
@@ -28,6 +28,7 @@ export class Session<A> {
   constructor(
     private readonly push: (to: string, fields: string, deadlineMs?: number) => Promise<Reply>,
     private readonly whereabouts: Whereabouts = new Whereabouts(),
+    private readonly deadlineMs: number = Infinity,
   ) {}
 
   /**
@@ -39,7 +40,16 @@ export class Session<A> {
    * up, so this does not bound the wait for an outcome.
    */
   withDeadline(ms: number): Session<A> {
-    return new Session((to, fields, deadlineMs = ms) => this.push(to, fields, deadlineMs), this.whereabouts);
+    return new Session(this.push, this.whereabouts, ms);
+  }
+
+  /** For the later steps of a call that is made now. They share its deadline. */
+  private forLaterSteps(): Session<A> {
+    const deadline = performance.now() + this.deadlineMs;
+    return new Session((to, fields) => {
+      const leftMs = deadline - performance.now();
+      return leftMs < 0 ? Promise.reject(givenUp()) : this.push(to, fields, leftMs);
+    }, this.whereabouts);
   }
 
   /**
@@ -53,26 +63,23 @@ export class Session<A> {
     event: Name,
     args: ArgsOf<A, Path, Name>,
   ): Promise<Committed<ResultOf<A, Path, Name>>> {
-    let fields: string;
-    try {
-      fields = stringify({ event, args }).slice(1, -1);
-    } catch (fault) {
-      throw new Refused("bad_request", `the arguments can't be encoded: ${fault}`);
-    }
+    return this.send(to, encode(event, args));
+  }
+
+  private async send<Result>(to: string, fields: string): Promise<Committed<Result>> {
     if (isNamed(to)) {
-      // The event is sent later, and its caller may have changed the arguments by then.
-      const copy = new Session<A>((path, _, deadlineMs) => this.push(path, fields, deadlineMs));
-      return this.whereabouts.call(to, this.find.bind(this), (path) => copy.callFollowing(path as Path, event, args));
+      const later = this.forLaterSteps();
+      return this.whereabouts.call(to, later.find.bind(later), (path) => later.follow<Result>(path, fields));
     }
     if (!isPath(to)) throw new Refused("bad_request", `${JSON.stringify(to)} is not a path`);
     // A node may close the connection over a huge frame, and then the call would be repeated for ever.
     if (fields.length * 3 > MAX_CALL_BYTES && new TextEncoder().encode(fields).length > MAX_CALL_BYTES) {
       throw new Refused("too_large", "the call is over 1 MiB");
     }
-    const { stamp, ok, rejected, error } = await this.push(to, fields);
+    const { stamp, ok, rejected, error } = await this.push(to, fields, this.deadlineMs);
     if (error) throw new Refused(error.code, error.message);
     if (rejected) throw new Rejected(rejected.code, rejected.message, stamp!, rejected.moved_to, rejected.fields);
-    return { value: ok as ResultOf<A, Path, Name>, stamp: stamp! };
+    return { value: ok as Result, stamp: stamp! };
   }
 
   /**
@@ -84,13 +91,17 @@ export class Session<A> {
     event: Name,
     args: ArgsOf<A, Path, Name>,
   ): Promise<Committed<ResultOf<A, Path, Name>> & { path: string }> {
+    return this.follow(to, encode(event, args));
+  }
+
+  private async follow<Result>(to: string, fields: string): Promise<Committed<Result> & { path: string }> {
+    const later = this.forLaterSteps();
     for (let hops = 0; ; hops++) {
       try {
-        return { path: to, ...(await this.call(to, event, args)) };
+        return { path: to, ...(await (hops === 0 ? this : later).send<Result>(to, fields)) };
       } catch (error) {
         if (!(error instanceof Rejected) || !error.movedTo || hops === MAX_HOPS) throw error;
-        // A context keeps its kind, which is all that the type of a path is used for.
-        to = error.movedTo as Path;
+        to = error.movedTo;
       }
     }
   }
@@ -104,7 +115,7 @@ export class Session<A> {
    */
   async find(kind: string, name: string): Promise<string | undefined> {
     // Loom's own events are in no application's schema.
-    const untyped = new Session<AnyApplication>(this.push);
+    const untyped = new Session<AnyApplication>(this.push, this.whereabouts, this.deadlineMs);
     let lastHints = "";
     let outrun: Rejected | undefined;
     for (let searches = 0; searches < MAX_SEARCHES; searches++) {
@@ -123,5 +134,14 @@ export class Session<A> {
     }
     if (outrun) throw outrun;
     return undefined;
+  }
+}
+
+/** A call is encoded once, when it is made, since its caller may change the arguments before it is sent. */
+function encode(event: string, args: unknown): string {
+  try {
+    return stringify({ event, args }).slice(1, -1);
+  } catch (fault) {
+    throw new Refused("bad_request", `the arguments can't be encoded: ${fault}`);
   }
 }

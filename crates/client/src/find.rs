@@ -29,13 +29,14 @@ impl Session {
         args: &(impl Serialize + ?Sized),
     ) -> Result<Committed<R>, Error> {
         let target = [kind, ":", name].concat();
+        let later = self.for_later_steps();
         let mut known = self.whereabouts().get(&target).cloned();
         loop {
             let is_fresh = known.is_none();
-            let found = if is_fresh { self.find(kind, name).await? } else { known.take() };
+            let found = if is_fresh { later.find(kind, name).await? } else { known.take() };
             let nobody = || CallError::new(ErrorCode::NoSuchContext, format!("no {kind} has the name {name}"));
             let mut path = found.ok_or_else(|| Error::Refused(nobody()))?;
-            let outcome = self.call_following(&mut path, event, args).await;
+            let outcome = later.call_following(&mut path, event, args).await;
             // A guard does not tell whether its context is still there.
             if is_fresh
                 || !outcome.as_ref().is_err_and(|error| matches!(error.code(), Some("no_such_context" | "forbidden")))

@@ -9,6 +9,7 @@ use loom_protocol::{BadPayload, CallError, Encoding, ErrorCode, MAX_CALL_BYTES, 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, oneshot};
+use tokio::time::Instant;
 
 use crate::Error;
 use crate::hub::{Command, Handle, Request, SessionId};
@@ -37,7 +38,26 @@ const MAX_HOPS: usize = 8;
 #[derive(Clone)]
 pub struct Session {
     shared: Arc<Shared>,
-    deadline: Option<Duration>,
+    deadline: Deadline,
+}
+
+#[derive(Clone, Copy)]
+enum Deadline {
+    Never,
+    /// From when each call is made.
+    After(Duration),
+    /// That of a call whose later steps are being sent.
+    At(Instant),
+}
+
+impl Deadline {
+    fn time_left(self) -> Result<Option<Duration>, Error> {
+        match self {
+            Self::Never => Ok(None),
+            Self::After(time) => Ok(Some(time)),
+            Self::At(end) => end.checked_duration_since(Instant::now()).map(Some).ok_or(Error::GivenUp),
+        }
+    }
 }
 
 struct Shared {
@@ -70,7 +90,10 @@ pub struct Committed<R> {
 impl Session {
     pub(crate) fn new(hub: Handle, encoding: Encoding, id: SessionId) -> Self {
         let places = Arc::new(Semaphore::new(MAX_OPEN_CALLS));
-        Self { shared: Arc::new(Shared { hub, encoding, id, places, whereabouts: Mutex::default() }), deadline: None }
+        Self {
+            shared: Arc::new(Shared { hub, encoding, id, places, whereabouts: Mutex::default() }),
+            deadline: Deadline::Never,
+        }
     }
 
     /// Where it last found each `kind:name`.
@@ -85,7 +108,16 @@ impl Session {
     /// up, so this does not bound the wait for an outcome.
     #[must_use]
     pub fn with_deadline(&self, deadline: Duration) -> Self {
-        Self { shared: self.shared.clone(), deadline: Some(deadline) }
+        Self { shared: self.shared.clone(), deadline: Deadline::After(deadline) }
+    }
+
+    /// For the later steps of a call that is made now. They share its deadline.
+    pub(crate) fn for_later_steps(&self) -> Self {
+        let deadline = match self.deadline {
+            Deadline::After(time) => Instant::now().checked_add(time).map_or(Deadline::Never, Deadline::At),
+            fixed => fixed,
+        };
+        Self { shared: self.shared.clone(), deadline }
     }
 
     /// Sends an event, and reads its result as `R`.
@@ -109,12 +141,13 @@ impl Session {
         args: &(impl Serialize + ?Sized),
     ) -> Result<Committed<R>, Error> {
         let args = self.encode(args)?;
+        let later = self.for_later_steps();
         let mut outcome = self.send(to, event, args.clone()).await?;
         for _ in 0..MAX_HOPS {
             let Outcome::Rejected(_, rejection) = &outcome else { break };
             let Some(moved_to) = &rejection.moved_to else { break };
             to.clone_from(moved_to);
-            outcome = self.send(to, event, args.clone()).await?;
+            outcome = later.send(to, event, args.clone()).await?;
         }
         typed(outcome)
     }
@@ -124,8 +157,14 @@ impl Session {
         let queued = self.sendable(event, args).and_then(|args| {
             let permit = self.shared.places.clone().try_acquire_owned().map_err(|_| Error::Backlog)?;
             let (waiter, outcome) = oneshot::channel();
-            let request =
-                Request { to: to.clone(), event: event.into(), args, deadline: self.deadline, waiter, permit };
+            let request = Request {
+                to: to.clone(),
+                event: event.into(),
+                args,
+                deadline: self.deadline.time_left()?,
+                waiter,
+                permit,
+            };
             self.shared.hub.send(Command::Call(self.shared.id, request));
             Ok(outcome)
         });

@@ -77,8 +77,15 @@ impl Driver {
         if let Some(ms) = command["deadline_ms"].as_u64() {
             session = session.with_deadline(Duration::from_millis(ms));
         }
-        let mut to: Path = text("to").parse()?;
-        let (event, args) = (text("event"), command["args"].clone());
+        let (event, args, target) = (text("event"), command["args"].clone(), text("to"));
+        if let Some((kind, name)) = target.split_once(':').filter(|_| !target.starts_with('/')) {
+            let (kind, name) = (kind.to_owned(), name.to_owned());
+            self.spawn(label, async move {
+                Ok(json!({"ok": session.call_named::<Value>((&kind, &name), &event, &args).await?.value}))
+            });
+            return Ok(());
+        }
+        let mut to: Path = target.parse()?;
         match text("do").as_str() {
             "call" => {
                 let answer = session.call(&to, &event, &args);
