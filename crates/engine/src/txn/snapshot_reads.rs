@@ -274,11 +274,17 @@ impl SnapshotReads {
         );
     }
 
-    /// Answers the steps that no writer and no move stands in the way of any more.
-    pub(crate) fn raise_barriers(&mut self, core: &mut Core, participant: &mut Participant) {
+    /// Answers the steps that no writer and no move stands in the way of any more. A read that has yet to begin waits while
+    /// its subtree `gives_way` to a move.
+    pub(crate) fn raise_barriers(
+        &mut self,
+        core: &mut Core,
+        participant: &mut Participant,
+        gives_way: impl Fn(&Path) -> bool,
+    ) {
         self.reads.retain(|&attempt, read| {
             let Phase::Waiting(step) = read.phase else { return true };
-            if !is_clear(core, participant, read, step) {
+            if (step != Step::Stop && gives_way(&read.subtree.prefix)) || !is_clear(core, participant, read, step) {
                 return true;
             }
             let (map, prefix) = (&core.state.map, &read.subtree.prefix);

@@ -53,3 +53,25 @@ fn a_busy_owner_is_parted_from_children_that_its_calls_do_not_use() -> Verdict {
     assert_ne!(node_of(&mut grove, BUSY)?, node_of(&mut grove, child)?);
     grove.finish()
 }
+
+#[test]
+fn reads_that_overlap_without_end_do_not_keep_a_context_from_moving() -> Verdict {
+    let mut grove = Simulation::<Grove>::found(&Shape { latency: ms(1), ..Shape::of(7) }, 1)?;
+    let owner = path("/branch:a/branch:c");
+    let leaf = |number: usize| path(&format!("{owner}/branch:{number}"));
+    grove.call(GroveEvent::Run(owner.clone(), (0..12).map(|leaf| Step::Create(leaf.to_string())).collect()))?;
+    grove.place(&path(BUSY), 6)?;
+    grove.place(&owner, 0)?;
+    (0..12).try_for_each(|number| grove.place(&leaf(number), 1 + number % 3))?;
+    let read_for = |grove: &mut Simulation<Grove>, time_ms: u64| {
+        (0..time_ms / 2).try_for_each(|_| {
+            grove.send(GroveEvent::Survey(owner.clone()));
+            grove.run_for(ms(2))
+        })
+    };
+    read_for(&mut grove, 100)?;
+    let request = grove.ask(GATEWAY, "move", json!({ "context": leaf(0), "node": "n4" }));
+    read_for(&mut grove, 1000)?;
+    assert_eq!(grove.answer(request).map(|answer| answer.status), Some(200));
+    grove.finish()
+}
