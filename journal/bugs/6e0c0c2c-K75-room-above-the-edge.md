@@ -2,6 +2,8 @@
 
 2027-01-09 · nodes, moves and balancing · current
 
+**This bug is only partly fixed.**
+
 ## How it showed
 A model that listed the promises found it in the simulator. One of five nodes was killed at 70% load, and its calls waited over 10 s.
 
@@ -12,7 +14,10 @@ To shield their own contexts, survivors took a guest's work only up to a load of
 By [the rule](../decisions/the-balancers-rule.md) they are filled to 0.92, if the cluster's mean load says that this can end the overload. Otherwise 0.78 stands, and the excess falls on the failed node's contexts.
 
 ## Test
-`no_wait_passes_10_s_when_a_busy_node_is_killed`, which was marked as expected to fail, and `survivors_that_can_only_just_carry_a_failed_nodes_work_share_it`, which failed first.
+`survivors_that_can_only_just_carry_a_failed_nodes_work_share_it`, which failed first, passes in the balancer's model.
+
+`no_wait_passes_10_s_when_a_busy_node_is_killed` passed too, and lost its mark, but that was one lucky seed. Another model tried 16 seeds on two builds, and 2 and 5 of them still passed 10 s. In one, the lane stayed at a load of 1.7, and shed one leaf every 2 to 4 s.
+The test now plays up to 48 seeds, and is expected to fail. The guess is that calls of 70 ms are too few to weigh by: a leaf seems several times its size, and a destination's load jumps, so it declines.
 
 ## Cost
 Those survivors have little slack until the node is back.

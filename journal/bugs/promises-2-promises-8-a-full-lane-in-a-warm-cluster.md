@@ -2,7 +2,7 @@
 
 2027-01-02 · nodes, moves and balancing · current
 
-**Both bugs were open** when this was written, and promises-8 has [since been fixed](6e0c0c2c-K75-room-above-the-edge.md). A fix for two of their causes was built, and [undone](#why-it-was-undone). The sections before that one describe it as it was at fad80671, with its tests.
+**Both bugs were open** when this was written, and promises-8 has [since been partly fixed](6e0c0c2c-K75-room-above-the-edge.md). A fix for two of their causes was built, and [undone](#why-it-was-undone). The sections before that one describe it as it was at fad80671, with its tests.
 
 ## How it showed
 

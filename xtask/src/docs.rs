@@ -28,7 +28,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/performance.md", 1080),
     ("docs/glossary.md", 800),
     ("docs/internals/architecture.md", 1720),
-    ("docs/internals/transactions.md", 1790),
+    ("docs/internals/transactions.md", 1820),
     ("docs/internals/replication.md", 4000),
     ("docs/internals/storage.md", 2700),
     ("docs/internals/flow-control.md", 2450),

@@ -119,11 +119,11 @@ fn the_shards_of_two_busy_nodes_that_fail_together_go_to_different_lanes() -> Ve
 
 /// The longest wait in ms, if five slow nodes each have a branch that keeps them so busy, and one of them is killed.
 /// A branch's calls go to so many `leaves` in turn, or with none to itself. It stops at the first that passes 10 s.
-fn longest_wait_after_a_kill(busy_percent: u64, leaves: usize) -> Result<u128, Violation> {
+fn longest_wait_after_a_kill(busy_percent: u64, leaves: usize, seed: u64) -> Result<u128, Violation> {
     let mut shape = Shape::of(5);
     shape.tuning.stopwatch = Some(loom_sim::stopwatch);
     shape.tuning.slow_call = ms(3_600_000);
-    let mut grove = Simulation::<Grove>::found(&shape, 1)?;
+    let mut grove = Simulation::<Grove>::found(&shape, seed)?;
     for (node, branch) in BRANCHES.into_iter().enumerate() {
         grove.place(&path(branch), node)?;
         let create = |leaf: usize| Step::Create(leaf.to_string());
@@ -154,13 +154,17 @@ fn longest_wait_after_a_kill(busy_percent: u64, leaves: usize) -> Result<u128, V
 
 #[test]
 fn no_wait_passes_10_s_when_a_node_with_time_to_spare_is_killed() {
-    let wait = longest_wait_after_a_kill(30, 0).unwrap();
+    let wait = longest_wait_after_a_kill(30, 0, 1).unwrap();
     assert!(wait <= 10_000, "{wait} ms");
 }
 
 /// No client gives up, and the four that are left have cores enough for all the work only if they share it.
+/// With some seeds they do that too slowly.
 #[test]
+#[should_panic(expected = "promises-8")]
 fn no_wait_passes_10_s_when_a_busy_node_is_killed() {
-    let wait = longest_wait_after_a_kill(70, 14).unwrap();
-    assert!(wait <= 10_000, "a call has waited for {wait} ms");
+    for seed in 1..=48 {
+        let wait = longest_wait_after_a_kill(70, 14, seed).unwrap();
+        assert!(wait <= 10_000, "promises-8: a call has waited for {wait} ms, with seed {seed}");
+    }
 }

@@ -7,6 +7,8 @@ use serde_json::{Value, json};
 use crate::stage::*;
 
 const BUSY: &str = "/branch:a";
+const OWNER: &str = "/branch:a/branch:c";
+const LEAVES: usize = 12;
 
 /// A call takes 10 ms.
 fn slow_grove(is_balancing_off: bool) -> Result<Simulation<Grove>, Violation> {
@@ -54,18 +56,26 @@ fn a_busy_owner_is_parted_from_children_that_its_calls_do_not_use() -> Verdict {
     grove.finish()
 }
 
+fn leaf(number: usize) -> loom_protocol::Path {
+    path(&format!("{OWNER}/branch:{number}"))
+}
+
+/// The children of [`OWNER`] live on three other nodes.
+fn spread_grove(shape: &Shape) -> Result<Simulation<Grove>, Violation> {
+    let mut grove = Simulation::<Grove>::found(shape, 1)?;
+    grove.call(GroveEvent::Run(path(OWNER), (0..LEAVES).map(|leaf| Step::Create(leaf.to_string())).collect()))?;
+    grove.place(&path(BUSY), 6)?;
+    grove.place(&path(OWNER), 0)?;
+    (0..LEAVES).try_for_each(|number| grove.place(&leaf(number), 1 + number % 3))?;
+    Ok(grove)
+}
+
 #[test]
 fn reads_that_overlap_without_end_do_not_keep_a_context_from_moving() -> Verdict {
-    let mut grove = Simulation::<Grove>::found(&Shape { latency: ms(1), ..Shape::of(7) }, 1)?;
-    let owner = path("/branch:a/branch:c");
-    let leaf = |number: usize| path(&format!("{owner}/branch:{number}"));
-    grove.call(GroveEvent::Run(owner.clone(), (0..12).map(|leaf| Step::Create(leaf.to_string())).collect()))?;
-    grove.place(&path(BUSY), 6)?;
-    grove.place(&owner, 0)?;
-    (0..12).try_for_each(|number| grove.place(&leaf(number), 1 + number % 3))?;
+    let mut grove = spread_grove(&Shape { latency: ms(1), ..Shape::of(7) })?;
     let read_for = |grove: &mut Simulation<Grove>, time_ms: u64| {
         (0..time_ms / 2).try_for_each(|_| {
-            grove.send(GroveEvent::Survey(owner.clone()));
+            grove.send(GroveEvent::Survey(path(OWNER)));
             grove.run_for(ms(2))
         })
     };
@@ -74,4 +84,30 @@ fn reads_that_overlap_without_end_do_not_keep_a_context_from_moving() -> Verdict
     read_for(&mut grove, 1000)?;
     assert_eq!(grove.answer(request).map(|answer| answer.status), Some(200));
     grove.finish()
+}
+
+/// An owner writes to its twelve children every 20 ms, while their own calls keep three lanes a third busy.
+#[test]
+#[should_panic(expected = "convoy-1")]
+fn more_sweeps_than_can_commit_do_not_hold_up_the_contexts_that_they_lock() {
+    let mut shape = Shape { latency: ms(2), ..Shape::of(7) };
+    shape.tuning.stopwatch = Some(loom_sim::stopwatch);
+    shape.tuning.is_balancing_off = true;
+    let (mut grove, mut open) = (spread_grove(&shape).unwrap(), Vec::new());
+    grove.cluster.slow_down("run", ms(1));
+    for step in 0..200 {
+        let client = grove.add_client(Some(GATEWAY));
+        grove.give_up_when_declined(client);
+        grove.submit(client, GroveEvent::Run(path(OWNER), vec![Step::Each(vec![Step::Mix(step)])]));
+        for id in 1000 + 20 * step..1020 + 20 * step {
+            let client = grove.add_client(Some(GATEWAY));
+            let call = grove.submit(client, GroveEvent::Run(leaf(id as usize % LEAVES), vec![Step::Mix(id)]));
+            open.push((call, grove.cluster.time()));
+        }
+        grove.run_for(ms(20)).unwrap();
+        open.retain(|&(call, _)| grove.outcome(call).is_none());
+        let wait = open.first().map_or(ms(0), |&(_, sent)| grove.cluster.time() - sent);
+        assert!(wait < ms(100), "convoy-1: a child's call has waited for {wait:?}");
+    }
+    grove.finish().unwrap();
 }
