@@ -133,10 +133,14 @@ impl TokenChecker {
     }
 
     /// Ends a grant whose token would be refused now. That costs nothing unless an issuer or a key has changed.
+    /// A set that has yet to be read withdraws no key.
     pub fn review(&self, grant: &mut Grant, unix_ms: u64) {
         if let Some(proof) = grant.proof.take_if(|proof| proof.changes != self.changes.load(SeqCst)) {
+            // This comes first, since the set may arrive during the check.
+            let is_undecided = self.trusted.read().ask_sources_of(&proof.token, KeySource::is_unread);
             match self.check(&proof.token, unix_ms) {
                 Ok(fresh) if fresh.caller.is_same_as(&grant.caller) => grant.proof = fresh.proof,
+                Err(_) if is_undecided => grant.proof = Some(proof),
                 _ => grant.expires_ms = 0,
             }
         }
@@ -165,13 +169,18 @@ impl TokenChecker {
                 }
             }
         }
-        if refusal == BadToken::Forged
-            && let Ok(unchecked) = jsonwebtoken::dangerous::insecure_decode::<Contents>(token)
-            && (trusted.issuers.iter())
-                .any(|(issuer, source)| issuer.accepts(&unchecked.claims) && source.await_key(kid.as_deref()))
-        {
+        if refusal == BadToken::Forged && trusted.ask_sources_of(token, |source| source.await_key(kid.as_deref())) {
             return Err(BadToken::KeysAwaited);
         }
         Err(refusal)
+    }
+}
+
+impl Trusted {
+    /// Whether `test` holds for the keys of any issuer that a token claims to be from.
+    fn ask_sources_of(&self, token: &str, test: impl Fn(&KeySource) -> bool) -> bool {
+        jsonwebtoken::dangerous::insecure_decode::<Contents>(token).is_ok_and(|unchecked| {
+            self.issuers.iter().any(|(issuer, source)| issuer.accepts(&unchecked.claims) && test(source))
+        })
     }
 }

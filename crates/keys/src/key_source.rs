@@ -124,6 +124,11 @@ impl KeySource {
         self.keys.read().clone()
     }
 
+    /// Whether no set has come from here yet, not even an empty one.
+    pub(crate) fn is_unread(&self) -> bool {
+        self.keys().is_empty() && self.state.lock().in_force.is_empty()
+    }
+
     pub(crate) fn may_have_keys(&self) -> bool {
         self.fetcher.is_some() || !self.keys().is_empty()
     }

@@ -461,6 +461,24 @@ fn an_issuer_is_withdrawn_whatever_is_wrong_with_the_others() {
     }
 }
 
+#[test]
+fn a_grant_lasts_until_its_issuers_new_set_has_been_read() {
+    let (key, other) = (Signer::new("k"), Signer::new("other"));
+    for (set, lasts) in [(key.set(), true), (other.set(), false)] {
+        let (folder, listing) = (Folder::new(), |file| entry("two", "two:", &format!("jwks = '{file}'")));
+        let keys = folder.write("old.json", key.set()).write("issuers.toml", listing("old.json")).load();
+        let mut grant = keys.tokens().check(&key.sign(json!({"iss": "two"})), 0).unwrap();
+        let mut lasts_after = |file, text| {
+            folder.write(file, text);
+            keys.refresh();
+            keys.tokens().review(&mut grant, 0);
+            grant.expires_ms > 0
+        };
+        assert!(lasts_after("issuers.toml", listing("new.json")));
+        assert_eq!(lasts_after("new.json", set), lasts);
+    }
+}
+
 /// Whether a node with these keys takes a link from one with the certificate of `peer`.
 fn takes_link(keys: &Keyring, own: &Folder, peer: &Folder) -> bool {
     let dialler = Folder::new();

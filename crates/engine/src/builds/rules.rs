@@ -35,8 +35,7 @@ impl OutdatedRules {
             outdated.mirror |= differ(own.mirror, later.mirror);
             outdated.find |= differ(own.find, later.find);
             outdated.groups |= own.groups.iter().any(|(key, &rule)| differ(Some(rule), later.groups.get(key).copied()));
-            let events =
-                own.events.iter().filter(|&(event, &rule)| differ(Some(rule), later.events.get(event).copied()));
+            let events = own.events.iter().filter(|&(event, &rule)| differ(Some(rule), later.of_event(event)));
             outdated.events.extend(events.map(|(event, _)| event.clone()));
         }
         all.retain(|_, outdated| *outdated != Outdated::default());

@@ -35,7 +35,7 @@ pub(crate) struct ClusterSetting {
     /// What the operator should do about that, and whether players are turned away until then.
     advice: Mutex<Option<(String, bool)>>,
     joined: OnceLock<ClusterId>,
-    /// Says so, if the file has come to name another cluster than that.
+    /// Says so, if the file has come to name another cluster than that, or can't be read.
     contradiction: Mutex<Option<String>>,
 }
 
@@ -117,7 +117,10 @@ pub(crate) async fn watch(setting: &ClusterSetting, bind: impl Fn(ClusterId)) {
     let Some([file, _]) = setting.files.as_ref().filter(|_| !setting.has_flag) else { return };
     let mut last = setting.given;
     loop {
-        let given = look(file).await;
+        let (given, fault) = match look(file).await {
+            Ok(given) => (given, None),
+            Err(error) => (None, Some(format!("{error:#}. This node will not start again until that is corrected."))),
+        };
         if let Some(id) = given.filter(|_| given != last) {
             bind(id);
         }
@@ -125,6 +128,7 @@ pub(crate) async fn watch(setting: &ClusterSetting, bind: impl Fn(ClusterId)) {
         let contradiction = given.zip(setting.joined.get()).filter(|(given, own)| given != *own).map(|(given, own)| {
             format!("This node belongs to the cluster {own}, but {} says {given}. It will not start again until that is corrected.", file.display())
         });
+        let contradiction = contradiction.or(fault);
         let earlier = std::mem::replace(&mut *setting.contradiction.lock(), contradiction.clone());
         if let Some(news) = contradiction.filter(|_| earlier.is_none()) {
             tracing::warn!("{news}");
@@ -140,7 +144,7 @@ pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, is_need
     let Some([file, note]) = setting.files.clone().filter(|_| setting.lacks_id()) else { return };
     let remedy = format!("give every node --cluster {cluster}, or write {cluster} into {}", file.display());
     // The file may have come just as this cluster was founded by mistake.
-    let is_contradicted = look(&file).await.is_some_and(|given| given != cluster);
+    let is_contradicted = !look(&file).await.is_ok_and(|given| given.is_none_or(|given| given == cluster));
     if !is_contradicted && blocking(move || write(&note, cluster)).await.is_ok() {
         tracing::info!(
             "noted the cluster's id among the keys. For a machine that is set up anew to know it too, {remedy}"
@@ -155,7 +159,7 @@ pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, is_need
         };
         tracing::warn!("{advice}");
         *setting.advice.lock() = Some((advice, is_needed));
-        while look(&file).await != Some(cluster) {
+        while look(&file).await.ok().flatten() != Some(cluster) {
             tokio::time::sleep(LOOK_INTERVAL).await;
         }
         tracing::info!(%cluster, "found the cluster's id among the keys");
@@ -164,9 +168,9 @@ pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, is_need
     *setting.advice.lock() = None;
 }
 
-async fn look(file: &Path) -> Option<ClusterId> {
+async fn look(file: &Path) -> anyhow::Result<Option<ClusterId>> {
     let file = file.to_owned();
-    blocking(move || read(&file)).await.ok()?
+    blocking(move || read(&file)).await
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> anyhow::Result<T> + Send + 'static) -> anyhow::Result<T> {

@@ -47,6 +47,11 @@ impl Rule {
 }
 
 impl Rules {
+    /// Who may send an event, if any rules are recorded. Nobody may send one that the kind lacks.
+    pub fn of_event(&self, event: &str) -> Option<Rule> {
+        self.events.get(event).copied().or_else(|| (!self.is_empty()).then(|| Rule::of("false")))
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         *self == Self::default()
     }

@@ -51,6 +51,12 @@ mod old {
         #[event(allow = true)]
         fn narrowed(&self) {}
 
+        #[event(allow = true)]
+        fn hidden(&self) {}
+
+        #[event(allow = true)]
+        fn removed(&self) {}
+
         #[event(allow = may_withdraw(caller))]
         fn withdraw(&self, _cx: &Cx) -> bool {
             true
@@ -110,6 +116,9 @@ mod new {
 
         #[event(allow = caller.subject().contains("ada"))]
         fn narrowed(&self) {}
+
+        #[internal]
+        fn hidden(&self) {}
 
         #[event(allow = may_withdraw(caller))]
         fn withdraw(&self, cx: &Cx) -> bool {
@@ -189,7 +198,7 @@ fn a_narrower_rule_of_an_event_holds_at_every_gateway_and_every_leader() -> Verd
     for leader in [NEW, OLD, RESTARTED] {
         stage.place(&path("/"), leader)?;
         for gateway in [NEW, OLD, RESTARTED] {
-            for event in ["narrowed", "loom.find"] {
+            for event in ["narrowed", "hidden", "removed", "loom.find"] {
                 assert_ne!(ask(&mut stage, gateway, "eve", event)?, None, "{event} from {gateway} to {leader}");
             }
             let waits = (leader != NEW && gateway != NEW).then_some(ErrorCode::Unavailable);

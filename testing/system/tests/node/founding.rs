@@ -116,3 +116,10 @@ fn a_running_node_tells_of_an_id_that_is_not_its_clusters() {
     fs::write(fixture.keys().folder.path().join("cluster.id"), "00000000000000ff").unwrap();
     eventually("the id in the advice", || status(&fixture)["advice"].to_string().contains("00000000000000ff"));
 }
+
+#[test]
+fn a_running_node_tells_of_an_id_that_it_can_not_read() {
+    let fixture = Fixture::secure(1, &[]);
+    fs::write(fixture.keys().folder.path().join("cluster.id"), status(&fixture)["cluster"].to_string()).unwrap();
+    eventually("advice", || status(&fixture)["advice"].to_string().contains("cluster.id is malformed"));
+}
