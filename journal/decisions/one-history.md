@@ -25,3 +25,12 @@ Six bugs lay where changes of members meet old disks. The rules for old disks ha
 
 Take an old group that is cut off from all later members, and in which every node that knew of the change has lost its disk and heard nothing since. It is in the same state as a group that never changed, which must go on.
 So such nodes count as lost until they have the directory again. An image that includes the machine's memory restores the rollback guard too, and can't be seen through either.
+
+## The exhaustive check
+
+`crates/replica/tests/members_model` is a model for `stateright`, with three voters among five nodes. It uses the real `Members` for quorums, and is otherwise written by hand: `Replica` can't be cloned, and its timers would swamp a search.
+It has no terms, no uncommitted entries, and no step that completes a recovery election. Five searches cover 15.7 million states in under a minute. Two replacements with any two faults did not end in that time, so only two chosen pairs of faults are searched there.
+
+With one rule left out at a time, it finds member-1, quorum-1, member-2 and quorum-2, and shows that tombstones without hearsay are not enough. quorum-3 and quorum-5 are outside it.
+
+Its first run corrected the argument. A lost replica that has been replaced counts as lost until the voters have flushed that its removal is committed, which is about a heartbeat and a flush after `tolerates` has risen.
