@@ -30,7 +30,7 @@ pub(crate) struct RollbackGuard {
     directory: PathBuf,
     node: NodeId,
     boot: Option<u64>,
-    files: HashMap<ShardId, File>,
+    files: HashMap<ShardId, (File, FlushMark)>,
 }
 
 impl RollbackGuard {
@@ -63,7 +63,13 @@ impl RollbackGuard {
         let Some(boot) = self.boot else { return Ok(()) };
         let words = [boot, mark.lineage, mark.serial];
         let bytes = seal(FORMAT, words.iter().flat_map(|word| word.to_le_bytes()).collect());
-        self.file(shard).and_then(|file| file.write_all_at(&bytes, 0)).or_else(|_| self.forget(shard))
+        self.file(shard, mark).and_then(|file| file.write_all_at(&bytes, 0)).or_else(|_| self.forget(shard))
+    }
+
+    /// Records again the marks whose files have been removed, as by a cleaner of shared memory.
+    pub(crate) fn put_back_removed(&mut self) -> io::Result<()> {
+        let removed = self.files.extract_if(|_, (file, _)| file.metadata().is_ok_and(|found| found.nlink() == 0));
+        Vec::from_iter(removed).into_iter().try_for_each(|(shard, (_, mark))| self.record(shard, mark))
     }
 
     pub(crate) fn forget(&mut self, shard: ShardId) -> io::Result<()> {
@@ -73,18 +79,19 @@ impl RollbackGuard {
         if !is_foreign(&self.directory) && path.exists() { fs::remove_file(path) } else { Ok(()) }
     }
 
-    fn file(&mut self, shard: ShardId) -> io::Result<&File> {
-        let (directory, node) = (&self.directory, self.node);
-        Ok(match self.files.entry(shard) {
+    /// The file that is to hold this mark.
+    fn file(&mut self, shard: ShardId, mark: FlushMark) -> io::Result<&File> {
+        let (file, last_mark) = match self.files.entry(shard) {
             Entry::Occupied(open) => open.into_mut(),
             Entry::Vacant(slot) => {
                 // It may have been removed since the start, and made again by anyone.
-                claim(directory)?;
-                slot.insert(
-                    File::options().create(true).truncate(false).write(true).open(path(directory, node, shard))?,
-                )
+                claim(&self.directory)?;
+                let path = path(&self.directory, self.node, shard);
+                slot.insert((File::options().create(true).truncate(false).write(true).open(path)?, mark))
             }
-        })
+        };
+        *last_mark = mark;
+        Ok(file)
     }
 
     fn path(&self, shard: ShardId) -> PathBuf {

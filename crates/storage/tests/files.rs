@@ -112,6 +112,19 @@ fn the_rollback_guard_exposes_an_old_disk_until_a_reboot() {
     assert_eq!(saved(&machine).guarded_mark, None);
 }
 
+#[test]
+fn a_rollback_guard_that_is_swept_away_under_a_running_node_is_put_back() {
+    let machine = Machine::new();
+    let running = machine.start();
+    running.log(append(1..=1, 1, 1));
+    running.log(append(2..=2, 1, 2));
+    let mark = files(&machine.path("guard")).remove(0);
+    fs::remove_dir_all(machine.path("guard")).unwrap();
+    (0..200).take_while(|_| !mark.exists()).for_each(|_| std::thread::sleep(Duration::from_millis(50)));
+    drop(running);
+    assert_eq!(saved(&machine).guarded_mark.map(|mark| mark.serial), Some(2));
+}
+
 /// Only root can give a file away, so for any other user this checks nothing.
 #[test]
 fn a_rollback_guard_in_the_hands_of_another_user_is_not_used() {

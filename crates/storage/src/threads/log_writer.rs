@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use loom_replica::{CLUSTER_ID_METADATA, Completion, DiskError, LogJob, Outcome};
 use loom_units::ShardId;
@@ -17,10 +17,13 @@ use crate::threads::store_writer::Request;
 
 /// A batch takes no more jobs once its entries are this large. The rest wait for the next.
 const BATCH_BYTES: usize = 8 << 20;
+/// How often it looks whether the rollback guard is still there.
+const GUARD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct LogWriter {
     shared: Arc<Shared>,
     rollback_guard: RollbackGuard,
+    guard_seen: Instant,
     to_store_writer: Sender<Request>,
     /// The number of the last batch that was reported done.
     serial: u64,
@@ -39,6 +42,7 @@ impl LogWriter {
         Self {
             shared,
             rollback_guard,
+            guard_seen: Instant::now(),
             to_store_writer,
             serial,
             unpurged_bytes,
@@ -72,13 +76,19 @@ impl LogWriter {
     }
 
     /// Waits for new jobs, but only briefly while some are put off. `None` once nothing more can come.
-    fn receive(&self, inbox: &Receiver<Vec<Job>>) -> Option<Vec<Job>> {
-        if self.put_off.is_empty() {
-            return inbox.recv().ok();
-        }
-        match inbox.recv_timeout(PUT_OFF_INTERVAL) {
-            Err(RecvTimeoutError::Timeout) => Some(Vec::new()),
-            received => received.ok(),
+    fn receive(&mut self, inbox: &Receiver<Vec<Job>>) -> Option<Vec<Job>> {
+        loop {
+            if self.guard_seen.elapsed() >= GUARD_INTERVAL {
+                self.guard_seen = Instant::now();
+                if let Err(error) = self.rollback_guard.put_back_removed() {
+                    tracing::warn!(%error, "the rollback guard was removed, and can't be put back");
+                }
+            }
+            match inbox.recv_timeout(if self.put_off.is_empty() { GUARD_INTERVAL } else { PUT_OFF_INTERVAL }) {
+                Err(RecvTimeoutError::Timeout) if self.put_off.is_empty() => {}
+                Err(RecvTimeoutError::Timeout) => return Some(Vec::new()),
+                received => return received.ok(),
+            }
         }
     }
 
