@@ -42,6 +42,11 @@ impl Cluster {
         self.machines[node].settings.tuning = tuning;
     }
 
+    /// Sets the zone of the node's next process.
+    pub fn set_zone(&mut self, node: usize, zone: &str) {
+        self.machines[node].settings.identity.zone = Some(zone.to_owned());
+    }
+
     /// `kill -9`.
     pub fn kill(&mut self, node: usize) {
         if self.machines[node].process.take().is_some() {
