@@ -264,6 +264,19 @@ fn follow_ups_keep_their_order_when_their_sender_changes_owner() {
     }
 }
 
+/// No time passes here, so a follow-up that needs a timeout never arrives.
+#[test]
+fn a_restless_senders_follow_ups_wait_for_no_timeout() {
+    for world in worlds() {
+        world.root().run(vec![give("a", "c"), create("d")]);
+        let mut steps = vec![send("c", "/room:d", "first"), give("c", "a")];
+        steps.extend((0..3).flat_map(|_| [give("a", "b"), give("b", "a")]));
+        steps.push(send("a", "/room:d", "second"));
+        world.root().run(steps);
+        assert_eq!(diaries(&world, ["/room:d"]), json!([["first", "second"]]));
+    }
+}
+
 #[test]
 fn a_visit_goes_on_and_can_be_left_past_a_namesake() {
     for more in [vec![], vec![give("a", "c")], vec![delete("a")]] {

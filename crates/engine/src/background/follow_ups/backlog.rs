@@ -70,21 +70,34 @@ fn first_awaited(cells: &Cells, queue: &[u8], journey: Journey) -> Option<Key> {
 
 /// The markers that have not been answered, by the address and the cell that each waits for. Their senders keep asking, so one
 /// is dropped at its deadline.
+///
+/// Many may wait for one cell, since a context leaves a marker at each address through which it passes. They go by their requests.
 #[derive(Default)]
-pub(super) struct Waiters(BTreeMap<(Path, Key), (Journey, ReplyTo, Moment)>);
+pub(super) struct Waiters(BTreeMap<(Path, Key), BTreeMap<u64, Waiter>>);
+
+struct Waiter {
+    journey: Journey,
+    reply_to: ReplyTo,
+    deadline: Moment,
+}
 
 impl Waiters {
     pub(super) fn time_out(&mut self, now: Moment) {
-        self.0.retain(|_, (.., deadline)| now < *deadline);
+        self.0.retain(|_, waiters| {
+            waiters.retain(|_, waiter| now < waiter.deadline);
+            !waiters.is_empty()
+        });
     }
 
     /// The follow-up in the cell `key` has just been removed.
     #[inline]
     pub(super) fn note_end(&mut self, core: &mut Core, slot: Slot, key: &[u8]) {
         if !self.0.is_empty()
-            && let Some((journey, reply_to, _)) = self.0.remove(&(core.state.pages[slot].path.clone(), key.into()))
+            && let Some(waiters) = self.0.remove(&(core.state.pages[slot].path.clone(), key.into()))
         {
-            self.answer_or_wait(core, slot, split_key(key).0, journey, reply_to);
+            for Waiter { journey, reply_to, .. } in waiters.into_values() {
+                self.answer_or_wait(core, slot, split_key(key).0, journey, reply_to);
+            }
         }
     }
 
@@ -92,7 +105,8 @@ impl Waiters {
     fn answer_or_wait(&mut self, core: &mut Core, slot: Slot, queue: &[u8], journey: Journey, to: ReplyTo) -> bool {
         let page = &core.state.pages[slot];
         if let Some(key) = first_awaited(&page.cells, queue, journey) {
-            self.0.insert((page.path.clone(), key), (journey, to, resend_at(core, MAX_DOUBLINGS)));
+            let waiter = Waiter { journey, reply_to: to, deadline: resend_at(core, MAX_DOUBLINGS) };
+            self.0.entry((page.path.clone(), key)).or_default().insert(to.request.0, waiter);
             return false;
         }
         let outcome = Outcome::Ok(core.state.tick(), Payload::empty_object(Encoding::Binary));
