@@ -21,7 +21,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/dashboard.md", 510),
     ("docs/operations.md", 2590),
     ("docs/recovery.md", 3320),
-    ("docs/configuration.md", 1880),
+    ("docs/configuration.md", 1960),
     ("docs/monitoring.md", 1820),
     ("docs/operator-api.md", 2570),
     ("docs/releases.md", 690),

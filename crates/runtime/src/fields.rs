@@ -18,6 +18,7 @@ pub use children::{Children, Parcel};
 pub use counter::Counter;
 pub use key::{Key, MapKey, Prefix};
 use loom_engine::{FieldId, Scope};
+pub(crate) use map::is_whole_entry;
 pub use map::{Map, Range};
 pub use outputs::Outputs;
 pub use ranked::{Ranked, Standing};

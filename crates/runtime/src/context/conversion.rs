@@ -5,7 +5,7 @@ use loom_protocol::message_pack::{Token, Tokens};
 
 use crate::context::FieldVisitor;
 use crate::encoding::recode;
-use crate::{Context, Data, MapKey};
+use crate::{Context, Data};
 
 type IsWhole = fn(&[u8], &[u8]) -> bool;
 
@@ -51,11 +51,6 @@ impl<C> FieldVisitor<C> for Reader {
     }
 
     fn children<T: Context>(&mut self, _: &'static str) {}
-}
-
-/// Whether a cell is a whole entry of a map from `K` to `V`.
-pub(crate) fn is_whole_entry<K: MapKey, V: Data>(key: &[u8], value: &[u8]) -> bool {
-    K::from_stored(key).is_some() && is_whole::<V>(value)
 }
 
 /// Whether `stored` is a `T`, and has no member that would be missing once that is written again.

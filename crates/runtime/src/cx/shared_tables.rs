@@ -6,8 +6,8 @@ use loom_engine::{Collection, FieldId, Scope};
 
 use crate::cell::unreadable;
 use crate::context::FieldVisitor;
-use crate::context::conversion::is_whole_entry;
 use crate::data::{Reading, read_stored};
+use crate::fields::is_whole_entry;
 use crate::wrong_build::note_gaps;
 use crate::{Cx, Data, Field, Map, MapKey, Root};
 
