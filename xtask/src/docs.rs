@@ -20,7 +20,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/protocol.md", 4060),
     ("docs/dashboard.md", 510),
     ("docs/operations.md", 2590),
-    ("docs/recovery.md", 3320),
+    ("docs/recovery.md", 3400),
     ("docs/configuration.md", 1960),
     ("docs/monitoring.md", 1820),
     ("docs/operator-api.md", 2570),

@@ -54,6 +54,9 @@ enum Action {
         /// Also send those that may have had their effects before their senders were restored from a backup
         #[arg(long)]
         even_if_applied: bool,
+        /// Also send those that have a value for a retired argument, which is then lost
+        #[arg(long)]
+        drop_retired: bool,
     },
     /// Give dead letters up for good
     Discard {
@@ -79,9 +82,9 @@ pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Scr
     let operator = cluster.operator()?;
     match args.action {
         None => LISTING.show(&operator, screen, &args.from, args.after, args.limit).await,
-        Some(Action::Retry { choice, to, even_if_applied }) => {
+        Some(Action::Retry { choice, to, even_if_applied, drop_retired }) => {
             let (ids, left) = choice.ids(&operator, even_if_applied).await?;
-            let body = json!({ "to": to, "even_if_applied": even_if_applied });
+            let body = json!({ "to": to, "even_if_applied": even_if_applied, "drop_retired": drop_retired });
             let found = change(&operator, "dead-letters/retry", &ids, body).await?;
             if left == 0 {
                 return report(screen, "Sent again", found, ids.len());

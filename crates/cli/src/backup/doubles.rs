@@ -1,4 +1,5 @@
-//! Finds the contexts of a subtree's backup that have changed owner since, and that its restore would double.
+//! Finds the contexts of a subtree's backup that have changed owner since, and that its restore would double. That goes for its
+//! owners too, which the restore would create again.
 //!
 //! Their forwarding addresses last only for a retry window, so the whole world is searched.
 
@@ -8,12 +9,12 @@ use anyhow::Result;
 use indicatif::ProgressBar;
 use loom_client::{Client, Path};
 use loom_engine::hallmarks;
-use loom_protocol::backup::Stretch;
+use loom_protocol::backup::{PROBE, Stretch};
 use loom_protocol::schema::Build;
 
-use super::once_settled;
 use super::selection::Selection;
 use super::take::read_snapshot;
+use super::{call, once_settled, owners};
 use crate::connection::Connection;
 
 const MOST_NAMED: usize = 20;
@@ -33,19 +34,31 @@ pub(super) async fn find(
             sought.extend(hallmarks(part).into_iter().map(|mark| (mark, part.context.clone())));
         }
     }
-    if sought.is_empty() {
+    let of_owners = &selection.surroundings.hallmarks;
+    sought.extend(of_owners.iter().filter(|(_, owner)| is_sought(owner)).cloned());
+    // Any namesake that has changed owner may be a missing owner which the file lacks.
+    let mut missing = Vec::new();
+    for owner in owners::of(root).filter(|owner| is_sought(owner) && of_owners.iter().all(|(_, it)| it != owner)) {
+        if !call::<bool>(&client.session(), &owner, PROBE, &()).await? {
+            missing.push(owner);
+        }
+    }
+    if sought.is_empty() && missing.is_empty() {
         return Ok(None);
     }
     let note = |found: &mut Vec<String>, stretch: Stretch| {
         for part in stretch.chunks.iter().flatten().filter(|part| !root.contains(&part.context)) {
-            let former = hallmarks(part).iter().find_map(|mark| sought.get(mark));
+            let marks = hallmarks(part);
+            let namesake = missing.iter().find(|owner| marks.len() > 1 && owner.last() == part.context.last());
+            found.extend(namesake.map(|owner| format!("\n  {owner} may now be {}", part.context)));
+            let former = marks.iter().find_map(|mark| sought.get(mark)).filter(|former| **former != part.context);
             found.extend(former.map(|former| format!("\n  {former} is now {}", part.context)));
         }
     };
     Ok(match once_settled(async || read_snapshot(client, cluster, &Path::root(), note).await).await {
         Ok(found) if found.is_empty() => None,
         Ok(found) => Some(format!(
-            "Contexts have left {root} since the backup:{}\nEach would exist twice, with all that it holds. There are {} in all.",
+            "Contexts in or above {root} have changed owner since the backup:{}\nEach would exist twice. There are {} in all.",
             found[..found.len().min(MOST_NAMED)].concat(),
             found.len()
         )),

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use loom_engine::StoredArgument;
-use loom_protocol::schema::{Build, Difference, Kind, Type, explain};
+use loom_protocol::schema::{Build, Difference, Kind, explain};
 
 use super::selection::Selection;
 
@@ -43,8 +43,8 @@ pub(super) fn check(build: &Build, selection: &Selection) -> Result<()> {
 
 /// The name by which `kind` has given up what the backup has stored. Its author vouched only for the work of that day.
 fn retired_since<'a>(kind: &'a Kind, argument: &StoredArgument, earlier: &[Kind]) -> Option<&'a String> {
-    let arguments = &kind.methods.get(&argument.method)?.arguments;
-    let is_gone = matches!(arguments, Type::Struct(all) if !all.contains_key(&argument.name));
+    kind.methods.get(&argument.method)?;
+    let is_gone = kind.drops_argument(&argument.method, &argument.name);
     let place = format!("{}.{}", argument.method, argument.name);
     let is_new = |name: &String| !earlier.iter().any(|old| old.name == kind.name && old.retired.contains(name));
     kind.retired.iter().find(|&name| {

@@ -15,7 +15,13 @@ use crate::screen::Screen;
 ///
 /// The operator may agree to two files that can't be shown to be of one cluster, and to any file if the other subtree
 /// has left its address. That may have been deleted, but it may also have changed owner.
-pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, screen: Screen) -> Result<()> {
+pub(super) async fn claim(
+    session: &Session,
+    source: &Source,
+    replaced: Option<Source>,
+    has_agreed: bool,
+    screen: Screen,
+) -> Result<()> {
     let claim = Claim { root: source.extent.root.clone(), source: Some(source.clone()) };
     let (mut mixed, mut departed) = (Vec::new(), Vec::new());
     for other in call::<Vec<Source>>(session, &Path::root(), backup::CLAIM, &claim).await? {
@@ -23,7 +29,7 @@ pub(super) async fn claim(session: &Session, source: &Source, has_agreed: bool, 
         if (undoes_deletion || other.stamp != source.stamp) && is_there(session, &other.extent.root).await? {
             if undoes_deletion {
                 // The source of the subtree around it stands for it too, or no other deletion could be undone.
-                return release(session, &source.extent.root, None).await;
+                return release(session, &source.extent.root, replaced).await;
             }
             mixed.push(other);
         } else if other.stamp != source.stamp {

@@ -10,6 +10,7 @@ mod file;
 mod fit;
 mod founding;
 mod history;
+mod homes;
 mod inspect;
 mod mixing;
 mod owners;

@@ -22,7 +22,7 @@ use super::file::Header;
 use super::selection::{self, Selection};
 use super::series::parse_time;
 use super::side_by_side::{After, send_all};
-use super::{ask_first, bans, call, cluster_id, doubles, fit, founding, mixing, once_settled, owners, summary};
+use super::{ask_first, bans, call, cluster_id, doubles, fit, founding, homes, mixing, once_settled, owners, summary};
 use crate::connection::Connection;
 use crate::screen::Screen;
 
@@ -111,13 +111,12 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
                 if !harms.is_empty() {
                     ask_first(&harms.join("\n"), args.yes, screen)?;
                 }
-                match is_own {
-                    true => mixing::release(&loader.session, &header.root, None).await?,
-                    false => mixing::claim(&loader.session, &source, args.yes, screen).await?,
+                if !is_own {
+                    mixing::claim(&loader.session, &source, replaced.clone(), args.yes, screen).await?;
                 }
                 owners::upgrade(&loader.session, &header.root, &build.kinds).await
             };
-            loader.begin(&findings, claim, replaced).await?;
+            loader.begin(&findings, claim, replaced.clone()).await?;
         }
         if is_in_place {
             advice = format!(
@@ -125,13 +124,17 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
                 header.root
             );
         }
+        let mut kinds = kinds.clone();
+        // The first release recorded no homes.
+        let hides_records =
+            (!is_whole_world && homes::yield_to(&remembered, &mut kinds)) || header.layout == FIRST_LAYOUT;
         let load = async {
             if is_whole_world {
                 founding::close(&cluster.operator()?).await?;
             }
             bans::restore(&cluster.operator()?, bans).await?;
             cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
-            loader.load(findings, stage.max(Stage::Loading), progress("Restoring")).await
+            loader.load(findings, stage.max(Stage::Loading), hides_records, progress("Restoring")).await
         };
         let remedy =
             if header.extent().is_whole() { "start it again in a new cluster" } else { "run it again with --resume" };
@@ -452,6 +455,7 @@ impl Loader<'_> {
         &self,
         Findings { unique, mut present, mut findable, forwarding, contexts, .. }: Findings,
         from: Stage,
+        hides_records: bool,
         bar: ProgressBar,
     ) -> Result<bool> {
         let session = &self.session;
@@ -461,8 +465,8 @@ impl Loader<'_> {
             // An owner may have deleted what the interrupted run had loaded, which frees its names.
             once_settled(async || self.enlist(&loaded, EnlistStep::Reserve).await).await?;
         }
-        if from == Stage::Loading && self.header.layout == FIRST_LAYOUT {
-            // That release recorded no homes, so this build may look for a call's record elsewhere, and must not apply it again.
+        if from == Stage::Loading && hides_records {
+            // This cluster may look for a call's record elsewhere, and must not apply it again.
             let part = loom_engine::part_that_expires(&self.header.root, self.header.at.saturating_add(1));
             spread(vec![part], async |parts| self.import(session, parts).await).await?;
         }

@@ -29,7 +29,7 @@ pub(super) struct Selection {
     pub(super) kinds: Vec<Kind>,
     pub(super) bans: Vec<Ban>,
     pub(super) survey: Survey,
-    surroundings: Surroundings,
+    pub(super) surroundings: Surroundings,
 }
 
 /// Opens a backup so that it can be read again. It may lack the parts that are not `wanted`.

@@ -165,3 +165,23 @@ pub(crate) fn a_follow_up_that_had_reached_another_subtree_of_its_backup_is_not_
         assert_eq!(Vec::from_iter(letters(&new).iter().map(|letter| &letter["event"])), ["insult"]);
     }
 }
+
+pub(crate) fn an_owner_that_has_left_is_created_again_only_if_the_operator_agrees() {
+    let game = Game::with_farms("first", &["a", "b"]);
+    game.call("/farm:a lamb");
+    game.call("/farm:a/sheep:dolly hang_bell");
+    let bell = "/farm:a/sheep:dolly/bell:brass";
+    let files = ["/", bell].map(|root| game.back_up(root));
+    drive(&game, "a", "b");
+    for (file, verb) in files.iter().zip(["is now", "may now be"]) {
+        let named = format!("/farm:a/sheep:dolly {verb} /farm:b/sheep:dolly");
+        game.loom.ends_with(1, &format!("restore {file} --context {bell}"), &named);
+    }
+}
+
+pub(crate) fn a_subtree_keeps_the_stamp_that_it_first_came_with() {
+    let (old, new) = (Game::with_farms("first", &["a", "b"]), Game::with_farms("first", &[]));
+    new.loom.says(&format!("restore {}", old.back_up("/farm:a")), "Restored");
+    bring_back(&new, &new.back_up("/"));
+    new.loom.ends_with(1, &format!("restore {}", old.back_up("/farm:b")), "would be lost or doubled");
+}

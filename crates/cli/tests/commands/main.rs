@@ -12,6 +12,7 @@ mod erasure;
 mod everyday;
 mod forks;
 mod founding;
+mod grants;
 mod in_place;
 mod inn;
 mod insight;
@@ -76,6 +77,8 @@ fn main() -> ExitCode {
             Ok("tavern") => loom::main::<loom_test_apps::tavern::Tavern>(),
             Ok("shire-cents") => loom::main::<shire::cents::Shire>(),
             Ok("shire-first") => loom::main::<shire::first::Shire>(),
+            Ok("shire-homed") => loom::main::<grants::homed::Crown>(),
+            Ok("shire-homeless") => loom::main::<grants::homeless::Crown>(),
             Ok("shire-retired") => loom::main::<shire::retired::Shire>(),
             Ok("till") => loom::main::<till::Till>(),
             Ok("vault") => loom::main::<vault::Vault>(),
@@ -143,6 +146,10 @@ fn main() -> ExitCode {
         restored_builds::an_owners_upgrade_does_not_run_again_over_a_restored_subtree,
         restored_builds::a_subtree_that_has_missed_its_owners_upgrade_is_restored_only_if_the_operator_agrees,
         in_place::a_follow_up_that_had_reached_another_subtree_of_its_backup_is_not_sent_again,
+        in_place::an_owner_that_has_left_is_created_again_only_if_the_operator_agrees,
+        in_place::a_subtree_keeps_the_stamp_that_it_first_came_with,
+        restored_builds::a_subtree_does_not_move_the_retry_records_of_the_world_around_it,
+        restored_builds::a_dead_letter_loses_a_retired_argument_only_if_the_operator_agrees,
         subtrees::one_that_is_restored_in_place_loses_and_repeats_no_follow_up,
         subtrees::regions_are_taken_out_of_a_world,
         nested_pieces::long_values_that_were_read_side_by_side_come_back_whole,

@@ -69,3 +69,25 @@ pub(crate) fn a_subtree_that_has_missed_its_owners_upgrade_is_restored_only_if_t
         game.loom.says(&format!("restore {early} --context /farm:a --yes"), "Restored");
     }
 }
+
+pub(crate) fn a_subtree_does_not_move_the_retry_records_of_the_world_around_it() {
+    let (old, new) = (Game::with_farms("homeless", &["a"]), Game::with_farms("homed", &["b"]));
+    let at = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let call = serde_json::json!({"client": "shop", "seq": 1, "at": at, "to": "/", "event": "grant", "args": {"farm": "/farm:b"}});
+    let grant = || new.cluster.operator().post(&new.cluster.address(0), "/v1/call", &call).unwrap();
+    let first = grant();
+    new.loom.says(&format!("restore {}", old.back_up("/farm:a")), "Restored");
+    // The nodes act on what they remember a moment later.
+    (0..20).for_each(|_| assert_eq!(grant(), first));
+    assert_eq!(first["ok"], 1);
+}
+
+pub(crate) fn a_dead_letter_loses_a_retired_argument_only_if_the_operator_agrees() {
+    let mut game = Game::with_farms("first", &["a"]);
+    game.call(r#"/farm:a send_crop {"to":"/farm:b"}"#);
+    game.loom.soon_says("dead-letters", "reap");
+    game.restart(0, "retired");
+    game.settle("b");
+    game.loom.ends_with(1, "dead-letters retry --from /", "`reap.coins`");
+    game.loom.says("dead-letters retry --from / --drop-retired", "Sent again: 1.");
+}

@@ -47,10 +47,22 @@ macro_rules! build {
             #[loom::context(owner = Farm)]
             pub(crate) struct Sheep {
                 wool: Counter,
+                bells: Children<Bell>,
             }
+
+            #[loom::context(owner = Sheep)]
+            pub(crate) struct Bell {}
+
+            #[loom::events]
+            impl Bell {}
 
             #[loom::events]
             impl Sheep {
+                #[event]
+                fn hang_bell(&self) {
+                    self.bells.create(&loom::name!("brass"));
+                }
+
                 #[event]
                 fn grow(&self, wool: i64) -> i64 {
                     self.wool.add(wool);
@@ -187,6 +199,11 @@ macro_rules! build {
                 #[event]
                 fn sow(&self, cx: &Cx<Self>) {
                     cx.timer("crop").after(Duration::from_secs(3600)).reap(Some(500));
+                }
+
+                #[event]
+                fn send_crop(&self, cx: &Cx, to: Address<Self>) {
+                    cx.send(&to).reap(Some(500));
                 }
 
                 #[internal]

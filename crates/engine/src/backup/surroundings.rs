@@ -25,13 +25,15 @@ pub struct Surroundings {
     applied: BTreeMap<Path, BTreeSet<Key>>,
     /// The version of each of the root's owners whose state is above version 1.
     pub owners: BTreeMap<Path, u32>,
+    /// The [`hallmarks`] of the root's owners.
+    pub hallmarks: Vec<(u64, Path)>,
 }
 
 impl Surroundings {
     /// Those of the subtree at `root`.
     pub fn new(root: Path) -> Self {
         let (cells, pending, records, applied, owners) = Default::default();
-        Self { root, cells, pending, records, applied, owners }
+        Self { root, cells, pending, records, applied, owners, hallmarks: Vec::new() }
     }
 
     /// Whether a restore of the subtree at `root` needs this part.
@@ -45,12 +47,13 @@ impl Surroundings {
 
     /// Takes the next part.
     pub fn add(&mut self, part: &Part) -> Result<(), Rejection> {
-        let (Self { root, cells, pending, records, owners, .. }, path) = (self, &part.context);
+        let (Self { root, cells, pending, records, owners, hallmarks: marks, .. }, path) = (self, &part.context);
         if !Self::needs(root, part) {
             return Ok(());
         }
         let mut fragments = fragments(part, &Extent::default())?;
         if path != root && path.contains(&*root) {
+            marks.extend(hallmarks(part).into_iter().map(|mark| (mark, path.clone())));
             owners.extend(fragments.iter().find_map(|it| Some((path.clone(), version_in(it.key, it.value)?))));
         }
         fragments.retain(|it| match sender_of(it.key) {
@@ -103,6 +106,8 @@ impl Surroundings {
 }
 
 /// Numbers that this part's context keeps wherever it goes, and that no other context has. Two parts that share one are of one context.
+///
+/// A context has two if it has ever changed owner.
 pub fn hallmarks(part: &Part) -> Vec<u64> {
     let path = part.context.as_str();
     // An earlier release made identities of four bytes, which are unique only among namesakes.

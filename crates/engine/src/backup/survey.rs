@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 
 use loom_protocol::backup::{Extent, Part, Restore, Unfinished};
 use loom_protocol::schema::ROOT;
-use loom_protocol::{Path, Payload, Rejection};
-use serde::de::IgnoredAny;
+use loom_protocol::{Path, Rejection};
 
 use super::{Fragment, unended_value, vet_part};
-use crate::background::{FollowUp, RETURNED, StoredTask, Timer, Undelivered};
+use crate::background::{FollowUp, RETURNED, StoredTask, Timer, Undelivered, names_in};
 use crate::state::layout::{DEAD_LETTER, FOLLOW_UP, TIMER, VERSION_FIELD, decode, read_counter};
 use crate::task::TaskKey;
 
@@ -93,13 +92,6 @@ fn kind_of(path: &Path) -> &str {
 /// The version of a context's state, if this is its cell.
 pub(super) fn version_in(key: &[u8], value: &[u8]) -> Option<u32> {
     if key == VERSION_FIELD.prefix() { read_counter(Some(value))?.try_into().ok() } else { None }
-}
-
-fn names_in(args: &Payload) -> Vec<String> {
-    match args.to_value::<BTreeMap<String, Option<IgnoredAny>>>() {
-        Ok(args) => args.into_iter().filter_map(|(name, value)| value.map(|_| name)).collect(),
-        Err(_) => vec![String::new()],
-    }
 }
 
 /// Joins the stretches of long values.

@@ -89,6 +89,12 @@ impl Kind {
         Some(members)
     }
 
+    /// Whether `method` passes over a value for `argument`, because that is retired.
+    pub fn drops_argument(&self, method: &str, argument: &str) -> bool {
+        (self.has_retired(method, argument) || self.retired.contains(method))
+            && self.arguments(method).is_some_and(|all| !all.contains_key(argument))
+    }
+
     /// The arguments of `method`, and the members of all the structs that those may hold.
     pub fn read_in_method(&self, method: &str) -> Vec<MemberOf<'_>> {
         self.methods.get(method).map_or_else(Vec::new, |method| members_within(&method.arguments, &self.types))

@@ -318,7 +318,10 @@ fn call(world: &mut Standalone, to: &str, event: &str, args: &Json) -> Json {
 
 fn retry(world: &mut Standalone, to: Option<Path>) {
     let [letter] = &world.dead_letters()[..] else { panic!("there is not one dead letter") };
-    assert!(matches!(world.remedy(&letter.id, Remedy::Retry { to, even_if_applied: false }), Outcome::Ok(..)));
+    assert!(matches!(
+        world.remedy(&letter.id, Remedy::Retry { to, even_if_applied: false, drop_retired: false }),
+        Outcome::Ok(..)
+    ));
 }
 
 #[test]

@@ -16,7 +16,7 @@ use loom_pages::{Cells, Write};
 use loom_protocol::{Path, Payload, Rejection};
 use serde::{Deserialize, Serialize};
 
-use super::pending::{FollowUp, Pending, RETURNED, Ties, Undelivered, split_key, take_or_default};
+use super::pending::{FollowUp, Pending, RETURNED, Ties, Undelivered, names_in, split_key, take_or_default};
 use crate::addressee::{Addressee, Journey};
 use crate::core::Core;
 use crate::limits;
@@ -329,12 +329,12 @@ impl DeadLetters {
 }
 
 /// A follow-up for a method that its receiver lacks would wait for good, and so would all those behind it.
-pub(in crate::background) fn objection(state: &State, slot: Slot, numbers: &[u64], remedy: &Remedy) -> Option<String> {
+pub(in crate::background) fn objection(core: &Core, slot: Slot, numbers: &[u64], remedy: &Remedy) -> Option<String> {
     fn kind(path: &Path) -> Option<&str> {
         Some(path.last()?.0)
     }
-    let Remedy::Retry { to, even_if_applied } = remedy else { return None };
-    let page = &state.pages[slot];
+    let Remedy::Retry { to, even_if_applied, drop_retired } = remedy else { return None };
+    let page = &core.state.pages[slot];
     for &number in numbers {
         let Some(cell) = page.cells.get(&cell_key(number)) else { continue };
         let follow_up = read(&page.path, cell).pending.follow_up;
@@ -345,6 +345,15 @@ pub(in crate::background) fn objection(state: &State, slot: Slot, numbers: &[u64
             return Some(format!(
                 "{id} may have had its effect, since its sender was restored from a backup. If you know that it has not, \
                  retry it with --even-if-applied"
+            ));
+        } else if !drop_retired
+            && let Some(name) = names_in(&follow_up.args)
+                .iter()
+                .find(|it| core.builds.drops_argument(&follow_up.to, &follow_up.method, it))
+        {
+            return Some(format!(
+                "{id} has a value for `{}.{name}`, which is retired. Deploy a build that reads it, or retry it with --drop-retired",
+                follow_up.method
             ));
         } else if to.as_ref().is_some_and(|to| kind(to) != kind(&follow_up.to)) {
             return Some(format!("{id} can only go to a context of the same kind as {}", follow_up.to));

@@ -1,11 +1,12 @@
 //! A follow-up as it is stored at its sender, until its outcome is known.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_protocol::backup::{DIRECTORY_PREFIX, Extent, RELIST, Restore};
 use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
 use loom_units::{stable_digest, stable_hash};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use super::forwarding::Redirect;
@@ -239,6 +240,14 @@ pub(in crate::background) fn with_commit(cell: &[u8], commit: Commit) -> Option<
     let Addressee::AsOf(postmark) = &mut pending.ties.addressee else { return None };
     postmark.commit = Some(commit);
     Some(pending.encode())
+}
+
+/// The names of the stored arguments that have values, or an empty one if they have no names.
+pub(crate) fn names_in(args: &Payload) -> Vec<String> {
+    match args.to_value::<BTreeMap<String, Option<IgnoredAny>>>() {
+        Ok(args) => args.into_iter().filter_map(|(name, value)| value.map(|_| name)).collect(),
+        Err(_) => vec![String::new()],
+    }
 }
 
 /// The next part of a cell, and the rest.

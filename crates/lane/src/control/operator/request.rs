@@ -78,8 +78,13 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "forget") => Self::Forget(arguments.text("node")?.into()),
             (true, "rules") => Self::SetRule { target: arguments.target()?, place: arguments.place()? },
             (true, "dead-letters/retry") => {
-                let even_if_applied = arguments.0["even_if_applied"] == true;
-                arguments.dead_letters(Remedy::Retry { to: arguments.optional_path("to")?, even_if_applied })?
+                let [even_if_applied, drop_retired] =
+                    ["even_if_applied", "drop_retired"].map(|it| arguments.0[it] == true);
+                arguments.dead_letters(Remedy::Retry {
+                    to: arguments.optional_path("to")?,
+                    even_if_applied,
+                    drop_retired,
+                })?
             }
             (true, "dead-letters/discard") => arguments.dead_letters(Remedy::Discard)?,
             (false, "dead-letters") => query(Question::DeadLetters {
