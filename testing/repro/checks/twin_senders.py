@@ -61,6 +61,7 @@ def through_an_upgrade(is_old, steps):
         cluster.start(home)
         run(cluster, "/", LEAVE)
         run(cluster, "/", *steps, ["at", NEW, [["send", "/room:c", "second", []]], 0])
+        time.sleep(3)
         cluster.start(1 - home)
         require(poll(lambda: len(arrivals(cluster)) == 2 and facts(cluster, "back"), 30), "a follow-up did not end")
         return list(arrivals(cluster)), facts(cluster, "back")

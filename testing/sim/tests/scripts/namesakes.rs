@@ -68,6 +68,36 @@ fn letters_under_way_each_reach_the_lodger_who_had_the_address_when_they_were_se
     Ok(())
 }
 
+/// Whether a letter reaches the lodger who was replaced right after its sending had been answered. The clock of the sender's node is
+/// ahead by `skew_ms`, and that of the receiver's is behind by as much.
+fn reaches_its_lodger(skew_ms: i64) -> Result<bool, Violation> {
+    let mut inn = stage_in(&Shape::of(7))?;
+    inn.cluster.skew_clock(0, skew_ms);
+    inn.cluster.skew_clock(1, -skew_ms);
+    inn.run_for(ms(3000))?;
+    inn.cluster.hold(|packet| is_follow_up(packet, 0, 1));
+    post(&mut inn, 10, 0, 1)?;
+    turn(&mut inn, 20, 1, 2)?;
+    inn.release_all();
+    inn.run_for(ms(3000))?;
+    let ([meant, _], [namesake, _]) = (letters_of(&mut inn, 1)?, letters_of(&mut inn, 20)?);
+    assert_eq!([meant.clone(), namesake].concat(), [10]);
+    Ok(meant == [10])
+}
+
+#[test]
+fn a_letter_from_another_shard_passes_a_namesake_while_the_clocks_agree() {
+    assert!(reaches_its_lodger(0).unwrap());
+}
+
+#[test]
+#[should_panic(expected = "record-3")]
+fn a_letter_from_another_shard_passes_a_namesake_though_the_clocks_differ() {
+    for skew_ms in [5, 20, 100] {
+        assert!(reaches_its_lodger(skew_ms).unwrap(), "record-3: with clocks off by {skew_ms} ms, a namesake got it");
+    }
+}
+
 #[test]
 fn a_letter_is_for_the_newcomer_whom_its_event_goes_on_to_see() -> Verdict {
     let mut inn = stage_in(&Shape::of(7))?;
