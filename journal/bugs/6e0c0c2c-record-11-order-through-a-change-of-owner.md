@@ -19,4 +19,4 @@ A job remembers what its runs have found under way, or each follow-up that ended
 `namesakes::follow_ups_keep_their_order_when_their_sender_changes_owner`, among the API's tests.
 
 ## Cost
-A change of owner reads the pending follow-ups at each address, and logs a marker for each receiver among them. Follow-ups that an earlier release stored are not waited for.
+A change of owner reads the pending follow-ups at each address, and logs a marker for each receiver among them. For those that an earlier release stored, see [twin-3](6e0c0c2c-twin-3-an-old-follow-up-is-overtaken.md).

@@ -19,9 +19,9 @@ pub enum Addressee {
 }
 
 impl Addressee {
-    /// The context with this id. What an earlier release stored has none.
+    /// The context with this id. What an earlier release stored has none, but is older than every succession that is recorded.
     pub(crate) fn of(id: Option<u64>) -> Self {
-        id.map_or(Self::Whoever, |id| Self::Context(Journey { id, leg: 0 }))
+        id.map_or_else(|| Self::AsOf(Box::default()), |id| Self::Context(Journey { id, leg: 0 }))
     }
 
     pub(crate) fn id(&self) -> Option<u64> {
@@ -50,8 +50,8 @@ impl Journey {
     pub(crate) const ANY: Self = Self { id: 0, leg: 0 };
 }
 
-/// A moment within an event: when a follow-up was sent, or when an address passed to another context.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// A moment within an event: when a follow-up was sent, or when an address passed to another context. The default precedes all others.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Postmark {
     /// Some bits that stand for the event.
     #[serde(with = "postcard::fixint::le")]

@@ -705,3 +705,6 @@ fn change_count(state: &mut State, slot: Slot, change: i128) {
         state.write(slot, Write::Remove(FOLLOW_UP_COUNT));
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -33,7 +33,7 @@ impl Scope {
         run.journey(slot).map(|journey| journey.id)
     }
 
-    /// Looks at this address for the context with this [id](Self::id), or else for the latest to have had the address.
+    /// Looks at this address for the context with this [id](Self::id), or else for the last to have had it under an earlier release.
     pub fn whereabouts(&self, id: Option<u64>) -> Whereabouts {
         let (mut run, slot) = self.own_page();
         run.access(slot, EXISTS, Usage::Read);

@@ -61,7 +61,7 @@ impl Backlog {
 
 /// The follow-up in this cell, if it was sent on this leg of this journey.
 fn sent_on(cell: &[u8], journey: Journey) -> Option<Pending> {
-    Pending::decode(cell).ok().filter(|it| (it.ties.sender, it.ties.leg) == (Some(journey.id), Some(journey.leg)))
+    Pending::decode(cell).ok().filter(|it| it.ties.may_be_from(journey))
 }
 
 fn first_awaited(cells: &Cells, queue: &[u8], journey: Journey) -> Option<Key> {

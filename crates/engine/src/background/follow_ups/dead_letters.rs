@@ -412,7 +412,8 @@ pub(crate) fn shares_after_write(cells: &Cells, key: &[u8], stored: Option<&[u8]
 fn parse(cell: &[u8]) -> Option<Stored> {
     let (mut stored, rest) = postcard::take_from_bytes::<Stored>(cell).ok()?;
     let (caller, rest) = take_or_default(rest).unwrap_or_default();
-    (stored.pending.caller, stored.pending.ties) = (caller, decode(rest).unwrap_or_default());
+    let ties = decode(rest).unwrap_or_else(|_| Ties::of_earlier_release(&stored.pending.follow_up, None));
+    (stored.pending.caller, stored.pending.ties) = (caller, ties);
     Some(stored)
 }
 

@@ -63,6 +63,21 @@ pub(crate) struct Ties {
 }
 
 impl Ties {
+    /// Those of a follow-up that an earlier release stored. `leg` only says whether later ones are to wait for it.
+    pub(super) fn of_earlier_release(follow_up: &FollowUp, leg: Option<u64>) -> Self {
+        let is_for_address = follow_up.method == RELIST || follow_up.to.as_str().starts_with(DIRECTORY_PREFIX);
+        Self {
+            leg,
+            addressee: if is_for_address { Addressee::Whoever } else { Addressee::of(None) },
+            ..Self::default()
+        }
+    }
+
+    /// Whether it was sent on this leg of this journey. One that an earlier release stored may have been sent on any.
+    pub(super) fn may_be_from(&self, journey: Journey) -> bool {
+        self.leg.is_some_and(|leg| self.sender.is_none_or(|id| journey == Journey { id, leg }))
+    }
+
     pub(crate) fn from_sender(journey: Option<Journey>) -> Self {
         Self { sender: journey.map(|it| it.id), leg: journey.map(|it| it.leg), ..Self::default() }
     }
@@ -225,7 +240,8 @@ impl Pending {
         let ((has_handler, redirect), rest) = take_or_default(rest)?;
         let (at, rest) = take_or_default(rest)?;
         let ((caller, chase, restored), rest) = take_or_default(rest)?;
-        let (ties, _) = take_or_default(rest)?;
+        let ties =
+            if rest.is_empty() { Ties::of_earlier_release(&follow_up, Some(0)) } else { take_or_default(rest)?.0 };
         Ok(Self { follow_up, has_handler, redirect, at, caller, chase, restored, ties })
     }
 
