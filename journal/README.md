@@ -160,6 +160,15 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Local clusters](decisions/local-clusters.md): real processes that leave nothing behind.
 - [Pinned lanes](decisions/pinned-lanes.md): each lane is held to a processor, if the node has a lane for each.
 
+### Fixes by redesign
+- [A context is its identity, not its path](decisions/a-context-is-its-identity.md)
+- [Editions and versions of shared tables](decisions/editions-of-tables.md)
+- [One check of copies](decisions/one-check-of-copies.md)
+- [One history through changes of members](decisions/one-history.md)
+- [Restores in place: run again within, hold at the border](decisions/restores-in-place.md)
+- [The balancer's rule](decisions/the-balancers-rule.md)
+- [The order of backups: eras and stamps](decisions/the-order-of-backups.md)
+
 ## Bugs
 
 [The known issues](../docs/known-issues.md) say which are still open. The id in brackets also names the bug in tests.
@@ -386,6 +395,134 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The simulator took a repair over a slow link for a stuck one](bugs/a-false-alarm-on-slow-links.md)
 - [A busy node was taken for a silent one](bugs/a-busy-node-was-taken-for-silent.md)
 
+### Found in 6e0c0c2c and its fixes
+- [K13: a task's result was dropped at a namesake](bugs/6e0c0c2c-K13-a-result-past-a-namesake.md)
+- [K151: a backup to S3 relied on a damaged object](bugs/6e0c0c2c-K151-damaged-object-in-a-series.md)
+- [K19: during a subtree's restore, contexts that were not loaded yet answered as missing](bugs/6e0c0c2c-K19-missing-while-loading.md)
+- [K29: a replica that was made again was taken for an old one](bugs/6e0c0c2c-K29-a-remade-replica.md)
+- [K33: an old node ran a call that only a new one had admitted](bugs/6e0c0c2c-K33-check-moved-into-its-handler.md)
+- [K34: a made-up ticket told whether a context exists](bugs/6e0c0c2c-K34-ticket-tells.md)
+- [K45: a restore or a rescue let banned players in](bugs/6e0c0c2c-K45-bans-in-backups.md)
+- [K5, H3: a rescue of an old copy of a disk may call the world whole](bugs/6e0c0c2c-K5-old-copy-in-a-rescue.md)
+- [K6: old nodes go on confirming events after a restore](bugs/6e0c0c2c-K6-old-nodes-go-on.md)
+- [K7: an unforked copy takes the place of its stopped original](bugs/6e0c0c2c-K7-unforked-copy.md)
+- [K75: survivors did not share a failed node's work](bugs/6e0c0c2c-K75-room-above-the-edge.md)
+- [K88: a room that is too hot to split stayed on a slow machine](bugs/6e0c0c2c-K88-slow-machine.md)
+- [K9: wiped nodes without the id can be founded again](bugs/6e0c0c2c-K9-wiped-nodes-founded-again.md)
+- [backup-1: a long download from S3 failed](bugs/6e0c0c2c-backup-1-long-download.md)
+- [backup-10: a backup showed a table's draft under its name](bugs/6e0c0c2c-backup-10-inspect-shows-the-draft.md)
+- [backup-11: a backup that was stopped left a hidden file](bugs/6e0c0c2c-backup-11-stopped-backup-leaves-its-file.md)
+- [backup-12: `restore --context` cut a long value, and reported success](bugs/6e0c0c2c-backup-12-subtree-cuts-a-value.md)
+- [backup-3: `loom rescue | head` ended with 0](bugs/6e0c0c2c-backup-3-a-broken-pipe-was-success.md)
+- [backup-4: a subtree's restore was refused while a neighbour recorded facts](bugs/6e0c0c2c-backup-4-restore-beside-a-feed.md)
+- [backup-5: a wrong clock made an older backup the newest](bugs/6e0c0c2c-backup-5-dated-by-one-clock.md)
+- [backup-6: restored contexts read the empty root's table](bugs/6e0c0c2c-backup-6-default-table-after-a-restore.md)
+- [backup-7: a backup succeeded though its series had been removed](bugs/6e0c0c2c-backup-7-folder-removed-meanwhile.md)
+- [backup-8 and field-3: a copy's backup joined production's series](bugs/6e0c0c2c-backup-8-two-clusters-in-one-place.md)
+- [backup-9: a restore that was refused had founded the cluster](bugs/6e0c0c2c-backup-9-refused-restore-founds.md)
+- [convoy-1: a region's sweeps convoy its rooms](bugs/6e0c0c2c-convoy-1-sweeps-queue-at-the-rooms.md)
+- [dashboard-1: the call form said `ok` for a grant that it did not make](bugs/6e0c0c2c-dashboard-1-ok-for-a-call-not-made.md)
+- [dashboard-2: the call form said `error` for a grant that it made](bugs/6e0c0c2c-dashboard-2-error-for-a-call-made.md)
+- [deploy-1: an old owner dropped a member that it passed between new children](bugs/6e0c0c2c-deploy-1-passed-member.md)
+- [deploy-11: old nodes showed what a new build hides](bugs/6e0c0c2c-deploy-11-rules-in-a-rollout.md)
+- [deploy-12: the records of a renamed feed could not be read](bugs/6e0c0c2c-deploy-12-renamed-feed.md)
+- [deploy-2: an old root published a table again without its new member](bugs/6e0c0c2c-deploy-2-table-published-again.md)
+- [deploy-3: a retired argument lost what later builds added to it](bugs/6e0c0c2c-deploy-3-retired-argument.md)
+- [deploy-4: a table was read in the wrong version](bugs/6e0c0c2c-deploy-4-table-in-the-wrong-version.md)
+- [deploy-5: the upgrade of a table failed for good](bugs/6e0c0c2c-deploy-5-upgrade-of-a-table-fails.md)
+- [deploy-6: a copy that an old node had read in part was stored](bugs/6e0c0c2c-deploy-6-returned-copy.md)
+- [deploy-7: removing an argument failed events in the rollout](bugs/6e0c0c2c-deploy-7-removed-argument.md)
+- [deploy-8: deleting a context read its visits before its upgrade](bugs/6e0c0c2c-deploy-8-presence-awaits-its-upgrade.md)
+- [deploy-9: an upgrade left old keys, which were read as others](bugs/6e0c0c2c-deploy-9-keys-left.md)
+- [door-1: an event that a deploy had closed stayed open during the rollout](bugs/6e0c0c2c-door-1-a-closed-event-stayed-open.md)
+- [door-2: a new place for the same keys ended every subscription](bugs/6e0c0c2c-door-2-a-moved-key-set-ended-subscriptions.md)
+- [door-3: a running node ignored a malformed `cluster.id`](bugs/6e0c0c2c-door-3-a-malformed-id-was-ignored.md)
+- [field-1: another spelling of `jwks.json` admitted other games' tokens](bugs/6e0c0c2c-field-1-a-key-set-named-otherwise.md)
+- [field-10: one unrelated key failed all backups to its place](bugs/6e0c0c2c-field-10-key-with-two-slashes.md)
+- [field-13: rollback guards that a cleaner removed went unnoticed](bugs/6e0c0c2c-field-13-swept-guards.md)
+- [field-15: a failed upload's parts stayed in the bucket](bugs/6e0c0c2c-field-15-failed-upload-stays.md)
+- [field-16: a `jwks.json` that was left behind admitted other games' tokens](bugs/6e0c0c2c-field-16-a-key-set-left-behind.md)
+- [field-2: `loom feed` acknowledged records that nobody had read](bugs/6e0c0c2c-field-2-a-feed-acknowledged-unread-records.md)
+- [field-4: a running node ignored a new `cluster.id`](bugs/6e0c0c2c-field-4-an-id-for-a-running-node.md)
+- [field-5: an empty variable hid the cluster's id](bugs/6e0c0c2c-field-5-an-empty-variable.md)
+- [field-6: `LOOM_INSECURE=false` did not override the file](bugs/6e0c0c2c-field-6-false-did-not-override.md)
+- [field-9: an upload over a slow link failed](bugs/6e0c0c2c-field-9-slow-upload.md)
+- [guard-1: a banned operator lifted her own ban](bugs/6e0c0c2c-guard-1-a-ban-lifted-by-its-subject.md)
+- [guard-4 (also field-7): an empty key set at a URL withdrew nothing](bugs/6e0c0c2c-guard-4-an-empty-key-set.md)
+- [guard-5 (also field-17): a bad `public.pem` kept a leaked certificate good](bugs/6e0c0c2c-guard-5-a-bad-certificate-held-others-back.md)
+- [K32: a viewer seemed to keep a mirror after it had lost access](bugs/6e0c0c2c-k32-a-viewer-at-a-node-without-a-cluster.md)
+- [K45, second half (X69): a connection outlasted the withdrawal of its token's key](bugs/6e0c0c2c-k45-a-connection-outlasted-its-key.md)
+- [K79: a wide read waited over 10 s, and its seed no longer shows that](bugs/6e0c0c2c-k79-a-seed-lost-its-meaning.md)
+- [libs-1: calls by name ignored their deadline](bugs/6e0c0c2c-libs-1-a-deadline-that-began-anew.md)
+- [libs-2: `callFollowing` sent what its arguments had become](bugs/6e0c0c2c-libs-2-arguments-that-changed.md)
+- [live-10: a cursor from before a restore passed over records](bugs/6e0c0c2c-live-10-cursor-after-a-restore.md)
+- [live-11: an owner's mirror hid a field from its target](bugs/6e0c0c2c-live-11-target-in-an-owners-mirror.md)
+- [live-4: a visit could not be left if its rule named an `Option`](bugs/6e0c0c2c-live-4-optional-argument.md)
+- [live-5: a seated viewer was `forbidden` after changes of owner](bugs/6e0c0c2c-live-5-a-viewer-after-changes-of-owner.md)
+- [live-6: one feed's outage dropped the records of another](bugs/6e0c0c2c-live-6-one-feed-crowds-out-another.md)
+- [live-7: a visit never lapsed while its context kept changing owner](bugs/6e0c0c2c-live-7-a-visit-that-never-lapses.md)
+- [member-1: one old image revived a former group](bugs/6e0c0c2c-member-1-a-former-group-serves.md)
+- [member-2: a zone could hold three of six voters](bugs/6e0c0c2c-member-2-six-voters.md)
+- [ops-1: a subtree's restore moved the whole cluster's retry records](bugs/6e0c0c2c-ops-1-restore-moves-retry-records.md)
+- [ops-10: a node that had met nobody said that there were no dead letters](bugs/6e0c0c2c-ops-10-empty-lists-at-an-empty-node.md)
+- [ops-11: a subtree forgot the stamp that it first came with](bugs/6e0c0c2c-ops-11-restore-forgets-its-stamp.md)
+- [ops-2: a fork of a fork kept its id](bugs/6e0c0c2c-ops-2-fork-of-a-fork.md)
+- [ops-3: a node that was cut off gave its old schemas and bans as the cluster's](bugs/6e0c0c2c-ops-3-old-directory-as-the-clusters.md)
+- [ops-4: `loom tasks retry` paid a namesake, and missed a traveller](bugs/6e0c0c2c-ops-4-retrying-tasks-in-a-live-world.md)
+- [ops-5: a retried dead letter lost an argument that was retired since](bugs/6e0c0c2c-ops-5-dead-letter-loses-its-argument.md)
+- [ops-6: a command stopped at a first address that knew of no cluster](bugs/6e0c0c2c-ops-6-backup-beside-an-empty-node.md)
+- [ops-7: a restore made an empty twin of an owner that had left](bugs/6e0c0c2c-ops-7-restore-makes-a-second-owner.md)
+- [ops-8: renewing the certificate dropped its host names](bugs/6e0c0c2c-ops-8-renewal-drops-host-names.md)
+- [ops-9: a node that was cut off confirmed the kinds of a restore](bugs/6e0c0c2c-ops-9-kinds-at-a-cut-off-node.md)
+- [quorum-1: the old disk of a node that was taken back voted](bugs/6e0c0c2c-quorum-1-a-forgotten-lineage.md)
+- [quorum-2: a moved replica erased itself too early](bugs/6e0c0c2c-quorum-2-early-erasure.md)
+- [quorum-3: a left-over replica stayed for good](bugs/6e0c0c2c-quorum-3-left-over-replicas.md)
+- [quorum-4: a fork of snapshots from different moments called itself whole](bugs/6e0c0c2c-quorum-4-fork-of-different-moments.md)
+- [quorum-5: a right volume was taken for an old one](bugs/6e0c0c2c-quorum-5-the-right-volume.md)
+- [record-1: `delete_self_if` deleted a namesake](bugs/6e0c0c2c-record-1-a-retirement-deletes-a-namesake.md)
+- [record-10: a rejection told of a change of owner that it undid](bugs/6e0c0c2c-record-10-an-undone-moved-to.md)
+- [record-11: a sender's follow-ups changed places when it changed owner](bugs/6e0c0c2c-record-11-order-through-a-change-of-owner.md)
+- [record-2: `#[on_rejected]` ran in the sender's namesake](bugs/6e0c0c2c-record-2-a-report-reaches-a-namesake.md)
+- [record-3: a follow-up under way was applied to its receiver's namesake](bugs/6e0c0c2c-record-3-a-follow-up-reaches-a-namesake.md)
+- [record-4: a namesake ended a connected player's visit](bugs/6e0c0c2c-record-4-a-namesake-ends-a-visit.md)
+- [record-8: two contexts that one event created at one path shared an identity](bugs/6e0c0c2c-record-8-twins.md)
+- [record-9: two subtrees of one backup applied follow-ups twice](bugs/6e0c0c2c-record-9-subtrees-pay-twice.md)
+- [renamed-handler: an old sender took a follow-up back without its new member](bugs/6e0c0c2c-renamed-handler-refund.md)
+- [restore-1 and restore-7: a restored subtree got its owner's upgrade twice, or never](bugs/6e0c0c2c-restore-1-restore-7-upgrades-of-owners.md)
+- [restore-2: a restored timer lost an argument that was retired since](bugs/6e0c0c2c-restore-2-retired-argument.md)
+- [restore-3 and K22: dead letters paid twice after a restore in place](bugs/6e0c0c2c-restore-3-K22-dead-letters-pay-twice.md)
+- [restore-4: timers and visits that were restored in place acted on the outside again](bugs/6e0c0c2c-restore-4-timers-act-outside-again.md)
+- [restore-5: a context that had left a restored subtree existed twice](bugs/6e0c0c2c-restore-5-context-exists-twice.md)
+- [restore-6: a restored forwarding address replaced a later one](bugs/6e0c0c2c-restore-6-older-forwarding-address.md)
+- [restore-8: after a rescue, a rejected follow-up by name skipped its handler](bugs/6e0c0c2c-restore-8-rescue-withholds-refund.md)
+- [restore-9, user-5: the running build refused its own rescue](bugs/6e0c0c2c-restore-9-rescue-after-turning-back.md)
+- [sibling-1: an upgrade undid a confirmed publishing](bugs/6e0c0c2c-sibling-1-upgrade-undoes-a-publishing.md)
+- [sibling-2: an old node recorded a fact without its new member](bugs/6e0c0c2c-sibling-2-recorded-copy.md)
+- [sibling-3: `loom.leave` and a retried timer ran in a namesake](bugs/6e0c0c2c-sibling-3-leaving-and-retrying-at-a-namesake.md)
+- [sibling-4: an old owner deleted a later build's visits](bugs/6e0c0c2c-sibling-4-later-presence.md)
+- [sibling-5: a deposed leader listed dead letters from old state](bugs/6e0c0c2c-sibling-5-lists-of-a-deposed-leader.md)
+- [sibling-7: `where` gave no answer for a flooded context](bugs/6e0c0c2c-sibling-7-where-in-overload.md)
+- [stress-3: a repeating timer stopped for good in a full context](bugs/6e0c0c2c-stress-3-a-full-context-stops-its-timer.md)
+- [surge-1: a lane with short stalls took a festival for catching up](bugs/6e0c0c2c-surge-1-hiccups.md)
+- [tables-1: every other draft had no schema](bugs/6e0c0c2c-tables-1-draft-on-the-second-side.md)
+- [time-1: a festival whose calls create contexts did not spread](bugs/6e0c0c2c-time-1-festival-that-creates.md)
+- [time-2: a lost node's hot context stayed on a full lane](bugs/6e0c0c2c-time-2-two-hot-halls.md)
+- [time-3: a busy owner kept all its children on its lane](bugs/6e0c0c2c-time-3-busy-owner.md)
+- [time-4: overlapping reads kept a context from moving](bugs/6e0c0c2c-time-4-reads-pin-a-move.md)
+- [twin-1: a restless sender's follow-ups waited for timeouts](bugs/6e0c0c2c-twin-1-markers-displace-each-other.md)
+- [twin-2: the report of an old follow-up reached a namesake](bugs/6e0c0c2c-twin-2-an-old-report-reaches-a-namesake.md)
+- [twin-3: an old follow-up was overtaken after a change of owner](bugs/6e0c0c2c-twin-3-an-old-follow-up-is-overtaken.md)
+- [types-12: publishing a table erased another field](bugs/6e0c0c2c-types-12-table-erases-a-field.md)
+- [types-2: fast publishing kept all tables from arriving](bugs/6e0c0c2c-types-2-tables-never-arrive.md)
+- [types-4: a guard told a stranger where its context was](bugs/6e0c0c2c-types-4-guard-tells.md)
+- [types-5: a value committed, and could never be read](bugs/6e0c0c2c-types-5-values-that-could-not-be-read.md)
+- [types-9: a moved context waited for the tables](bugs/6e0c0c2c-types-9-moved-context-waits-for-tables.md)
+- [An `unban` that had timed out lifted a later ban](bugs/6e0c0c2c-unban-outranks-a-later-ban.md)
+- [user-1: an `#[on_rejected]` method ran with `None`](bugs/6e0c0c2c-user-1-a-returned-letter-was-empty.md)
+- [user-2: an `#[on_rejected]` method with `_bidder` never ran](bugs/6e0c0c2c-user-2-a-refund-never-came.md)
+- [user-3: a backup from amid a deploy was restored into a build that could not read it](bugs/6e0c0c2c-user-3-backup-from-amid-a-deploy.md)
+- [wire-7: a visit ended after nine changes of owner](bugs/6e0c0c2c-wire-7-a-visit-after-nine-changes.md)
+
 ## Runs
 
 - [800 nodes on one machine](runs/2027-01-01-eight-hundred-nodes.md): why the first try timed out, and what grew with the cluster.
@@ -408,3 +545,5 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Figures and checks after the second redesigns](runs/2027-01-08-after-the-second-redesigns.md)
 - [The figures, by one command](runs/2027-01-09-figures-by-one-command.md): with a profile, and beside older builds and Aeron.
 - [The evening again](runs/2027-01-09-the-evening-again.md)
+- [After the balancer's rule](runs/2027-01-09-after-the-balancers-rule.md)
+- [What the fixes for lost data cost](runs/2027-01-09-what-the-first-fixes-cost.md)
