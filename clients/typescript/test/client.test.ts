@@ -192,7 +192,10 @@ test("a context that changed owner is followed on request", async () => {
 test("a call that follows its context sends the arguments that it was made with", async () => {
   const { client, node } = await start();
   const args = { coins: 1 };
-  void client.session().callFollowing("/a:1", "e", args).catch(() => {});
+  void client
+    .session()
+    .callFollowing("/a:1", "e", args)
+    .catch(() => {});
   args.coins = 2;
   node.reply((await node.take())[0]!, { rejected: { code: "no_such_context", message: "", moved_to: "/b:1/a:1" } });
   expect(await node.take()).toMatchObject([{ to: "/b:1/a:1", args: { coins: 1 } }]);
