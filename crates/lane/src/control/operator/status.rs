@@ -185,11 +185,22 @@ fn advice(
     } else if directory.config().is_none() {
         return vec!["The cluster is not founded. When all its first nodes are listed, run: loom init".into()];
     }
+    // A declaration is refused while too many of these are left out of it, whichever shards they have.
+    let missing = directory.nodes().filter(|&(id, node)| !node.is_up() && directory.is_in_a_shard(id));
+    let mut missing = Vec::from_iter(missing.map(|(_, node)| node.name.as_str()));
+    missing.sort_by_key(|&name| (name.len(), name));
+    let name_all = format!(
+        "Name at once all nodes that will not come back with their disks. If none will, run: loom lost {}",
+        missing.join(" ")
+    );
     let for_node = |NodeRecord { name, machine, .. }: &&NodeRecord| {
-        format!(
-            "Some contexts have no leader, and {name} on {machine} has a replica of them. Start it again. If it will not \
-             come back with its disk, run: loom lost {name}"
-        )
+        let start =
+            format!("Some contexts have no leader, and {name} on {machine} has a replica of them. Start it again.");
+        if missing.len() > 1 {
+            start
+        } else {
+            format!("{start} If it will not come back with its disk, run: loom lost {name}")
+        }
     };
     let is_up = |&node: &NodeId| directory.node(node).is_some_and(NodeRecord::is_up);
     let absent =
@@ -203,6 +214,7 @@ fn advice(
         )];
     }
     let mut advice: Vec<_> = awaited.iter().map(for_node).collect();
+    advice.extend((!awaited.is_empty() && missing.len() > 1).then(|| name_all.clone()));
     advice.extend(names(directory, failing_disks).iter().map(|name| {
         format!(
             "The disk of {name} takes no writes. Give it room, or repair it. If some contexts have no leader and it can't be \
@@ -214,8 +226,8 @@ fn advice(
         let absent = absent(shard);
         if !absent.is_empty() && absent.iter().all(is_lost) {
             advice.push(format!(
-                "Some contexts have no leader, and their replicas on {} are said to be lost. If `loom lost` with all those \
-                 names does not end that, too few are left. Bring those nodes back with their disks if you can. {LAST_RESORT}",
+                "Some contexts have no leader, and their replicas on {} are said to be lost. {name_all}. If that \
+                 does not help, too few are left. Bring those nodes back with their disks if you can. {LAST_RESORT}",
                 names(directory, &absent).join(", "),
             ));
             break;
@@ -404,6 +416,15 @@ mod tests {
         assert!(advice.contains("n2, n3, n4") && advice.contains("loom rescue"), "{advice}");
         for healths in [[Up, Up, Up, Lost, Lost], [Up, Up, Down, Lost, Lost]] {
             assert!(!advice_for(Term(1), healths).contains("rescue"));
+        }
+    }
+
+    #[test]
+    fn one_declaration_is_advised_for_all_missing_nodes() {
+        use Health::{Down, Lost, Up};
+        for healths in [[Up, Up, Down, Down, Down], [Up, Up, Down, Lost, Lost]] {
+            let advice = advice_for(Term(1), healths);
+            assert!(advice.contains("loom lost n2 n3 n4") && advice.matches("loom lost").count() == 1, "{advice}");
         }
     }
 
