@@ -1,6 +1,9 @@
 //! `dead-letters`: the follow-ups that were rejected, and that no handler took back.
 
-use anyhow::Result;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use loom_client::{Operator, Path};
 use serde_json::{Value, json};
@@ -8,6 +11,8 @@ use serde_json::{Value, json};
 use crate::connection::Connection;
 use crate::listing::{Listing, change, report};
 use crate::screen::{Column, Form, Screen, text};
+
+const OUTLASTS_FAILOVER: Duration = Duration::from_secs(30);
 
 const LISTING: Listing = Listing {
     endpoint: "dead-letters",
@@ -105,6 +110,17 @@ pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Scr
             report(screen, "Discarded", found, ids.len())
         }
     }
+}
+
+/// The addresses in a subtree at which dead letters are kept.
+pub(crate) async fn senders(operator: &Operator, subtree: &Path) -> Result<Vec<Path>> {
+    let (mut senders, start) = (BTreeSet::new(), Instant::now());
+    let mut note = |letter: &Value| senders.extend(letter["sender"].as_str().map(String::from));
+    while let Err(error) = LISTING.visit(operator, subtree, None, usize::MAX, &mut note).await {
+        ensure!(start.elapsed() < OUTLASTS_FAILOVER, error);
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    senders.iter().map(|sender| Ok(sender.parse()?)).collect()
 }
 
 impl Choice {

@@ -24,6 +24,7 @@ use super::series::parse_time;
 use super::side_by_side::{After, send_all};
 use super::{ask_first, bans, call, cluster_id, doubles, fit, founding, homes, mixing, once_settled, owners, summary};
 use crate::connection::Connection;
+use crate::dead_letters;
 use crate::screen::Screen;
 
 /// That of the first release's backups.
@@ -134,6 +135,10 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             }
             bans::restore(&cluster.operator()?, bans).await?;
             cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
+            if is_in_place && stage <= Stage::Loading {
+                let senders = dead_letters::senders(&cluster.operator()?, &header.root).await?;
+                loader.doubt_later_dead_letters(&senders).await?;
+            }
             loader.load(findings, stage.max(Stage::Loading), hides_records, progress("Restoring")).await
         };
         let remedy =
@@ -245,6 +250,14 @@ impl Loader<'_> {
         let (root, rest): (Vec<_>, Vec<_>) = contexts.into_iter().partition(|path| *path == self.header.root);
         self.send_paths(root.chunks(1), &close).await?;
         self.send_paths(rest.chunks(WAKES_PER_EVENT), &close).await
+    }
+
+    /// An import marks the dead letters that were sent since the backup. Their senders' addresses need not be in the backup.
+    async fn doubt_later_dead_letters(&self, senders: &[Path]) -> Result<()> {
+        let mark = async |session: &Session, paths: Vec<Path>| {
+            self.import(session, paths.into_iter().map(empty_part).collect()).await
+        };
+        self.send_paths(senders.chunks(1), mark).await
     }
 
     /// Has `send` take the chunks side by side. The first goes alone, since it has the root, and a path's parts keep their order.
@@ -400,8 +413,7 @@ impl Loader<'_> {
     /// Vets the addresses again, without their cells.
     async fn check_addresses(&self, chunks: &[Vec<Path>]) -> Result<()> {
         let vet = async |session: &Session, paths: Vec<Path>| {
-            let empty = |context| Part { context, exists: false, sleeps: false, cells: Vec::new().into() };
-            let Import { stamp, parts, restore } = self.import_of(paths.into_iter().map(empty).collect());
+            let Import { stamp, parts, restore } = self.import_of(paths.into_iter().map(empty_part).collect());
             let vet = Vet { stamp, parts, restore, continued: Vec::new(), resumes: false };
             let ask = async || call::<Vetted>(session, &vet.parts[0].context, backup::VET, &vet).await;
             Ok(once_settled(ask).await?.elsewhere)
@@ -546,6 +558,10 @@ impl Loader<'_> {
         self.note(None).await?;
         Ok(is_there)
     }
+}
+
+fn empty_part(context: Path) -> Part {
+    Part { context, exists: false, sleeps: false, cells: Vec::new().into() }
 }
 
 /// Has `send` take the items to the first one's shard, and again those whose positions it returns, until none is left.

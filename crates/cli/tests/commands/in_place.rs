@@ -63,6 +63,45 @@ pub(crate) fn a_visit_that_has_ended_does_not_end_again_for_the_outside() {
     game.awaits_coins("inn", 2);
 }
 
+pub(crate) fn an_event_that_ends_a_restored_visit_does_not_tell_the_outside_again() {
+    let game = Game::with_farms("first", &["a", "inn"]);
+    let ticket = game.call("/farm:a loom.attend");
+    game.awaits_coins("inn", 1);
+    let file = game.back_up("/farm:a");
+    // The second deletion ends the visit that the first restore has brought back.
+    (0..2).for_each(|_| bring_back(&game, &file));
+    game.call(&format!("/farm:a loom.leave {ticket}"));
+    (0..3).for_each(|_| drop(game.call(r#"/farm:a pay {"to":"/farm:inn"}"#)));
+    game.awaits_coins("inn", 3);
+}
+
+pub(crate) fn the_deletion_of_a_namesake_does_not_show_that_a_timer_never_fired() {
+    let (game, file) = with_timer_in_backup(|game, ms| {
+        game.call("/farm:a lamb");
+        game.call(&format!(r#"/farm:a/sheep:dolly tithe {{"to":"/farm:b","ms":{}}}"#, ms + 4000));
+    });
+    drive(&game, "a", "b");
+    game.call("/farm:a lamb");
+    game.call("/farm:a cull");
+    game.awaits_coins("b", 1);
+    game.call("/farm:b cull");
+    bring_back(&game, &file);
+    await_letters(&game, 1);
+    game.awaits_coins("b", 1);
+}
+
+pub(crate) fn a_later_dead_letter_is_marked_at_an_address_that_the_backup_lacks() {
+    let game = Game::with_farms("first", &["a"]);
+    let file = game.back_up("/farm:a");
+    game.call("/farm:a lamb");
+    game.call(r#"/farm:a/sheep:dolly tithe {"to":"/farm:b","ms":0}"#);
+    await_letters(&game, 1);
+    bring_back(&game, &file);
+    game.loom.says("dead-letters retry --from /", "Sent again: 0.");
+    game.call("/farm:a lamb");
+    assert_eq!(game.call(r#"/farm:a/sheep:dolly grow {"wool":1}"#), 1);
+}
+
 pub(crate) fn a_timer_and_the_dead_letter_that_it_has_become_pay_once() {
     let (game, file) = with_timer_in_backup(|game, ms| {
         game.call(r#"/farm:a blight {"is_barren":true}"#);

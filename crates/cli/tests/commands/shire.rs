@@ -68,6 +68,15 @@ macro_rules! build {
                     self.wool.add(wool);
                     self.wool.get()
                 }
+
+                /// Pays a farm after so many ms.
+                #[event]
+                fn tithe(&self, cx: &Cx<Self>, to: Address<Farm>, ms: u64) {
+                    match ms {
+                        0 => cx.send(&to).earn(1),
+                        _ => cx.timer("tithe").after(Duration::from_millis(ms)).tithe(to, 0),
+                    }
+                }
             }
 
             #[loom::events]
@@ -106,6 +115,11 @@ macro_rules! build {
                 #[event]
                 fn lamb(&self) {
                     self.sheep.create(&loom::name!("dolly"));
+                }
+
+                #[event]
+                fn cull(&self) {
+                    self.sheep.delete(&loom::name!("dolly"));
                 }
 
                 #[event]

@@ -172,8 +172,7 @@ impl Presence {
 
     fn end(&self, name: &Name, id: &Name, why: &Left) -> bool {
         let Some(visit) = self.visits.remove(&(name.clone(), id.clone())) else { return false };
-        self.scope.cancel_timer(&visit::timer_name(id));
-        (self.tell)(&self.scope, &visit, why);
+        self.scope.forestall_timer(&visit::timer_name(id), || (self.tell)(&self.scope, &visit, why));
         true
     }
 

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::departure::{Departure, MAX_IN_VIEW};
 use crate::message::{End, Incarnation};
-use crate::state::layout::{END, EXISTS, INCARNATIONS, Key, OUTPUTS, decode, encode, join};
+use crate::state::layout::{END, EXISTS, INCARNATIONS, Key, OUTPUTS, decode, encode, identity_of, join};
 use crate::state::{Slot, State};
 
 /// An end is kept for at least as long as the outputs before it, however short the retry window is.
@@ -153,11 +153,12 @@ pub(crate) fn last_end(cells: &Cells) -> Option<(u64, u64)> {
     Some((shard_clock, unix_ms))
 }
 
-/// When the last context at an address was deleted, in Unix ms, if that is still known.
+/// When the context that a restore is bringing back was deleted at this address, in Unix ms, if that is still known.
 pub(crate) fn time_of_deletion(state: &mut State, slot: Slot) -> Option<u64> {
     let Incarnations { current, oldest, .. } = Incarnations::load(state, slot);
-    let last = record(state, slot, (oldest..current).next_back()?);
-    last.end.moved_to.is_none().then_some(last.unix_ms)
+    let cells = &state.pages[slot].cells;
+    let (last, identity): (Record, u64) = decode(cells.get(&key((oldest..current).next_back()?))?).ok()?;
+    (identity == identity_of(cells) && last.end.moved_to.is_none()).then_some(last.unix_ms)
 }
 
 fn key(incarnation: u64) -> Key {
