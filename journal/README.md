@@ -522,6 +522,24 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [user-2: an `#[on_rejected]` method with `_bidder` never ran](bugs/6e0c0c2c-user-2-a-refund-never-came.md)
 - [user-3: a backup from amid a deploy was restored into a build that could not read it](bugs/6e0c0c2c-user-3-backup-from-amid-a-deploy.md)
 - [wire-7: a visit ended after nine changes of owner](bugs/6e0c0c2c-wire-7-a-visit-after-nine-changes.md)
+- [again-1: a restore in place left dead letters unmarked at addresses that its backup lacks](bugs/6e0c0c2c-again-1-dead-letters-at-later-addresses.md)
+- [again-2: a namesake's deletion let a restored timer pay again](bugs/6e0c0c2c-again-2-deletion-of-a-namesake.md)
+- [again-3: a restored visit that did not lapse told the outside of its end again](bugs/6e0c0c2c-again-3-restored-visit-ends-early.md)
+- [again-4: a subtree's backup needs the root shard](bugs/6e0c0c2c-again-4-a-backup-needs-the-root.md)
+- [door-4: `loom feed` through a filter lost records](bugs/6e0c0c2c-door-4-a-feed-through-a-filter.md)
+- [group-1: `loom lost` revived a replaced group](bugs/6e0c0c2c-group-1-lost-revives-a-group.md)
+- [group-2: a fork across a change of members never served](bugs/6e0c0c2c-group-2-a-fork-across-a-drain.md)
+- [group-3: each `loom lost` that `status` advised failed](bugs/6e0c0c2c-group-3-advice-after-a-lost-zone.md)
+- [ledger-1: a dry run missed its own writes](bugs/6e0c0c2c-ledger-1-a-dry-run-misses-its-writes.md)
+- [ledger-2: a caller went on past a failed call](bugs/6e0c0c2c-ledger-2-a-caller-outran-a-failed-call.md)
+- [wire-1: a visit lapsed at a node without a cluster](bugs/6e0c0c2c-wire-1-a-visit-at-a-node-without-a-cluster.md)
+- [wire-2: a failure ended subscriptions with `forbidden`](bugs/6e0c0c2c-wire-2-subscriptions-meet.md)
+- [wire-3: map keys that are not strings did not survive JSON](bugs/6e0c0c2c-wire-3-keys-that-are-not-strings.md)
+- [wire-4: generated C# erased a member](bugs/6e0c0c2c-wire-4-a-member-renamed-for-writing.md)
+- [wire-5: a Rust mirror could not read its own types](bugs/6e0c0c2c-wire-5-a-rust-mirrors-types.md)
+- [wire-6: a retry outgrew the limit on calls](bugs/6e0c0c2c-wire-6-a-retry-outgrew-the-limit.md)
+- [wire-8: subscribers were sent to a node without the cluster's id](bugs/6e0c0c2c-wire-8-subscribers-at-a-node-without-the-id.md)
+- [wire-9: a mirror stayed stale between two cut-off nodes](bugs/6e0c0c2c-wire-9-a-mirror-between-cut-off-nodes.md)
 
 ## Runs
 

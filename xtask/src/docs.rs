@@ -19,7 +19,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/guarantees.md", 3130),
     ("docs/protocol.md", 4060),
     ("docs/dashboard.md", 510),
-    ("docs/operations.md", 2590),
+    ("docs/operations.md", 2610),
     ("docs/recovery.md", 3400),
     ("docs/configuration.md", 1960),
     ("docs/monitoring.md", 1820),
