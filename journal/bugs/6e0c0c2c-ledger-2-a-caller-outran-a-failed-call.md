@@ -6,10 +6,14 @@
 
 **How it showed.** A child on another shard panicked at a bad count, and its caller worked on that count until the node restarted.
 
-**Cause.** A call that returns nothing does not wait for its answer.
+**Cause.** A call that returns nothing did not wait for its answer.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** Outside an `at_once`, a run waits for each of its first eight calls of a method. So a call that checks the event's input is always answered before the caller goes on.
 
-**Tests.** `ledger_caller_outruns_failed_call`, expected to fail.
+**Rejected.** Waiting for every call takes a run for each, and so quadratic time. The manual promises loops over 100,000 children. A thread can't be stopped, so a run that has gone astray can't be ended either.
 
-**Cost.** None yet.
+**What is left.** From the ninth call of one method on, and within an `at_once`, the caller still goes on. It also goes on once as if a context existed. If it hangs or aborts there, its node restarts, and the event is rejected as it would have been. `a_long_loop_does_not_go_on_past_a_call_that_fails` is expected to fail.
+
+**Tests.** `undone_runs::a_caller_does_not_go_on_past_a_call_that_fails`, and `ledger_caller_outruns_failed_call` on real nodes.
+
+**Cost.** Up to eight more round trips for each such method that an event calls on other shards.

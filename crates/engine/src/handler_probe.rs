@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use loom_protocol::{Caller, Path};
 use serde::{Deserialize, Serialize};
@@ -13,6 +14,8 @@ pub struct HandlerProbe {
     /// Odd while a handler runs.
     runs: AtomicU64,
     is_loading: AtomicBool,
+    /// About how many steps the run has made.
+    steps: AtomicU64,
     has_aborted: AtomicBool,
     call: Mutex<ShownCall>,
 }
@@ -33,6 +36,8 @@ pub struct ProbeSample {
     pub run: u64,
     /// The run is waiting for a page from the disk, which is not the handler's doing.
     pub is_loading: bool,
+    /// How long Loom's own work for the run's steps may have taken so far. That is not the handler's time either.
+    pub allowance: Duration,
 }
 
 /// The call that a handler runs.
@@ -47,6 +52,8 @@ pub struct Culprit {
     pub label: String,
 }
 
+/// A slow machine takes this for a step that opens a context.
+const MICROS_PER_STEP: u64 = 4;
 /// A probe lets go of the memory that a longer call took.
 const KEPT_IDENTITY_BYTES: usize = 64 << 10;
 
@@ -54,7 +61,11 @@ impl HandlerProbe {
     /// The run that is under way, if any.
     pub fn look(&self) -> Option<ProbeSample> {
         let run = self.runs.load(Ordering::Acquire);
-        (run % 2 == 1).then(|| ProbeSample { run, is_loading: self.is_loading.load(Ordering::Relaxed) })
+        (run % 2 == 1).then(|| ProbeSample {
+            run,
+            is_loading: self.is_loading.load(Ordering::Relaxed),
+            allowance: Duration::from_micros(self.steps.load(Ordering::Relaxed).saturating_mul(MICROS_PER_STEP)),
+        })
     }
 
     /// The call of this run, unless the run has ended.
@@ -87,7 +98,12 @@ impl HandlerProbe {
         call.identity.clear();
         call.identity.shrink_to(KEPT_IDENTITY_BYTES);
         call.label_bytes = identity.write(|bytes| call.identity.extend_from_slice(bytes));
+        self.note_steps(0);
         self.step();
+    }
+
+    pub(crate) fn note_steps(&self, steps: usize) {
+        self.steps.store(steps as u64, Ordering::Relaxed);
     }
 
     pub(crate) fn leave(&self) {

@@ -45,6 +45,8 @@ pub const ALL_DEAD_LETTER_BYTES: usize = 256 << 20;
 pub const TASKS: i128 = 100_000;
 /// A caller may have so many tasks at a context, for as long as that and its shard have any room for tasks.
 pub const MIN_TASKS: u64 = 4;
+/// The stored bytes of the values that one inspection shows. Beyond that it gives the size of each that is longer than a key.
+pub const INSPECTED_BYTES: usize = 4 << 20;
 /// The bytes of one record of a feed.
 pub const FACT_BYTES: usize = 1 << 20;
 /// The bytes of a task's input, and of its result. A task with a longer result is parked.
@@ -53,8 +55,11 @@ pub const TASK_BYTES: usize = 1 << 20;
 /// context can be deleted though its state is full of tasks, each of which then gets a reason. The event's result counts here too.
 pub const DELETED_TASK_BYTES: usize = STATE_BYTES + (16 << 20);
 /// Those tasks, the event's [`EVENT_BYTES`] and [`LOGGED_BYTES_PER_STEP`] for each of its steps, together. A call to another
-/// shard logs all three in one entry. Only an event that parks tasks can get here.
+/// shard logs all three in one entry. Only an event that parks tasks or upgrades a large context can get here.
 pub const LOGGED_BYTES: usize = 224 << 20;
+/// From this size on, what a context's upgrade does to its own state counts against [`LOGGED_BYTES`] alone, for as many steps as
+/// that state has bytes.
+pub const LARGE_UPGRADE_BYTES: usize = 1 << 20;
 /// The most that a step's lock and the framing of its write add to such an entry.
 pub const LOGGED_BYTES_PER_STEP: usize = 2 * BYTES_PER_STEP;
 const _: () = assert!(EVENT_BYTES + EVENT_STEPS as usize * LOGGED_BYTES_PER_STEP <= LOGGED_BYTES);

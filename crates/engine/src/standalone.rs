@@ -137,12 +137,24 @@ impl Standalone {
 
     fn request(
         &mut self,
-        (purpose, home): (Purpose, Option<Path>),
+        admitted: (Purpose, Option<Path>),
         caller: &Caller,
         to: &Path,
         event: &str,
         args: Payload,
     ) -> Outcome {
+        self.submit(admitted, caller, to, event, args);
+        self.outcome().unwrap_or_else(|| panic!("`{event}` at {to} was never answered"))
+    }
+
+    fn submit(
+        &mut self,
+        (purpose, home): (Purpose, Option<Path>),
+        caller: &Caller,
+        to: &Path,
+        event: &str,
+        args: Payload,
+    ) {
         self.seq += 1;
         let (seq, at) = (self.seq, self.now.unix_ms);
         let call = Call { client: "test".into(), seq, at, ack: seq - 1, to: to.clone(), event: event.into(), args };
@@ -158,11 +170,13 @@ impl Standalone {
         };
         let owner = self.owner(request.home());
         self.deliver(owner, Incoming::Gateway(GATEWAY, FromGateway::Request(Rc::new(request))));
-        let outcome = self.settle().into_iter().find_map(|message| match message {
+    }
+
+    fn outcome(&mut self) -> Option<Outcome> {
+        self.settle().into_iter().find_map(|message| match message {
             ToGateway::Response(_, Response::Done(outcome)) => Some(outcome),
             _ => None,
-        });
-        outcome.unwrap_or_else(|| panic!("`{event}` at {to} was never answered"))
+        })
     }
 
     /// Gives the next event the seed and the time that it had elsewhere, to repeat it. No timer fires on the way there.

@@ -14,7 +14,7 @@
 //! They are never suspected, and their lane is vouched for until then.
 //!
 //! Only the time that a handler spends computing or asleep counts against it. Time in which it waits for a page, or in
-//! which its thread is paused, swapped out or kept from its core, does not.
+//! which its thread is paused, swapped out or kept from its core, does not. Nor does Loom's own work for its steps, which have a limit.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -249,8 +249,9 @@ fn watch_turn(node: &Arc<Node>, index: usize, watched: Option<WatchedTurn>) -> O
     let Some(mut watched) = watched.filter(|watched| watched.began == began) else {
         return Some(WatchedTurn::new(began, thread));
     };
-    let run =
-        lane.probe.look().or_else(|| lane.code_probe.look().map(|(run, _)| ProbeSample { run, is_loading: false }));
+    let run = lane.probe.look().or_else(|| {
+        lane.code_probe.look().map(|(run, _)| ProbeSample { run, is_loading: false, allowance: Duration::ZERO })
+    });
     if watched.observe(now, run, thread, node.config.handler_limit) {
         node.acceptor.spawn(peers::vouch(node.clone(), index));
     }
@@ -265,7 +266,7 @@ fn watch(node: &Arc<Node>, lane: &LaneHandle, watched: Option<WatchedRun>) -> Op
         let memory = Usage::now().zip(thread.map(|thread| thread.page_faults));
         return Some(WatchedRun { memory, ..WatchedRun::new(sample.run, thread) });
     };
-    match watched.observe(sample.is_loading, thread, node.config.handler_limit) {
+    match watched.observe(sample.is_loading, thread, node.config.handler_limit.saturating_add(sample.allowance)) {
         Some(Quarantine::Suspected) => suspect(node, &lane.probe.culprit(watched.run)?, watched.polls),
         Some(Quarantine::Poisoned) => {
             quarantine_and_restart(node, &lane.probe.culprit(watched.run)?);
@@ -420,8 +421,8 @@ mod tests {
         vouched.map(|poll| BUSY_POLL * poll).collect()
     }
 
-    const IN_HANDLER: Option<ProbeSample> = Some(ProbeSample { run: 1, is_loading: false });
-    const IN_LOAD: Option<ProbeSample> = Some(ProbeSample { run: 1, is_loading: true });
+    const IN_HANDLER: Option<ProbeSample> = Some(ProbeSample { run: 1, is_loading: false, allowance: Duration::ZERO });
+    const IN_LOAD: Option<ProbeSample> = Some(ProbeSample { run: 1, is_loading: true, allowance: Duration::ZERO });
 
     #[test]
     fn a_lane_that_works_is_vouched_for_at_every_heartbeat_but_not_for_ever() {

@@ -17,10 +17,10 @@ use loom_units::{Moment, ShardId, Silence};
 use crate::core::{Core, Growth};
 use crate::message::shared_tables::{Sharing, SharingAnswer, SharingAsk, TablePiece};
 use crate::message::{BetweenShards, JobId, Request};
-use crate::state::Slot;
 use crate::state::layout::{DORMANT, RESTORING, decode, encode, join};
 use crate::state::manifest::{MANIFEST, Manifest};
-use crate::state::shared::{FETCH, Revision, piece_of};
+use crate::state::shared::{Revision, piece_of};
+use crate::state::{Blocker, Slot};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
 /// The same while a revision is about to take effect, or the root's owner is not known.
@@ -94,7 +94,7 @@ impl Round {
 pub(crate) fn raise_floor(core: &mut Core, floor: u64) {
     let state = &mut *core.state;
     if state.shared.raise(floor, &mut state.log) {
-        core.release(FETCH);
+        core.release(Blocker::Tables);
     }
 }
 
@@ -265,7 +265,7 @@ fn take_in(core: &mut Core, from: ShardId, answer: SharingAnswer, waiting: Optio
                     Some(first) => raise_floor(core, first),
                     None => (core.state.shared.latest_told, core.state.shared.told_version) = (waiting, version),
                 }
-                core.release(FETCH);
+                core.release(Blocker::Tables);
             }
             if latest > Some(floor) { ASK_SOON } else { ASK_EVERY }
         }
@@ -279,7 +279,7 @@ fn take_in(core: &mut Core, from: ShardId, answer: SharingAnswer, waiting: Optio
                 state.shared.add_piece(edition, cells, is_last, &mut state.log);
             }
             if state.shared.hold_if_whole(decode(&manifest).expect("an engine has encoded it"), &mut state.log) {
-                core.release(FETCH);
+                core.release(Blocker::Tables);
             }
             Duration::ZERO
         }

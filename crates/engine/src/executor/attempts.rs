@@ -11,10 +11,9 @@ use crate::job::{BranchOrigin, Breadth, DRY_RUN_PERIOD, Job, Origin, Round, RunT
 use crate::lent::Lent;
 use crate::message::{
     AdminOp, Answer, AttemptId, BarrierRaised, BetweenShards, JobId, Mode, Prepare, PrepareResult, RaiseBarrier,
-    Resolution, Response, Returned, Spent, Step,
+    Resolution, Response, Step,
 };
 use crate::parts::Parts;
-use crate::run::handler_failed;
 use crate::txn::{Cut, CutProgress, abort_at, barrier_limit};
 
 /// Branches run as they come, since their callers hold locks, until they have taken this much of a turn.
@@ -24,7 +23,7 @@ impl Executor {
     /// Sends the calls that the job's last run added, as its attempt's first if it has none.
     pub(super) fn send_round(&mut self, core: &mut Core, job: &mut Job, round: &Round) {
         if job.attempt.is_none() {
-            if self.runner.footprint.wide && job.history.breadth == Breadth::Narrow {
+            if job.mode != Mode::DryRun && self.runner.footprint.wide && job.history.breadth == Breadth::Narrow {
                 job.widen(Breadth::Wide);
             }
             let (attempt, deadline) = (core.new_attempt(), core.now.moment + job.attempt_timeout(core));
@@ -58,6 +57,9 @@ impl Executor {
         assert!(!job.is_branch(), "only an event's coordinator can start it over");
         self.abandon_attempt(&mut parts.core, &mut job);
         job.mode = mode;
+        if mode != Mode::DryRun {
+            job.history.obstacles.clear();
+        }
         job.history.began = parts.core.state.tick().clock;
         self.queue(parts, job);
     }
@@ -79,6 +81,8 @@ impl Executor {
             self.retire(parts, job);
         } else {
             job.history.timeouts = job.history.timeouts.saturating_add(1);
+            let callees = job.awaited_callees();
+            job.history.obstacles.extend(callees);
             self.restart(parts, job, Mode::DryRun);
         }
     }
@@ -95,24 +99,6 @@ impl Executor {
             let pause = parts.core.note_refusal();
             job.respond_now(&mut parts.core, &Response::Declined(pause));
         }
-        self.retire(parts, job);
-    }
-
-    /// Ends a dry run that has had to start over, because what it read has changed. It protects no reads, so that could
-    /// go on for ever, and it has met no silent shard. Only a locking attempt can get further.
-    pub(super) fn end_dry_run(&mut self, parts: &mut Parts, job: Lent<Job>) {
-        let Some(branch) = job.branch() else { return self.restart(parts, job, Mode::Locking) };
-        // Any failure ends the caller's dry run too, and no client sees it.
-        let returned = Returned {
-            result: Err(handler_failed("the dry run was cut short")),
-            intents: Vec::new(),
-            clock: parts.core.state.totals.clock,
-            draws: Vec::new(),
-            spent: Spent::default(),
-            loose_parcels: 0,
-            partly_read: Default::default(),
-        };
-        branch.answer(&mut parts.core, PrepareResult::Returned(returned, job.history.run_times.total()));
         self.retire(parts, job);
     }
 
@@ -142,7 +128,11 @@ impl Executor {
         job.history.timeouts = prepare.timeouts;
         job.history.run_times = RunTimes::of_branch(prepare.longest_step);
         job.renew_branch(core);
-        let deadline = if job.mode == Mode::DryRun { core.now.moment + DRY_RUN_PERIOD } else { Moment::NEVER };
+        let mut deadline = Moment::NEVER;
+        if job.mode == Mode::DryRun {
+            self.traces.hand_to(&mut job);
+            deadline = core.now.moment + DRY_RUN_PERIOD;
+        }
         self.jobs.join_attempt(core.now.moment, &mut job, call.attempt, deadline);
         if self.spent_on_branches >= BRANCH_TIME_PER_TURN {
             if is_picked {

@@ -12,6 +12,7 @@ use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{AdminOp, Failure, Mode, PrepareResult, Response, Returned};
 use crate::parts::Parts;
+use crate::scheduling::commit_latency::time_to_send;
 use crate::state::Slot;
 
 impl Executor {
@@ -138,7 +139,7 @@ impl Executor {
         let (core, footprint) = (&mut parts.core, &mut self.runner.footprint);
         let branch = job.branch().expect("only a branch leaves an intent");
         let mut intents = footprint.used.intents(&job.calls);
-        self.meter.is_rejected = (job.mode != Mode::DryRun).then_some(result.is_err());
+        self.meter.is_rejected = Some(result.is_err());
         if job.mode == Mode::Locking {
             let (attempt, accesses) = (branch.call.attempt, &mut footprint.accesses);
             intents.push(parts.participant.prepare(core, attempt, job.priority, accesses, mark, job.calls.shards()));
@@ -156,6 +157,12 @@ impl Executor {
         self.note_run(core, &mut job, began);
         let (branch, took) = (job.branch().expect("it is still one"), job.history.run_times.total());
         self.answers.keep(core, branch.call, &returned, took);
+        if job.mode == Mode::Locking {
+            // The answer may come too late. The next attempt must then allow for all of this.
+            let bytes = job.args.bytes.len() + returned.result_bytes() + returned.spent.stored_bytes();
+            let sending = time_to_send(bytes, job.history.timeouts.saturating_add(1));
+            self.traces.leave(core, &job, Vec::new(), took.saturating_add(sending));
+        }
         if branch.wants_provisional {
             branch.answer(core, PrepareResult::Provisional(returned.clone(), took));
         }

@@ -52,9 +52,7 @@ impl Executor {
     pub(super) fn fits_on_disks(&self, core: &Core, job: &Job, mark: usize, result: &RunResult) -> bool {
         let (limits, recorded) = (&core.log_limits, recorded_bytes(job, &self.runner.footprint, result));
         let spent = &self.runner.footprint.spent;
-        if limits.growth >= Growth::Events
-            && spent.written_bytes + spent.deleted_task_bytes + recorded <= limits.event_bytes
-        {
+        if limits.growth >= Growth::Events && spent.stored_bytes() + recorded <= limits.event_bytes {
             return true;
         }
         let (written, removed) = core.state.write_set.sizes_since(mark);

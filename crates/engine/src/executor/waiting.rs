@@ -8,11 +8,12 @@ use std::time::Duration;
 use loom_units::Moment;
 
 use super::Executor;
+use crate::core::Core;
 use crate::job::Job;
 use crate::lent::Lent;
 use crate::message::{Mode, Priority};
 use crate::parts::Parts;
-use crate::state::Blocker;
+use crate::state::{Access, Blocker, Slot};
 use crate::wait_log::WaitedFor;
 use crate::wait_report::Wait;
 
@@ -21,9 +22,8 @@ const WOUND_AFTER: Duration = Duration::from_millis(20);
 
 impl Executor {
     /// The job's run has been undone, because it met `blocker` or needs answers from other shards, or both.
-    pub(super) fn suspend(&mut self, parts: &mut Parts, mut job: Lent<Job>, mut blocker: Option<Blocker>) {
+    pub(super) fn suspend(&mut self, parts: &mut Parts, mut job: Lent<Job>, blocker: Option<Blocker>) {
         match job.calls.begin_round(self.runner.footprint.used.answered_in_a_row()) {
-            Some(round) if job.mode == Mode::DryRun && round.is_setback() => return self.end_dry_run(parts, job),
             Some(round) if job.proves_erratic(&parts.core, &round, &self.runner.footprint.accesses) => {
                 job.history.is_erratic = true;
                 return self.queue(parts, job);
@@ -31,28 +31,36 @@ impl Executor {
             Some(round) => self.send_round(&mut parts.core, &mut job, &round),
             None => assert!(blocker.is_some() || job.calls.open().next().is_some(), "nothing would wake this job"),
         }
-        // One that has made calls may need the claims that protect what it has read.
-        let waits_in_line =
-            job.is_branch() && job.calls.is_empty() && matches!(blocker, Some(Blocker::Intent(_) | Blocker::Claim(_)));
-        match self.runner.footprint.blocked_at.take().filter(|_| waits_in_line) {
-            Some(wanted) => {
-                if !self.jobs.join_line(&mut parts.core, &mut job, wanted) {
-                    blocker = Some(Blocker::Line);
-                }
-            }
-            None => self.jobs.leave_line(&mut parts.core, &mut job),
-        }
+        let blocker = self.line_up(&mut parts.core, &mut job, blocker, self.runner.footprint.blocked_at.clone());
         job.stake_claims(&mut parts.core, &parts.participant, blocker, &mut self.runner.footprint.accesses);
         self.park(parts, job, blocker);
     }
 
+    /// Puts a branch in the line for the lock that it has `wanted`, or takes it out of its line. Returns what it waits for then.
+    pub(super) fn line_up(
+        &mut self,
+        core: &mut Core,
+        job: &mut Job,
+        blocker: Option<Blocker>,
+        wanted: Option<(Slot, Access)>,
+    ) -> Option<Blocker> {
+        // One that has made calls may need the claims that protect what it has read.
+        let waits_in_line =
+            job.is_branch() && job.calls.is_empty() && matches!(blocker, Some(Blocker::Intent(_) | Blocker::Claim(_)));
+        let Some(wanted) = wanted.filter(|_| waits_in_line) else {
+            self.jobs.leave_line(core, job);
+            return blocker;
+        };
+        if self.jobs.join_line(core, job, wanted) { blocker } else { Some(Blocker::Line) }
+    }
+
     /// Puts a job in the table, until `blocker` goes or its calls are answered.
     pub(super) fn park(&mut self, parts: &mut Parts, mut job: Lent<Job>, blocker: Option<Blocker>) {
-        if let Some(blocker) = blocker
-            && job.attempt.is_some()
-            && job.mode == Mode::Locking
-        {
-            wound(parts, blocker, job.priority);
+        if job.attempt.is_some() && job.mode == Mode::Locking {
+            self.note_obstacles(&parts.core, &mut job, blocker);
+            if let Some(blocker) = blocker {
+                wound(parts, blocker, job.priority);
+            }
         }
         let waited_for = self.waited_for(parts, &job, blocker);
         job.waits.begin(parts.core.now.moment, waited_for);
@@ -70,7 +78,7 @@ impl Executor {
             Some(Blocker::Predecessor(_)) => WaitedFor::EarlierCall,
             Some(Blocker::Quarantine) => WaitedFor::Quarantine,
             Some(Blocker::Batch | Blocker::DiskSpace) => WaitedFor::Log,
-            Some(Blocker::Load(_)) => WaitedFor::Disk,
+            Some(Blocker::Load(_) | Blocker::Tables) => WaitedFor::Disk,
             None => WaitedFor::OtherShard(job.awaited_shard()?, job.attempt_id()?),
         })
     }
@@ -101,6 +109,7 @@ impl Executor {
         let mut due: Vec<_> = due.map(|job| (job.priority, job.id)).collect();
         if now >= self.next_expiry {
             self.next_expiry = now + parts.core.timeouts.min_pause();
+            self.traces.forget_old(now);
             let ended = self.jobs.iter().filter(|job| now >= job.expires || job.is_crowded_out(&parts.core));
             due.extend(ended.map(|job| (job.priority, job.id)));
         }
@@ -153,7 +162,8 @@ fn wound(parts: &mut Parts, blocker: Blocker, priority: Priority) {
         | Blocker::Quarantine
         | Blocker::Batch
         | Blocker::DiskSpace
-        | Blocker::Load(_) => {}
+        | Blocker::Load(_)
+        | Blocker::Tables => {}
     }
 }
 
@@ -165,7 +175,7 @@ fn describe(now: Moment, job: &Job) -> Wait {
         Some((Blocker::Predecessor(_), _)) => ("its client's previous event", None),
         Some((Blocker::Batch, _)) => ("room in the log", None),
         Some((Blocker::DiskSpace, _)) => ("space on the disks", None),
-        Some((crate::state::shared::FETCH, _)) => ("a revision of the shared tables", None),
+        Some((Blocker::Tables, _)) => ("a revision of the shared tables", None),
         Some((Blocker::Load(_), _)) => ("a page from the disk", None),
         Some((Blocker::Quarantine, _)) => ("a handler that may never return", None),
         None => ("another shard's answer", job.awaited_shard()),

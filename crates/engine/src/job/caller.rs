@@ -155,9 +155,16 @@ impl Job {
         let mut carried = 0;
         if self.calls.answer(index).is_none() {
             let args_bytes = self.calls.open_mut(index).map_or(0, |call| call.key.args.len());
-            carried = args_bytes + returned.result.as_ref().map_or(0, |result| result.len());
-            let sending = time_to_send(carried.saturating_add(returned.spent.written_bytes), self.history.timeouts);
+            carried = args_bytes + returned.result_bytes();
+            let sending = time_to_send(carried.saturating_add(returned.spent.stored_bytes()), self.history.timeouts);
+            let allowed = self.history.run_times.attempt_timeout();
             self.history.run_times.note_callee(took.saturating_add(sending));
+            if self.mode == Mode::Locking {
+                // The round's other calls may have been waiting behind this one.
+                let more = self.history.run_times.attempt_timeout() - allowed;
+                let attempt = self.attempt_mut();
+                attempt.deadline = attempt.deadline + more;
+            }
         }
         // Until now it held nothing, and could wait for as long as it liked.
         if self.mode == Mode::Locking && self.calls.is_none_answered() && !self.history.protects_reads {

@@ -9,10 +9,9 @@ use loom_protocol::Path;
 
 use super::{Interrupt, Run, Scope};
 use crate::message::{AdminOp, Failure};
-use crate::state::FieldId;
 use crate::state::layout::VERSION_FIELD;
 use crate::state::manifest::{MANIFEST, Manifest, Published, version_in};
-use crate::state::shared::FETCH;
+use crate::state::{Blocker, FieldId};
 use crate::{Collection, End};
 
 /// What a run for the root has done with the tables.
@@ -85,11 +84,12 @@ impl Scope {
         let Some(revision) = run.state.shared.revision_for(job) else {
             // If no build's root has a table, nothing will ever be fetched.
             if run.builds.has_shared_tables {
-                run.interrupt_unless_unwinding(Interrupt::Blocked(FETCH));
+                run.interrupt_unless_unwinding(Interrupt::Blocked(Blocker::Tables));
             }
             return;
         };
         let published = revision.manifest.published(table);
+        run.footprint.spent.has_read_tables |= run.job.is_branch();
         if run.job.to.is_root() {
             let read = &mut run.tables.get_or_insert_default().read;
             if !read.contains(&(table, published)) {
@@ -165,10 +165,17 @@ impl Scope {
 
     /// A run that stages what it has made of an older edition would undo the `latest`, so it waits until that is in effect.
     fn await_latest_if_read(&self, table: FieldId, latest: Option<Published>) {
-        let mut run = self.run();
-        let Some(tables) = run.tables.as_ref().filter(|tables| !tables.published.contains(&table)) else { return };
-        if tables.read.iter().any(|(read, seen)| *read == table && *seen != latest) {
-            run.interrupt_unless_unwinding(Interrupt::Blocked(FETCH));
+        let run = &mut *self.run();
+        let tables = run.tables.get_or_insert_default();
+        if tables.published.contains(&table) {
+            return;
+        }
+        // An attempt reads one revision on all its shards, and a callee may have read any table of that.
+        let is_outdated_elsewhere = run.footprint.spent.has_read_tables
+            && tables.fresh_drafts.is_none()
+            && run.state.shared.revision_for(run.job.id).is_none_or(|it| it.manifest.published(table) != latest);
+        if is_outdated_elsewhere || tables.read.iter().any(|(read, seen)| *read == table && *seen != latest) {
+            run.interrupt_unless_unwinding(Interrupt::Blocked(Blocker::Tables));
         }
     }
 

@@ -6,15 +6,13 @@
 use std::ops::Bound;
 
 use loom_pages::{Cells, after_all_with};
+use smallvec::SmallVec;
 
 use super::tree::listing;
 use super::{Run, Scope};
 use crate::limits;
 use crate::state::layout::{Key, join};
 use crate::state::{Access, FieldId, Kind, Slot};
-
-/// A lock on a stretch is joined to a neighbour among so many of the run's latest accesses, which keeps its intent small.
-const JOINED_WITHIN: usize = 16;
 
 /// A sorted set of cells in one context.
 #[derive(Clone, Copy)]
@@ -179,30 +177,32 @@ impl Run {
     /// The cells of a page, for a read of the keys from `start` on and before `end`.
     fn read_between(&mut self, slot: Slot, start: &[u8], end: &[u8]) -> &Cells {
         self.count_step(start.len() + end.len());
-        if start < end && !self.is_quiet_at(slot) {
+        if self.converts(slot, start) {
+            self.count_for_conversion(start.len() + end.len());
+        } else if start < end && !self.is_quiet_at(slot) {
             self.access_between(slot, start, end);
         }
         self.cells(slot)
     }
 
-    /// What the run has just read is not looked at again. A handler that keeps taking the first entry would otherwise pass over
-    /// all those that it has taken, each time.
+    /// What the run has read is not looked at again. A handler that keeps taking the first entry would otherwise pass over all
+    /// those that it has taken, each time.
     fn access_between(&mut self, slot: Slot, start: &[u8], end: &[u8]) {
-        let latest = self.footprint.accesses.iter().rev().take(JOINED_WITHIN).filter(|(page, _)| *page == slot);
-        let (start, end) = latest.fold((start, end), |(start, end), (_, access)| access.unread(start, end));
-        if start >= end {
-            return;
+        let noted = self.footprint.accesses.len();
+        let read = self.ranges.entry(slot).or_default();
+        let unread =
+            SmallVec::<[_; 1]>::from_iter(read.gaps(start, end).map(|(start, end)| Access::between(start, end)));
+        read.add(start, end);
+        for Access { key, usage } in unread {
+            self.access_contended(slot, &key, usage);
         }
-        let (unread, noted) = (Access::between(start, end), self.footprint.accesses.len());
-        self.access_contended(slot, &unread.key, unread.usage);
-        let ((start, end), (earlier, new)) = (unread.bounds(), self.footprint.accesses.split_at_mut(noted));
-        let mut latest = earlier.iter_mut().rev().take(JOINED_WITHIN);
-        if !new.is_empty()
-            && let Some(age) = latest.position(|(page, access)| *page == slot && access.extend(start, end))
-        {
-            // The joined access becomes the latest, so that it stays within reach of the next.
-            earlier[noted - 1 - age..].rotate_left(1);
-            self.footprint.accesses.pop();
+        self.footprint.accesses.truncate(noted);
+    }
+
+    /// Notes the ranges of a run that has ended. They are joined, which keeps its intent small.
+    pub(super) fn note_ranges(&mut self) {
+        for (slot, read) in std::mem::take(&mut self.ranges).into_iter().filter(|_| self.tracked) {
+            self.footprint.accesses.extend(read.iter().map(|(start, end)| (slot, Access::between(start, end))));
         }
     }
 }

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use compact_str::CompactString;
 use loom_protocol::Path;
 use smallvec::SmallVec;
 
@@ -21,6 +22,8 @@ pub(crate) struct Used {
     before_unanswered: Option<usize>,
     /// Each path that a call with effects went to, and its owners.
     targets: BTreeMap<Path, Target>,
+    /// How often each method that returns nothing has been called, outside `at_once`.
+    one_way_counts: BTreeMap<CompactString, u32>,
 }
 
 struct Use {
@@ -92,6 +95,13 @@ impl Used {
         let standing = places.into_iter().map(|place| &self.answered[place]).filter(|used| used.effects.is_some());
         let intents = standing.flat_map(|used| &used.answer(calls).returned.intents);
         intents.filter(|intent| intent.applies).copied().collect()
+    }
+
+    /// Counts one more call of a method that returns nothing, and returns how many that makes.
+    pub(super) fn count_call_of(&mut self, method: &str) -> u32 {
+        let count = self.one_way_counts.entry(method.into()).or_default();
+        *count += 1;
+        *count
     }
 
     pub(super) fn note_unanswered(&mut self, to: &Path, may_have_effects: bool) {

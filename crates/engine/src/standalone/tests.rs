@@ -10,6 +10,7 @@ mod mirrors;
 mod old_salvages;
 mod outputs;
 mod restored_floors;
+mod runs;
 mod snapshot_reads;
 
 use std::rc::Rc;

@@ -44,25 +44,6 @@ impl Access {
     pub(crate) fn bounds(&self) -> (&[u8], &[u8]) {
         bounds(&self.key)
     }
-
-    /// What is left of the keys between `start` and `end`, without those at either end that this has read.
-    pub(crate) fn unread<'a>(&'a self, start: &'a [u8], end: &'a [u8]) -> (&'a [u8], &'a [u8]) {
-        match (self.usage == Usage::ReadBetween).then(|| self.bounds()) {
-            Some((first, last)) if (first..last).contains(&start) => (last, end),
-            Some((first, last)) if first < end && end <= last => (start, first),
-            _ => (start, end),
-        }
-    }
-
-    /// Has this stand for a read between `start` and `end` too, if it is of a stretch that ends or starts right there.
-    pub(crate) fn extend(&mut self, start: &[u8], end: &[u8]) -> bool {
-        *self = match (self.usage == Usage::ReadBetween).then(|| self.bounds()) {
-            Some((first, seam)) if seam == start => Self::between(first, end),
-            Some((seam, last)) if seam == end => Self::between(start, last),
-            _ => return false,
-        };
-        true
-    }
 }
 
 fn bounds(key: &[u8]) -> (&[u8], &[u8]) {
@@ -279,6 +260,15 @@ pub(crate) enum Blocker {
     DiskSpace,
     /// The loading of a page from the disk.
     Load(u64),
+    /// A revision of the shared tables.
+    Tables,
+}
+
+impl Blocker {
+    /// Whether it is something that the whole shard may lack for long, and that only a handler's run can find lacking.
+    pub(crate) fn is_shortage(self) -> bool {
+        matches!(self, Self::DiskSpace | Self::Tables)
+    }
 }
 
 #[cfg(test)]

@@ -10,11 +10,8 @@ use loom_pages::{Cells, Write};
 
 use super::layout::{Key, decode, encode, join};
 use super::manifest::Manifest;
-use super::{Blocker, Committed, Damaged, Log, read_table};
+use super::{Committed, Damaged, Log, read_table};
 use crate::message::JobId;
-
-/// What a run waits for, if the shard lacks the revision that it needs. No load of a page has this number.
-pub(crate) const FETCH: Blocker = Blocker::Load(u64::MAX);
 
 /// This page has the floor, the manifests, and a [`Stored`] for each edition. Followed by an edition and a number, it is a piece of that.
 const PAGES: &[u8] = b"!tables";

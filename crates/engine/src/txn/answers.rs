@@ -35,8 +35,7 @@ pub(crate) struct KeptAnswer {
 impl Answers {
     /// Keeps an answer that waits for the open batch, unless that would take more memory than queued calls may.
     pub(crate) fn keep(&mut self, core: &Core, call: CallRef, returned: &Returned, took: Duration) {
-        let result_bytes = returned.result.as_ref().map_or(0, |result| result.len());
-        let bytes = size_of::<KeptAnswer>() + result_bytes + size_of::<IntentRef>() * returned.intents.len();
+        let bytes = size_of::<KeptAnswer>() + returned.result_bytes() + size_of::<IntentRef>() * returned.intents.len();
         if self.bytes + bytes > core.memory.queued_bytes {
             return;
         }

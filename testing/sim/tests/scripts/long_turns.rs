@@ -33,10 +33,10 @@ fn an_event_that_takes_longer_than_an_election_runs_once() -> Verdict {
     [600, 1300, 1950].into_iter().try_for_each(|takes| check_it_ends(walk(0, 0), "walk", ms(takes), 1))
 }
 
-/// The first attempt may run out of time, and then a dry run comes before the second.
+/// The first attempt may run out of time, and the second allows for it.
 #[test]
-fn a_slow_callee_runs_three_times_at_most() -> Verdict {
-    [150, 350, 900, 1950].into_iter().try_for_each(|takes| check_it_ends(travel(0, 0, 1), "^arrive", ms(takes), 3))
+fn a_slow_callee_runs_twice_at_most() -> Verdict {
+    [150, 350, 900, 1950].into_iter().try_for_each(|takes| check_it_ends(travel(0, 0, 1), "^arrive", ms(takes), 2))
 }
 
 /// It runs up to its call, and again with the answer.

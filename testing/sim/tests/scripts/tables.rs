@@ -66,6 +66,11 @@ macro_rules! build {
                 }
 
                 #[event]
+                fn outbid_north(&self) {
+                    self.set_price(self.ask_north().unwrap() + 100);
+                }
+
+                #[event]
                 fn tell(&self, edition: u32, rows: u32) {
                     (0..rows).for_each(|row| self.tales.stage(&row, Tale(edition, "x".repeat(33_000))));
                     self.tales.publish();
@@ -192,10 +197,12 @@ fn the_event_that_upgrades_the_root_reads_the_converted_table() -> Verdict {
 
 #[test]
 fn events_that_publish_what_they_make_of_a_table_do_not_undo_each_other() -> Verdict {
-    let mut town = town(1)?;
-    (0..3).try_for_each(|_| ask(&mut town, "/", "raise_price").map(drop))?;
-    town.run_for(ms(3000))?;
-    assert_eq!(ask(&mut town, NORTH, "price")?, 600);
+    for event in ["raise_price", "outbid_north"] {
+        let mut town = town(1)?;
+        (0..3).try_for_each(|_| ask(&mut town, "/", event).map(drop))?;
+        town.run_for(ms(3000))?;
+        assert_eq!(ask(&mut town, NORTH, "price")?, 600, "{event}");
+    }
     Ok(())
 }
 
