@@ -540,6 +540,15 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [wire-6: a retry outgrew the limit on calls](bugs/6e0c0c2c-wire-6-a-retry-outgrew-the-limit.md)
 - [wire-8: subscribers were sent to a node without the cluster's id](bugs/6e0c0c2c-wire-8-subscribers-at-a-node-without-the-id.md)
 - [wire-9: a mirror stayed stale between two cut-off nodes](bugs/6e0c0c2c-wire-9-a-mirror-between-cut-off-nodes.md)
+- [link-1: a call by name was forbidden to the context's new owner](bugs/6e0c0c2c-link-1-a-name-forbidden-to-its-new-owner.md)
+- [link-2: a visit could not be kept or left once its visitor failed the rule for joining](bugs/6e0c0c2c-link-2-a-join-rule-asked-again.md)
+- [link-3: calls failed for ten seconds after a new secret](bugs/6e0c0c2c-link-3-calls-after-a-new-secret.md)
+- [link-4: a task's pause was forgotten at a move or a change of owner](bugs/6e0c0c2c-link-4-a-pause-that-was-forgotten.md)
+- [link-5: a call at the bound of results was applied long after its deadline](bugs/6e0c0c2c-link-5-a-deadline-at-the-bound-of-results.md)
+- [link-6: a call that followed its context was applied to a namesake](bugs/6e0c0c2c-link-6-following-reached-a-namesake.md)
+- [link-7: younger tasks were tried first](bugs/6e0c0c2c-link-7-younger-tasks-first.md)
+- [link-8: `loom feed` acknowledged records that lay unread in a socket](bugs/6e0c0c2c-link-8-a-feed-into-a-socket.md)
+- [link-9: a large result never crossed a slow link](bugs/6e0c0c2c-link-9-a-result-on-a-slow-link.md)
 
 ## Runs
 

@@ -74,8 +74,8 @@ def for_each(function, items):
         return dict(zip(items, pool.map(function, items)))
 
 
-def token(cluster, subject, role="player", life=7200, secret=None):
-    claims = {"sub": subject, "role": role, "exp": int(time.time()) + life}
+def token(cluster, subject, role="player", life=7200, secret=None, **further):
+    claims = {"sub": subject, "role": role, "exp": int(time.time()) + life, **further}
     body = ".".join(base64url(json.dumps(part).encode()) for part in ({"alg": "HS256", "typ": "JWT"}, claims))
     return body + "." + base64url(hmac.digest(secret or cluster.secret, body.encode(), hashlib.sha256))
 
