@@ -8,8 +8,9 @@
 
 **Cause.** By reading, the later snapshot's tombstone refuses the earlier ones' logs. At 6e0c0c2c such a fork splits.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** In a fork, an empty replica gives up its tombstone if its shard has had no leader there, although all nodes have run for 10 s. The wait lets a later group win if the snapshots have one.
+Dropping all tombstones in `fork` was rejected, since both groups could then elect. If most of a shard's replicas moved between the snapshots, too few disks have it, and `status` advises a rescue.
 
-**Tests.** `group_fork_across_a_drain`, expected to fail.
+**Tests.** `a_fork_serves_although_one_snapshot_is_from_after_its_node_was_drained`, and the check `group_fork_across_a_drain`.
 
-**Cost.** None yet.
+**Cost.** Such a fork starts 10 s later.

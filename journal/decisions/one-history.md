@@ -34,3 +34,10 @@ It has no terms, no uncommitted entries, and no step that completes a recovery e
 With one rule left out at a time, it finds member-1, quorum-1, member-2 and quorum-2, and shows that tombstones without hearsay are not enough. quorum-3 and quorum-5 are outside it.
 
 Its first run corrected the argument. A lost replica that has been replaced counts as lost until the voters have flushed that its removal is committed, which is about a heartbeat and a flush after `tolerates` has risen.
+
+### Declarations, and five voters
+
+A former member can now be destroyed and declared lost. The model finds a revival without the declaration's roll call, and finds [group-1](../bugs/6e0c0c2c-group-1-lost-revives-a-group.md) without sightings. With both, it finds only the case that no rule can tell.
+Its sightings are kinder than the real ones: every node of a quorum sees the others at once.
+
+Five voters are searched through one replacement with any fault, and through any two faults without one. Terms are still left out. Until a laggard wins there is one log, and a term could only refuse more votes.

@@ -29,7 +29,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/glossary.md", 800),
     ("docs/internals/architecture.md", 1720),
     ("docs/internals/transactions.md", 1_900),
-    ("docs/internals/replication.md", 4000),
+    ("docs/internals/replication.md", 4400),
     ("docs/internals/storage.md", 2700),
     ("docs/internals/flow-control.md", 2450),
     ("docs/internals/feeds.md", 720),

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use clap::{Args, ValueEnum};
 use loom_client::{Operator, Path};
+use loom_protocol::operator::Status;
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -114,12 +115,18 @@ pub(crate) struct LostArgs {
 /// Replicas hold a declaration only until they restart or have a leader, so this repeats it until their shards serve.
 pub(crate) async fn lost(LostArgs { nodes, yes }: LostArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let names = nodes.join(", ");
+    let operator = cluster.operator()?;
     if !yes {
+        let status: Status = operator.get("status", &[]).await?;
+        let others =
+            Vec::from_iter(status.nodes.into_iter().map(|node| node.name).filter(|name| !nodes.contains(name)));
         screen.confirm(&format!(
-            "The cluster will go on without what is on the disks of {names}. If they can be restarted, do that."
+            "The cluster will go on without what is on the disks of {names}. If they can be restarted, do that.\n\
+             It knows these other nodes: {}. If any has joined since, start that one instead.",
+            others.join(", ")
         ))?;
     }
-    let (operator, began) = (cluster.operator()?, Instant::now());
+    let began = Instant::now();
     let spinner = screen.spinner("Telling the replicas, and waiting for their shards".into());
     let answer = loop {
         let is_late = began.elapsed() >= READY_TIMEOUT;

@@ -89,6 +89,13 @@ impl Standing {
         }
     }
 
+    /// A shard that serves by another node's excerpt, and of which this node's `own` is a [revival](History::is_revival_of).
+    pub fn revived_among<'a>(&self, own: impl Fn(ShardId) -> Option<&'a ShardStanding>) -> Option<ShardId> {
+        let is_revived = |shard, theirs| own(shard).is_some_and(|own| own.history.is_revival_of(theirs));
+        let mut served = self.shards.iter().filter(|(_, theirs)| theirs.served_term.is_some());
+        served.find(|&(&shard, theirs)| is_revived(shard, &theirs.history)).map(|(&shard, _)| shard)
+    }
+
     /// Whether another node's excerpt tells of a recovery election that this node's `own` shards have missed.
     pub fn is_ahead_of<'a>(&self, own: impl Fn(ShardId) -> Option<&'a ShardStanding>) -> bool {
         let is_ahead = |shard, theirs| own(shard).is_some_and(|own| own.history.judge(None, theirs) == Kinship::Ahead);

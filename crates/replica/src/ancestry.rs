@@ -11,9 +11,29 @@ use crate::{FlushMark, RecoveryStatus};
 const MAX_LINEAGES: usize = 8;
 
 /// The last flush mark of each lineage that this disk has had before its present one, oldest first, but for those that no
-/// guard was told of. A lineage is known by its lower half.
+/// guard was told of.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Ancestry(Vec<([u8; 4], u64)>);
+pub(crate) struct Ancestry(Vec<ShortMark>);
+
+/// A flush mark whose lineage is known by its lower half.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShortMark {
+    pub(crate) lineage: [u8; 4],
+    serial: u64,
+}
+
+impl ShortMark {
+    /// Whether the disk that was at `other` has flushed more since.
+    pub fn is_beyond(self, other: Self) -> bool {
+        self.lineage == other.lineage && self.serial > other.serial
+    }
+}
+
+impl From<FlushMark> for ShortMark {
+    fn from(mark: FlushMark) -> Self {
+        Self { lineage: (mark.lineage as u32).to_le_bytes(), serial: mark.serial }
+    }
+}
 
 impl Ancestry {
     /// The best recovery status that the rollback guard allows a log that was found at `mark`.
@@ -33,14 +53,14 @@ impl Ancestry {
         if self.0.len() >= MAX_LINEAGES {
             self.0.remove(0);
         }
-        self.0.push((name(mark), mark.serial));
+        self.0.push(mark.into());
+    }
+
+    pub(crate) fn last(&self) -> Option<ShortMark> {
+        self.0.last().copied()
     }
 
     fn has_passed(&self, mark: FlushMark) -> bool {
-        self.0.iter().any(|&(lineage, serial)| lineage == name(mark) && serial >= mark.serial)
+        self.0.iter().any(|&end| end == mark.into() || end.is_beyond(mark.into()))
     }
-}
-
-fn name(mark: FlushMark) -> [u8; 4] {
-    (mark.lineage as u32).to_le_bytes()
 }

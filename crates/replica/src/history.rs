@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
 
+/// The upper half of the id of a branch whose election has left out voters that were declared lost.
+const DECLARED: u64 = u32::from_be_bytes(*b"lost") as u64;
+
 /// The first entry of a recovery election. The default stands for the shard's founding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Branch {
@@ -74,6 +77,16 @@ impl History {
         !has_timeline || onwards.next().is_some_and(|next| next.at.index <= commit.index)
     }
 
+    /// Whether it has left `other` by a declaration that nodes were lost, at an entry beyond which `other` has gone on with no
+    /// recovery election. Then `other` is the shard, and this history has been made of old disks.
+    pub fn is_revival_of(&self, other: &Self) -> bool {
+        let shared = self.branches.iter().zip(&other.branches).take_while(|(ours, theirs)| ours == theirs).count();
+        self.branches.get(shared).is_some_and(|ours| {
+            let is_overtaken = other.branches.get(shared).is_none_or(|theirs| theirs.at.index > ours.at.index);
+            ours.id >> 32 == DECLARED && is_overtaken && other.committed.index >= ours.at.index
+        })
+    }
+
     /// Names the timeline on which it ends.
     pub fn timeline(&self) -> u32 {
         self.branches.last().map_or(0, |branch| branch.timeline())
@@ -117,6 +130,10 @@ impl Tip {
 }
 
 impl Branch {
+    pub(crate) fn draw_id(random: u64, omits_voters: bool) -> u64 {
+        if omits_voters { DECLARED << 32 | u64::from(random as u32) } else { random }
+    }
+
     /// Short, since every message between shards has one. That of the founding is 0.
     fn timeline(self) -> u32 {
         self.id as u32 ^ self.at.index.0 as u32
@@ -154,6 +171,27 @@ mod tests {
             (history(&[(3, 11, 70), (9, 500, 81)], (9, 500)), None, [Diverged, Diverged]),
         ] {
             assert_eq!([other.judge(served_term.map(Term), &copy), copy.judge(None, &other)], found, "{other:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_declared_branch_that_the_other_has_outrun_is_a_revival() {
+        let declared = (5, 100, Branch::draw_id(9, true));
+        let revived = history(&[(3, 11, 70), declared, (9, 500, 71)], (9, 600));
+        for (other, is_revival) in [
+            (history(&[(3, 11, 70)], (3, 100)), true),
+            (history(&[(3, 11, 70), (4, 101, 72)], (4, 101)), true),
+            (history(&[(3, 11, 70)], (3, 99)), false),
+            (history(&[(3, 11, 70), declared], (5, 900)), false),
+            // Copies of its own disks, from before the declaration.
+            (history(&[(3, 11, 70), (4, 100, 72)], (4, 900)), false),
+            (history(&[(3, 11, 70), (4, 50, 72)], (4, 900)), false),
+        ] {
+            assert_eq!(
+                [revived.is_revival_of(&other), other.is_revival_of(&revived)],
+                [is_revival, false],
+                "{other:?}"
+            );
         }
     }
 

@@ -11,7 +11,7 @@ use crate::history::Tip;
 use crate::lineages::Rejoined;
 use crate::log::Position;
 use crate::saved::Manifest;
-use crate::{RecoveryStatus, SegmentId, SegmentPart};
+use crate::{RecoveryStatus, SegmentId, SegmentPart, Sightings};
 
 /// Stands for a generation that is not known. No replica draws it.
 pub(crate) const NO_GENERATION: GenerationId = GenerationId(0);
@@ -27,6 +27,8 @@ pub struct Message {
     pub(crate) recovery_status: RecoveryStatus,
     /// That of the sender's flush mark. It is the same throughout a generation.
     pub(crate) lineage: u64,
+    /// That of the sender's last flush, or 0 before its first.
+    pub(crate) serial: u64,
     /// Where the sender's history ends.
     pub(crate) tip: Tip,
     pub(crate) body: Body,
@@ -249,6 +251,7 @@ pub(crate) struct Status {
     pub(crate) is_founded: bool,
     /// The memory of the pages that it keeps built, at a leader's recent request.
     pub(crate) warm_bytes: usize,
+    pub(crate) sightings: Sightings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

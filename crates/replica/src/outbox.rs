@@ -10,7 +10,7 @@ use loom_units::{GenerationId, Liveness, Moment, NodeId, Silence, Term};
 use crate::history::Tip;
 use crate::log::Position;
 use crate::message::{Body, Message, NO_GENERATION};
-use crate::{Members, RecoveryStatus};
+use crate::{FlushMark, Members, RecoveryStatus};
 
 /// Beyond this many contacts, the longest silent one that is not a member is forgotten.
 const MAX_CONTACTS: usize = 16;
@@ -32,6 +32,8 @@ pub(crate) struct Contact {
     pub(crate) recovery_status: Option<RecoveryStatus>,
     /// Known together with its recovery status.
     pub(crate) lineage: u64,
+    /// Whether the written [sighting](crate::Sightings) of its lineage is from an earlier generation.
+    pub(crate) is_sighting_old: bool,
     pub(crate) liveness: Liveness,
     pub(crate) last_status: Option<LastStatus>,
     /// Its messages are dropped until then. That is not for ever, since the news of its end may be about an earlier one.
@@ -101,6 +103,7 @@ impl Outbox {
             generation,
             recovery_status: None,
             lineage: 0,
+            is_sighting_old: false,
             liveness: Liveness::default(),
             last_status: None,
             dead_until: Moment(0),
@@ -161,12 +164,13 @@ impl Outbox {
     pub(crate) fn deliver(
         &mut self,
         recovery_status: RecoveryStatus,
-        lineage: u64,
+        FlushMark { lineage, serial }: FlushMark,
         tip: Tip,
         out: &mut Vec<(NodeId, Message)>,
     ) {
         out.extend(self.ready.drain(..).map(|Envelope { to, to_generation, term, body }| {
-            (to, Message { from_generation: self.generation, to_generation, term, recovery_status, lineage, tip, body })
+            let from_generation = self.generation;
+            (to, Message { from_generation, to_generation, term, recovery_status, lineage, serial, tip, body })
         }));
     }
 }

@@ -11,7 +11,7 @@ use crate::ancestry::Ancestry;
 use crate::lineages::Lineages;
 use crate::log::Position;
 use crate::renewal::Renewal;
-use crate::{DiskError, FlushMark, Members, RecoveryStatus, SegmentId};
+use crate::{DiskError, FlushMark, Members, RecoveryStatus, SegmentId, Sightings};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -26,12 +26,14 @@ pub(crate) struct State {
     pub(crate) ancestry: Ancestry,
     /// Whether the rollback guard still has another lineage's mark, so that no guard has heard of this one.
     pub(crate) is_unguarded: bool,
+    /// Earlier formats end without it.
+    pub(crate) sightings: Sightings,
 }
 
 impl State {
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         // The zeros are the defaults of the fields that an earlier format lacks, and are not read otherwise.
-        decode(&[bytes, &[0; 2]].concat())
+        decode(&[bytes, &[0; 3]].concat())
     }
 
     /// Whether the `stored` entries, whose positions `position` reads, go on from a checkpoint that covers `base`.

@@ -16,6 +16,8 @@ use crate::data_directory::{DataDirectory, flush_listing, parse_identity, replac
 const ADDRESS: &str = "address";
 /// The address at which the original was found running.
 const COPY: &str = "copy";
+/// Why no node may start on the directory.
+const BARRED: &str = "barred";
 /// The id of the new cluster that the directory was made a part of, the [`Fork::nonce`], and that cluster's label.
 const FORK: &str = "fork";
 
@@ -97,7 +99,7 @@ impl Provenance {
             (None, None) => return Ok(None),
         };
         self.write(FORK, &format!("{id:016x} {nonce:016x} {label}"))?;
-        for name in [ADDRESS, COPY] {
+        for name in [ADDRESS, COPY, BARRED] {
             unless_missing(fs::remove_file(self.0.path().join(name)))?;
         }
         flush_listing(self.0.path())?;
@@ -122,6 +124,16 @@ impl Provenance {
     /// Marks it as a copy, until it is forked.
     pub fn set_original(&self, address: &str) -> io::Result<()> {
         self.write(COPY, address)
+    }
+
+    /// Keeps nodes from starting on the directory, until it is forked. Only the node that has locked it may call this.
+    pub fn bar(directory: &Path, why: &str) -> io::Result<()> {
+        replace(directory, BARRED, why.as_bytes())
+    }
+
+    /// The reason that [`Self::bar`] was given. A directory that can't be read fails to open anyway.
+    pub fn why_barred(directory: &Path) -> Option<String> {
+        read(directory, BARRED).ok()?
     }
 
     fn write(&self, name: &str, line: &str) -> io::Result<()> {

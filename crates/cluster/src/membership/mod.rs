@@ -200,6 +200,11 @@ impl Membership {
         self.state.settled
     }
 
+    /// Whether this node's disk is a copy that an operator has made part of a new cluster.
+    pub fn is_fork(&self) -> bool {
+        self.state.fork.is_some()
+    }
+
     /// Whether this node's build can take over what the cluster has stored. Until it is known to, it must run no event.
     pub fn has_passed_schema_check(&self) -> bool {
         self.state.has_passed_schema_check()

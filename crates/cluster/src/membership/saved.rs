@@ -160,6 +160,8 @@ pub(super) struct Saver {
     /// How many kinds were saved, and with which schema of this node's own.
     saved_schemas: (usize, Option<SchemaId>),
     saved_rule_changes: u64,
+    /// A restart goes by whatever was saved. So what a new or wiped node has learnt is saved as soon as it is complete.
+    was_settled: bool,
     /// The last shape that was found able to wait for the next save.
     deferred_shape: u64,
     next_save: Moment,
@@ -174,6 +176,7 @@ impl Saver {
             return Moment::NEVER;
         } else if now < self.next_save
             && schemas == self.saved_schemas
+            && state.settled == self.was_settled
             && !self.has_unsaved_rules(state)
             && (self.deferred_shape == directory.shape() || !self.has_unsaved_fellow(state))
         {
@@ -182,7 +185,7 @@ impl Saver {
         }
         self.saved_nodes = directory.nodes().map(|(id, _)| id).collect();
         self.saved_shape = directory.shape();
-        self.saved_schemas = schemas;
+        (self.saved_schemas, self.was_settled) = (schemas, state.settled);
         self.saved_rule_changes = directory.rule_changes();
         self.next_save = now + SAVE_INTERVAL.max(SAVE_INTERVAL_PER_NODE * directory.nodes().len() as u32);
         let records = directory.changes_since(Cursor::default()).map(|(_, record)| record).collect();

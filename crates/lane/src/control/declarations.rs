@@ -4,7 +4,7 @@ use loom_replica::{Occasion, Position};
 use loom_units::{Moment, NodeId, ShardId};
 
 use crate::Lane;
-use crate::network::control_message::{Stance, Stances};
+use crate::network::control_message::{Stance, Stances, Testimony};
 
 impl Lane {
     /// Only the replicas that have an occasion are told.
@@ -12,12 +12,15 @@ impl Lane {
         &mut self,
         now: Moment,
         nodes: &[NodeId],
+        old: &[NodeId],
         occasions: &[(ShardId, Occasion, Position)],
     ) -> Stances {
         for (shard, occasion, committed) in occasions {
             if let Some(hosted) = self.hosted.get_mut(shard) {
                 hosted.replica.hear_of_commit(*committed);
-                hosted.replica.declare_lost(now, *occasion, nodes);
+                if hosted.replica.can_spare(now, nodes, old) {
+                    hosted.replica.declare_lost(now, *occasion, nodes);
+                }
             }
         }
         let stances = self.replicas().map(|replica| {
@@ -30,7 +33,13 @@ impl Lane {
                 None if replica.holds_lost(nodes) => Stance::Holds,
                 None => Stance::Lacks(replica.occasion()),
             };
-            (replica.shard(), stance, replica.history().end())
+            Testimony {
+                shard: replica.shard(),
+                stance,
+                committed: replica.history().end(),
+                unverified_mark: replica.unverified_mark(),
+                sightings: replica.sightings().clone(),
+            }
         });
         stances.collect()
     }

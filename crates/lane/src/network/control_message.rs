@@ -9,7 +9,7 @@ use loom_engine::{
 };
 use loom_protocol::Path;
 use loom_protocol::backup::{Keep, Read};
-use loom_replica::{Occasion, Position};
+use loom_replica::{Occasion, Position, ShortMark, Sightings};
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +40,8 @@ pub(crate) enum Message {
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
     /// An operator declares these nodes lost to the replicas that still stand as they did, and asks how all of the lane's stand.
-    /// Each is also told the last entry that any replica of its shard knows to be committed.
-    DeclareLost { task_id: TaskId, nodes: Vec<NodeId>, occasions: Vec<(ShardId, Occasion, Position)> },
+    /// Each is also told the last entry that any replica of its shard knows to be committed, and whose disks are `old`.
+    DeclareLost { task_id: TaskId, nodes: Vec<NodeId>, old: Vec<NodeId>, occasions: Vec<(ShardId, Occasion, Position)> },
     /// That answer.
     Stances { task_id: TaskId, stances: Stances },
     /// A replica of the sender's waits for its disk to take writes again. This is repeated for as long as that lasts.
@@ -67,8 +67,19 @@ impl Message {
     }
 }
 
-/// That of each of a lane's replicas, with the last entry that it knows to be committed.
-pub(crate) type Stances = Vec<(ShardId, Stance, Position)>;
+/// One for each of a lane's replicas.
+pub(crate) type Stances = Vec<Testimony>;
+
+/// What a replica says to the node at which others are being declared lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Testimony {
+    pub(crate) shard: ShardId,
+    pub(crate) stance: Stance,
+    /// The last entry that it knows to be committed.
+    pub(crate) committed: Position,
+    pub(crate) unverified_mark: Option<ShortMark>,
+    pub(crate) sightings: Sightings,
+}
 
 /// How a replica stands towards an operator's declaration that nodes are lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

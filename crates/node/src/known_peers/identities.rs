@@ -82,6 +82,11 @@ impl PeerIdentities {
         other.is_ahead_of(|shard| known.shard(shard))
     }
 
+    pub(crate) fn revived_shard(&self, other: &Standing) -> Option<ShardId> {
+        let known = self.known.lock();
+        other.revived_among(|shard| known.shard(shard))
+    }
+
     pub(crate) fn holder(&self, claimant: &Hello) -> Option<Holder> {
         self.known.lock().holders.get(&NodeId::of(&claimant.name)).cloned()
     }

@@ -71,6 +71,8 @@ pub(crate) enum Purpose {
     Ban { fingerprint: u64, program: u64 },
     /// Only to learn whether the holder of a name still runs. Nobody is judged.
     Probe,
+    /// Only to pass on that this shard has gone on elsewhere, so that both nodes are of a revived cluster.
+    Revived(loom_units::ShardId),
 }
 
 #[derive(Debug, thiserror::Error)]

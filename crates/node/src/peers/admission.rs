@@ -135,6 +135,15 @@ fn part(node: &Node, hello: &Hello, refusal: &Refusal, is_ours: bool) -> BadHand
     if is_final && node.peer_identities.dismiss(hello) {
         node.tell_lanes(|| Input::Unlink(NodeId::of(&hello.name), hello.generation));
     }
+    // A copy has names that this node knows, and must not stop its original.
+    if matches!(refusal, Refusal::Mismatched(ClusterMismatch::Diverged(_)))
+        && node.address_of(NodeId::of(&hello.name)).is_none()
+        && hello.name != node.config.settings.identity.name
+        && let Some(shard) = node.peer_identities.revived_shard(&hello.standing)
+    {
+        tracing::error!(node = hello.name, address = hello.peer_address, "met the cluster that has replaced this node");
+        node.notify(Notice::Revived(shard));
+    }
     let other_cluster = matches!(refusal, Refusal::Mismatched(ClusterMismatch::OtherCluster));
     BadHandshake::Refused { why, other_cluster: other_cluster.then_some((hello.in_company, hello.uptime)) }
 }

@@ -199,6 +199,7 @@ impl Disorder {
                 let (asks, has_leader) = (self.one_in(2), self.one_in(8));
                 Body::Status(Box::new(Status {
                     warm_bytes: usize::from(self.one_in(8)),
+                    sightings: Default::default(),
                     asks,
                     is_voter: true,
 
@@ -223,6 +224,7 @@ impl Disorder {
             term,
             recovery_status: statuses[self.random.below(3) as usize],
             lineage: 1,
+            serial: 0,
             tip: Default::default(),
             body: self.body(term),
         };

@@ -110,6 +110,7 @@ impl Replica {
             receiver: self.rejoined(to),
             is_founded: self.founding == Founding::Over,
             warm_bytes: self.warming.ends(self.heard).map_or(0, |_| self.warm_bytes()),
+            sightings: self.sightings.clone(),
         };
         self.send(to, Body::Status(Box::new(status)));
     }
@@ -203,6 +204,14 @@ impl Replica {
         let is_founding =
             self.founding == Founding::Open && self.committed() <= FOUNDING.index && tally.absent.is_empty();
         is_founding || self.members.tolerates(|node| tally.absent.contains(&node) || tally.stale.contains(&node))
+    }
+
+    /// False if the nodes that are known to have `old` disks, beside the `lost` ones, are more than the group tolerates.
+    pub fn can_spare(&self, now: Moment, lost: &[NodeId], old: &[NodeId]) -> bool {
+        let Tally { stale, voting, .. } = self.tally(now);
+        let is_old = |node| old.contains(&node) && !voting.contains(&node);
+        !self.members.all().any(is_old)
+            || self.members.tolerates(|node| is_old(node) || lost.contains(&node) || stale.contains(&node))
     }
 
     /// The recovery election that this replica can hold now, if any.
@@ -326,7 +335,7 @@ impl Replica {
             let voters = recovery_election.named.iter().filter_map(|node| self.outbox.contact(*node));
             let mut lineages: Vec<_> = voters.map(|contact| (contact.node, contact.lineage)).collect();
             lineages.push((self.host.node, self.writer.lineage()));
-            lineages.extend(self.new_branch());
+            lineages.extend(self.new_branch(!recovery_election.omitted.is_empty()));
             recovery_election.named.push(self.host.node);
             self.consensus.win_recovery_election(payload::encode_lineages(&lineages));
             self.take_lead(now, recovery_election.named);

@@ -7,6 +7,7 @@
 use loom_units::{LogIndex, Moment, NodeId, Term};
 
 use super::{Lifecycle, Replica};
+use crate::RecoveryStatus;
 use crate::log::Position;
 use crate::message::Body;
 use crate::saved::State;
@@ -18,6 +19,17 @@ impl Replica {
     /// What the lane must keep of a [destroyed](Self::is_destroyed) replica, for [`Self::empty`]. The disk has it too.
     pub fn tombstone(&self) -> Option<Tombstone> {
         (self.lifecycle == Lifecycle::Destroyed && self.needs_tombstone()).then(|| Tombstone(self.state()))
+    }
+
+    /// Only for a fork whose shard elects nobody. Its disks were copied at different moments, and this one's tombstone may be
+    /// all that is left of a later group. An empty replica then votes as a wiped one.
+    pub fn revoke_removal(&mut self) {
+        if self.members.version == LogIndex::NONE
+            && self.recovery_status == RecoveryStatus::Stale
+            && self.leader().is_none()
+        {
+            (self.least_candidate, self.rejoined_at) = (Position::default(), LogIndex::NONE);
+        }
     }
 
     /// Only a replica that never was removed goes without: one that stayed empty, or whose shard was never founded.

@@ -89,6 +89,7 @@ impl Bench {
             term: Term(term),
             recovery_status: RecoveryStatus::Trusted,
             lineage: 7,
+            serial: 0,
             tip: Default::default(),
             body,
         };
@@ -234,13 +235,18 @@ fn the_formats_stay_as_they_are() {
         last_index: LogIndex(8),
         ancestry: Default::default(),
         is_unguarded: false,
+        sightings: Default::default(),
     };
     // An earlier build's states have no ancestry, and are still read.
     let earlier = [1, 1, 2, 3, 4, 2, 0, 5, 6, 0, 0, 7, 8];
     assert_eq!(saved::encode(&State::decode(&earlier).unwrap()), saved::encode(&state));
     state.ancestry.add(FlushMark { lineage: 9, serial: 10 });
     state.is_unguarded = true;
-    assert_eq!(saved::encode(&state), [&earlier[..], &[1, 9, 0, 0, 0, 10, 1]].concat());
+    // Nor have later ones any sightings.
+    let earlier = [&earlier[..], &[1, 9, 0, 0, 0, 10, 1]].concat();
+    assert_eq!(saved::encode(&State::decode(&earlier).unwrap()), saved::encode(&state));
+    state.sightings.note(FlushMark { lineage: 11, serial: 12 }.into());
+    assert_eq!(saved::encode(&state), [&earlier[..], &[1, 11, 0, 0, 0, 12]].concat());
 
     let members =
         Members { version: LogIndex(1), voters: vec![NodeId(2)], learner: Some(NodeId(3)), ..Members::default() };
@@ -290,12 +296,13 @@ fn the_formats_stay_as_they_are() {
         term: Term(3),
         recovery_status: RecoveryStatus::Unverified,
         lineage: 9,
+        serial: 15,
         tip: Tip { branch: Branch { at: at(10, 11), id: 12 }, committed: at(13, 14) },
         body,
     };
     assert_eq!(
         postcard::to_stdvec(&message).unwrap(),
-        [1, 2, 3, 1, 9, 10, 11, 12, 13, 14, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0, 0, 0]
+        [1, 2, 3, 1, 9, 15, 10, 11, 12, 13, 14, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0, 0, 0]
     );
 }
 
@@ -335,6 +342,7 @@ fn a_failed_read_at_the_start_is_no_damage() {
     let state = saved::encode(&State {
         ancestry: Default::default(),
         is_unguarded: false,
+        sightings: Default::default(),
         mark: FlushMark::default(),
         hard_state: HardState::NONE,
         committed: LogIndex(1),

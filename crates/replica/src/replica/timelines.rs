@@ -27,8 +27,8 @@ impl Replica {
     }
 
     /// The branch that the winner of a recovery election logs beside its voters' lineages. A founding has nothing to branch from.
-    pub(super) fn new_branch(&self) -> Option<(NodeId, u64)> {
-        (self.log().last() > FOUNDING).then_some((BRANCH, self.outbox.generation.0))
+    pub(super) fn new_branch(&self, omits_voters: bool) -> Option<(NodeId, u64)> {
+        (self.log().last() > FOUNDING).then_some((BRANCH, Branch::draw_id(self.outbox.generation.0, omits_voters)))
     }
 
     /// Whether a message may count. One that may not changes nothing here, not even the term.

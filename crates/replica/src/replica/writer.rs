@@ -28,6 +28,8 @@ pub(super) struct Writer {
     /// The last membership whose commit is durable.
     pub(super) flushed_members_version: LogIndex,
     flushed_serial: u64,
+    /// What was read at the start may only have reached the system's cache.
+    has_flushed: bool,
     /// The last append from before the replica ceased to be stale.
     last_stale_serial: Option<u64>,
     log_jobs: VecDeque<(Moment, OpenLogJob)>,
@@ -72,6 +74,7 @@ impl Writer {
             flushed: LogIndex::NONE,
             flushed_members_version: LogIndex::NONE,
             flushed_serial: mark.serial,
+            has_flushed: false,
             last_stale_serial: None,
             log_jobs: VecDeque::new(),
             log_job_ended: Moment(0),
@@ -89,6 +92,15 @@ impl Writer {
 
     pub(super) fn lineage(&self) -> u64 {
         self.mark.lineage
+    }
+
+    pub(super) fn submitted_mark(&self) -> FlushMark {
+        self.mark
+    }
+
+    /// The mark that the disk is sure to reach, whatever happens.
+    pub(super) fn flushed_mark(&self) -> FlushMark {
+        FlushMark { serial: if self.has_flushed { self.flushed_serial } else { 0 }, ..self.mark }
     }
 
     pub(super) fn begin_lineage(&mut self, lineage: u64) {
@@ -211,7 +223,7 @@ impl Replica {
                     serial >= self.writer.flushed_serial && last_index >= self.writer.flushed,
                     "a flush went backwards"
                 );
-                self.writer.flushed_serial = serial;
+                (self.writer.flushed_serial, self.writer.has_flushed) = (serial, true);
                 self.writer.flushed = last_index;
                 self.writer.flushed_members_version = members_version;
                 self.consensus.note_flushed(last_index);
@@ -262,6 +274,7 @@ impl Replica {
             last_index: self.log().last().index,
             ancestry: self.writer.ancestry.clone(),
             is_unguarded: !self.writer.is_guarded,
+            sightings: self.sightings.clone(),
         }
     }
 

@@ -176,3 +176,37 @@ fn machines_that_boot_once_with_old_volumes_do_not_take_their_right_ones_for_old
     world.write(1);
     world.settle();
 }
+
+/// An image of node 1 with its memory, and so with its rollback guard. Node 1 then commits with node 0 alone, and goes back to it.
+fn resume_image(world: &mut World, is_seen_since: bool) {
+    let image = Machine { directory: world.directory(1), rollback_guard: *world.nodes[1].disk.rollback_guard.borrow() };
+    if is_seen_since {
+        world.plan_transfer(0, 2).unwrap();
+        world.run_until("node 2 leads", |world| world.leader() == Some(2));
+        (0..10).for_each(|_| world.write(1));
+    }
+    world.kill(2);
+    world.write(10);
+    world.kill(0);
+    world.change_machine(1, image);
+    world.start(2);
+    world.run(10_000);
+    assert_eq!(world.leader(), None);
+}
+
+#[test]
+fn an_image_with_its_guard_is_exposed_by_a_fellow_that_has_seen_more() {
+    let mut world = three();
+    resume_image(&mut world, true);
+    assert_eq!(world.recovery_status(1), Some(RecoveryStatus::Stale));
+    world.start(0);
+    world.write(1);
+    world.settle();
+}
+
+/// Nodes 1 and 2 are then just as they would be had both only been stopped.
+#[test]
+#[should_panic(expected = "the leader of 3 lost")]
+fn an_image_with_its_guard_is_exposed_although_no_fellow_has_seen_more() {
+    resume_image(&mut three(), false);
+}

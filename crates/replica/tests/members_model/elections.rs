@@ -2,10 +2,10 @@
 
 use loom_replica::RecoveryStatus::{Stale, Trusted};
 
-use crate::group::{Disk, EVERYONE, Group, Node, Nodes, Roster, each, those};
+use crate::group::{Disk, EVERYONE, Group, Node, Nodes, Roster, Rule, each, those};
 
 impl Group {
-    /// Reboots can always call for a recovery election. To that, a node that is declared lost is as a wiped one.
+    /// Reboots can always call for a recovery election. To that, a member that is declared lost is as a wiped one.
     pub(crate) fn may_elect_a_laggard(&self) -> bool {
         each(EVERYONE).any(|node| {
             let disk = self.disk(node);
@@ -19,7 +19,7 @@ impl Group {
         let mut zones = each(EVERYONE).map(|node| 1 << node).chain(change.map(|(new, old)| 1 << new | 1 << old));
         let is_well =
             |node| self.is_counted(node) || self.disk(node).held == 0 && self.latest().1.voters >> node & 1 == 0;
-        self.lost.is_some()
+        self.lost != 0
             || !each(EVERYONE).all(is_well)
             || zones.all(|zone: Nodes| {
                 self.latest().1.is_quorum(EVERYONE & !zone)
@@ -29,7 +29,7 @@ impl Group {
 
     pub(crate) fn bears_blackout(&self) -> bool {
         let mut after = self.clone();
-        each(self.lost.map_or(EVERYONE, |lost| 1 << lost)).all(|wiped| {
+        each(if self.lost == 0 { EVERYONE } else { self.lost }).all(|wiped| {
             after.disks = self.disks;
             *after.disk_mut(wiped) = Disk::EMPTY;
             each(EVERYONE).any(|node| after.wins_recovery(node, after.informed(node, EVERYONE)))
@@ -55,8 +55,20 @@ impl Group {
 
     fn wins_recovery(&self, node: Node, disk: Disk) -> bool {
         self.candidacy(node, disk).is_some_and(|(roster, willing)| {
-            roster.voters & !willing == 0 && roster.tolerates(those(|voter| self.disk(voter).status == Stale))
+            roster.voters & !willing == 0
+                && roster.tolerates(those(|voter| self.disk(voter).status == Stale))
+                && (roster.voters & self.retired == 0 || self.takes_declaration(roster, disk))
         })
+    }
+
+    /// Whether the voters of a candidate with this disk would be told that the retired ones are lost.
+    fn takes_declaration(&self, roster: Roster, disk: Disk) -> bool {
+        let known = if self.left.are_names_known { EVERYONE } else { roster.all() };
+        let wiser = known & those(|node| self.disk(node).version > disk.held);
+        let is_contradicted = self.has(Rule::RollCall) && wiser.count_ones() > self.left.tolerate.into();
+        let witnesses = self.witnesses & roster.voters & !self.lost & those(|node| self.disk(node).held > 0);
+        let exposed = if self.has(Rule::Sightings) && witnesses != 0 { self.lost } else { 0 };
+        !is_contradicted && roster.tolerates(exposed | those(|voter| self.disk(voter).status == Stale))
     }
 
     /// The membership that the node would campaign in, and the nodes for which its log is long enough.

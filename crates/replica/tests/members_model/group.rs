@@ -3,13 +3,15 @@
 //! Until a replica that lacks a commit is elected, there is only one committed log. So the model needs no terms, and asks in each
 //! state whether such an election could be won. Entries that never commit are left to Raft, and to the `group` tests.
 
+use std::sync::OnceLock;
+
 use loom_replica::{Members, RecoveryStatus};
 use loom_units::NodeId;
 
 pub(crate) type Node = u8;
 /// A bit for each node.
 pub(crate) type Nodes = u8;
-pub(crate) const NODES: Node = 5;
+pub(crate) const NODES: Node = 6;
 pub(crate) const EVERYONE: Nodes = (1 << NODES) - 1;
 
 pub(crate) fn each(nodes: Nodes) -> impl Iterator<Item = Node> {
@@ -24,11 +26,14 @@ pub(crate) fn those(test: impl Fn(Node) -> bool) -> Nodes {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Scope {
     pub(crate) nodes: Node,
+    pub(crate) tolerate: u8,
+    /// Whether the founders have known the other nodes from the start.
+    pub(crate) are_names_known: bool,
     pub(crate) replacements: u8,
     /// Additions and removals by themselves.
     pub(crate) resizes: u8,
     pub(crate) writes: u8,
-    /// In their order. One disk is lost at a time.
+    /// In their order. No more disks are lost at a time than are tolerated.
     pub(crate) faults: &'static [Fault],
     pub(crate) without: Option<Rule>,
 }
@@ -40,6 +45,10 @@ pub(crate) enum Fault {
     WipeFormerMember,
     ChangeMachine,
     GoBack,
+    /// Only if each left-over replica has committed something together with that node since.
+    GoBackVisibly,
+    /// A former member is destroyed, and may be declared lost.
+    Retire,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,34 +58,50 @@ pub(crate) enum Rule {
     NamedLearners,
     JointMemberships,
     FlushedRemovals,
+    /// A declaration asks all known nodes what is committed.
+    RollCall,
+    Sightings,
 }
 
-/// A [`Members`] in a few bytes, with all its answers.
+/// A [`Members`] in a few bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Roster {
     pub(crate) voters: Nodes,
     /// The learner, or the voter that it has just become.
     pub(crate) newcomer: Option<Node>,
     pub(crate) leaving: Option<Node>,
-    /// A bit for each set of nodes.
-    quorums: u32,
-    tolerated: u32,
+    joining: Option<Node>,
+}
+
+/// What a [`Members`] says of each set of nodes, in a bit.
+struct Answers {
+    quorums: u64,
+    tolerated: u64,
 }
 
 impl Roster {
     pub(crate) fn new(scope: Scope, voters: Nodes, newcomer: Option<Node>, leaving: Option<Node>) -> Self {
-        let id = |node: Node| NodeId(node.into());
         let is_joint = |new: &Node| voters >> new & 1 == 1 && scope.without != Some(Rule::JointMemberships);
-        let members = Members {
-            voters: each(voters).map(id).collect(),
-            leaving: leaving.map(id),
-            joining: leaving.and(newcomer).filter(is_joint).map(id),
-            ..Members::default()
-        };
-        let sets = |test: &dyn Fn(Nodes) -> bool| (0..=EVERYONE).filter(|&set| test(set)).map(|set| 1 << set).sum();
-        let quorums = sets(&|set| members.is_quorum(|node| set >> node.0 & 1 == 1));
-        let tolerated = sets(&|set| members.tolerates(|node| set >> node.0 & 1 == 1));
-        Self { voters, newcomer, leaving, quorums, tolerated }
+        Self { voters, newcomer, leaving, joining: leaving.and(newcomer).filter(is_joint) }
+    }
+
+    fn answers(self) -> &'static Answers {
+        static KNOWN: [OnceLock<Answers>; 1 << 12] = [const { OnceLock::new() }; _];
+        let [leaving, joining] = [self.leaving, self.joining].map(|node| usize::from(node.unwrap_or(NODES)));
+        KNOWN[usize::from(self.voters) << 6 | leaving << 3 | joining].get_or_init(|| {
+            let id = |node: Node| NodeId(node.into());
+            let members = Members {
+                voters: each(self.voters).map(id).collect(),
+                leaving: self.leaving.map(id),
+                joining: self.joining.map(id),
+                ..Members::default()
+            };
+            let sets = |test: &dyn Fn(Nodes) -> bool| (0..=EVERYONE).filter(|&set| test(set)).map(|set| 1 << set).sum();
+            Answers {
+                quorums: sets(&|set| members.is_quorum(|node| set >> node.0 & 1 == 1)),
+                tolerated: sets(&|set| members.tolerates(|node| set >> node.0 & 1 == 1)),
+            }
+        })
     }
 
     pub(crate) fn all(self) -> Nodes {
@@ -84,11 +109,11 @@ impl Roster {
     }
 
     pub(crate) fn is_quorum(self, nodes: Nodes) -> bool {
-        self.quorums >> nodes & 1 == 1
+        self.answers().quorums >> nodes & 1 == 1
     }
 
     pub(crate) fn tolerates(self, nodes: Nodes) -> bool {
-        self.tolerated >> nodes & 1 == 1
+        self.answers().tolerated >> nodes & 1 == 1
     }
 }
 
@@ -127,18 +152,21 @@ pub(crate) struct Group {
     pub(crate) disks: [Disk; NODES as usize],
     /// An image, or a machine that a node has left.
     pub(crate) spare: Option<(Node, Disk)>,
-    /// The node that has lost its disk, and has not caught up.
-    pub(crate) lost: Option<Node>,
+    /// The nodes that have seen the spare's node go beyond it. It is kept only where nodes retire.
+    pub(crate) witnesses: Nodes,
+    /// The nodes that have lost their disks, and have not caught up.
+    pub(crate) lost: Nodes,
+    /// These count as lost only to a group that has missed their removal.
+    pub(crate) retired: Nodes,
 }
 
 impl Group {
-    pub(crate) const FOUNDERS: Nodes = 0b111;
-
     pub(crate) fn founded(left: Scope) -> Self {
+        let founders = (2 << (2 * left.tolerate)) - 1;
         let founder = Disk { held: 1, version: 1, floor: 0, status: RecoveryStatus::Trusted, lineage: 1 };
-        let disks = std::array::from_fn(|node| if Self::FOUNDERS >> node & 1 == 1 { founder } else { Disk::EMPTY });
-        let log = vec![Entry::Members(Roster::new(left, Self::FOUNDERS, None, None))];
-        Self { left, log, disks, spare: None, lost: None }
+        let disks = std::array::from_fn(|node| if founders >> node & 1 == 1 { founder } else { Disk::EMPTY });
+        let log = vec![Entry::Members(Roster::new(left, founders, None, None))];
+        Self { left, log, disks, spare: None, witnesses: 0, lost: 0, retired: 0 }
     }
 
     pub(crate) fn has(&self, rule: Rule) -> bool {

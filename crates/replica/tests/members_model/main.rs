@@ -1,4 +1,4 @@
-//! An exhaustive check of the rules for changes of members and old disks, in a group that tolerates one loss.
+//! An exhaustive check of the rules for changes of members and old disks.
 //!
 //! `docs/internals/replication.md` has the argument that it checks. Each rule is also left out in turn, and must then be missed.
 
@@ -15,11 +15,22 @@ const ONE_HISTORY: &str = "no replica that lacks a commit can be elected";
 const BEARS_OUTAGE: &str = "the rest can elect a leader without any one zone";
 const BEARS_BLACKOUT: &str = "a leader can be elected after a blackout that costs any one disk";
 
-const ANY_FAULT: Scope =
-    Scope { nodes: 5, replacements: 2, resizes: 0, writes: 0, faults: &[Fault::Any], without: None };
+const ANY_FAULT: Scope = Scope {
+    nodes: 5,
+    tolerate: 1,
+    are_names_known: false,
+    replacements: 2,
+    resizes: 0,
+    writes: 0,
+    faults: &[Fault::Any],
+    without: None,
+};
 const NO_FAULT: Scope = Scope { writes: 1, faults: &[], ..ANY_FAULT };
 const OLD_MACHINE: Scope = Scope { nodes: 4, writes: 1, faults: &[Fault::ChangeMachine, Fault::GoBack], ..ANY_FAULT };
 const LOST_TOMBSTONE: Scope = Scope { faults: &[Fault::WipeFormerMember, Fault::GoBack], ..ANY_FAULT };
+const DECLARATION: Scope = Scope { faults: &[Fault::Retire, Fault::GoBack], ..ANY_FAULT };
+const KNOWN_NODES: Scope = Scope { are_names_known: true, ..DECLARATION };
+const SIGHTED_IMAGE: Scope = Scope { faults: &[Fault::Retire, Fault::GoBackVisibly], ..ANY_FAULT };
 
 impl Model for Scope {
     type State = Group;
@@ -79,6 +90,44 @@ fn the_rules_hold_through_a_return_to_an_old_machine() {
 #[test]
 fn the_rules_hold_through_the_loss_of_a_tombstone() {
     assert_eq!(broken(LOST_TOMBSTONE), [""; 0]);
+}
+
+#[test]
+fn the_rules_hold_among_five_voters_through_a_replacement_and_any_fault() {
+    assert_eq!(broken(Scope { nodes: 6, tolerate: 2, replacements: 1, ..ANY_FAULT }), [""; 0]);
+}
+
+#[test]
+fn the_rules_hold_among_five_voters_through_any_two_faults() {
+    let faults = &[Fault::Any; 2];
+    assert_eq!(broken(Scope { tolerate: 2, replacements: 0, writes: 1, faults, ..ANY_FAULT }), [""; 0]);
+}
+
+#[test]
+fn a_declaration_revives_no_group_that_knows_the_later_nodes() {
+    assert_eq!(broken(KNOWN_NODES), [""; 0]);
+}
+
+#[test]
+fn a_declaration_revives_no_group_that_can_tell_its_old_disk() {
+    assert_eq!(broken(SIGHTED_IMAGE), [""; 0]);
+}
+
+/// A known issue. Such a group is just like one that was never replaced, which a declaration must bring back.
+#[test]
+#[should_panic(expected = "no replica that lacks a commit")]
+fn a_declaration_revives_no_group_at_all() {
+    assert_eq!(broken(DECLARATION), [""; 0]);
+}
+
+#[test]
+fn without_a_roll_call_a_declaration_revives_a_group_among_known_nodes() {
+    assert!(broken(Scope { without: Some(Rule::RollCall), ..KNOWN_NODES }).contains(&ONE_HISTORY));
+}
+
+#[test]
+fn without_sightings_a_declaration_revives_a_group_among_unknown_nodes() {
+    assert!(broken(Scope { without: Some(Rule::Sightings), ..SIGHTED_IMAGE }).contains(&ONE_HISTORY));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use loom_replica::RecoveryStatus::{Trusted, Unverified};
 
-use crate::group::{Disk, EVERYONE, Entry, Fault, Group, Node, Nodes, Roster, Rule, each, those};
+use crate::group::{Disk, Entry, Fault, Group, Node, Nodes, Roster, Rule, each, those};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Step {
@@ -22,6 +22,7 @@ pub(crate) enum Step {
     ChangeMachine(Node),
     /// To the image, or to the old machine.
     GoBack(Node),
+    Retire(Node),
 }
 
 impl Group {
@@ -30,35 +31,47 @@ impl Group {
         let counted = roster.voters & those(|node| self.is_counted(node));
         let is_least = |set: Nodes| each(set).all(|node| !roster.is_quorum(set ^ 1 << node));
         let entries = self.proposals();
-        for quorum in (0..=EVERYONE).filter(|&set| set & !counted == 0 && roster.is_quorum(set) && is_least(set)) {
+        for quorum in (0..=counted).filter(|&set| set & !counted == 0 && roster.is_quorum(set) && is_least(set)) {
             steps.extend(entries.iter().map(|&entry| Step::Commit(entry, quorum)));
         }
         let is_fed = |&node: &Node| self.is_counted(node) || self.leader_names(node) == Some(self.disk(node).lineage);
         steps.extend(each(roster.all()).filter(is_fed).flat_map(|node| [Step::Receive(node), Step::Learn(node)]));
         if self.is_settled() {
             steps.extend(each(!roster.all()).filter(|&node| self.disk(node).held > 0).map(Step::Erase));
-            steps.extend(self.lost.filter(|node| roster.all() >> node & 1 == 0).map(Step::Hear));
+            steps.extend(each(self.lost & !roster.all()).map(Step::Hear));
         }
-        for node in each(self.ever_members()) {
-            let faults = [Step::TakeImage, Step::Reboot, Step::Wipe, Step::ChangeMachine, Step::GoBack];
+        for node in each(self.ever_members() & !self.retired) {
+            let faults = [Step::TakeImage, Step::Reboot, Step::Wipe, Step::ChangeMachine, Step::GoBack, Step::Retire];
             steps.extend(faults.map(|fault| fault(node)).into_iter().filter(|&fault| self.allows(fault, node)));
         }
     }
 
     fn allows(&self, fault: Step, node: Node) -> bool {
-        let may_lose = self.lost.is_none_or(|lost| lost == node);
+        let may_lose = (self.lost | 1 << node).count_ones() <= self.left.tolerate.into();
+        let outsiders = !self.latest().1.all();
         let (kind, is_possible) = match fault {
             Step::TakeImage(_) => {
-                let is_wanted = |kind: &Fault| matches!(kind, Fault::Any | Fault::GoBack);
+                let is_wanted = |kind: &Fault| matches!(kind, Fault::Any | Fault::GoBack | Fault::GoBackVisibly);
                 let faults = self.left.faults;
                 return self.spare.is_none() && faults.iter().any(is_wanted) && !faults.contains(&Fault::ChangeMachine);
             }
             Step::Wipe(_) => (Fault::WipeFormerMember, may_lose),
             Step::ChangeMachine(_) => (Fault::ChangeMachine, may_lose && self.spare.is_none()),
-            Step::GoBack(_) => (Fault::GoBack, may_lose && self.spare.is_some_and(|(owner, _)| owner == node)),
+            Step::GoBack(_) => {
+                let is_seen =
+                    each(outsiders & !self.witnesses).all(|other| other == node || self.disk(other).held == 0);
+                let is_visible = is_seen && self.left.faults.first() == Some(&Fault::GoBackVisibly);
+                let kind = if is_visible { Fault::GoBackVisibly } else { Fault::GoBack };
+                (kind, may_lose && self.spare.is_some_and(|(owner, _)| owner == node))
+            }
+            Step::Retire(_) => {
+                return self.left.faults.first() == Some(&Fault::Retire)
+                    && outsiders >> node & 1 == 1
+                    && self.is_settled();
+            }
             _ => (Fault::Any, true),
         };
-        let fits = kind != Fault::WipeFormerMember || self.latest().1.all() >> node & 1 == 0;
+        let fits = kind != Fault::WipeFormerMember || outsiders >> node & 1 == 1;
         is_possible && self.left.faults.first().is_some_and(|&next| next == Fault::Any || next == kind && fits)
     }
 
@@ -88,13 +101,14 @@ impl Group {
             (None, _) => {
                 // Nodes that nothing has told apart yet are alike, so one of them stands for all.
                 let unused = each(!self.ever_members()).filter(|&node| node < self.left.nodes).take(1);
+                let usual = u32::from(2 * self.left.tolerate + 1);
                 let olds = if version == 1 { 1 } else { voters };
-                for new in each(self.ever_members() & !voters).chain(unused) {
+                for new in each(self.ever_members() & !voters & !self.retired).chain(unused) {
                     let replaced = each(olds).filter(|_| self.left.replacements > 0).map(Some);
-                    let added = (self.left.resizes > 0 && voters.count_ones() == 3).then_some(None);
+                    let added = (self.left.resizes > 0 && voters.count_ones() == usual).then_some(None);
                     entries.extend(replaced.chain(added).map(|old| change(voters, Some(new), old)));
                 }
-                if self.left.resizes > 0 && voters.count_ones() > 3 {
+                if self.left.resizes > 0 && voters.count_ones() > usual {
                     entries.extend(each(voters).map(|old| change(voters ^ 1 << old, None, None)));
                 }
             }
@@ -108,25 +122,33 @@ impl Group {
             Step::Commit(entry, quorum) => {
                 next.commit(entry);
                 each(quorum).for_each(|node| next.receive(node));
+                let is_watched = self.left.faults.contains(&Fault::Retire) || self.retired != 0;
+                if is_watched && self.spare.is_some_and(|(owner, _)| quorum >> owner & 1 == 1) {
+                    next.witnesses |= quorum;
+                }
             }
             Step::Receive(node) => next.receive(node),
             Step::Learn(node) => {
                 next.receive(node);
                 *next.disk_mut(node) = Disk { version, status: Trusted, ..next.disk(node) };
-                next.lost.take_if(|lost| *lost == node);
+                next.lost &= !(1 << node);
             }
             Step::Erase(node) => {
                 let floor = if self.has(Rule::Tombstones) { version } else { self.disk(node).floor };
                 *next.disk_mut(node) = Disk { floor, ..Disk::EMPTY };
             }
             Step::Hear(node) => {
-                next.lost = None;
+                next.lost &= !(1 << node);
                 if self.has(Rule::Hearsay) {
                     next.disk_mut(node).floor = version;
                 }
             }
             Step::TakeImage(node) => next.spare = Some((node, self.disk(node).rebooted())),
             Step::Reboot(node) => next.strike(node, self.disk(node).rebooted()),
+            Step::Retire(node) => {
+                next.retired |= 1 << node;
+                next.strike(node, Disk::EMPTY);
+            }
             Step::Wipe(node) => next.lose(node, Disk::EMPTY),
             Step::ChangeMachine(node) => {
                 next.spare = Some((node, self.disk(node)));
@@ -162,7 +184,7 @@ impl Group {
     }
 
     fn lose(&mut self, node: Node, disk: Disk) {
-        self.lost = Some(node);
+        self.lost |= 1 << node;
         self.strike(node, disk);
     }
 

@@ -1,6 +1,7 @@
-//! Zones that are lost while replicas move.
+//! Zones that are lost while replicas move, and groups that have been replaced.
 
-use loom_sim::{Shape, node_name};
+use emberfall_check::Event;
+use loom_sim::{Harm, Shape, Violation, node_name};
 use serde_json::json;
 
 use crate::stage::*;
@@ -28,4 +29,108 @@ fn a_zone_may_be_lost_at_each_step_of_a_move_within_it() -> Verdict {
     }
     assert!(sizes.contains(&6), "no loss fell within a replacement: {sizes:?}");
     Ok(())
+}
+
+const AWAY: usize = 0;
+const RESTORED: usize = 1;
+const RETIRED: usize = 2;
+const LATER: [usize; 3] = [3, 4, 5];
+
+fn grant(stage: &mut Stage) -> Verdict {
+    assert!(committed(&stage.call(Event::Grant { room: room(0), player: name(0), gold: 7 })?));
+    Ok(())
+}
+
+/// Three founders, of which one has an image that it has since gone beyond.
+fn founders() -> Result<Stage, Violation> {
+    let mut stage = Stage::found(&Shape { tolerate: 1, ..Shape::of(3) }, 1)?;
+    stage.run_for(ms(3000))?;
+    stage.cluster.back_up(RESTORED);
+    for _ in 0..3 {
+        for node in 0..3 {
+            stage.place(&room_path(0), node)?;
+            grant(&mut stage)?;
+        }
+    }
+    Ok(stage)
+}
+
+/// New nodes take over from the founder that is away, and from the `drained` ones.
+fn move_on(stage: &mut Stage, drained: &[usize]) -> Verdict {
+    for _ in LATER {
+        let node = stage.cluster.add_node(1);
+        stage.cluster.start(node);
+    }
+    stage.run_for(ms(30_000))?;
+    for &node in drained {
+        stage.insist("drain", json!({"node": node_name(node)}), |answer| answer.status == 200)?;
+    }
+    grant(stage)?;
+    stage.run_for(ms(3000))
+}
+
+fn assert_nobody_is_elected(stage: &mut Stage) -> Verdict {
+    let engines = stage.cluster.engines_started();
+    stage.run_for(ms(15_000))?;
+    assert_eq!(stage.cluster.engines_started(), engines, "a former group has a leader");
+    Ok(())
+}
+
+fn restore_image(stage: &mut Stage) {
+    stage.cluster.power_off(RESTORED);
+    stage.cluster.harm(RESTORED, Harm::Rewind);
+    stage.cluster.start(RESTORED);
+}
+
+/// After a blackout two founders start alone, and the third is declared lost.
+fn declare_among_founders(mut stage: Stage) -> Verdict {
+    move_on(&mut stage, &[RESTORED, RETIRED])?;
+    (0..6).for_each(|node| stage.cluster.power_off(node));
+    restore_image(&mut stage);
+    stage.cluster.start(AWAY);
+    stage.run_for(ms(5000))?;
+    let request = stage.ask(AWAY, "lost", json!({"node": node_name(RETIRED)}));
+    assert_nobody_is_elected(&mut stage)?;
+    assert_eq!(stage.answer(request).unwrap().body["error"]["code"], "old_disk");
+    Ok(())
+}
+
+#[test]
+fn a_declaration_is_refused_beside_a_disk_that_another_node_knows_to_be_old() -> Verdict {
+    let mut stage = founders()?;
+    stage.cluster.kill(AWAY);
+    declare_among_founders(stage)
+}
+
+/// Both disks are then just as they would be had the cluster never grown.
+#[test]
+#[should_panic(expected = "`succession` failed")]
+fn a_declaration_is_refused_beside_an_image_that_no_node_knows_to_be_old() {
+    let mut stage = founders().unwrap();
+    stage.cluster.kill(AWAY);
+    stage.cluster.back_up(RESTORED);
+    declare_among_founders(stage).unwrap();
+}
+
+/// The wiped node has heard of the later group and saved that. The node that is away has run all the time, cut off.
+#[test]
+fn a_wiped_former_member_refuses_its_old_group_whatever_a_left_over_node_gossips() -> Verdict {
+    let mut stage = founders()?;
+    stage.cluster.set_isolated(AWAY, true);
+    move_on(&mut stage, &[RETIRED])?;
+    stage.cluster.power_off(RETIRED);
+    stage.cluster.harm(RETIRED, Harm::Wipe);
+    stage.cluster.hold_if_any(|packet| packet.to == RETIRED && packet.has_raft(|_| true));
+    stage.cluster.start(RETIRED);
+    stage.run_for(ms(1000))?;
+    (1..6).for_each(|node| stage.cluster.power_off(node));
+    stage.cluster.stop_holding();
+    stage.cluster.set_isolated(AWAY, false);
+    // Gossip comes first.
+    stage.cluster.hold(|packet| packet.has_raft(|_| true));
+    stage.cluster.start(RETIRED);
+    stage.run_for(ms(3000))?;
+    stage.cluster.stop_holding();
+    restore_image(&mut stage);
+    assert_nobody_is_elected(&mut stage)
 }

@@ -25,7 +25,7 @@ fn snapshots(cluster: &mut LocalCluster) -> TempDir {
     let folder = tempfile::tempdir().unwrap();
     let running = cluster.running();
     running.iter().for_each(|&node| cluster.pause(node));
-    for node in ALL {
+    for node in cluster.all() {
         // It waits until the node is still.
         drop(cluster.copy_disk(node).unwrap());
         let copied = Command::new("cp").arg("-a").arg(cluster.data_directory(node)).arg(folder.path()).status();
@@ -315,9 +315,73 @@ fn a_fork_may_be_made_anew_from_snapshots_on_the_same_machines() {
 }
 
 #[test]
+fn a_fork_serves_although_one_snapshot_is_from_after_its_node_was_drained() {
+    let mut original = original();
+    original.cluster.join().unwrap();
+    original.cluster.await_health().unwrap();
+    let (folder, cluster) = (snapshots(&mut original.cluster), &mut original.cluster);
+    let drain = serde_json::json!({"node": "n2"});
+    eventually("the drain", || cluster.operator().post(&cluster.address(0), "/v1/drain", &drain).is_ok());
+    eventually("a tombstone", || original.log(2).contains("was removed from its group"));
+    sleep(Duration::from_secs(1));
+    original.cluster.kill_all(&[0, 1, 2, 3, 4, 5]);
+    fs::remove_dir_all(directory(&folder, 2)).unwrap();
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .arg(original.cluster.data_directory(2))
+            .arg(folder.path())
+            .status()
+            .unwrap()
+            .success()
+    );
+    (0..6).for_each(|node| assert!(fork(&directory(&folder, node), "staging").status.success()));
+    let options = Options { nodes: 6, data_folder: Some(folder.path().into()), ..Options::new(PROGRAM) };
+    let forked = Fixture { cluster: LocalCluster::start_unfounded(options).unwrap(), keys: None };
+    eventually("all shards to serve", || status(&forked, 0)["ready"] == true);
+    assert_eq!(forked.socket(0, "second").count(), 2);
+}
+
+#[test]
 fn a_whole_cluster_may_move_to_other_machines_with_its_disks() {
     let mut original = original();
     original.cluster.kill_all(&ALL);
     let mut moved = start_on(original.cluster.folder());
     assert_unharmed(&mut moved, 1);
+}
+
+#[test]
+fn a_cluster_that_a_declaration_has_revived_stops_for_good_when_it_meets_the_real_one() {
+    let cluster = LocalCluster::start(Options { nodes: 3, ..Options::new(PROGRAM) }).unwrap();
+    let mut fixture = Fixture { cluster, keys: None };
+    let post = |cluster: &LocalCluster, node, path, named: &str| {
+        cluster.operator().post(&cluster.address(node), path, &serde_json::json!({"node": named}))
+    };
+    let cluster = &mut fixture.cluster;
+    cluster.kill(0);
+    let image = cluster.copy_disk(1).unwrap();
+    let later = [(); 3].map(|()| cluster.join().unwrap());
+    eventually("the first declaration", || post(cluster, 3, "/v1/lost", "n0").is_ok());
+    for name in ["n1", "n2"] {
+        eventually("a drain", || post(cluster, 3, "/v1/drain", name).is_ok());
+    }
+    assert_eq!(fixture.socket(3, "first").count(), 1);
+
+    let cluster = &mut fixture.cluster;
+    cluster.all().for_each(|node| cluster.power_off(node).unwrap());
+    cluster.rewind(1, image).unwrap();
+    cluster.restart_all(&[0, 1]).unwrap();
+    eventually("the revival", || post(cluster, 0, "/v1/lost", "n2").is_ok_and(|answer| answer["serving"] == true));
+    cluster.restart_all(&later).unwrap();
+    let mut exits = Vec::new();
+    eventually("the old nodes to stop", || {
+        exits.extend(cluster.take_exits().into_iter().map(|(node, status)| (node, status.code())));
+        exits.len() == 2
+    });
+    exits.sort_unstable();
+    assert_eq!(exits, [(0, Some(78)), (1, Some(78))]);
+    assert_eq!(fixture.socket(3, "second").count(), 2);
+    fixture.cluster.kill_all(&later);
+    let said = refused_start(&fixture.cluster.data_directory(0), "n0", &seeds_of(&fixture.cluster));
+    assert!(said.contains("has revived an old state"), "{said}");
 }

@@ -5,7 +5,8 @@
 //!
 //! The replicas that wait may be left over from a group that has been replaced, and the lost nodes may be the only ones among them
 //! that knew. So each is told what every other replica of its shard has committed, and none is told while the nodes that have not
-//! answered could be a quorum.
+//! answered could be a quorum. The later nodes may be unknown here. But then one of the replicas that wait has an old disk, so each
+//! is also told whose disks any replica has seen further on than they are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,7 +18,7 @@ use serde_json::json;
 
 use super::{ApiError, Progress, known_node};
 use crate::control::{Effect, name_of};
-use crate::network::control_message::{Message, Stance, Stances, TaskId};
+use crate::network::control_message::{Message, Stance, Stances, TaskId, Testimony};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// Lanes are asked less often in a large cluster.
@@ -79,6 +80,17 @@ impl Declaration {
             if untold.is_empty() {
                 return Ok(Some(json!({ "nodes": names, "serving": false })));
             }
+            let old = self.old_disks().into_iter().map(|node| name_of(directory, node));
+            let old: Vec<_> = old.filter(|name| untold.contains(name)).collect();
+            if !old.is_empty() {
+                let why = format!(
+                    "some contexts have no leader, and {} must have started from an old disk or image: other nodes have seen \
+                     later writes there. The cluster may have gone on since, with nodes that these don't know. Start those \
+                     nodes, or put the right disks back. If all of them are gone, restore a backup or see: loom rescue --help",
+                    old.join(", ")
+                );
+                return Err(ApiError::new(409, "old_disk", why));
+            }
             let obstacle = match unheard {
                 Some(unheard) => format!("{} have not answered, and may have gone on with them", unheard.join(", ")),
                 None => format!("their replicas on {} have not taken the declaration", untold.join(", ")),
@@ -96,9 +108,21 @@ impl Declaration {
     }
 
     fn stances(&self) -> impl Iterator<Item = (ShardId, NodeId, Stance)> {
-        self.answers
-            .iter()
-            .flat_map(|(&(node, _), all)| all.iter().map(move |&(shard, stance, _)| (shard, node, stance)))
+        self.testimonies().map(|(node, it)| (it.shard, node, it.stance))
+    }
+
+    fn testimonies(&self) -> impl Iterator<Item = (NodeId, &Testimony)> {
+        self.answers.iter().flat_map(|(&(node, _), all)| all.iter().map(move |testimony| (node, testimony)))
+    }
+
+    /// The nodes whose disks are proven old. The proof for one shard holds for all on that disk.
+    fn old_disks(&self) -> BTreeSet<NodeId> {
+        let mut sightings = BTreeMap::<ShardId, Vec<_>>::new();
+        self.testimonies().for_each(|(_, it)| sightings.entry(it.shard).or_default().push(&it.sightings));
+        let is_exposed = |it: &Testimony| {
+            it.unverified_mark.is_some_and(|end| sightings[&it.shard].iter().any(|seen| seen.expose(end)))
+        };
+        self.testimonies().filter(|(_, it)| is_exposed(it)).map(|(node, _)| node).collect()
     }
 
     /// The names of the members of these shards that are not declared lost, and do not hold the declaration.
@@ -125,20 +149,25 @@ impl Declaration {
         self.next_ask = now + ASK_INTERVAL + ASK_INTERVAL_PER_NODE * directory.nodes().len() as u32;
         self.rounds += 1;
         let may_tell = self.unheard_quorum(directory).is_none();
+        let old = Vec::from_iter(self.old_disks());
         let mut commits = BTreeMap::<ShardId, Position>::new();
-        for &(shard, _, committed) in self.answers.values().flatten() {
+        for (_, &Testimony { shard, committed, .. }) in self.testimonies() {
             let latest = commits.entry(shard).or_default();
             *latest = committed.max(*latest);
         }
         for (node, record) in directory.nodes().filter(|(node, _)| !self.nodes.contains(node)) {
             for lane in (0..record.lanes).map(|lane| LaneKey(lane as u8)) {
                 let stances = self.answers.get(&(node, lane)).into_iter().flatten();
-                let lacking = |&(shard, stance, _)| match stance {
+                let lacking = |&Testimony { shard, stance, .. }| match stance {
                     Stance::Lacks(occasion) if may_tell => Some((shard, occasion, commits[&shard])),
                     _ => None,
                 };
                 let (nodes, occasions) = (self.nodes.clone(), stances.filter_map(lacking).collect());
-                effects.push(Effect::Send(node, lane, Message::DeclareLost { task_id, nodes, occasions }));
+                effects.push(Effect::Send(
+                    node,
+                    lane,
+                    Message::DeclareLost { task_id, nodes, old: old.clone(), occasions },
+                ));
             }
         }
     }

@@ -215,6 +215,13 @@ fn advice(
     }
     let mut advice: Vec<_> = awaited.iter().map(for_node).collect();
     advice.extend((!awaited.is_empty() && missing.len() > 1).then(|| name_all.clone()));
+    advice.extend((!awaited.is_empty()).then(|| {
+        format!(
+            "Old disks know only the cluster of their time, and these know {} nodes. If others have joined since, or a missing \
+             node was drained, declare nothing lost. Start the later nodes.",
+            directory.nodes().len()
+        )
+    }));
     advice.extend(names(directory, failing_disks).iter().map(|name| {
         format!(
             "The disk of {name} takes no writes. Give it room, or repair it. If some contexts have no leader and it can't be \

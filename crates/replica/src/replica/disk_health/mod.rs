@@ -2,5 +2,6 @@
 
 pub(super) mod bad_sector;
 mod old_disk;
+mod rewinding;
 pub(super) mod scrub;
 pub(super) mod stuck_disk;

@@ -75,6 +75,7 @@ impl Replica {
 
     /// Looks for proof, in another replica's status, that this disk is old.
     pub(in crate::replica) fn review_status(&mut self, now: Moment, status: &Status) {
+        self.review_sightings(now, status);
         if self.has_missed_salvage(status.committed.term) {
             // Nothing is committed after a salvage until every voter holds its first entry, or has pledged it.
             self.distrust(now, RecoveryStatus::Stale, "the shard was salvaged without this disk");
@@ -100,7 +101,7 @@ impl Replica {
 
     /// Lowers the recovery status, unless it is that low already. It does so as a restart would: in a new generation,
     /// and in a new lineage, so that no rejoin to come can be taken for one of what the disk still says.
-    fn distrust(&mut self, now: Moment, recovery_status: RecoveryStatus, reason: &str) {
+    pub(super) fn distrust(&mut self, now: Moment, recovery_status: RecoveryStatus, reason: &str) {
         if self.recovery_status < recovery_status {
             tracing::warn!(shard = ?self.shard, ?recovery_status, reason, "this replica neither votes nor acknowledges until it rejoins");
             self.writer.begin_lineage(self.random.next_u64());
