@@ -526,6 +526,15 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [again-2: a namesake's deletion let a restored timer pay again](bugs/6e0c0c2c-again-2-deletion-of-a-namesake.md)
 - [again-3: a restored visit that did not lapse told the outside of its end again](bugs/6e0c0c2c-again-3-restored-visit-ends-early.md)
 - [again-4: a subtree's backup needs the root shard](bugs/6e0c0c2c-again-4-a-backup-needs-the-root.md)
+- [admin-1: a restored task paid the outside again](bugs/6e0c0c2c-admin-1-a-restored-task-pays-again.md)
+- [admin-2: a repeated task had another key](bugs/6e0c0c2c-admin-2-a-repeated-task-has-another-key.md)
+- [admin-3: a restore that was resumed after the upgrade paid twice](bugs/6e0c0c2c-admin-3-a-restore-resumed-after-the-upgrade.md)
+- [admin-4: a subtree's restore brought back a lifted ban](bugs/6e0c0c2c-admin-4-a-lifted-ban-returns.md)
+- [admin-5: a build that renamed a feed was let in](bugs/6e0c0c2c-admin-5-a-renamed-feed-is-let-in.md)
+- [admin-6: a shared table was read as empty after the upgrade](bugs/6e0c0c2c-admin-6-an-empty-table-after-the-upgrade.md)
+- [admin-7: a visit from before the upgrade lost its context](bugs/6e0c0c2c-admin-7-an-old-visit-loses-its-context.md)
+- [admin-8: a restored context's upgrade sent outside again](bugs/6e0c0c2c-admin-8-a-restored-upgrade-sends-again.md)
+- [admin-9: a dead letter from before the upgrade was rejected again](bugs/6e0c0c2c-admin-9-an-old-dead-letter-is-rejected-again.md)
 - [door-4: `loom feed` through a filter lost records](bugs/6e0c0c2c-door-4-a-feed-through-a-filter.md)
 - [group-1: `loom lost` revived a replaced group](bugs/6e0c0c2c-group-1-lost-revives-a-group.md)
 - [group-2: a fork across a change of members never served](bugs/6e0c0c2c-group-2-a-fork-across-a-drain.md)

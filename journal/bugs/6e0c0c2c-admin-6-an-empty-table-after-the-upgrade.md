@@ -1,0 +1,15 @@
+# admin-6: a shared table was read as empty after the upgrade
+
+2027-01-09 · deploys · current
+
+**Who found it.** A model that wrote none of the code, on real nodes.
+
+**How it showed.** A price went from 1 to 2, and in between a handler found no row for it. That also showed once after a backup of 6e0c0c2c had been restored.
+
+**Cause.** All tables of data format 8 are one edition. Publishing one of them clears its rows in the root, while an open round still serves that edition from the root's cells. The other table keeps the edition's id alive, so `advance_round` does not take it for gone.
+
+**Fix.** Not fixed yet.
+
+**Tests.** `admin_table_is_empty_after_upgrade`, expected to fail.
+
+**Cost.** None yet.
