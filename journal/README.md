@@ -505,6 +505,11 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [stress-3: a repeating timer stopped for good in a full context](bugs/6e0c0c2c-stress-3-a-full-context-stops-its-timer.md)
 - [surge-1: a lane with short stalls took a festival for catching up](bugs/6e0c0c2c-surge-1-hiccups.md)
 - [tables-1: every other draft had no schema](bugs/6e0c0c2c-tables-1-draft-on-the-second-side.md)
+- [tally-1: a follow-up reached a namesake that came long after its sending](bugs/6e0c0c2c-tally-1-clocks-of-two-shards.md)
+- [tally-2: two rejections reached their sender in the wrong order](bugs/6e0c0c2c-tally-2-reports-change-places.md)
+- [tally-3: a follow-up to an address that its event had emptied missed the newcomer](bugs/6e0c0c2c-tally-3-an-emptied-address.md)
+- [tally-4: markers used up a sender's pending follow-ups](bugs/6e0c0c2c-tally-4-markers-use-up-the-limit.md)
+- [tally-5: an event was rejected for a limit that the manual lacks](bugs/6e0c0c2c-tally-5-an-unlisted-limit.md)
 - [time-1: a festival whose calls create contexts did not spread](bugs/6e0c0c2c-time-1-festival-that-creates.md)
 - [time-2: a lost node's hot context stayed on a full lane](bugs/6e0c0c2c-time-2-two-hot-halls.md)
 - [time-3: a busy owner kept all its children on its lane](bugs/6e0c0c2c-time-3-busy-owner.md)

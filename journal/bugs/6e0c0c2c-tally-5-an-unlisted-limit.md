@@ -1,0 +1,15 @@
+# tally-5: an event was rejected for a limit that the manual lacks
+
+2027-01-09 · events · current
+
+**Who found it.** A model that wrote none of the code, on real nodes.
+
+**How it showed.** An event that recorded a fact of 1.4 MB got `handler_failed`, naming `FACT_BYTES`.
+
+**Cause.** That limit of 1 MiB is in no page of the manual.
+
+**Fix.** Not fixed yet.
+
+**Tests.** `tally_large_fact`, expected to fail.
+
+**Cost.** None yet.
