@@ -6,10 +6,10 @@
 
 **How it showed.** A committed call of just under 1 MiB got `too_large` when retried with an `ack`.
 
-**Cause.** The limit counts `ack`.
+**Cause.** The limit counted `ack`, in both encodings. It also counted `op`, which a call gains when it goes from HTTP to a WebSocket.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** Neither counts.
 
-**Tests.** `wire_retry_outgrows_the_limit`, expected to fail.
+**Tests.** `the_largest_call_may_gain_an_ack`; `wire_retry_outgrows_the_limit` on real nodes.
 
-**Cost.** None yet.
+**Cost.** None.

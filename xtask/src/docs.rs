@@ -16,7 +16,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/authoring.md", 3_700),
     ("docs/live-game.md", 1600),
     ("docs/evolution.md", 2370),
-    ("docs/guarantees.md", 3130),
+    ("docs/guarantees.md", 3200),
     ("docs/protocol.md", 4060),
     ("docs/dashboard.md", 510),
     ("docs/operations.md", 2610),

@@ -183,6 +183,24 @@ fn each_fault_is_blamed_on_its_own_message() {
 }
 
 #[test]
+fn the_largest_call_may_gain_an_ack() {
+    for encoding in [Encoding::Json, Encoding::Binary] {
+        let is_taken = |length: usize, ack| {
+            let args = Payload::from_value(encoding, &"x".repeat(length)).unwrap();
+            let call = Call { client: "c".into(), seq: 1 << 40, at: 1, ack, to: Path::root(), event: "e".into(), args };
+            let mut frame = Vec::new();
+            let start = encoding.open_frame(&mut frame);
+            encoding.append_call(&call, &mut frame);
+            encoding.close_frame(start, &mut frame);
+            decode(encoding, frame)[0].is_ok()
+        };
+        let lengths = Vec::from_iter(MAX_CALL_BYTES - 200..MAX_CALL_BYTES);
+        let too_long = lengths[lengths.partition_point(|&length| is_taken(length, 0))];
+        assert!(is_taken(too_long - 1, 1 << 39), "{encoding:?}");
+    }
+}
+
+#[test]
 fn an_http_call_has_a_whole_id_or_none() {
     let decode = |body: &str| decode_http_call(body.as_bytes(), || EventId { client: "minted".into(), seq: 1, at: 9 });
     let call = decode(r#"{"to":"/","event":"e"}"#).unwrap();

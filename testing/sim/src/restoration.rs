@@ -52,6 +52,7 @@ pub(crate) fn check<W: Workload>(
             seq,
             request,
             is_query: false,
+            copies: 0,
             at: 0,
             sent,
             ending: Some((sent, outcome)),

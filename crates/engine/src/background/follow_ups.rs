@@ -554,7 +554,8 @@ impl FollowUps {
                 }
                 queue.note_record(destination.clone(), seq);
             }
-            let after = place.checked_sub(1).map(|last| Predecessor { seq: queue.sent[last].seq, home: None });
+            let after =
+                place.checked_sub(1).map(|last| Predecessor { seq: queue.sent[last].seq, home: None, is_query: false });
             let sent = &mut queue.sent[place];
             (sent.is_overdue, sent.was_out_of_order) = (false, false);
             if sent.outcome.is_some() {

@@ -17,6 +17,8 @@ pub(super) struct Events {
     homes: BTreeMap<String, BTreeMap<String, Homes>>,
     /// The kinds that the first release has recorded, which left out their events.
     unrecorded: BTreeSet<String>,
+    /// The kinds and names of this build's events that [ignore a call's form](Kind::ignores_form).
+    formless: BTreeSet<(String, String)>,
 }
 
 /// Where the builds of a cluster keep the retry records of one event.
@@ -49,6 +51,10 @@ impl Homes {
 impl Events {
     pub(super) fn new(own: &Build, remembered: &[Kind]) -> Self {
         let mut events = Self::default();
+        for kind in &own.kinds {
+            let formless = kind.methods.keys().filter(|name| kind.ignores_form(name));
+            events.formless.extend(formless.map(|name| (kind.name.clone(), name.clone())));
+        }
         for kind in own.kinds.iter().chain(remembered) {
             if kind.may_hide_homes() {
                 events.unrecorded.insert(kind.name.clone());
@@ -79,6 +85,11 @@ impl Events {
 }
 
 impl Builds {
+    /// Whether this build's event [ignores a call's form](Kind::ignores_form).
+    pub fn ignores_form(&self, to: &Path, event: &str) -> bool {
+        self.events.formless.contains(&(kind_of(to).into(), event.into()))
+    }
+
     /// A call's purpose, and its home if that is not its target. `admit` gives this build's own
     /// [verdict](crate::Application::admit).
     ///

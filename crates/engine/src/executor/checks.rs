@@ -9,7 +9,7 @@ use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
 use crate::message::{Mode, PrepareResult, Response};
 use crate::parts::Parts;
-use crate::retry_records::{self, Known};
+use crate::retry_records::{self, Known, Repeat};
 use crate::state::layout::is_closed;
 use crate::state::{Blocker, Slot, Stops};
 use crate::txn::SnapshotStatus;
@@ -123,8 +123,16 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
         let error = CallError::new(ErrorCode::Unavailable, "`at` is in the future: check the client's clock");
         Outcome::from(CallError { is_early: true, ..error })
     };
-    let digest = call.digest.map(|digest| (digest, call.at));
-    let Ok(known) = retry_records::look_up(&mut core.state, slot, &call.client, call.seq, digest) else {
+    let repeat = call.digest.map(|digest| Repeat { digest, at: call.at });
+    let ignores_form: &dyn Fn() -> bool = &|| core.builds.ignores_form(&job.to, &job.method);
+    let seeker = repeat.map(|repeat| (repeat, ignores_form));
+    let mut known = retry_records::look_up(&mut core.state, slot, &call.client, call.seq, seeker);
+    if let (Ok(Known::Nothing(_)), Some(repeat)) = (&known, repeat)
+        && let Some(found) = retry_records::look_up_in_other_roles(&mut core.state, slot, call, repeat).transpose()
+    {
+        known = found;
+    }
+    let Ok(known) = known else {
         core.state.damaged = true;
         return Err(Stop::Over);
     };
@@ -137,6 +145,8 @@ fn check_call(parts: &mut Parts, jobs: &Jobs, job: &mut Job, slot: Slot) -> Resu
             outcome
         }
         Known::Reused => retry_records::refuse_reused_id().into(),
+        Known::Withheld if let Some(refusal) = &call_of(job).refusal => CallError::clone(refusal).into(),
+        Known::Withheld => expired("this call has had its outcome under a higher role, which alone is shown it"),
         // Only a restored sender awaits the answer: it was backed up just before it learnt the outcome.
         Known::GivenUp if retry_records::is_follow_up(&call.client) => {
             Outcome::Ok(Stamp::default(), Payload::empty_object(Encoding::Binary))
@@ -213,7 +223,7 @@ fn check_predecessor(core: &mut Core, jobs: &Jobs, job: &mut Job, slot: Slot) ->
             forget_predecessor(job);
             return Ok(());
         }
-        _ if jobs.recent_queries.contains(&call.id.client, after.seq) => {
+        _ if after.is_query && jobs.recent_queries.contains(&call.id.client, after.seq) => {
             forget_predecessor(job);
             return Ok(());
         }

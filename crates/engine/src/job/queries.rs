@@ -1,8 +1,8 @@
 //! The queries that have lately been run here.
 //!
-//! A call starts once its client's previous call has left a retry record, and a query leaves none. So that the next call need
+//! A call starts once its client's previous call has left a retry record, and a query leaves none. So that the next query need
 //! not wait for the query's reply, the leader remembers each client's latest query for a while. Forgetting one costs only
-//! time: the next call is turned back, and its gateway sends it again after that reply.
+//! time: the next query is turned back, and its gateway sends it again after that reply.
 
 use loom_units::HashMap;
 

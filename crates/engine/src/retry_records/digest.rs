@@ -4,6 +4,8 @@
 //! encoding, the spacing, the order of keys and the way of writing a number or a string make no difference. Digests are stored,
 //! so this must never change. Nobody gains by forging one, since an id belongs to its subject.
 
+mod wide;
+
 use std::cell::Cell;
 use std::fmt;
 
@@ -12,25 +14,65 @@ use loom_protocol::{Call, CallError, Encoding, ErrorCode, Payload, VALUE_DEPTH};
 use loom_units::{Random, stable_hash};
 use serde::de::{DeserializeSeed, Deserializer, Error, MapAccess, SeqAccess, Visitor};
 
-/// What a call asks for. Its first three bytes take a member that is `null` for one that is left out, and the last does not.
+/// What a call asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct CallDigest(pub(super) [u8; 4]);
+pub struct CallDigest {
+    /// Takes a member that is `null` for one that is left out, and sixteen bytes for the integer that they make.
+    pub(super) value: u64,
+    /// Tells those apart. Zero if the call has neither.
+    pub(super) form: u64,
+    /// What records of data formats 6 to 9 hold. Its last byte alone tells a `null` from a member that is left out.
+    short: [u8; 4],
+}
+
+/// A call whose id another copy or another call has had before.
+#[derive(Clone, Copy)]
+pub struct Repeat {
+    /// Its digest.
+    pub digest: CallDigest,
+    /// Its `at`.
+    pub at: u64,
+}
 
 impl CallDigest {
     /// Takes time in proportion to the call's arguments.
     #[inline]
     pub fn of(call: &Call) -> Self {
         let target = mix(stable_hash(call.to.as_str().as_bytes()), stable_hash(call.event.as_bytes()));
-        let (arguments, nulls) = hash_arguments(&call.args);
-        let [a, b, c, d, ..] = mix(target, arguments).to_le_bytes();
-        Self([a, b, c, if nulls == 0 { d } else { d ^ (1 + nulls % 255) as u8 }])
+        let (written, notes) = hash_arguments(&call.args, false);
+        let (meant, nulls) =
+            (if notes.may_be_wide.get() { hash_widely(&call.args) } else { written }, notes.nulls.get());
+        let [a, b, c, d, ..] = mix(target, written).to_le_bytes();
+        let short = [a, b, c, if nulls == 0 { d } else { d ^ (1 + nulls % 255) as u8 }];
+        Self { value: mix(target, meant), form: nulls ^ written ^ meant, short }
+    }
+}
+
+impl Repeat {
+    /// Whether it is the same call as `earlier`. Whether the form matters depends on the application's types, which
+    /// `ignores_form` asks. It does not if the calls have the same `at`, which shows that one is a retry.
+    #[inline]
+    pub fn repeats(self, earlier: Self, ignores_form: impl FnOnce() -> bool) -> bool {
+        self.repeats_recorded((earlier.digest.value, earlier.digest.form), earlier.at, ignores_form)
     }
 
-    /// Whether two calls with one id are the same. Whether `null` means the same as a member that is left out depends on the
-    /// application's types. So it does if the calls have the same `at`, which shows that one is a retry.
-    #[inline]
-    pub fn matches(self, other: Self, has_same_date: bool) -> bool {
-        self == other || has_same_date && self.0[..3] == other.0[..3]
+    pub(super) fn repeats_recorded(
+        self,
+        (value, form): (u64, u64),
+        at: u64,
+        ignores_form: impl FnOnce() -> bool,
+    ) -> bool {
+        self.digest.value == value && (self.digest.form == form || self.at == at || ignores_form())
+    }
+
+    pub(super) fn repeats_short(self, short: [u8; 4], at: u64) -> bool {
+        self.digest.short == short || self.at == at && self.digest.short[..3] == short[..3]
+    }
+}
+
+impl From<&Call> for Repeat {
+    fn from(call: &Call) -> Self {
+        Self { digest: CallDigest::of(call), at: call.at }
     }
 }
 
@@ -44,35 +86,40 @@ pub fn refuse_reused_id() -> CallError {
     )
 }
 
-/// The hash of all but the members that are `null`, and that of those.
-fn hash_arguments(args: &Payload) -> (u64, u64) {
-    let notes = Notes::default();
+/// The hash of all but the members that are `null`.
+fn hash_arguments(args: &Payload, is_wide: bool) -> (u64, Notes) {
+    let notes = Notes { is_wide, ..Notes::default() };
     let hash = match args.encoding {
-        Encoding::Binary => Value(&notes).hash_next(&mut Tokens::new(&args.bytes), VALUE_DEPTH),
-        Encoding::Json => args.to_value_with(Value(&notes)).ok(),
+        Encoding::Binary if !is_wide => Value(&notes).hash_next(&mut Tokens::new(&args.bytes), VALUE_DEPTH),
+        _ => args.to_value_with(Value(&notes)).ok(),
     };
     let hash = match (hash, args.encoding) {
-        (Some(hash), Encoding::Json) if notes.may_be_rounded.get() => {
+        (Some(hash), Encoding::Json) if notes.may_be_rounded.get() && !is_wide => {
+            notes.may_be_wide.set(true);
             let words = args.bytes.split(|&byte| !byte.is_ascii_digit() && byte != b'-');
-            words.filter(|word| is_long_integer(word)).map(stable_hash).fold(hash, u64::wrapping_add)
+            words.filter(|word| wide::long_integer(word).is_some()).map(stable_hash).fold(hash, u64::wrapping_add)
         }
         (Some(hash), _) => hash,
         // JSON has a form for keys that are neither strings nor integers.
         (None, Encoding::Binary) => {
             let mut json = Payload { encoding: Encoding::Json, bytes: Vec::new() };
-            let written = args.write_as(Encoding::Json, &mut json.bytes);
-            return written.map_or_else(|_| (stable_hash(&args.bytes), 0), |()| hash_arguments(&json));
+            return match args.write_as(Encoding::Json, &mut json.bytes) {
+                Ok(()) => hash_arguments(&json, is_wide),
+                Err(_) => (stable_hash(&args.bytes), Notes::default()),
+            };
         }
         (None, Encoding::Json) => stable_hash(&args.bytes),
     };
-    (hash, notes.nulls.get())
+    (hash, notes)
 }
 
-/// Whether it is an integer of 65 to 128 bits, which JSON's reader rounds.
-fn is_long_integer(word: &[u8]) -> bool {
-    let word = str::from_utf8(word).unwrap_or_default();
-    word.parse::<u128>().is_ok_and(|it| it > u64::MAX.into())
-        || word.parse::<i128>().is_ok_and(|it| it < i64::MIN.into())
+/// The same hash, but that an integer of 128 bits has only one in all its forms.
+#[inline(never)]
+fn hash_widely(args: &Payload) -> u64 {
+    match args.encoding {
+        Encoding::Binary => hash_arguments(args, true).0,
+        encoding @ Encoding::Json => hash_arguments(&Payload { encoding, bytes: wide::as_bytes(&args.bytes) }, true).0,
+    }
 }
 
 #[inline(always)]
@@ -106,6 +153,12 @@ struct Value<'a>(&'a Notes);
 /// What a value's hash leaves out.
 #[derive(Default)]
 struct Notes {
+    /// Whether sixteen bytes are to be hashed as the integer that they make.
+    is_wide: bool,
+    /// Set by all that may then get another hash.
+    may_be_wide: Cell<bool>,
+    /// The last natural number that the visitor has seen.
+    last_natural: Cell<u64>,
     /// Set by a number that may have been an integer of over 64 bits.
     may_be_rounded: Cell<bool>,
     /// The hash of the members that are `null`.
@@ -159,17 +212,34 @@ impl Value<'_> {
         hash_utf8(text).or_else(|| self.visit_bytes::<Unread>(text).ok())
     }
 
+    /// `hash` is that of these bytes as a list.
+    fn hash_wide(self, bits: u128, hash: u64) -> u64 {
+        self.0.may_be_wide.set(true);
+        match (u64::try_from(bits), i64::try_from(bits as i128)) {
+            _ if !self.0.is_wide => hash,
+            (Ok(number), _) => {
+                self.0.last_natural.set(number);
+                Kind::Natural.with(number)
+            }
+            (_, Ok(number)) => Kind::Negative.with(number as u64),
+            _ => hash,
+        }
+    }
+
     fn hash_any(self, tokens: &mut Tokens<'_>, levels: u16) -> Option<u64> {
         match tokens.read()? {
             Token::Map(length) => {
                 let (mut entries, levels) = (Entries::default(), levels.checked_sub(1)?);
                 for _ in 0..length {
-                    entries.add(Key::hash_next(tokens)?, self.hash_next(tokens, levels)?);
+                    entries.add(Key(self.0).hash_next(tokens)?, self.hash_next(tokens, levels)?);
                 }
                 Some(entries.finish(self.0))
             }
             Token::Array(length) => {
                 let levels = levels.checked_sub(1)?;
+                if length as usize == wide::BYTES {
+                    self.0.may_be_wide.set(true);
+                }
                 let hash = (0..length).try_fold(0, |hash, _| Some(mix(hash, self.hash_next(tokens, levels)?)))?;
                 Some(Kind::List.with(hash))
             }
@@ -217,10 +287,12 @@ impl<'de> Visitor<'de> for Value<'_> {
     }
 
     fn visit_u64<E>(self, number: u64) -> Result<u64, E> {
+        self.0.last_natural.set(number);
         Ok(Kind::Natural.with(number))
     }
 
     fn visit_i64<E>(self, number: i64) -> Result<u64, E> {
+        self.0.last_natural.set(number as u64);
         Ok(if number < 0 { Kind::Negative } else { Kind::Natural }.with(number as u64))
     }
 
@@ -254,20 +326,28 @@ impl<'de> Visitor<'de> for Value<'_> {
 
     /// JSON has a list of numbers for bytes.
     fn visit_bytes<E>(self, bytes: &[u8]) -> Result<u64, E> {
-        Ok(Kind::List.with(bytes.iter().fold(0, |hash, &byte| mix(hash, Kind::Natural.with(byte.into())))))
+        let hash = Kind::List.with(bytes.iter().fold(0, |hash, &byte| mix(hash, Kind::Natural.with(byte.into()))));
+        Ok(bytes.try_into().map_or(hash, |bytes| self.hash_wide(u128::from_be_bytes(bytes), hash)))
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<u64, A::Error> {
-        let mut hash = 0;
+        let (mut hash, mut length, mut bits) = (0, 0, Some(0_u128));
         while let Some(item) = items.next_element_seed(self)? {
-            hash = mix(hash, item);
+            let byte = self.0.last_natural.get() as u8;
+            bits = bits.filter(|_| item == Kind::Natural.with(byte.into())).map(|bits| bits << 8 | u128::from(byte));
+            (hash, length) = (mix(hash, item), length + 1);
         }
-        Ok(Kind::List.with(hash))
+        let hash = Kind::List.with(hash);
+        if length != wide::BYTES {
+            return Ok(hash);
+        }
+        self.0.may_be_wide.set(true);
+        Ok(bits.map_or(hash, |bits| self.hash_wide(bits, hash)))
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<u64, A::Error> {
         let mut sums = Entries::default();
-        while let Some((key, value)) = entries.next_entry_seed(Key, self)? {
+        while let Some((key, value)) = entries.next_entry_seed(Key(self.0), self)? {
             sums.add(key, value);
         }
         Ok(sums.finish(self.0))
@@ -275,29 +355,29 @@ impl<'de> Visitor<'de> for Value<'_> {
 }
 
 /// Hashes a key as the string that JSON has for it.
-struct Key;
+struct Key<'a>(&'a Notes);
 
-impl Key {
+impl Key<'_> {
     #[inline(always)]
-    fn hash_next(tokens: &mut Tokens<'_>) -> Option<u64> {
+    fn hash_next(self, tokens: &mut Tokens<'_>) -> Option<u64> {
         match tokens.short_text() {
-            Some(text) => hash_utf8(text),
-            None => Self::hash_any(tokens),
+            Some(text) => self.visit_str::<Unread>(as_text(text)?).ok(),
+            None => self.hash_any(tokens),
         }
     }
 
     #[inline(never)]
-    fn hash_any(tokens: &mut Tokens<'_>) -> Option<u64> {
+    fn hash_any(self, tokens: &mut Tokens<'_>) -> Option<u64> {
         match tokens.read()? {
-            Token::Text(text) => hash_utf8(text),
-            Token::Unsigned(number) => Self.visit_u64::<Unread>(number).ok(),
-            Token::Signed(number) => Self.visit_i64::<Unread>(number).ok(),
+            Token::Text(text) => self.visit_str::<Unread>(as_text(text)?).ok(),
+            Token::Unsigned(number) => self.visit_u64::<Unread>(number).ok(),
+            Token::Signed(number) => self.visit_i64::<Unread>(number).ok(),
             _ => None,
         }
     }
 }
 
-impl<'de> DeserializeSeed<'de> for Key {
+impl<'de> DeserializeSeed<'de> for Key<'_> {
     type Value = u64;
 
     #[inline]
@@ -306,14 +386,21 @@ impl<'de> DeserializeSeed<'de> for Key {
     }
 }
 
-impl Visitor<'_> for Key {
+impl Visitor<'_> for Key<'_> {
     type Value = u64;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("a string or an integer")
     }
 
+    #[inline(always)]
     fn visit_str<E>(self, text: &str) -> Result<u64, E> {
+        if let Some(number) = wide::of_key(text) {
+            self.0.may_be_wide.set(true);
+            if self.0.is_wide {
+                return Ok(stable_hash(number.to_string().as_bytes()));
+            }
+        }
         Ok(stable_hash(text.as_bytes()))
     }
 
@@ -375,11 +462,42 @@ mod tests {
         for (to, event) in [("/", "paz"), ("/a:b", "pay"), ("/a:bp", "ay")] {
             digests.push(CallDigest::of(&call(to, event, Payload::empty_object(Encoding::Json))));
         }
-        assert_eq!(digests.iter().map(|digest| digest.0).collect::<BTreeSet<_>>().len(), digests.len());
+        assert_eq!(digests.iter().map(|it| (it.value, it.form)).collect::<BTreeSet<_>>().len(), digests.len());
+    }
+
+    impl CallDigest {
+        fn matches(self, other: Self, has_same_date: bool) -> bool {
+            let (one, other) = (Repeat { digest: self, at: 1 }, Repeat { digest: other, at: has_same_date.into() });
+            let is_same = one.repeats(other, || false);
+            assert!(!has_same_date || is_same == Repeat { at: 2, ..one }.repeats(other, || true));
+            is_same
+        }
     }
 
     #[test]
-    fn a_null_member_is_one_that_is_left_out_only_under_the_same_date() {
+    fn an_integer_of_128_bits_is_the_same_in_each_of_its_forms() {
+        let unsigned = [0, 7, u64::MAX.into(), 1 << 64, (1 << 100) + 1, u128::MAX].map(|it| (it.to_string(), it));
+        let signed = [-1, i64::MIN.into(), -(1 << 63) - 1, i128::MIN].map(|it| (it.to_string(), it as u128));
+        for (text, bits) in unsigned.into_iter().chain(signed) {
+            let number = of_json(&format!(r#"[{text},{{"{text}":"\"{text}"}},1e30]"#));
+            let bytes = |bits: u128| ByteBuf::from(bits.to_be_bytes());
+            let wide = |it, key| of_binary(&(bytes(it), BTreeMap::from([(bytes(key), format!("\"{text}"))]), 1e30));
+            assert!(wide(bits, bits).matches(number, true), "{text}");
+            assert!(!wide(bits ^ 1, bits).matches(number, true) && !wide(bits, bits ^ 1).matches(number, true));
+            assert!(of_binary(&bits.to_be_bytes()).matches(of_json(&text), true), "{text}");
+        }
+    }
+
+    #[test]
+    fn calls_that_share_the_short_digest_are_told_apart() {
+        let mut seen = BTreeMap::new();
+        let mut calls = (0_u64..).map(|gold| of_binary(&gold));
+        let (one, other) = calls.find_map(|it| Some((it, seen.insert(it.short, it)?))).unwrap();
+        assert!(!one.matches(other, true) && !one.matches(other, false));
+    }
+
+    #[test]
+    fn a_null_member_is_one_that_is_left_out_under_the_same_date_or_if_the_types_say_so() {
         let without = of_json(r#"{"a":1,"b":{}}"#);
         for text in [r#"{"a":1,"b":{},"c":null}"#, r#"{"a":1,"b":{"c":null}}"#] {
             assert!(of_json(text).matches(without, true) && without.matches(of_json(text), true), "{text}");
@@ -418,6 +536,8 @@ mod tests {
     /// With another digest, every retry across an upgrade or a restore would be refused.
     #[test]
     fn the_digest_is_pinned() {
-        assert_eq!(of_json(r#"{"a":[null,true,1,-1,0.5,"b"]}"#), CallDigest([162, 79, 104, 10]));
+        assert_eq!(of_json(r#"{"a":[null,true,1,-1,0.5,"b"]}"#).short, [162, 79, 104, 10]);
+        let digest = of_json(r#"{"a":[null,true,1,-1,0.5,"b"],"c":null,"d":18446744073709551616}"#);
+        assert_eq!((digest.value, digest.form), (4311352106329973341, 16634239654217130367));
     }
 }

@@ -11,17 +11,17 @@ mod reclaim;
 mod tests;
 
 use loom_pages::{Series, SeriesItem};
-use loom_protocol::{Encoding, Outcome, Payload, Stamp};
+use loom_protocol::{Encoding, Outcome, Payload, Role, Stamp};
 use smallvec::SmallVec;
 
-pub use self::digest::{CallDigest, refuse_reused_id};
+pub use self::digest::{CallDigest, Repeat, refuse_reused_id};
 use self::import::is_restored_head;
 pub(crate) use self::import::{Imported, is_imported, read_floors, restored_client};
 pub(crate) use self::reclaim::{Effort, Reclaimer};
 use crate::expiry::Floor;
 use crate::state::layout::{self, CLIENT, Key};
+use crate::state::record_key::{account_of, head_of, in_role, is_record, role_of, spilled_key};
 pub(crate) use crate::state::record_key::{client_key, is_follow_up, sender_key, sender_of};
-use crate::state::record_key::{head_of, is_record, spilled_key};
 use crate::state::{Damaged, RecordPlace, Slot, State, charge};
 
 /// One `ack` removes records that count for about this much, and leaves the others to the [`Reclaimer`].
@@ -31,9 +31,11 @@ const HEADS_IN_PAGE: usize = 32;
 /// A flag of a head: the client may have records in cells of their own. Each of those is a series of one item.
 const SPILLED: u64 = 1;
 
-/// Flags of a record: the call was rejected; a digest follows. Records from before data format 6 have none.
+/// Flags of a record: the call was rejected; and which parts of a digest follow. Records from before data format 6 have none.
 const REJECTED: u8 = 1;
-const HAS_DIGEST: u8 = 2;
+const HAS_SHORT_DIGEST: u8 = 2;
+const HAS_VALUE: u8 = 4;
+const HAS_FORM: u8 = 8;
 
 /// What one call came to. As an item of a series it is its stamp, its flags, any digest, and then its bytes.
 #[derive(Clone, Copy)]
@@ -55,6 +57,8 @@ pub(crate) struct CallId {
     pub(crate) ack: u64,
     /// A follow-up has none: Loom gives it its id, and may send it on to another target.
     pub(crate) digest: Option<CallDigest>,
+    /// Whether another call with its id was open when it came. It can then get a recorded outcome, but is never run.
+    pub(crate) is_rival: bool,
     /// From the latest search for its record.
     pub(crate) vacancy: Option<Vacancy>,
 }
@@ -71,6 +75,8 @@ pub(crate) enum Known {
     Outcome(Outcome),
     /// Its id has the record of a call with another digest.
     Reused,
+    /// The very same call was applied under a higher role, which may be shown more.
+    Withheld,
     GivenUp,
     Nothing(Vacancy),
 }
@@ -116,7 +122,7 @@ impl Record<'_> {
     /// What comes before the bytes of a record with this digest.
     #[inline(always)]
     fn prefix_bytes(digest: Option<CallDigest>) -> usize {
-        size_of::<Stamp>() + 1 + digest.map_or(0, |digest| digest.0.len())
+        size_of::<Stamp>() + 1 + digest.map_or(0, |digest| size_of::<u64>() * (1 + usize::from(digest.form != 0)))
     }
 
     /// A series of this record alone.
@@ -129,28 +135,52 @@ impl Record<'_> {
         series.extend_from_slice(&self.stamp.shard.to_le_bytes());
         let flags = if self.rejected { REJECTED } else { 0 };
         match self.digest {
-            Some(CallDigest([a, b, c, d])) => series.extend_from_slice(&[flags | HAS_DIGEST, a, b, c, d]),
+            Some(CallDigest { value, form, .. }) => {
+                series.push(flags | HAS_VALUE | if form == 0 { 0 } else { HAS_FORM });
+                series.extend_from_slice(&value.to_le_bytes());
+                if form != 0 {
+                    series.extend_from_slice(&form.to_le_bytes());
+                }
+            }
             None => series.push(flags),
         }
         series.extend_from_slice(self.bytes);
     }
 }
 
-/// What a record says to a call with its id, and with this digest and `at`.
+/// A call that seeks its record, and a way to learn whether its event's types [ignore its form](Repeat::repeats).
+pub(crate) type Seeker<'a> = (Repeat, &'a dyn Fn() -> bool);
+
+/// Takes the part of a record that `flag` announces.
+fn take_part<const N: usize>(bytes: &mut &[u8], flags: u8, flag: u8) -> Result<Option<[u8; N]>, Damaged> {
+    if flags & flag == 0 {
+        return Ok(None);
+    }
+    let (&part, rest) = bytes.split_first_chunk().ok_or(Damaged)?;
+    *bytes = rest;
+    Ok(Some(part))
+}
+
+/// What a record says to a call with its id.
 #[cold]
-fn read_record(item: SeriesItem<'_>, digest: Option<(CallDigest, u64)>) -> Result<Known, Damaged> {
+fn read_record(item: SeriesItem<'_>, seeker: Option<Seeker<'_>>) -> Result<Known, Damaged> {
     let (clock, rest) = item.bytes.split_first_chunk().ok_or(Damaged)?;
     let (shard, rest) = rest.split_first_chunk().ok_or(Damaged)?;
     let stamp = Stamp { clock: u64::from_le_bytes(*clock), shard: u64::from_le_bytes(*shard) };
     let (&flags, mut bytes) = rest.split_first().ok_or(Damaged)?;
-    if flags & HAS_DIGEST != 0 {
-        let (&recorded, rest) = bytes.split_first_chunk().ok_or(Damaged)?;
-        if digest.is_some_and(|(digest, at)| !digest.matches(CallDigest(recorded), at == item.time)) {
-            return Ok(Known::Reused);
-        }
-        bytes = rest;
+    let short = take_part(&mut bytes, flags, HAS_SHORT_DIGEST)?;
+    let value = take_part(&mut bytes, flags, HAS_VALUE)?.map(u64::from_le_bytes);
+    let form = take_part(&mut bytes, flags, HAS_FORM)?.map_or(0, u64::from_le_bytes);
+    let is_its_own = seeker.is_none_or(|(call, ignores_form)| match (value, short) {
+        (Some(value), _) => call.repeats_recorded((value, form), item.time, ignores_form),
+        (None, Some(short)) => call.repeats_short(short, item.time),
+        // Nothing else can tell a retry from another call.
+        (None, None) => call.at == item.time,
+    });
+    if !is_its_own {
+        return Ok(Known::Reused);
     }
-    Ok(Known::Outcome(match flags & !HAS_DIGEST {
+    Ok(Known::Outcome(match flags & !(HAS_SHORT_DIGEST | HAS_VALUE | HAS_FORM) {
         0 => Outcome::Ok(stamp, Payload { encoding: Encoding::Binary, bytes: bytes.to_vec() }),
         REJECTED => Outcome::Rejected(stamp, layout::decode(bytes)?),
         _ => return Err(Damaged),
@@ -185,21 +215,21 @@ fn join_to_head(state: &mut State, home: Slot, client: &[u8], change: Series<'_>
     state.join_record(place, client, &encoded);
 }
 
-/// Without a digest and its call's `at`, the record of any call with this id counts.
+/// Without a `seeker`, the record of any call with this id counts.
 #[inline]
 pub(crate) fn look_up(
     state: &mut State,
     home: Slot,
     client: &[u8],
     seq: u64,
-    digest: Option<(CallDigest, u64)>,
+    seeker: Option<Seeker<'_>>,
 ) -> Result<Known, Damaged> {
     let place = state.find_record(home, client);
     let mut vacancy = Vacancy { place, floor: 0, last: None };
     if let Some(head) = state.record_at(place).map(parse).transpose()? {
         for item in head.items() {
             if item.number == seq {
-                return read_record(item, digest);
+                return read_record(item, seeker);
             }
             vacancy.last = Some(item.number);
         }
@@ -207,13 +237,42 @@ pub(crate) fn look_up(
         if head.flags & SPILLED != 0
             && let Some(cell) = state.record(home, &spilled_key(client, seq))
         {
-            return read_record(parse_spilled(cell)?, digest);
+            return read_record(parse_spilled(cell)?, seeker);
         }
         if seq <= vacancy.floor {
             return Ok(Known::GivenUp);
         }
     }
     Ok(if state.floors.covers(client, seq) { Known::GivenUp } else { Known::Nothing(vacancy) })
+}
+
+/// What the client's namesakes in its subject's other roles know of a call that has no record of its own.
+///
+/// Each role has its own ids and floors. But a call that has another's id, `at` and digest is that one's retry, with a new token.
+#[inline]
+pub(crate) fn look_up_in_other_roles(
+    state: &mut State,
+    home: Slot,
+    call: &CallId,
+    repeat: Repeat,
+) -> Result<Option<Known>, Damaged> {
+    let Some(own) = account_of(&call.client).map(role_of) else { return Ok(None) };
+    for role in [Role::Player, Role::Server, Role::Operator] {
+        if role == own || !state.accounts.may_have_any(role) {
+            continue;
+        }
+        let client = in_role(&call.client, role);
+        let Some(head) = head(state, home, &client)? else { continue };
+        let (mut record, has_spilled) = (head.items().find(|item| item.number == call.seq), head.flags & SPILLED != 0);
+        if record.is_none() && has_spilled {
+            record = state.record(home, &spilled_key(&client, call.seq)).map(parse_spilled).transpose()?;
+        }
+        let Some(record) = record.filter(|record| record.time == call.at) else { continue };
+        if let known @ Known::Outcome(_) = read_record(record, Some((repeat, &|| true)))? {
+            return Ok(Some(if role > own { Known::Withheld } else { known }));
+        }
+    }
+    Ok(None)
 }
 
 /// Whether [`look_up`] would find an outcome, or that it was given up. This copies nothing.

@@ -435,7 +435,7 @@ fn at_its_bound_a_subject_gets_retries_answered_and_is_freed_by_its_ack() {
     assert!(has_code(&shard.call(call("fresh name", 1, 0, 0).to(1)), ErrorCode::Overloaded));
     assert_eq!(shard.call(call("c", 1, 0, 900)), first);
     assert!(is_ok(&shard.call(call("c", 1, 0, 900).by("another", Role::Player))));
-    shard.pile_up((1..1000).map(|seq| call("c", seq, 0, 900).by("someone", Role::Server)));
+    shard.pile_up((1..1000).map(|seq| call("c", seq, 0, 900).by("someone", Role::Server).at(START_MS - 1)));
 
     assert!(is_ok(&shard.call(call("c", refused, 50, 900))));
     assert!(has_code(&shard.call(call("c", 50, 0, 900)), ErrorCode::Expired));
@@ -557,7 +557,7 @@ fn a_subject_that_never_acknowledges_is_freed_by_time_and_no_sooner() {
 #[test]
 fn namesakes_in_other_roles_share_no_record() {
     let mut shard = roomy();
-    let server = |seq| call("shop", seq, 0, 1).by("game", Role::Server);
+    let server = |seq| call("shop", seq, 0, 1).by("game", Role::Server).at(START_MS - 1);
     let first = shard.call(server(1));
     for role in [Role::Player, Role::Operator] {
         assert_ne!(shard.call(call("shop", 1, 0, 1).by("game", role)), first);
@@ -567,6 +567,26 @@ fn namesakes_in_other_roles_share_no_record() {
     }
     assert_eq!(shard.call(server(1)), first);
     assert!(is_ok(&shard.call(server(3))));
+}
+
+#[test]
+fn a_retry_under_another_role_is_not_applied_again() {
+    // With results of 20,000 bytes, the second record spills. After 300 calls the shard knows which roles have records.
+    for (bytes, earlier_calls) in [(10, 0), (20_000, 300)] {
+        let mut shard = roomy();
+        (0..earlier_calls).for_each(|seq| drop(shard.call(call("other", seq + 1, seq, 1))));
+        let sent = |seq, role| call("phone", seq, 0, bytes).by("ada", role).at(START_MS);
+        let first = [1, 2].map(|seq| shard.call(sent(seq, Role::Server)));
+        for _ in 0..2 {
+            for (seq, first) in (1..).zip(&first) {
+                assert_eq!(&shard.call(sent(seq, Role::Operator)), first);
+                let demoted = shard.call(sent(seq, Role::Player));
+                assert!(matches!(demoted, Outcome::Error(error) if error.code == ErrorCode::Expired));
+            }
+            shard.fail_over();
+        }
+        assert!(is_ok(&shard.call(call("phone", 1, 0, 7).by("ada", Role::Player).at(START_MS))), "it is another call");
+    }
 }
 
 /// Tiny pages make the tree deep, and have it split and shrink all the time.
@@ -933,13 +953,17 @@ fn an_id_answers_only_its_own_call_also_after_a_failover_and_a_restore() {
 }
 
 #[test]
-fn a_record_without_a_digest_answers_any_call_with_its_id() {
-    let mut stored = Vec::new();
-    loom_pages::Series::default().encode(&mut stored);
-    let bytes = [&3u64.to_le_bytes()[..], &4u64.to_le_bytes(), &[0], b"result"].concat();
-    loom_pages::SeriesItem { number: 1, time: 2, bytes: &bytes }.encode(&mut stored);
-    let digest = Some((super::digest::CallDigest([9; 4]), 5));
-    let known = super::read_record(super::parse_spilled(&stored).unwrap(), digest);
-    let result = Payload { encoding: Encoding::Binary, bytes: b"result".to_vec() };
-    assert!(matches!(known, Ok(super::Known::Outcome(it)) if it == Outcome::Ok(Stamp { clock: 3, shard: 4 }, result)));
+fn records_of_earlier_formats_answer_their_retries_and_no_other_call() {
+    let answers = |digest: &[u8], args: &str, at| {
+        let bytes = [&3u64.to_le_bytes()[..], &4u64.to_le_bytes(), digest, b"result"].concat();
+        let record = loom_pages::SeriesItem { number: 1, time: 2, bytes: &bytes };
+        let args = Payload { encoding: Encoding::Json, bytes: args.into() };
+        let call = Call { client: "c".into(), seq: 1, at, ack: 0, to: Path::root(), event: "pay".into(), args };
+        let known = super::read_record(record, Some(((&call).into(), &|| true)));
+        let result = Payload { encoding: Encoding::Binary, bytes: b"result".to_vec() };
+        matches!(known, Ok(super::Known::Outcome(it)) if it == Outcome::Ok(Stamp { clock: 3, shard: 4 }, result))
+    };
+    let (none, short, args) = ([0], [2, 162, 79, 104, 10], r#"{"a":[null,true,1,-1,0.5,"b"]}"#);
+    assert!(answers(&none, args, 2) && !answers(&none, "{}", 5));
+    assert!(answers(&short, args, 2) && answers(&short, args, 5) && !answers(&short, "{}", 2));
 }

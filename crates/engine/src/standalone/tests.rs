@@ -166,7 +166,7 @@ fn a_burst_of_large_results_is_spread_over_entries_in_order() {
     for seq in 1..=calls {
         let (at, to, args) = (world.now.unix_ms, Path::root(), args(&(1_usize << 20)));
         let call = Call { client: "burst".into(), seq, at, ack: seq - 1, to, event: "reply".into(), args };
-        let after = (seq > 1).then(|| crate::Predecessor { seq: seq - 1, home: None });
+        let after = (seq > 1).then(|| crate::Predecessor { seq: seq - 1, home: None, is_query: false });
         let request = Request {
             id: RequestId(seq),
             purpose: Purpose::Event,

@@ -247,7 +247,7 @@ mod tests {
             caller: Caller::new("s", Role::Server),
             call: Call { client: "c".into(), seq: 9, at: 10, ack: 7, to: Path::root(), event: "e".into(), args },
             home: None,
-            after: Some(Predecessor { seq: 8, home: None }),
+            after: Some(Predecessor { seq: 8, home: None, is_query: true }),
             arrived_ms: 11,
             number: Some(SendingNumber { term: Term(12), serial: 13 }),
         }))
@@ -271,7 +271,7 @@ mod tests {
         let cases: [(Envelope, &[u8]); _] = [
             (
                 Envelope::FromGateway(shard, request()),
-                b"\x01\x05\0\x06\0\x01s\x01\0\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0\x0b\x01\x0c\x0d",
+                b"\x01\x05\0\x06\0\x01s\x01\0\x01c\x09\x0a\x07\x01/\x01e\x01\x01\x80\0\x01\x08\0\x01\x0b\x01\x0c\x0d",
             ),
             (response(Response::OutOfOrder), &[2, 5, 0, 6, 2]),
             (response(Response::Declined(Duration::from_secs(7))), &[2, 5, 0, 6, 4, 7, 0]),

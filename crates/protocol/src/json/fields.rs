@@ -20,7 +20,10 @@ macro_rules! fields {
         impl<'a> Fields<'a> {
             #[inline]
             fn set(&mut self, key: &str, value: &'a str) {
-                self.bytes += key.len() + value.len() + r#""":,"#.len();
+                // A retry may gain these, and must not outgrow the limit by that.
+                if !matches!(key, "ack" | "op") {
+                    self.bytes += key.len() + value.len() + r#""":,"#.len();
+                }
                 match key {
                     $(stringify!($name) => self.$name = Some(value),)*
                     _ => {}

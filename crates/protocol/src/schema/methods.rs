@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::types::{Comparison, members_within, resolve};
+use super::types::{Comparison, members_within, parts_within, resolve};
 use super::{Difference, Kind, Member, MemberOf, Type};
 
 /// A method that Loom calls by its name. That which takes a task's result is called `TASK.finished`, and has the arguments
@@ -46,6 +46,29 @@ impl Kind {
     /// The event with this name.
     pub fn event(&self, name: &str) -> Option<&Method> {
         self.methods.get(name).filter(|method| method.is_event)
+    }
+
+    /// Whether the event reads the same arguments from a call that leaves out a member which is `null`, or that gives an
+    /// integer as its sixteen bytes.
+    pub fn ignores_form(&self, event: &str) -> bool {
+        self.event(event).is_some_and(|method| !self.heeds_form(&method.arguments))
+    }
+
+    fn heeds_form(&self, value: &Type) -> bool {
+        let may_be_null = |value: &Type| match resolve(value, &self.types).form() {
+            Type::OneOf(options) => options.contains(&Type::Null),
+            other => *other == Type::Null,
+        };
+        parts_within(value, &self.types).into_iter().any(|part| match part {
+            Type::Any => true,
+            Type::Other(name) => name != "u128" && name != "i128",
+            Type::Special(_, form) => parts_within(form, &self.types).len() > 1 || self.heeds_form(form),
+            Type::Map { value, .. } => may_be_null(value),
+            Type::Struct(members) => members
+                .values()
+                .any(|it| !it.required && it.default.as_deref() != Some("null") && may_be_null(&it.value)),
+            _ => false,
+        })
     }
 
     /// Whether this is a record of the first release, which left out methods and audiences, and its events may have had homes.

@@ -230,7 +230,7 @@ pub(super) fn count<T: PartialEq>(all: &[T], one: &T) -> usize {
     all.iter().filter(|it| *it == one).count()
 }
 
-fn parts_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type>) -> Vec<&'a Type> {
+pub(super) fn parts_within<'a>(top: &'a Type, types: &'a BTreeMap<String, Type>) -> Vec<&'a Type> {
     let (mut found, mut open, mut seen) = (Vec::new(), vec![top], BTreeSet::new());
     while let Some(next) = open.pop() {
         match next {

@@ -85,6 +85,7 @@ impl Client {
             seq,
             request,
             is_query,
+            copies: 0,
             at: 0,
             sent: Moment::NEVER,
             ending: None,
@@ -133,6 +134,7 @@ impl Client {
                 exchange.at = (EPOCH_MS + now.0 / 1_000_000).saturating_add_signed(self.skew_ms);
             }
             sending.call.1 = Some(now);
+            exchange.copies += 1;
             tracing::info!(target: "calls", "on {connection:?} goes {exchange}");
             let ack = if self.sends_acks || self.is_at_bound { sending.ack } else { 0 };
             self.highest_ack_sent = self.highest_ack_sent.max(ack);

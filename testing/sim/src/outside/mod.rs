@@ -49,6 +49,8 @@ pub struct Exchange {
     pub(crate) seq: u64,
     pub(crate) request: Request,
     pub(crate) is_query: bool,
+    /// How often its client had sent it when it ended.
+    pub(crate) copies: u32,
     /// The call's `at`, once it has been sent.
     pub(crate) at: u64,
     pub(crate) sent: Moment,

@@ -50,13 +50,42 @@ fn a_retry_of_a_query_gets_a_newer_answer_and_that_of_an_event_which_only_reads_
 }
 
 #[test]
-fn a_clients_queries_and_events_keep_their_order_without_waiting_for_each_others_replies() -> Verdict {
+fn queries_do_not_wait_for_the_replies_to_their_clients_earlier_calls() -> Verdict {
+    let mut league = league()?;
+    let client = league.add_client(Some(GATEWAY));
+    league.submit(client, LadderEvent::Play(1, vec![Score(2, 20)]));
+    let sent: Vec<_> = (0..39).map(|_| league.submit(client, LadderEvent::Look(1, vec![Rank(1)]))).collect();
+    // One after another, they would take 40 round trips of at least 2 ms.
+    league.run_for(ms(40))?;
+    for query in sent {
+        assert!(matches!(league.outcome(query), Some(Outcome::Ok(_, result)) if result.to_value() == Ok([2])));
+    }
+    league.finish()
+}
+
+#[test]
+fn a_query_whose_answer_is_lost_with_its_leader_does_not_see_its_clients_next_event() -> Verdict {
+    let mut league = league()?;
+    let client = league.add_client(Some(GATEWAY));
+    let warming = league.submit(client, LadderEvent::Play(1, vec![Rank(1)]));
+    league.reply(warming)?;
+    league.cluster.hold(|packet| packet.from == 1 && packet.to == GATEWAY);
+    let query = league.submit(client, LadderEvent::Look(1, vec![Rank(1)]));
+    league.submit(client, LadderEvent::Play(1, vec![Score(2, 20)]));
+    league.run_for(ms(20))?;
+    league.destroy(1);
+    league.reply(query)?;
+    assert!(matches!(league.outcome(query), Some(Outcome::Ok(_, result)) if result.to_value() == Ok([1])));
+    league.finish()
+}
+
+#[test]
+fn a_clients_queries_and_events_keep_their_order() -> Verdict {
     let mut league = league()?;
     let client = league.add_client(Some(GATEWAY));
     let pair = |player| [LadderEvent::Play(1, vec![Score(player, 20)]), LadderEvent::Look(1, vec![Rank(1)])];
     let sent: Vec<_> = (2..22).flat_map(pair).map(|event| league.submit(client, event)).collect();
-    // One after another, they would take 20 round trips of at least 4 ms.
-    league.run_for(ms(40))?;
+    league.reply(sent[39])?;
     for (rank, pair) in (2..).zip(sent.chunks(2)) {
         let Some(Outcome::Ok(_, result)) = league.outcome(pair[1]) else { panic!("rank {rank} has not come") };
         assert_eq!(result.to_value(), Ok([rank]));

@@ -31,6 +31,8 @@ fn assert_repeats(cluster: &LocalCluster, history: &[(Value, Value)]) {
             assert_eq!(&outcome(&socket.settle(call)), original, "{call} at node {node}");
             let dated_anew = with(call, json!({"at": call["at"].as_u64().unwrap() + 1}));
             assert_eq!(&outcome(&socket.settle(&dated_anew)), original, "{dated_anew} at node {node}");
+            let with_null = with(&dated_anew, json!({"args": with(&call["args"], json!({"note": null}))}));
+            assert_eq!(&outcome(&socket.settle(&with_null)), original, "{with_null} at node {node}");
             if call["args"]["gold"].is_number() {
                 let other = with(&dated_anew, json!({"args": with(&call["args"], json!({"gold": 55}))}));
                 assert_reused(&socket.settle(&other));

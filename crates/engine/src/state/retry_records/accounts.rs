@@ -97,6 +97,12 @@ impl Accounts {
         &self.limits
     }
 
+    /// False only if no caller of this role has a record on the shard.
+    #[inline]
+    pub(crate) fn may_have_any(&self, role: Role) -> bool {
+        self.sums[role as usize].bytes > 0 || self.next_page < self.loaded_pages.len()
+    }
+
     #[inline]
     fn bound(&self, account: &[u8]) -> u64 {
         if role_of(account) == Role::Player { self.limits.player_bytes } else { self.limits.server_bytes }

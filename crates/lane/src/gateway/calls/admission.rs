@@ -5,7 +5,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use loom_engine::{CallDigest, Request, limits, refuse_reused_id};
+use loom_engine::{Purpose, Repeat, Request, limits, refuse_reused_id};
 use loom_pages::KeyHash;
 use loom_protocol::{CallError, ErrorCode, Overload};
 use loom_units::{Random, table_hash};
@@ -41,6 +41,8 @@ enum Verdict {
     Open(Duration),
     /// It repeats the open call in this slot.
     Duplicate(usize),
+    /// Another call with its id is open. Only their shard can tell whether this one is the retry of an answered call.
+    Rival,
 }
 
 impl Calls {
@@ -101,24 +103,17 @@ impl Calls {
 
     #[inline]
     fn admit(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, client: usize, mut arrival: Arrival) {
-        let (now, seq) = (uplink.now(), arrival.request.call.seq);
+        let seq = arrival.request.call.seq;
         match self.judge(uplink, clients, client, &mut arrival) {
-            Ok(Verdict::Open(age)) => {
-                let Arrival { connection, hash, mut request, mut clock, .. } = arrival;
-                if !age.is_zero() {
-                    let request = Rc::make_mut(&mut request);
-                    request.arrived_ms = request.arrived_ms.saturating_sub(age.as_millis() as u64);
-                }
-                let load = &mut self.table.connection_of(client).load;
-                load.calls += 1;
-                load.bytes += request.call.args.bytes.len();
-                self.windows.note_call(now, connection, hash);
-                clock.note_admitted(uplink.timing());
-                let slot = self.open.insert(now, (connection, client), request, clock);
-                self.scan.watch(now, &self.open[slot]);
-                let pipeline = &mut self.table[client].pipeline;
-                pipeline.insert(seq, slot);
-                pipeline.send_from(seq, &mut self.open, &self.windows, uplink);
+            Ok(Verdict::Open(age)) => self.open_call(uplink, client, arrival, age),
+            Ok(Verdict::Rival) => {
+                // It takes no effect, and so needs no place in its client's order.
+                Rc::make_mut(&mut arrival.request).purpose = Purpose::Recall;
+                let hash = KeyHash::from_hash(Random(self.open.serial()).next_u64());
+                let stand_in = self.table.add_client(arrival.connection_slot, "".into(), hash);
+                self.open_call(uplink, stand_in, arrival, Duration::ZERO);
+                self.answer_stopped(uplink, clients, stand_in);
+                self.table.settle(stand_in);
             }
             Ok(Verdict::Duplicate(slot)) => {
                 self.table.connection_of(client).load.duplicates += 1;
@@ -126,6 +121,27 @@ impl Calls {
             }
             Err(error) => self.refuse(uplink, clients, client, seq, *error),
         }
+    }
+
+    #[inline(always)]
+    fn open_call(&mut self, uplink: &mut Uplink<'_>, client: usize, arrival: Arrival, age: Duration) {
+        let Arrival { connection, hash, mut request, mut clock, .. } = arrival;
+        let (now, seq) = (uplink.now(), request.call.seq);
+        if !age.is_zero() {
+            let request = Rc::make_mut(&mut request);
+            request.arrived_ms = request.arrived_ms.saturating_sub(age.as_millis() as u64);
+        }
+        let load = &mut self.table.connection_of(client).load;
+        load.calls += 1;
+        load.bytes += request.call.args.bytes.len();
+        self.windows.note_call(now, connection, hash);
+        clock.note_admitted(uplink.timing());
+        let is_query = self.queries.contains(&request.call);
+        let slot = self.open.insert(now, (connection, client), request, clock, is_query);
+        self.scan.watch(now, &self.open[slot]);
+        let pipeline = &mut self.table[client].pipeline;
+        pipeline.insert(seq, slot);
+        pipeline.send_from(seq, &mut self.open, &self.windows, uplink);
     }
 
     /// Every reason for which a gateway refuses a call as it comes.
@@ -169,8 +185,14 @@ impl Calls {
         // A duplicate adds no work, so no further limit applies to it.
         if let Some(slot) = original {
             let open = &self.open[slot].request().call;
-            let is_same = CallDigest::of(open).matches(CallDigest::of(call), open.at == call.at);
-            return if is_same { Ok(Verdict::Duplicate(slot)) } else { Err(refuse_reused_id().into()) };
+            if Repeat::from(call).repeats(open.into(), || self.builds.ignores_form(&call.to, &call.event)) {
+                return Ok(Verdict::Duplicate(slot));
+            }
+            if !arrival.request.purpose.is_event() {
+                return Err(refuse_reused_id().into());
+            }
+            let is_full = load.calls >= limit || self.open.is_full();
+            return if is_full { overloaded(Overload::ConnectionCalls(limit)) } else { Ok(Verdict::Rival) };
         }
         if let Some(until) = pipeline.paused_until().filter(|&until| now < until) {
             return overloaded(Overload::Pausing(until - now));

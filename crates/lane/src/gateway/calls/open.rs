@@ -50,6 +50,7 @@ pub(super) struct OpenCall {
     /// Some sending of it may have been applied, or yet be. Until then each sending is numbered, and a shard's word that
     /// it was turned away is final.
     is_in_doubt: bool,
+    pub(super) is_query: bool,
     hops: u8,
     /// How often the client has sent it again while it was open.
     duplicates: u32,
@@ -87,6 +88,7 @@ impl OpenCalls {
         (connection, client): (ConnectionId, usize),
         request: Rc<Request>,
         clock: CallClock,
+        is_query: bool,
     ) -> usize {
         self.bytes += request.call.args.bytes.len();
         let id = self.next_id(self.slots.next_slot());
@@ -100,6 +102,7 @@ impl OpenCalls {
             sent: None,
             was_out_of_order: false,
             is_in_doubt: false,
+            is_query,
             hops: 0,
             duplicates: 0,
             clock,
@@ -245,7 +248,7 @@ impl OpenCall {
 
     /// Whether it may go to `shard` while `before` is open. The shard can keep the order only of calls that it has.
     pub(super) fn may_follow(&self, before: &Self, shard: ShardId) -> bool {
-        !self.was_out_of_order && before.sent_to() == Some(shard)
+        !self.was_out_of_order && before.sent_to() == Some(shard) && (self.is_query || !before.is_query)
     }
 
     pub(super) fn was_out_of_order(&self) -> bool {
@@ -293,7 +296,7 @@ impl OpenCall {
     }
 
     /// The last sending has come back without an outcome.
-    fn note_back(&mut self, timing: &Timing) {
+    pub(super) fn note_back(&mut self, timing: &Timing) {
         self.sent = None;
         self.clock.note_turned_back(timing);
     }

@@ -257,7 +257,7 @@ impl ClientPipeline {
                     return;
                 }
                 // The shard can still give the call's recorded outcome, or refuse it too.
-                after = Some(Predecessor { seq: seq - 1, home: None });
+                after = Some(Predecessor { seq: seq - 1, home: None, is_query: false });
             } else if at > 0 {
                 let (its_seq, its_slot) = self.calls()[at - 1];
                 let before = &open[its_slot];
@@ -270,7 +270,8 @@ impl ClientPipeline {
                     return;
                 }
                 let its_home = before.request().home();
-                after = Some(Predecessor { seq: its_seq, home: (its_home != home).then(|| its_home.clone()) });
+                let home = (its_home != home).then(|| its_home.clone());
+                after = Some(Predecessor { seq: its_seq, home, is_query: before.is_query });
             }
             // Its time here could run out while the shard has it. It would then be in doubt, and could never be given up.
             if let Some(pause) = windows.pause_for_late_call(shard, home.as_str(), uplink.now() - call.arrived())
@@ -279,8 +280,21 @@ impl ClientPipeline {
             {
                 return self.note_declined(seq, uplink.now() + pause);
             }
+            if call.is_query {
+                for &(_, later) in &self.calls()[at + 1..] {
+                    if !open[later].is_query || open[later].sent_to().is_none() {
+                        break;
+                    }
+                    open[later].note_back(uplink.timing());
+                }
+            }
             open.send(uplink, slot, shard, after);
         }
+    }
+
+    /// Whether the open call before the call `seq` is a query.
+    pub(super) fn has_query_before(&self, seq: u64, open: &OpenCalls) -> bool {
+        self.calls()[..self.position(seq)].last().is_some_and(|&(_, slot)| open[slot].is_query)
     }
 
     /// The slots of the calls that may be sent once the first has ended: the second, and the one that is held back.

@@ -54,7 +54,8 @@ impl Calls {
             let Some(slot) = self.open.slot_of(id) else { continue };
             let (client, call) = (self.open[slot].client(), &mut self.open[slot]);
             // An event's outcome is the same whichever sending it answers. All else is only true of that sending.
-            if matches!(response, Response::Done(Outcome::Ok(..) | Outcome::Rejected(..))) || call.awaits(id) {
+            let is_outcome = matches!(response, Response::Done(Outcome::Ok(..) | Outcome::Rejected(..)));
+            if (is_outcome && !call.is_query) || call.awaits(id) {
                 call.clock().note_response(explanation);
                 self.handle_response(uplink, clients, (from, &source), slot, response);
                 self.table.settle(client);
@@ -97,12 +98,17 @@ impl Calls {
         slot: usize,
         response: Response,
     ) {
+        let call = &self.open[slot];
+        let is_early = call.is_query && self.table[call.client()].pipeline.has_query_before(call.seq(), &self.open);
         let (call, timing) = (&mut self.open[slot], uplink.timing());
         match response {
             Response::Done(Outcome::Error(error))
                 if call.request().purpose == Purpose::Unadmitted && is_denial(&error) && !uplink.is_root(from) =>
             {
                 call.note_denial(timing, error);
+            }
+            Response::Done(Outcome::Ok(..) | Outcome::Rejected(..)) if is_early => {
+                call.note_out_of_order(timing);
             }
             Response::Done(outcome) => {
                 if !matches!(outcome, Outcome::Error(_)) {

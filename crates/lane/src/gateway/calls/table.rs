@@ -151,7 +151,12 @@ impl Table {
         {
             return slot;
         }
-        let (name, connection, pipeline) = (name.clone(), connection as u32, ClientPipeline::default());
+        self.add_client(connection, name.clone(), hash)
+    }
+
+    #[inline]
+    pub(super) fn add_client(&mut self, connection: usize, name: CompactString, hash: KeyHash) -> usize {
+        let (connection, pipeline) = (connection as u32, ClientPipeline::default());
         self.insert(Client { name, hash, connection, pipeline, counted_gaps: 0, answered: 0 })
     }
 

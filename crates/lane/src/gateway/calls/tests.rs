@@ -771,3 +771,62 @@ fn a_guest_narrows_no_connection_that_it_shares() {
         });
     }
 }
+
+#[test]
+fn a_retry_gets_its_outcome_while_another_call_with_its_id_is_open() {
+    for outcome in [ok(), full().into()] {
+        with_gateway(|bench| {
+            let mut other = request(1, "/");
+            other.call.event = "other".into();
+            bench.take(other);
+            bench.take(request(1, "/"));
+            assert_eq!(replies(bench), [], "only the shard knows which of them is the retry");
+            assert_eq!(bench.calls.open[1].request().purpose, Purpose::Recall);
+            bench.respond(bench.calls.open[1].request().id, Response::Done(outcome));
+            answer_first(bench, loom_engine::refuse_reused_id().into());
+            assert_eq!(replies(bench).len(), 2);
+            assert!(bench.calls.table.is_idle());
+        });
+    }
+}
+
+/// The gateway has got these calls of one client.
+fn with_queries(events: [&str; 2], test: impl FnOnce(&mut Bench)) {
+    with_gateway(|bench| {
+        bench.calls.queries = Queries::of(r#"{"root":"w","contexts":{"w":{"events":{"peek":{"query":true}}}}}"#);
+        for (seq, event) in (1..).zip(events) {
+            let mut request = request(seq, "/");
+            request.call.event = event.into();
+            bench.take(request);
+        }
+        test(bench);
+    });
+}
+
+#[test]
+fn a_write_stays_back_while_a_query_before_it_may_be_read_again() {
+    with_queries(["peek", "write"], |bench| {
+        assert_eq!(sent(bench), 1);
+        answer_seq(bench, 1, ok());
+        assert_eq!((bench.calls.len(), sent(bench)), (1, 1));
+    });
+}
+
+#[test]
+fn a_query_is_never_answered_with_an_older_read_than_the_one_before_it() {
+    for is_second_answer_late in [false, true] {
+        with_queries(["peek", "peek"], |bench| {
+            assert_eq!(sent(bench), 2);
+            let old_read = bench.calls.open[1].request().id;
+            if !is_second_answer_late {
+                bench.respond(old_read, Response::Done(ok()));
+            }
+            bench.calls.send_all_again(&mut bench.lane.uplink(bench.now), &mut bench.clients, vec![0]);
+            answer_seq(bench, 1, ok());
+            bench.respond(old_read, Response::Done(ok()));
+            assert_eq!(replies(bench), [(1, false)]);
+            answer_seq(bench, 2, ok());
+            assert_eq!(replies(bench), [(2, false)]);
+        });
+    }
+}

@@ -63,7 +63,9 @@ pub(super) fn check(events: &[LadderEvent], exchanges: &[Exchange]) -> Result<()
             let users = users.entry((at, player)).or_default();
             for (earlier, _) in users.iter().filter(|(_, changed)| is_reached && (*changed || changes)) {
                 // The answer to a query may be that to a retry, which came after its client's later events.
-                let overtook = !exchange.is_query && exchange.client == earlier.client && exchange.seq < earlier.seq;
+                let is_first = exchange.ending.as_ref().is_some_and(|(_, first)| std::ptr::eq(first, outcome));
+                let is_new_read = exchange.is_query && (exchange.copies > 1 || !is_first);
+                let overtook = !is_new_read && exchange.client == earlier.client && exchange.seq < earlier.seq;
                 demand("order", ended >= earlier.sent && !overtook, || {
                     format!("this\n  {earlier}\n  took effect before\n  {exchange}")
                 })?;
