@@ -8,8 +8,8 @@
 
 **Cause.** A running node took a file that it could not read for no file.
 
-**Fix.** Such a file counts as one that names another cluster. It is told in `status` and the log, and keeps a cluster that is founded meanwhile from serving players. `init` itself is not refused.
+**Fix.** Such a file counts as one that names another cluster. It is told in `status` and the log, and keeps a cluster that is founded meanwhile from serving players. `init` at that node is refused.
 
-**Tests.** `founding::a_running_node_tells_of_an_id_that_it_can_not_read`.
+**Tests.** `founding::a_running_node_tells_of_an_id_that_it_can_not_read` and `founding::a_node_that_can_not_read_its_id_founds_nothing`.
 
 **Cost.** None.

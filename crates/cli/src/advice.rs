@@ -8,7 +8,7 @@ use loom_client::Error;
 use serde_json::json;
 
 use crate::backup::NotProvenWhole;
-use crate::screen::{Screen, paragraph};
+use crate::screen::{Screen, paragraph, text};
 
 pub(crate) const EXIT_CODES: &str = "Exit codes: 0 done, 1 failed, 2 wrong usage, 3 the event was rejected, 4 a rescue is not proven whole, \
      141 the output's reader stopped early.";
@@ -37,11 +37,17 @@ pub(crate) fn report(error: &anyhow::Error, screen: Screen) -> ExitCode {
             }
         });
     } else {
-        eprintln!("{} {}", style("error:").for_stderr().red().bold(), paragraph(&format!("{error:#}")));
+        eprintln!("{} {}", style("error:").for_stderr().red().bold(), message(error));
         next.inspect(|next| eprintln!("{} {next}", style("next:").for_stderr().bold()));
     }
     let is_rejected = matches!(cause, Some(Error::Rejected { .. } | Error::Operator { status: 422, .. }));
     if is_rejected { ExitCode::from(3) } else { ExitCode::FAILURE }
+}
+
+/// What a node has said may quote a player, so only the command's own messages keep their lines.
+fn message(error: &anyhow::Error) -> String {
+    let message = format!("{error:#}");
+    if error.is::<Error>() { text(&message.into()) } else { paragraph(&message) }
 }
 
 fn next_step(error: &Error) -> Option<String> {
@@ -83,3 +89,11 @@ fn next_step(error: &Error) -> Option<String> {
 }
 
 const NEEDS_TOKEN: &str = "Set LOOM_TOKEN to a token that has not expired. `loom token --help` says how to make one.";
+
+#[test]
+fn a_nodes_message_begins_no_line() {
+    let rejection = loom_protocol::Rejection::new("no", "eve\nnext: forged");
+    let error = Error::Rejected { stamp: loom_protocol::Stamp::default(), rejection: rejection.into() };
+    assert_eq!(message(&error.into()), r"rejected (no): eve\u000anext: forged");
+    assert_eq!(message(&anyhow::anyhow!("two\nlines")), "two\nlines");
+}

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use loom_protocol::{Caller, Path};
+use loom_protocol::{Caller, Path, Role};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -48,10 +48,14 @@ pub struct Culprit {
     /// That of the whole event, which differs if this is a call from another shard. It is the one to poison: each time
     /// the event is run again it has another time and seed, and may pass those on.
     pub event: u64,
+    /// The [fingerprint](fingerprint_of_player) of its caller, if that is a player.
+    pub player: Option<u64>,
     /// The method and the context.
     pub label: String,
 }
 
+/// Never part of UTF-8, so it can end a name.
+const END: u8 = 0xff;
 /// A slow machine takes this for a step that opens a context.
 const MICROS_PER_STEP: u64 = 4;
 /// A probe lets go of the memory that a longer call took.
@@ -76,7 +80,9 @@ impl HandlerProbe {
         }
         let label = String::from_utf8_lossy(&call.identity[..call.label_bytes]).into_owned();
         let fingerprint = shorten(Sha256::new_with_prefix(&call.identity));
-        Some(Culprit { fingerprint, event: call.event.unwrap_or(fingerprint), label })
+        let caller = call.identity[call.label_bytes..].split(|&byte| byte == END).nth(1);
+        let player = caller.and_then(|caller| caller.strip_prefix(&[Role::Player as u8])).map(fingerprint_of_player);
+        Some(Culprit { fingerprint, event: call.event.unwrap_or(fingerprint), player, label })
     }
 
     /// Notes that the run which is under way has aborted. False if there is none. A signal handler may call this.
@@ -134,8 +140,6 @@ pub(crate) struct CallIdentity<'a> {
 impl CallIdentity<'_> {
     /// Writes bytes that no other call gives. Returns how many of the first are its label.
     fn write(&self, mut write: impl FnMut(&[u8])) -> usize {
-        /// Never part of UTF-8, so it can end a name.
-        const END: u8 = 0xff;
         let label = [self.method, " at ", self.to.as_str()];
         for part in label {
             write(part.as_bytes());
@@ -165,6 +169,11 @@ pub fn fingerprint_of<'a>(parts: impl Iterator<Item = &'a [u8]>) -> u64 {
         hash.update(part);
     }
     shorten(hash)
+}
+
+/// Stands for all that the player with this subject asks for.
+pub fn fingerprint_of_player(subject: &[u8]) -> u64 {
+    fingerprint_of([subject].into_iter())
 }
 
 fn shorten(hash: Sha256) -> u64 {

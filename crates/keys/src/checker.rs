@@ -169,7 +169,9 @@ impl TokenChecker {
                 }
             }
         }
-        if refusal == BadToken::Forged && trusted.ask_sources_of(token, |source| source.await_key(kid.as_deref())) {
+        // The key may also have come during this check.
+        let may_come = |source: &KeySource| source.await_key(token) || changes != self.changes.load(SeqCst);
+        if refusal == BadToken::Forged && trusted.ask_sources_of(token, may_come) {
             return Err(BadToken::KeysAwaited);
         }
         Err(refusal)

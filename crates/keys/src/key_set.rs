@@ -65,6 +65,16 @@ impl Key {
         if let Some(modulus) = members["n"].as_str().and_then(|text| BASE64.decode(text.trim_end_matches('=')).ok()) {
             members["n"] = BASE64.encode(modulus.strip_prefix(&[0]).unwrap_or(&modulus)).into();
         }
+        // Some services drop a coordinate's leading zeros. The library takes such a key, and then refuses all its tokens.
+        if let Some((_, bytes)) = [("P-256", 32), ("P-384", 48)].into_iter().find(|(curve, _)| members["crv"] == *curve)
+        {
+            for name in ["x", "y"] {
+                let given = BASE64.decode(members[name].as_str().unwrap_or_default().trim_end_matches('='))?;
+                let number = &given[given.iter().take_while(|&&byte| byte == 0).count()..];
+                ensure!((1..=bytes).contains(&number.len()), "its `{name}` does not fit its curve");
+                members[name] = BASE64.encode([&vec![0; bytes - number.len()], number].concat()).into();
+            }
+        }
         let key = Jwk::deserialize(&members).context("its type is unknown, or it is malformed")?;
         let common = &key.common;
         let is_for_signatures = common.public_key_use.as_ref().is_none_or(|it| *it == PublicKeyUse::Signature);

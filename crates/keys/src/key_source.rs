@@ -1,6 +1,8 @@
 //! One issuer's keys, as its file or its URL last had them. Keys that can't be read leave the last good ones in force.
 
+use std::collections::HashMap;
 use std::fs;
+use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
@@ -24,6 +26,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
 /// It allows for a slow name server.
 const FETCH_LIMIT: Duration = Duration::from_secs(30);
+/// A token that has been forgotten waits for one more fetch.
+const MAX_DOUBTED: usize = 1 << 16;
 const MAX_SET_BYTES: u64 = 1 << 20;
 
 /// Files are named from the key folder.
@@ -70,8 +74,10 @@ struct State {
     read: Option<(String, Option<String>)>,
     /// Why the latest reading has brought no keys.
     fault: Option<String>,
-    /// When the latest fetch ended.
+    /// When the latest fetch began, of those that have ended.
     fetched: Option<Instant>,
+    /// When each token that no key had signed was first seen, by its hash.
+    doubted: HashMap<u64, Instant>,
     /// The text that the keys in force came from.
     in_force: String,
     /// Good keys that the cache lacks.
@@ -154,17 +160,20 @@ impl KeySource {
         let _asked_already = self.fetcher.as_ref().map(|fetcher| fetcher.try_send(()));
     }
 
-    /// No key here has signed a token with this `kid`. Returns whether one may still come, and then has it fetched.
-    pub(crate) fn await_key(&self, kid: Option<&str>) -> bool {
+    /// No key here has signed this token. Returns whether one may still come, and then has it fetched. Only a fetch that began after
+    /// the token was first seen can tell, since a service may sign with a key as soon as it has published that, under any id.
+    pub(crate) fn await_key(&self, token: &str) -> bool {
+        let mut state = self.state.lock();
         if self.fetcher.is_none() {
-            return self.state.lock().in_force.is_empty();
+            return state.in_force.is_empty();
         }
-        if self.keys().iter().any(|key| kid.is_some() && key.id.as_deref() == kid) {
-            return false;
+        if state.doubted.len() >= MAX_DOUBTED {
+            state.doubted.clear();
         }
+        let hash = state.doubted.hasher().hash_one(token);
+        let first_seen = *state.doubted.entry(hash).or_insert_with(Instant::now);
         self.fetch_soon();
-        let state = self.state.lock();
-        state.fault.is_some() || state.fetched.is_none_or(|fetched| fetched.elapsed() >= MIN_INTERVAL)
+        state.fault.is_some() || state.fetched.is_none_or(|began| began <= first_seen)
     }
 
     fn parse(&self, text: &str) -> anyhow::Result<(Vec<Key>, Option<Flaw>)> {
@@ -230,9 +239,10 @@ impl KeySource {
 
 fn keep_fetching(source: &Weak<KeySource>, woken: &Receiver<()>) {
     while let Some(source) = source.upgrade() {
+        let began = Instant::now();
         source.take(source.fetch());
         let mut state = source.state.lock();
-        state.fetched = Some(Instant::now());
+        state.fetched = Some(began);
         let interval = if state.fault.is_some() { RETRY_INTERVAL } else { FETCH_INTERVAL };
         drop(state);
         drop(source);

@@ -369,6 +369,33 @@ fn a_url_is_fetched_for_an_unknown_key_and_its_keys_outlast_an_outage_and_a_rest
 }
 
 #[test]
+fn a_token_of_a_key_that_has_just_been_published_is_never_called_forged() {
+    for id in ["new", "old"] {
+        let (folder, old, new) = (Folder::new(), Signer::new("old"), Signer::new(id));
+        let service = Arc::new(Mutex::new((Some(old.set()), 0)));
+        let url = serve(folder.0.path(), service.clone());
+        let keys = folder.write("issuers.toml", entry("one", "", &format!("jwks = '{url}'\nca = 'ca.pem'"))).load();
+        eventually(|| caller(&keys, &old.sign(json!({}))) == player("ada"));
+        service.lock().unwrap().0 = Some(new.set());
+        let token = new.sign(json!({}));
+        eventually(|| caller(&keys, &token).inspect_err(|why| assert_eq!(*why, BadToken::KeysAwaited)).is_ok());
+    }
+}
+
+#[test]
+fn a_coordinate_without_its_leading_zero_is_read() {
+    let shortened = std::iter::repeat_with(|| Signer::new("k")).find_map(|key| {
+        let mut set: Value = serde_json::from_str(&key.set()).unwrap();
+        let x = BASE64.decode(set["keys"][0]["x"].as_str().unwrap()).unwrap();
+        set["keys"][0]["x"] = BASE64.encode(x.strip_prefix(&[0])?).into();
+        Some((key, set))
+    });
+    let (key, set) = shortened.unwrap();
+    let keys = Folder::new().write("jwks.json", set.to_string()).load();
+    assert_eq!(caller(&keys, &key.sign(json!({}))), player("ada"));
+}
+
+#[test]
 fn a_url_with_a_certificate_of_another_authority_is_not_believed() {
     let (folder, stranger, key) = (Folder::new(), Folder::new(), Signer::new("k"));
     let url = serve(stranger.0.path(), Arc::new(Mutex::new((Some(key.set()), 0))));

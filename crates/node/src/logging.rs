@@ -1,6 +1,7 @@
 //! The log, and what keeps others from flooding it.
 
 use std::cell::OnceCell;
+use std::fmt::{self, Debug};
 use std::io::IsTerminal;
 use std::panic::PanicHookInfo;
 use std::sync::Arc;
@@ -10,8 +11,11 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use loom_engine::HandlerProbe;
 use rustix::process::{Resource, getrlimit};
+use tracing::field::Field;
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::field::MakeExt;
 use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::fmt::format::{Writer, debug_fn};
 
 use crate::NodeArgs;
 use crate::os::{clock, stdio};
@@ -34,10 +38,25 @@ pub(crate) fn start(args: &NodeArgs) -> anyhow::Result<()> {
     let _already_set = if args.log_json == Some(true) {
         log.json().flatten_event(true).try_init()
     } else {
-        log.with_ansi(is_terminal).try_init()
+        log.with_ansi(is_terminal).fmt_fields(debug_fn(write_field).delimited(" ")).try_init()
     };
     log_handler_panics_briefly();
     Ok(())
+}
+
+/// Any field may quote a player, who must not be able to begin a line or to steer a terminal.
+fn write_field(line: &mut Writer<'_>, field: &Field, value: &dyn Debug) -> fmt::Result {
+    let value = on_one_line(&format!("{value:?}"));
+    match field.name() {
+        "message" => write!(line, "{value}"),
+        // These say where a library that uses `log` has written the line.
+        name if name.starts_with("log.") => Ok(()),
+        name => write!(line, "{name}={value}"),
+    }
+}
+
+fn on_one_line(text: &str) -> String {
+    text.chars().map(|it| if it.is_control() { it.escape_default().to_string() } else { it.to_string() }).collect()
 }
 
 /// The library takes a word that is no level for a module's name, and then logs nothing else.
@@ -63,7 +82,11 @@ fn log_handler_panics_briefly() {
     let usual = std::panic::take_hook();
     // The usual report hangs for good if an allocation fails while it looks up the symbols of a backtrace.
     let can_run_out = [Resource::As, Resource::Data].into_iter().any(|memory| getrlimit(memory).current.is_some());
-    let report = move |panic: &PanicHookInfo<'_>| if can_run_out { tracing::error!("{panic}") } else { usual(panic) };
+    let report = move |panic: &PanicHookInfo<'_>| {
+        // That report also writes the message as it is, and an access rule or a task may quote a player.
+        let has_controls = panic.payload_as_str().is_some_and(|message| message.contains(char::is_control));
+        if can_run_out || has_controls { tracing::error!("{panic}") } else { usual(panic) }
+    };
     std::panic::set_hook(Box::new(move |panic| {
         let running = |probe: &Arc<HandlerProbe>| Some((probe.clone(), probe.look()?.run));
         let Some((probe, run)) = PROBE.try_with(|cell| running(cell.get()?)).ok().flatten() else {

@@ -181,8 +181,8 @@ fn keep_a_spare_thread(node: &Node) {
 fn look_for_aborts(node: &Arc<Node>) {
     // An allocation may have failed only because others had taken the memory.
     let bans = |fingerprint| aborts::has_overflowed() || is_back(node, fingerprint);
-    if let Some(Culprit { event, label, .. }) = node.lanes.iter().find_map(|lane| lane.probe.aborted_call()) {
-        poison(node, event, bans(event), move || {
+    if let Some(Culprit { event, player, label, .. }) = node.lanes.iter().find_map(|lane| lane.probe.aborted_call()) {
+        poison(node, event, player, bans(event), move || {
             tracing::error!(
                 handler = label,
                 "a handler aborted, as at a stack overflow or a failed allocation, and the node restarts itself: a \
@@ -192,7 +192,7 @@ fn look_for_aborts(node: &Arc<Node>) {
         restart_or_halt(node, "a handler aborted");
     }
     if let Some(task) = aborts::aborted_task() {
-        poison(node, task, false, || {
+        poison(node, task, None, false, || {
             tracing::error!(
                 "a try of a task aborted, and the node restarts itself: `loom tasks` will list it as parked"
             );
@@ -205,7 +205,7 @@ fn look_for_aborts(node: &Arc<Node>) {
         } else {
             ("an access rule aborted", "it will forbid what was asked")
         };
-        poison(node, code.fingerprint, code.is_view && bans(code.fingerprint), move || {
+        poison(node, code.fingerprint, code.player, code.is_view && bans(code.fingerprint), move || {
             tracing::error!(of = code.name(), "{why}, and the node restarts itself: {effect}. Fix the code");
         });
         restart_or_halt(node, why);
@@ -230,8 +230,8 @@ fn look_for_shortage(node: &Arc<Node>, runs: &[Option<WatchedRun>]) {
         Some((watched.share_in_shortage()?, lane, watched.run))
     });
     let culprit = suspects.max_by_key(|&(share, ..)| share).and_then(|(_, lane, run)| lane.probe.culprit(run));
-    let Some(Culprit { event, label, .. }) = culprit else { return };
-    poison(node, event, is_back(node, event), move || {
+    let Some(Culprit { event, player, label, .. }) = culprit else { return };
+    poison(node, event, player, is_back(node, event), move || {
         tracing::error!(
             handler = label,
             "a handler was using up the memory, and the node restarts itself: a client's call will be rejected with \
@@ -295,7 +295,7 @@ fn watch_code(node: &Arc<Node>, lane: &LaneHandle, watched: Option<WatchedRun>) 
     } else {
         (guarded::of_endless_rule(code.fingerprint), "an access rule never returned", "what was asked")
     };
-    poison(node, fingerprint, code.is_view && is_back(node, fingerprint), move || {
+    poison(node, fingerprint, code.player, code.is_view && is_back(node, fingerprint), move || {
         tracing::error!(
             of = code.name(),
             "{why}, and the node restarts itself: {what} will be refused. Fix the code, or raise \
@@ -319,7 +319,7 @@ fn suspect(node: &Arc<Node>, culprit: &Culprit, polls: u32) {
 fn quarantine_and_restart(node: &Arc<Node>, culprit: &Culprit) {
     let handler = culprit.label.clone();
     // The first time, it may only have been slow.
-    poison(node, culprit.event, is_back(node, culprit.event), move || {
+    poison(node, culprit.event, culprit.player, is_back(node, culprit.event), move || {
         tracing::error!(
             handler,
             "a handler never returned, and the node restarts itself: a client's call will be rejected with \
@@ -330,14 +330,25 @@ fn quarantine_and_restart(node: &Arc<Node>, culprit: &Culprit) {
     restart_or_halt(node, "a handler never returned");
 }
 
-/// Tells the other nodes of a quarantine, saves it, and has `log` say why. If it `bans`, they are told of that too.
+/// Tells the other nodes of a quarantine, saves it, and has `log` say why. If it `bans`, they are told of that too. It also counts
+/// against the `player` who has caused it.
 ///
 /// The culprit may hold the lock of standard error for good, and other threads may be waiting for that. So the watchdog
 /// writes no line itself, and waits only so long for any other thread.
-fn poison(node: &Arc<Node>, fingerprint: u64, bans: bool, log: impl FnOnce() + Send + 'static) {
+fn poison(node: &Arc<Node>, fingerprint: u64, player: Option<u64>, bans: bool, log: impl FnOnce() + Send + 'static) {
     let (logged, is_logged) = mpsc::channel();
-    let is_told = start_telling(node, peers::spread_quarantine(node.clone(), fingerprint, Quarantine::Poisoned));
-    let saved = poisoned::add(&node.config, fingerprint);
+    let all = Vec::from_iter(
+        std::iter::once(fingerprint).chain(player.and_then(|player| node.quarantines.strike(player, fingerprint))),
+    );
+    let tellings = Vec::from_iter(
+        all.iter().map(|&it| node.acceptor.spawn(peers::spread_quarantine(node.clone(), it, Quarantine::Poisoned))),
+    );
+    let is_told = start_telling(node, async {
+        for telling in tellings {
+            let _is_ending = telling.await;
+        }
+    });
+    let saved = all.iter().try_for_each(|&it| poisoned::add(&node.config, it));
     let _some_were_slow = is_told.recv_timeout(TELLING_LIMIT);
     if let Some(program) = bans.then(quarantines::program).flatten() {
         node.quarantines.ban(fingerprint);

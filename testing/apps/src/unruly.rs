@@ -179,6 +179,18 @@ impl Yard {
         number
     }
 
+    /// Cuts a player's text after one byte in its access rule, and after two here. Each panics within a character.
+    #[event(allow = !text[..1].is_empty())]
+    fn abbreviate(&self, text: String) -> String {
+        text[..2].into()
+    }
+
+    /// Recurses so deep, for any player.
+    #[event(allow = true)]
+    fn plunge(&self, levels: u64) -> u64 {
+        recurse(levels)
+    }
+
     /// Takes this long.
     #[event]
     fn dawdle(&self, ms: u64) {

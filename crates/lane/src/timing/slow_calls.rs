@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_engine::Request;
+use loom_engine::{Request, limits};
 use loom_protocol::Path;
 use loom_protocol::timing::{Cause, Profile};
 use loom_units::{Moment, NodeId};
@@ -162,14 +162,19 @@ impl SlowCalls {
             }
         }
         let call = &request.call;
+        // A caller may have given names of any length, and these outlive its call.
+        let shortened = |path: &Path| {
+            let owner = path.lineage().find(|owner| owner.len() <= limits::PATH_BYTES);
+            owner.and_then(|owner| owner.parse().ok()).unwrap_or_else(Path::root)
+        };
         let slow_call = SlowCall {
             at,
             subject: request.caller.subject.clone(),
             client: call.client.clone(),
             seq: call.seq,
-            to: call.to.clone(),
-            home: request.home.clone(),
-            event: call.event.clone(),
+            to: shortened(&call.to),
+            home: request.home.as_ref().map(shortened),
+            event: call.event[..call.event.floor_char_boundary(limits::KEY_BYTES)].into(),
             stages: stages.clone(),
         };
         period.serial += 1;
@@ -216,4 +221,34 @@ impl Flushes {
         self.total += other.total;
         self.longest = self.longest.max(other.longest);
     }
+}
+
+#[test]
+fn long_names_are_not_kept() {
+    use loom_engine::{Purpose, RequestId};
+    use loom_protocol::{Call, Caller, Encoding, Payload, Role};
+
+    let (to, event) = ("/a:b".repeat(100_000).parse().unwrap(), "é".repeat(100_000).into());
+    let request = Request {
+        id: RequestId(1),
+        purpose: Purpose::Event,
+        caller: Caller::new("eve", Role::Player),
+        call: Call {
+            client: "c".into(),
+            seq: 1,
+            at: 1,
+            ack: 0,
+            to,
+            event,
+            args: Payload::empty_object(Encoding::Binary),
+        },
+        home: None,
+        after: None,
+        arrived_ms: 1,
+        number: None,
+    };
+    let mut slow = SlowCalls::new(Moment(0));
+    slow.add(1, &request, &Stages::default());
+    let (_, kept) = slow.current.calls.pop_first().unwrap();
+    assert_eq!((kept.to.as_str().len(), kept.event.len()), (limits::PATH_BYTES, limits::KEY_BYTES));
 }

@@ -97,6 +97,14 @@ impl ClusterSetting {
         Ok(id)
     }
 
+    /// Fails if the operator's file can't be read. It may be meant to name a cluster, so the node must then found none.
+    pub(crate) async fn check_file(&self) -> anyhow::Result<()> {
+        match self.files.as_ref().filter(|_| !self.has_flag) {
+            Some([file, _]) => look(file).await.map(drop),
+            None => Ok(()),
+        }
+    }
+
     pub(crate) fn lacks_id(&self) -> bool {
         self.lacks_id.load(Relaxed)
     }

@@ -29,6 +29,11 @@ pub(super) async fn answer(
         query.map(|(name, value)| (name, Value::from(value))).collect()
     };
 
+    if changes && endpoint == "init" {
+        let refuse =
+            |why| CallError::new(ErrorCode::BadRequest, format!("{why:#}. Correct that first. Nothing was founded"));
+        node.config.cluster.check_file().await.map_err(refuse)?;
+    }
     let (status, body) = match (changes, endpoint) {
         (false, "history") if !matches!(arguments["all"].as_str(), Some("true" | "1")) => {
             let wrong = |_| CallError::new(ErrorCode::BadRequest, "`since` must be a whole number of Unix ms");

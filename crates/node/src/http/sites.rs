@@ -20,17 +20,23 @@ pub(super) fn check(headers: &HeaderMap, from: IpAddr, allowed: &[String]) -> Re
         let host = origin.split_once("://").map(|(_, authority)| host_of(authority));
         host.is_some_and(|host| is_known(host) || (!is_from_here && is_on_private_network(host)))
     });
-    // Clients on other machines dial the node by names that it can't know.
-    let is_good_host = !is_from_here
-        || text(header::HOST).is_none_or(|authority| {
-            let host = host_of(&authority);
-            is_known(host) || !is_public_name(host)
-        });
+    let is_good_host = text(header::HOST).is_none_or(|authority| {
+        let host = host_of(&authority);
+        is_known(host) || !is_public_name(host)
+    });
+    // Programs on other machines dial the node by names that it can't know.
+    let is_good_host = is_good_host || (!is_from_here && !is_from_browser(headers));
     if is_good_origin && is_good_host {
         return Ok(());
     }
     let why = "this node is insecure, and so answers no other site's pages. To let a host in, name it in --allow-sites";
     Err(CallError::new(ErrorCode::Forbidden, why))
+}
+
+/// No page can leave out its language, or set a header that begins with `Sec-`. Node.js names a language too, and a mode without a site.
+fn is_from_browser(headers: &HeaderMap) -> bool {
+    let is_node_js = headers.contains_key("sec-fetch-mode") && !headers.contains_key("sec-fetch-site");
+    headers.contains_key(header::ACCEPT_LANGUAGE) && !is_node_js
 }
 
 /// The host of `host` or `host:port`, without the brackets of an IPv6 address.
@@ -80,4 +86,14 @@ fn only_pages_of_this_machine_its_network_or_a_named_host_are_let_in() {
         let is_let_in = |from: [u8; 4]| check(&headers, from.into(), &["n1.game.example".into()]).is_ok();
         assert_eq!([[127, 0, 0, 1], [192, 168, 1, 4]].map(is_let_in), expected, "{origin:?} to {host}");
     }
+}
+
+#[test]
+fn a_browser_on_another_machine_reads_nothing_under_a_strangers_name() {
+    let is_let_in = |host| {
+        let named = [(header::HOST, host), (header::ACCEPT_LANGUAGE, "en")];
+        let headers = named.into_iter().map(|(name, value)| (name, header::HeaderValue::from_static(value))).collect();
+        check(&headers, [192, 168, 1, 4].into(), &["n1.game.example".into()]).is_ok()
+    };
+    assert_eq!(["rebound.example:7700", "n1.game.example", "192.168.1.5:7700"].map(is_let_in), [false, true, true]);
 }

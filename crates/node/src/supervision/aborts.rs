@@ -42,6 +42,8 @@ pub(crate) struct Code<'a> {
     /// What the rule is for, or the cell's field.
     pub(crate) name: &'a str,
     pub(crate) input: [&'a [u8]; 4],
+    /// The subject for which a rule is asked, if that is a player.
+    pub(crate) player: Option<&'a [u8]>,
 }
 
 impl Code<'_> {
@@ -53,6 +55,7 @@ impl Code<'_> {
 /// What has been noted of a [`Code`] that has aborted, or does not return.
 pub(crate) struct FaultyCode {
     pub(crate) fingerprint: u64,
+    pub(crate) player: Option<u64>,
     pub(crate) is_view: bool,
     /// Cut off, or filled up with spaces.
     name: [u8; 64],
@@ -61,7 +64,12 @@ pub(crate) struct FaultyCode {
 impl FaultyCode {
     fn of(code: &Code<'_>) -> Self {
         let name = std::array::from_fn(|at| code.name.as_bytes().get(at).copied().unwrap_or(b' '));
-        Self { fingerprint: code.fingerprint(), is_view: code.is_view, name }
+        Self {
+            fingerprint: code.fingerprint(),
+            player: code.player.map(loom_engine::fingerprint_of_player),
+            is_view: code.is_view,
+            name,
+        }
     }
 
     pub(crate) fn name(&self) -> String {

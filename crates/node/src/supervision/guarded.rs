@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use loom_engine::{Application, Failure, GroupsOfCell, Placement, Scope, TaskSpec, Undelivered, ViewShape, Views};
 use loom_protocol::schema::Build;
-use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload};
+use loom_protocol::{CallError, Caller, ErrorCode, Path, Payload, Role};
 
 use crate::supervision::aborts::{self, Code};
 use crate::supervision::quarantines::Quarantines;
@@ -26,6 +26,8 @@ pub(crate) struct Guarded {
 enum Fault {
     Aborted,
     NeverReturned,
+    /// Its caller has stopped two nodes.
+    Player,
 }
 
 /// What is poisoned if the rule with this fingerprint never returns. A quarantine has no other way to tell its reason.
@@ -68,12 +70,15 @@ impl Guarded {
         rule: impl FnOnce() -> R,
     ) -> Result<R, Fault> {
         let input = [&[caller.role as u8], caller.subject.as_bytes(), to.as_str().as_bytes(), args];
-        let code = Code { is_view: false, name, input };
+        let player = (caller.role == Role::Player).then_some(caller.subject.as_bytes());
+        let code = Code { is_view: false, name, input, player };
         let fingerprint = LazyCell::new(|| code.fingerprint());
         if self.quarantines.is_poisoned(|| *fingerprint) {
             Err(Fault::Aborted)
         } else if self.quarantines.is_poisoned(|| of_endless_rule(*fingerprint)) {
             Err(Fault::NeverReturned)
+        } else if player.is_some_and(|it| self.quarantines.is_poisoned(|| loom_engine::fingerprint_of_player(it))) {
+            Err(Fault::Player)
         } else {
             Ok(aborts::watch_code(&code, rule))
         }
@@ -89,7 +94,7 @@ fn read<R>(
     show: impl FnOnce() -> Option<R>,
 ) -> Option<R> {
     let input = [kind.as_bytes(), key, &[value.is_some().into()], value.unwrap_or_default()];
-    let code = Code { is_view: true, name, input };
+    let code = Code { is_view: true, name, input, player: None };
     let is_barred = quarantines.is_poisoned(|| code.fingerprint()) || quarantines.is_banned(|| code.fingerprint());
     if is_barred { None } else { aborts::watch_code(&code, show) }
 }
@@ -100,6 +105,10 @@ impl Application for Guarded {
         self.ask(event, caller, to, &args.bytes, || self.inner.admit(caller, to, event, args)).unwrap_or_else(|fault| {
             Err(match fault {
                 Fault::Aborted => CallError::new(ErrorCode::Forbidden, "the event's access rule aborted at this call"),
+                Fault::Player => CallError::new(
+                    ErrorCode::Unavailable,
+                    "two of this player's calls have stopped nodes, so it is not served for a while",
+                ),
                 Fault::NeverReturned => {
                     CallError::new(ErrorCode::Unavailable, "the event's access rule never returned at this call")
                 }

@@ -51,6 +51,13 @@ impl Quarantines {
         last_end > Moment(0) && clock::moment() < last_end && self.has(fingerprint(), |until| clock::moment() < until)
     }
 
+    /// What else to poison when a `player`'s `call` has stopped this node. The first time that is a mark which stops nothing.
+    /// The second time it is the player, who could otherwise stop one node after another with different calls.
+    pub(crate) fn strike(&self, player: u64, call: u64) -> Option<u64> {
+        let mark = !player;
+        (!self.is_poisoned(|| call)).then(|| if self.is_poisoned(|| mark) { player } else { mark })
+    }
+
     /// Whether it has just sat out a quarantine.
     pub(crate) fn has_lately_lapsed(&self, now: Moment, fingerprint: u64) -> bool {
         self.has(fingerprint, |until| until <= now && now < until + PROBATION)

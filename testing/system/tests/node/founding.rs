@@ -123,3 +123,15 @@ fn a_running_node_tells_of_an_id_that_it_can_not_read() {
     fs::write(fixture.keys().folder.path().join("cluster.id"), status(&fixture)["cluster"].to_string()).unwrap();
     eventually("advice", || status(&fixture)["advice"].to_string().contains("cluster.id is malformed"));
 }
+
+#[test]
+fn a_node_that_can_not_read_its_id_founds_nothing() {
+    let mut fixture = with_read_only_keys();
+    let quoted = status(&fixture)["cluster"].to_string();
+    fixture.cluster.wipe(0).unwrap();
+    fixture.cluster.restart(0).unwrap();
+    fs::write(fixture.keys().folder.path().join("cluster.id"), quoted).unwrap();
+    let init = Some(&json!({"tolerate": 0}));
+    let (code, body) = fixture.cluster.operator().request(&fixture.cluster.address(0), "/v1/init", init).unwrap();
+    assert!(code == 400 && body.contains("cluster.id is malformed"), "{code} {body}");
+}

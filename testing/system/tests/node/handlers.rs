@@ -124,6 +124,34 @@ fn a_handler_that_overflows_its_stack_is_named_and_stops_only_one_node() {
 }
 
 #[test]
+fn a_player_stops_no_more_than_two_nodes_with_different_calls() {
+    let mut fixture = Fixture::secure(1, &[]);
+    let token = fixture.keys().token("eve", Role::Player);
+    let starts = |fixture: &Fixture| fixture.log(0).matches(" started ").count();
+    for stops in 1..=2 {
+        let mut socket = fixture.try_socket(0, Some(&token)).unwrap();
+        let call = socket.prepare("/", ["plunge", "petition"][stops - 1], json!({"levels": ENDLESS + 1}));
+        socket.send(&call);
+        eventually("the node to restart itself", || starts(&fixture) == 1 + stops);
+        fixture.cluster.await_health().unwrap();
+    }
+    let third = json!({"to": "/", "event": "plunge", "args": {"levels": ENDLESS}});
+    assert_eq!(fixture.http("POST /v1/call", Some(&token), &third.to_string()).status, 503);
+    assert_eq!(fixture.player("ada").call("pick", json!({"number": 0}))["ok"], 0);
+    assert_eq!(starts(&fixture), 3);
+}
+
+#[test]
+fn a_players_text_begins_no_line_of_the_log() {
+    let fixture = Fixture::secure(1, &[]);
+    let mut player = fixture.player("eve");
+    assert_eq!(code(&player.call("abbreviate", json!({"text": "é\nforged by a rule\n"}))), "forbidden");
+    assert_eq!(code(&player.call("abbreviate", json!({"text": "aé\nforged by a handler\n"}))), "handler_failed");
+    eventually("both panics in the log", || ["by a rule", "by a handler"].iter().all(|it| fixture.log(0).contains(it)));
+    assert!(!fixture.log(0).contains("\nforged"), "{}", fixture.log(0));
+}
+
+#[test]
 fn a_lone_node_remembers_a_handler_whose_allocation_failed() {
     check_one_stop(Fixture::insecure(1), "allocate", json!({"bytes": 1_u64 << 60}));
 }
