@@ -1,7 +1,6 @@
 //! A feed, a shared table and a visit, through a backup and a restore.
 
-use std::io::Read;
-use std::process::{Command, Stdio};
+use std::process::Command;
 
 use loom_local::{LocalCluster, Options};
 
@@ -16,6 +15,19 @@ fn unfounded() -> (LocalCluster, Shell) {
     (cluster, loom)
 }
 
+fn command(loom: &Shell, arguments: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_loom"));
+    command.env_clear().env("LOOM_ADDRESS", &loom.0).args(arguments.split(' '));
+    command
+}
+
+/// What the consumer's next run writes to a file.
+fn consume(loom: &Shell) -> String {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    assert!(command(loom, "feed sales --consumer audit").stdout(file.reopen().unwrap()).status().unwrap().success());
+    std::fs::read_to_string(file).unwrap()
+}
+
 pub(crate) fn a_restored_world_has_its_feed_and_its_tables_and_its_visits_lapse() {
     let (cluster, loom) = unfounded();
     loom.says("init --tolerate 0", "Its id is");
@@ -23,7 +35,8 @@ pub(crate) fn a_restored_world_has_its_feed_and_its_tables_and_its_visits_lapse(
     loom.says(r#"call / reprice {"ballast":1500000}"#, "1");
     loom.soon_says(r#"call /tent:a sell {"id":1}"#, "1");
     loom.says(r#"call /tent:a sell {"id":2}"#, "1");
-    loom.soon_says("feed sales --consumer audit", r#""id":2"#);
+    loom.soon_says("feed sales", r#""id":2"#);
+    assert!(consume(&loom).contains(r#""id":2"#));
     loom.says("call /tent:a loom.attend", "visit");
     loom.says(r#"call /tent:a sell {"id":3}"#, "1");
     let file = cluster.folder().join("world").display().to_string();
@@ -36,7 +49,7 @@ pub(crate) fn a_restored_world_has_its_feed_and_its_tables_and_its_visits_lapse(
     loom.says(&format!("restore {file} --tolerate 0"), "contexts");
     assert_eq!(loom.json("call /tent:a books")["ok"][0], 1);
     loom.soon_says("feed sales", &records);
-    assert_eq!(loom.run("feed sales --consumer audit").1.trim(), records.lines().last().unwrap());
+    assert_eq!(consume(&loom).trim(), records.lines().last().unwrap());
     assert_eq!(loom.run("feed sales").1, records);
     loom.soon_says("call /tent:a books", "lapsed");
 }
@@ -59,21 +72,16 @@ pub(crate) fn a_command_whose_reader_stops_early_fails_and_acknowledges_nothing(
     loom.says(r#"call / pitch {"tent":"a"}"#, "{}");
     (1..=3).for_each(|id| loom.says(&format!(r#"call /tent:a sell {{"id":{id}}}"#), ""));
     loom.soon_says("feed sales", r#""id":3"#);
-    let command = |arguments: &str| {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_loom"));
-        command.env_clear().env("LOOM_ADDRESS", &loom.0).args(arguments.split(' '));
-        command
-    };
+    let (_, records) = loom.run("feed sales");
 
-    // The second reader takes all that the pipe has, as `head` does.
-    for bytes in [1, 1 << 16] {
-        let mut feed = command("feed sales --consumer audit").stdout(Stdio::piped()).spawn().unwrap();
-        assert!(feed.stdout.take().unwrap().read(&mut vec![0; bytes]).unwrap() > 0);
-        assert_eq!(feed.wait().unwrap().code(), Some(141), "after a read of {bytes} bytes");
+    // This reader takes all, as a filter does whose own reader has failed.
+    let filtered = command(&loom, "feed sales --consumer audit").output().unwrap();
+    assert_eq!((filtered.status.code(), filtered.stdout), (Some(1), records.clone().into_bytes()));
+    assert!(String::from_utf8(filtered.stderr).unwrap().contains(">> FILE"));
+    for arguments in ["feed sales --consumer audit", "status"] {
+        let (_, unread) = std::io::pipe().unwrap();
+        assert_eq!(command(&loom, arguments).stdout(unread).status().unwrap().code(), Some(141));
     }
-    assert_eq!(loom.run("feed sales --consumer audit"), loom.run("feed sales"));
-    assert_eq!(loom.run("feed sales --consumer audit"), (0, String::new()));
-
-    let (_, unread) = std::io::pipe().unwrap();
-    assert_eq!(command("status").stdout(unread).status().unwrap().code(), Some(141));
+    assert_eq!(consume(&loom), records);
+    assert_eq!(consume(&loom), "");
 }
