@@ -57,8 +57,11 @@ namespace Loom
         public static implicit operator Json(long value) => new Json(JsonKind.Number, null, value);
         public static implicit operator Json(ulong value) =>
             value <= long.MaxValue ? (Json)(long)value : OfDigits(value.ToString(CultureInfo.InvariantCulture));
+        /// <summary>A number that is not finite becomes its name, as nodes write and read it.</summary>
         public static implicit operator Json(double value) =>
-            new Json(JsonKind.Number, Real, BitConverter.DoubleToInt64Bits(value));
+            double.IsNaN(value) || double.IsInfinity(value)
+                ? new Json(JsonKind.String, value.ToString(CultureInfo.InvariantCulture))
+                : new Json(JsonKind.Number, Real, BitConverter.DoubleToInt64Bits(value));
         public static implicit operator Json(string value) => value == null ? Null : new Json(JsonKind.String, value);
 
         public static Json Array(params Json[] items) => Array(items, item => item);
@@ -106,6 +109,12 @@ namespace Loom
 
         public double AsDouble()
         {
+            switch (TextOrNull)
+            {
+                case "NaN": return double.NaN;
+                case "Infinity": return double.PositiveInfinity;
+                case "-Infinity": return double.NegativeInfinity;
+            }
             if (ContentOf(JsonKind.Number) == null) return bits;
             if (content == Real) return BitConverter.Int64BitsToDouble(bits);
             return Doubles.Parse((string)content);
@@ -152,7 +161,7 @@ namespace Loom
         public override int GetHashCode() =>
             Kind == JsonKind.Number ? AsDouble().GetHashCode() : (content as string)?.GetHashCode() ?? (int)Kind;
 
-        /// <summary>The value as JSON text. A number that is not finite has none.</summary>
+        /// <summary>The value as JSON text.</summary>
         public override string ToString() => WriteTo(new StringBuilder()).ToString();
 
         internal StringBuilder WriteTo(StringBuilder text)

@@ -44,7 +44,6 @@ namespace Loom
 
         public static string Digits(double value)
         {
-            if (double.IsNaN(value) || double.IsInfinity(value)) throw new FormatException($"JSON has no {value}");
             // The short form does not always lead back to the same number on older runtimes.
             var digits = value.ToString("R", CultureInfo.InvariantCulture);
             var isExact = Doubles.Parse(digits) == value;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use loom_protocol::values::{Sender, read_json};
 use loom_protocol::{BadPayload, Change, Path, Stamp};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -48,7 +49,7 @@ struct Listener {
     call: Box<Callback>,
 }
 
-type Callback = dyn FnMut(&[String], Option<&Value>, Option<&Value>) -> Result<(), serde_json::Error> + Send;
+type Callback = dyn FnMut(&[String], Option<&Value>, Option<&Value>) -> Result<(), BadPayload> + Send;
 
 impl Mirror {
     pub(crate) async fn open(hub: Handle, name: u64, context: &Path) -> Result<Self, Error> {
@@ -87,7 +88,7 @@ impl Mirror {
     /// The member that `keys` lead to, if the copy has it. No keys give the whole view.
     pub fn get<T: DeserializeOwned>(&self, keys: &[&str]) -> Result<Option<T>, Error> {
         let member = keys.iter().try_fold(&self.view, |object, key| object.get(key));
-        member.map(T::deserialize).transpose().map_err(unreadable)
+        member.map(typed).transpose().map_err(Error::UnexpectedView)
     }
 
     /// Has `callback` told of each member that fits `pattern` and that an update has changed: its keys, what it is now, and
@@ -98,7 +99,7 @@ impl Mirror {
         mut callback: impl FnMut(&[String], Option<T>, Option<T>) + Send + 'static,
     ) {
         let call = move |keys: &[String], now: Option<&Value>, before: Option<&Value>| {
-            callback(keys, now.map(T::deserialize).transpose()?, before.map(T::deserialize).transpose()?);
+            callback(keys, now.map(typed).transpose()?, before.map(typed).transpose()?);
             Ok(())
         };
         let pattern = pattern.iter().map(|key| (*key).to_owned()).collect();
@@ -130,7 +131,7 @@ impl Mirror {
                 outcome = outcome.and((listener.call)(&keys, None, Some(&gone)));
             }
         }
-        outcome.map(|()| self.stamp).map_err(unreadable)
+        outcome.map(|()| self.stamp).map_err(Error::UnexpectedView)
     }
 
     /// Applies updates until the copy reflects every event that was answered before this call. Safe to cancel.
@@ -144,8 +145,8 @@ impl Mirror {
     }
 }
 
-fn unreadable(error: serde_json::Error) -> Error {
-    Error::UnexpectedView(BadPayload(error.to_string()))
+fn typed<T: DeserializeOwned>(member: &Value) -> Result<T, BadPayload> {
+    read_json(&member.to_string(), Sender::Node).map_err(|error| BadPayload(error.to_string()))
 }
 
 /// The members of `view` that fit the pattern, and that one of the changes may bear on.
@@ -177,4 +178,10 @@ fn collect(value: &Value, way: &[Option<&str>], keys: &mut Vec<String>, found: &
         collect(member, rest, keys, found);
         keys.pop();
     }
+}
+
+#[test]
+fn a_member_is_read_in_its_own_type() {
+    let member = serde_json::json!(["Infinity", 5_u128.to_be_bytes(), {"[1,-2]": 3}]);
+    assert_eq!(typed(&member), Ok((f64::INFINITY, 5_u128, BTreeMap::from([((1, -2), 3)]))));
 }

@@ -13,6 +13,7 @@ use hyper_util::rt::TokioIo;
 use loom_net::Address;
 use loom_protocol::Path;
 use loom_protocol::operator::{Placement, Status};
+use loom_protocol::values::{Sender, read_json};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
@@ -229,7 +230,9 @@ fn is_out_of_touch(body: &[u8]) -> bool {
 
 fn interpret<T: DeserializeOwned>(status: StatusCode, body: &[u8]) -> Result<T, Error> {
     if status.is_success() {
-        return serde_json::from_slice(body).map_err(|error| Error::NoAnswer(error.to_string()));
+        // An answer may hold an application's values, which nest more deeply than `serde_json` allows by itself.
+        return read_json(&String::from_utf8_lossy(body), Sender::Node)
+            .map_err(|error| Error::NoAnswer(error.to_string()));
     }
     let answer: Value = serde_json::from_slice(body).unwrap_or_default();
     let field = |name: &str| answer["error"][name].as_str().map(str::to_owned);
@@ -238,4 +241,11 @@ fn interpret<T: DeserializeOwned>(status: StatusCode, body: &[u8]) -> Result<T, 
         code: field("code").unwrap_or_else(|| format!("http_{}", status.as_u16())),
         message: field("message").unwrap_or_else(|| status.to_string()),
     })
+}
+
+#[test]
+fn an_answer_may_hold_the_deepest_value() {
+    let levels = usize::from(loom_protocol::VALUE_DEPTH);
+    let body = format!(r#"{{"dead_letters":[{{"args":{}{}}}]}}"#, "[".repeat(levels), "]".repeat(levels));
+    assert_eq!(interpret::<Value>(StatusCode::OK, body.as_bytes()).unwrap().to_string(), body);
 }

@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use loom_protocol::message_pack::{Token, Tokens};
-use loom_protocol::{BadPayload, CallError, Encoding, ErrorCode, MAX_CALL_BYTES, Outcome, Path, Payload, Stamp};
+use loom_protocol::{CallError, Encoding, ErrorCode, MAX_CALL_BYTES, Outcome, Path, Payload, Stamp};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, oneshot};
@@ -177,22 +176,13 @@ impl Session {
     }
 
     fn encode(&self, args: &(impl Serialize + ?Sized)) -> Result<Payload, Error> {
-        let encode = |encoding| Payload::from_value(encoding, args).map_err(Error::BadArguments);
-        let encoded = encode(self.shared.encoding)?;
-        // `serde_json` writes a float that is not finite as `null`, and only the other encoding tells the two apart.
-        if encoded.encoding == Encoding::Json && encoded.bytes.windows(4).any(|word| word == b"null") {
-            check_finite(&encode(Encoding::Binary)?)?;
-        }
-        Ok(encoded)
+        Payload::from_value(self.shared.encoding, args).map_err(Error::BadArguments)
     }
 
     /// Catches what would make a node close the connection, for then the call would be repeated for ever.
     fn sendable(&self, event: &str, mut args: Payload) -> Result<Payload, Error> {
         let encoding = self.shared.encoding;
         if args.encoding != encoding {
-            if encoding == Encoding::Json {
-                check_finite(&args)?;
-            }
             let mut bytes = Vec::new();
             args.write_as(encoding, &mut bytes).map_err(Error::BadArguments)?;
             args = Payload { encoding, bytes };
@@ -204,17 +194,6 @@ impl Session {
         }
         Ok(args)
     }
-}
-
-/// Refuses binary arguments with a float that JSON would turn into `null`.
-fn check_finite(args: &Payload) -> Result<(), Error> {
-    let mut tokens = Tokens::new(&args.bytes);
-    while let Some(token) = tokens.read() {
-        if matches!(token, Token::F32(it) if !it.is_finite()) || matches!(token, Token::F64(it) if !it.is_finite()) {
-            return Err(Error::BadArguments(BadPayload("JSON has no NaN and no infinity".into())));
-        }
-    }
-    Ok(())
 }
 
 impl Drop for Shared {
@@ -246,8 +225,8 @@ fn typed<R: DeserializeOwned>(outcome: Outcome) -> Result<Committed<R>, Error> {
         Outcome::Ok(stamp, result) => match result.to_value() {
             Ok(value) => Ok(Committed { stamp, value }),
             // A type meant for JSON, such as `serde_json::Value`, can't take keys that are numbers.
-            Err(fault) => (result.to_json().ok())
-                .and_then(|json| serde_json::from_value(json).ok())
+            Err(fault) => (result.in_json().ok())
+                .and_then(|text| text.to_value().ok())
                 .map(|value| Committed { stamp, value })
                 .ok_or(Error::UnexpectedResult { stamp, fault }),
         },

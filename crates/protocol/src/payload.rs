@@ -6,6 +6,8 @@ use serde::de::DeserializeSeed;
 use serde::{Deserialize, Serialize};
 
 use crate::json::Tree;
+use crate::message_pack::{Token, Tokens};
+use crate::values::{Form, Sender, read_json, write};
 use crate::{Encoding, Payload, VALUE_DEPTH, transcode};
 
 /// A value that can't be encoded, or bytes that are not the value wanted.
@@ -40,7 +42,7 @@ impl Payload {
     pub fn from_value<T: Serialize + ?Sized>(encoding: Encoding, value: &T) -> Result<Self, BadPayload> {
         let mut bytes = Vec::with_capacity(128);
         match encoding {
-            Encoding::Json => serde_json::to_writer(&mut bytes, value).map_err(BadPayload::from_error)?,
+            Encoding::Json => write_json(value, &mut bytes)?,
             Encoding::Binary => {
                 // Nodes use the human-readable forms of serde in both encodings.
                 let mut writer = rmp_serde::Serializer::new(&mut bytes).with_struct_map().with_human_readable();
@@ -52,14 +54,24 @@ impl Payload {
 
     /// Decodes the value.
     pub fn to_value<'a, T: Deserialize<'a>>(&'a self) -> Result<T, BadPayload> {
-        self.to_value_with(PhantomData)
+        if self.encoding == Encoding::Binary {
+            return self.to_value_with(PhantomData);
+        }
+        self.check_depth()?;
+        let text = str::from_utf8(&self.bytes).map_err(BadPayload::from_error)?;
+        read_json(text, Sender::Node).map_err(BadPayload::from_error)
     }
 
-    /// The same, by a decoder that has state of its own.
-    pub fn to_value_with<'a, S: DeserializeSeed<'a>>(&'a self, seed: S) -> Result<S::Value, BadPayload> {
+    fn check_depth(&self) -> Result<(), BadPayload> {
         if self.is_deeper_than(VALUE_DEPTH) {
             return Err(BadPayload(format!("the value nests more than {VALUE_DEPTH} deep")));
         }
+        Ok(())
+    }
+
+    /// Shows the value, just as it is encoded, to a decoder that has state of its own.
+    pub fn to_value_with<'a, S: DeserializeSeed<'a>>(&'a self, seed: S) -> Result<S::Value, BadPayload> {
+        self.check_depth()?;
         match self.encoding {
             Encoding::Json => {
                 let mut reader = serde_json::Deserializer::from_slice(&self.bytes);
@@ -78,9 +90,21 @@ impl Payload {
     /// The value as a JSON client sees it. Unlike [`Payload::to_value`], this copes with keys that are not strings,
     /// and with the one that `serde_json` reserves.
     pub fn to_json(&self) -> Result<serde_json::Value, BadPayload> {
-        let mut text = Self { encoding: Encoding::Json, bytes: Vec::new() };
-        self.write_as(Encoding::Json, &mut text.bytes)?;
-        text.to_value().map(|Tree(value)| value)
+        self.in_json()?.to_value().map(|Tree(value)| value)
+    }
+
+    /// The text that a JSON client gets.
+    #[doc(hidden)]
+    pub fn in_json(&self) -> Result<Self, BadPayload> {
+        let mut bytes = Vec::new();
+        self.write_as(Encoding::Json, &mut bytes).map(|()| Self { encoding: Encoding::Json, bytes })
+    }
+
+    /// Whether this is MessagePack that has nothing but what JSON has, as when it was made from JSON.
+    #[doc(hidden)]
+    pub fn is_packed_json(&self) -> bool {
+        let is_foreign = |token| matches!(token, Token::Bytes(_) | Token::Some) || is_not_finite(token);
+        self.encoding == Encoding::Binary && !has_token(&self.bytes, is_foreign) && self.to_value::<Tree>().is_ok()
     }
 
     /// Appends the value in `encoding`, converting it only if it is in the other. On failure `out` is unchanged.
@@ -99,4 +123,30 @@ impl Payload {
         };
         written.inspect_err(|_| out.truncate(start))
     }
+}
+
+/// Writes what `serde_json` does, unless that loses something. It refuses most keys that are no strings, writes a float that
+/// is not finite as `null`, and writes the key `Some("null")` as a node would `None`.
+fn write_json<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(), BadPayload> {
+    let is_written = serde_json::to_writer(&mut *out, value).is_ok();
+    let has = |word: &[u8]| out.windows(word.len()).any(|it| it == word);
+    if is_written && !has(b"null") {
+        return Ok(());
+    }
+    let mut packed = Payload { encoding: Encoding::Binary, bytes: Vec::new() };
+    write(&mut packed.bytes, value, Form::Public, u16::MAX).map_err(BadPayload::from_error)?;
+    if is_written && !has(b"null\"") && !has(b"null\\") && !has_token(&packed.bytes, is_not_finite) {
+        return Ok(());
+    }
+    out.clear();
+    packed.write_as(Encoding::Json, out)
+}
+
+fn has_token<'a>(bytes: &'a [u8], is_sought: impl FnMut(Token<'a>) -> bool) -> bool {
+    let mut tokens = Tokens::new(bytes);
+    std::iter::from_fn(|| tokens.read()).any(is_sought)
+}
+
+fn is_not_finite(token: Token<'_>) -> bool {
+    matches!(token, Token::F32(it) if !it.is_finite()) || matches!(token, Token::F64(it) if !it.is_finite())
 }

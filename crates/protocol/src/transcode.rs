@@ -4,15 +4,17 @@
 //! `serde_json` would have written for the original value: bytes become an array of numbers, and keys become strings.
 //! But a float that is not finite becomes its name in a string, since `null` would pass for `None`. There is no recursion, so no input can overflow the stack.
 
+use rmp::Marker;
 use smallvec::SmallVec;
 
-use crate::json::{write_integer, write_string};
+use crate::json::{Tree, write_integer, write_string};
+use crate::json_forms::{KEY_DEPTH, RAW_JSON, name_of_float, resembles_none};
 use crate::message_pack::{SOME, Token, Tokens};
 
 /// A key that is not a string is written as JSON and then quoted. Keys within keys would double it at each level. So it
-/// may have so many bytes, or else so many for each byte of its MessagePack. No key without such keys in it needs more.
+/// may have so many bytes, or else so many for each byte of its MessagePack. No key within [`KEY_DEPTH`] needs more.
 const MAX_QUOTED_KEY_BYTES: usize = 1024;
-const MAX_KEY_GROWTH: usize = 8;
+const MAX_KEY_GROWTH: usize = 2 << KEY_DEPTH;
 
 /// An array or a map that has been opened.
 struct Container {
@@ -58,6 +60,7 @@ pub(crate) fn write_as_json(input: &[u8], out: &mut Vec<u8>) -> Option<()> {
 /// Writes a whole value, or only the opening of a container that has items.
 #[inline]
 fn write_head(input: &mut Tokens<'_>, out: &mut Vec<u8>) -> Option<Option<Container>> {
+    let is_long_text = input.peek() == Some(Marker::Str32.to_u8());
     match input.read()? {
         Token::Nil => out.extend_from_slice(b"null"),
         Token::Some => {
@@ -71,26 +74,36 @@ fn write_head(input: &mut Tokens<'_>, out: &mut Vec<u8>) -> Option<Option<Contai
         Token::Bool(true) => out.extend_from_slice(b"true"),
         Token::Unsigned(number) => write_integer(number, out),
         Token::Signed(number) => write_integer(number, out),
-        Token::F32(number) if !number.is_finite() => write_string(name_of(number.into()), out),
-        Token::F64(number) if !number.is_finite() => write_string(name_of(number), out),
+        Token::F32(number) if !number.is_finite() => write_string(name_of_float(number.into()), out),
+        Token::F64(number) if !number.is_finite() => write_string(name_of_float(number), out),
         Token::F32(number) => serde_json::to_writer(out, &number).ok()?,
         Token::F64(number) => serde_json::to_writer(out, &number).ok()?,
-        Token::Text(text) => write_string(str::from_utf8(text).ok()?, out),
+        Token::Text(text) => match str::from_utf8(text).ok()? {
+            key if is_long_text && u16::try_from(key.len()).is_ok() && resembles_none(key) => {
+                write_string(&format!("\"{key}\""), out);
+            }
+            text => write_string(text, out),
+        },
         Token::Bytes(bytes) => serde_json::to_writer(out, bytes).ok()?,
         Token::Array(length) => return Some(open_container(false, length, input, out)),
+        Token::Map(1) => match take_raw_json(input) {
+            Some(text) => out.extend_from_slice(text.as_bytes()),
+            None => return Some(open_container(true, 1, input, out)),
+        },
         Token::Map(length) => return Some(open_container(true, length, input, out)),
         Token::Extension => return None,
     }
     Some(None)
 }
 
-/// What JavaScript, C# and Python each parse as this number, which is not finite.
-fn name_of(number: f64) -> &'static str {
-    match number {
-        f64::INFINITY => "Infinity",
-        f64::NEG_INFINITY => "-Infinity",
-        _ => "NaN",
-    }
+/// Takes the rest of a map of one entry, if that is a `RawValue` whose text every client can parse.
+#[inline]
+fn take_raw_json<'a>(input: &mut Tokens<'a>) -> Option<&'a str> {
+    let mut rest = *input;
+    rest.read().filter(|key| *key == Token::Text(RAW_JSON.as_bytes()))?;
+    let text = rest.text().filter(|text| serde_json::from_str::<Tree>(text).is_ok())?;
+    *input = rest;
+    Some(text.trim_ascii())
 }
 
 fn open_container(is_map: bool, length: u32, input: &Tokens<'_>, out: &mut Vec<u8>) -> Option<Container> {

@@ -241,18 +241,17 @@ fn the_key_that_serde_json_reserves_does_not_break_a_frame() {
 }
 
 #[test]
-fn the_key_that_serde_json_reserves_reaches_a_mirror_as_it_is() {
-    let value = Payload { encoding: Encoding::Json, bytes: RESERVED.into() };
+fn the_key_that_serde_json_reserves_marks_a_raw_value_only_in_message_pack() {
     let frame = format!(r#"{{"op":"update","id":1,"changes":[[[],{RESERVED}]]}}"#);
     let mut sent = Vec::new();
     Encoding::Json.decode_node_frame(frame.as_bytes(), |message| sent.push(message)).unwrap();
-    for encoding in [Encoding::Json, Encoding::Binary] {
+    for (encoding, expected) in [(Encoding::Json, RESERVED), (Encoding::Binary, "5")] {
         let mut view = json!(null);
         let apply = |message| {
             let NodeMessage::Update(update) = message else { panic!("{message:?}") };
             update.changes[0].apply(&mut view).unwrap();
         };
         encoding.decode_node_frame(&alone(encoding, &sent[0]), apply).unwrap();
-        assert_eq!(view.to_string().as_bytes(), value.bytes);
+        assert_eq!(view.to_string(), expected);
     }
 }

@@ -7,6 +7,7 @@ mod census;
 mod libraries;
 mod raw;
 mod standard;
+pub mod tagged;
 #[cfg(test)]
 mod tests;
 mod types;

@@ -14,6 +14,7 @@ use loom_engine::{
     Application, Builds, DeadLetter, Failure, Layout, Placement, Scope, Standalone, TaskSpec, Undelivered,
 };
 use loom_protocol::schema::{Kind, explain};
+use loom_protocol::values::{Sender, read_json};
 use loom_protocol::{CallError, Caller, Encoding, Outcome, Path, Payload, Role};
 use serde::de::DeserializeOwned;
 pub use serde_json::{Value, json};
@@ -155,7 +156,7 @@ impl<R: Root> Sandbox<R> {
     #[track_caller]
     fn inspect_by(&self, method: &'static str, context: &str) -> Value {
         let direct = Direct { engine: &self.engine, to: parse(context) };
-        serde_json::from_str(&direct.post::<String>(method, Vec::new())).expect("an application inspects in JSON")
+        read_json(&direct.post::<String>(method, Vec::new()), Sender::Node).expect("an application inspects in JSON")
     }
 
     /// The follow-ups that were rejected and not handled, as `loom dead-letters --json` shows them.

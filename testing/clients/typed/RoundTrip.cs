@@ -21,6 +21,15 @@ static class RoundTrip
         // These are a later build's.
         Check(Load.FromJson(Json.Parse("{\"type\":\"Barrel\",\"weight\":1}")) is Load.Unrecognized);
         Check(Load.FromJson(Json.Parse("{\"type\":\"Sack\",\"weight\":1,\"age\":1}")) is Load.Sack);
+        Check(full.Only.Item1 == OnlyWord.Healed && OnlyWord_Json.FromJson("Wounded") == OnlyWord.Unrecognized);
+        Check(full.Only.Item2 is OnlyWrapped.Healed && OnlyWrapped.FromJson(Json.Parse("{\"Wounded\":1}")) is OnlyWrapped.Unrecognized);
+        Check(full.Only.Item3 is OnlyTagged.Healed);
+        Check(OnlyTagged.FromJson(Json.Parse("{\"type\":\"Wounded\",\"points\":1}")) is OnlyTagged.Unrecognized);
+        Check(full.Respelled[0] is Respelled.Bare && ((Respelled.Full)full.Respelled[1]).Guild == "red");
+        const string named = "[\"Infinity\",\"-Infinity\",\"NaN\"]";
+        var floats = Json.Parse(named).AsList(it => it.AsDouble());
+        Check(double.IsPositiveInfinity(floats[0]) && double.IsNegativeInfinity(floats[1]) && double.IsNaN(floats[2]));
+        Check(Json.Array(floats, it => it).ToString() == named);
         // Null would be taken for `None`, and a string for a variant.
         Check(Class_Json.ToJson(Class.Unrecognized).Kind == JsonKind.Object);
         foreach (var text in new[] { "", "[1,]", "{\"a\"}", "\"a", "-", "1 2", "\"\\u12\"", new string('[', 100000) })

@@ -1,4 +1,4 @@
-//! An application whose types and names are hard on a generator. This prints its schema, and values as serde writes them.
+//! An application whose types and names are hard on a generator. This prints its schema, and values as clients get them.
 
 use std::collections::BTreeMap;
 
@@ -25,6 +25,42 @@ struct Everything {
     loads: Vec<Load>,
     marks: Vec<Mark>,
     tree: Tree,
+    keyed: (BTreeMap<Option<Name>, u8>, BTreeMap<(i8, i8), u8>),
+    respelled: Vec<Respelled>,
+    only: (OnlyWord, OnlyWrapped, Option<OnlyTagged>),
+}
+
+/// Each of its names is written otherwise than it is first read.
+#[loom::data]
+#[serde(rename_all(serialize = "lowercase"))]
+enum Respelled {
+    #[serde(alias = "bare")]
+    Bare,
+    #[serde(alias = "full")]
+    Full {
+        #[serde(rename(serialize = "guild"), alias = "guild")]
+        clan: Option<String>,
+        #[serde(rename(deserialize = "grade"), alias = "rank")]
+        rank: Option<u8>,
+        #[cfg_attr(not(doc), serde(rename(deserialize = "in"), rename(serialize = "out"), alias = "out"))]
+        both: Option<u8>,
+    },
+}
+
+#[loom::data]
+enum OnlyWord {
+    Healed,
+}
+
+#[loom::data]
+enum OnlyWrapped {
+    Healed(Option<u32>),
+}
+
+#[loom::data]
+#[serde(tag = "type")]
+enum OnlyTagged {
+    Healed { points: u32 },
 }
 
 /// To each of these members, null means something else than absence.
@@ -158,9 +194,12 @@ fn main() -> anyhow::Result<()> {
         loads: vec![Load::Sack { weight: 1 }, Load::Crate { weight: 2 }, Load::Sealed(Strict { only: 3 })],
         marks: vec![Mark],
         tree: Tree { branches: vec![Tree { branches: Vec::new() }] },
+        keyed: ([(None, 1), (Some("null".parse()?), 2)].into(), [((1, -2), 3)].into()),
+        respelled: vec![Respelled::Bare, Respelled::Full { clan: Some("red".into()), rank: Some(1), both: Some(2) }],
+        only: (OnlyWord::Healed, OnlyWrapped::Healed(Some(1)), Some(OnlyTagged::Healed { points: 1 })),
     };
     let sparse = Everything { class: None, odd_name: None, limit: None, ..full.clone() };
     let schema: serde_json::Value = serde_json::from_str(&loom::application::<World>().schema())?;
-    println!("{}", json!({"schema": schema, "samples": [full, sparse]}));
+    println!("{}", json!({"schema": schema, "samples": loom::generated::public_json(&[full, sparse])}));
     Ok(())
 }

@@ -481,7 +481,8 @@ fn needs_declaration(content: &Type) -> bool {
 
 fn without_null(content: &Type) -> Type {
     let Type::Union(choices) = content else { return content.clone() };
-    Type::union(choices.iter().filter(|choice| !matches!(choice, Type::Null | Type::Constant(Value::Null))).cloned())
+    let others = choices.iter().filter(|choice| !matches!(choice, Type::Null | Type::Constant(Value::Null)));
+    if others.clone().count() == choices.len() { content.clone() } else { Type::union(others.cloned()) }
 }
 
 /// The variants of an enum in which none has contents.

@@ -213,7 +213,7 @@ impl Type {
             return Self::Constant(constant.clone());
         }
         if let Some(constants) = schema["enum"].as_array() {
-            return Self::union(constants.iter().cloned().map(Self::Constant));
+            return Self::union(constants.iter().cloned().map(Self::Constant)).among_variants();
         }
         let mut demands = Vec::new();
         if let Some(pointer) = schema["$ref"].as_str() {
@@ -228,7 +228,8 @@ impl Type {
             demands.push(Self::union(kinds.iter().map(|kind| Self::basic(&text(kind), schema))));
         }
         if let Some(choices) = choices {
-            demands.push(Self::read_union(rows(choices)));
+            let union = Self::read_union(rows(choices));
+            demands.push(if schema.get("oneOf").is_some() { union.among_variants() } else { union });
         }
         demands.extend(rows(&schema["allOf"]).iter().map(Self::read));
         if demands.len() > 1 { Self::Intersection(demands) } else { demands.pop().unwrap_or(Self::Any) }
@@ -242,6 +243,11 @@ impl Type {
             }
         }
         if types.len() == 1 { types.remove(0) } else { Self::Union(types) }
+    }
+
+    /// An enum is a union even while it has one variant, since a later build may add another.
+    fn among_variants(self) -> Self {
+        if matches!(self, Self::Union(_)) { self } else { Self::Union(vec![self]) }
     }
 
     fn read_union<'a>(schemas: impl IntoIterator<Item = &'a Value>) -> Self {

@@ -9,7 +9,7 @@ use serde_derive_internals::attr::{Default, Name, TagType};
 use syn::punctuated::Punctuated;
 use syn::{Attribute, Error, Meta, Token, Type};
 
-use super::DECODE_BOXED;
+use super::{DECODE_BOXED, READ_PART};
 
 /// The options that only choose names, defaults and tags. A few more are allowed where they lose nothing.
 const HARMLESS: &str =
@@ -89,7 +89,9 @@ impl Mistakes {
             self.check_options(&field.original.attrs, |name, option| match name {
                 "skip" => is_phantom(field.ty),
                 "skip_serializing_if" => is_left_out_only_at_default(field, has_defaults),
-                "deserialize_with" => option.to_token_stream().to_string().contains(DECODE_BOXED),
+                "deserialize_with" => {
+                    [DECODE_BOXED, READ_PART].iter().any(|own| option.to_token_stream().to_string().contains(own))
+                }
                 _ => false,
             });
             if let Some(ident) = field.original.ident.as_ref().filter(|_| !field.attrs.flatten()) {

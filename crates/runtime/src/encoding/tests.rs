@@ -136,7 +136,7 @@ fn whole() -> impl Strategy<Value = Whole> {
 
 fn written(value: &impl Serialize, form: Form) -> Vec<u8> {
     let mut on_heap = Vec::new();
-    let mut on_stack = Buffer::new();
+    let mut on_stack = Buffer::default();
     write(&mut on_heap, value, form, VALUE_DEPTH).unwrap();
     write(&mut on_stack, value, form, VALUE_DEPTH).unwrap();
     assert_eq!(on_heap, on_stack.bytes());
@@ -164,7 +164,10 @@ proptest! {
 
     #[test]
     fn clients_get_plain_message_pack(value in whole()) {
-        prop_assert_eq!(written(&value, Form::Public), written_by_library(&value));
+        match write(&mut Tally::default(), &value, Form::Public, VALUE_DEPTH) {
+            Ok(()) => prop_assert_eq!(written(&value, Form::Public), written_by_library(&value)),
+            Err(_) => prop_assert!(format!("{value:?}").contains("Some(None): "), "only that key is refused"),
+        }
     }
 
     #[test]

@@ -2,43 +2,62 @@
 //!
 //! A scan of the bytes can't do that alone. Options and newtypes recurse without taking a byte, and `serde_json::Value`
 //! starts a new parser on the string under [`RAW_JSON`].
+//!
+//! Around a parser of JSON, a guard also reads the [forms](crate::json_forms) that a plain parser does not know.
+
+mod json;
 
 use std::cell::Cell;
 use std::fmt;
 
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Visitor};
 
+pub use self::json::{read_buffered, read_json};
+use super::READ_DEPTH;
 use super::depth::{Depth, TooDeep};
-use super::{RAW_JSON, READ_DEPTH};
+use crate::json_forms::RAW_JSON;
 
 /// Wraps a deserializer, and in turn all that it is given and hands out, to carry the depth along.
-pub(super) struct Guard<T> {
+pub struct Guard<T, const JSON: bool = false> {
     inner: T,
-    place: Place,
+    place: Place<JSON>,
+}
+
+/// Who has written a value. A client may not use the reserved key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sender {
+    Client,
+    Node,
 }
 
 #[derive(Clone, Copy)]
-struct Place {
+struct Place<const JSON: bool> {
     depth: Depth,
     is_key: bool,
+    sender: Sender,
 }
 
 impl<T> Guard<T> {
     #[inline]
-    pub(super) fn new(deserializer: T) -> Self {
-        Place { depth: Depth::limit(READ_DEPTH), is_key: false }.guard(deserializer)
+    pub fn new(deserializer: T) -> Self {
+        Place::top(Sender::Client).guard(deserializer)
     }
 }
 
-impl Place {
+impl<const JSON: bool> Place<JSON> {
     #[inline]
-    fn guard<T>(self, inner: T) -> Guard<T> {
+    fn top(sender: Sender) -> Self {
+        Self { depth: Depth::limit(READ_DEPTH), is_key: false, sender }
+    }
+
+    #[inline]
+    fn guard<T>(self, inner: T) -> Guard<T, JSON> {
         Guard { inner, place: self }
     }
 
     #[inline]
     fn enter<E: de::Error>(self) -> Result<Self, E> {
-        Ok(Self { depth: self.depth.enter().map_err(too_deep)?, is_key: false })
+        Ok(Self { depth: self.depth.enter().map_err(too_deep)?, is_key: false, ..self })
     }
 
     #[inline]
@@ -48,7 +67,7 @@ impl Place {
 
     #[inline]
     fn check_text<E: de::Error>(self, text: &str) -> Result<(), E> {
-        if self.is_key && text == RAW_JSON {
+        if self.is_key && text == RAW_JSON && self.sender == Sender::Client {
             return Err(E::custom(format_args!("the key `{RAW_JSON}` is reserved")));
         }
         Ok(())
@@ -95,20 +114,37 @@ macro_rules! guards_the_visitor {
     )*};
 }
 
+macro_rules! has_a_form_in_json {
+    ($($method:ident($($name:ident: $ty:ty)?) => $read:expr,)*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, $($name: $ty,)? visitor: V) -> Result<V::Value, Self::Error> {
+            if JSON { $read(self.inner, visitor) } else { self.inner.$method($($name,)? self.place.guard(visitor)) }
+        }
+    )*};
+}
+
 type Names = &'static [&'static str];
 
-impl<'de, D: Deserializer<'de>> Deserializer<'de> for Guard<D> {
+impl<'de, D: Deserializer<'de>, const JSON: bool> Deserializer<'de> for Guard<D, JSON> {
     type Error = D::Error;
 
     guards_the_visitor! {
-        deserialize_any() deserialize_ignored_any() deserialize_bool() deserialize_f32() deserialize_f64()
-        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64() deserialize_u128()
-        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64() deserialize_i128()
+        deserialize_any() deserialize_ignored_any() deserialize_bool()
+        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64()
+        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64()
         deserialize_char() deserialize_str() deserialize_string() deserialize_identifier()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_seq() deserialize_map()
-        deserialize_unit() deserialize_unit_struct(name: &'static str)
+        deserialize_unit()
         deserialize_tuple(length: usize) deserialize_tuple_struct(name: &'static str, length: usize)
         deserialize_struct(name: &'static str, fields: Names) deserialize_enum(name: &'static str, variants: Names)
+    }
+
+    has_a_form_in_json! {
+        deserialize_f32() => json::float::<true, _, _>,
+        deserialize_f64() => json::float::<false, _, _>,
+        deserialize_u128() => json::wide_integer::<false, _, _>,
+        deserialize_i128() => json::wide_integer::<true, _, _>,
+        deserialize_unit_struct(name: &'static str) => json::unit_struct,
     }
 
     #[inline]
@@ -150,7 +186,7 @@ macro_rules! descends {
     )*};
 }
 
-impl<'de, V: Visitor<'de>> Visitor<'de> for Guard<V> {
+impl<'de, V: Visitor<'de>, const JSON: bool> Visitor<'de> for Guard<V, JSON> {
     type Value = V::Value;
 
     fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -175,7 +211,7 @@ impl<'de, V: Visitor<'de>> Visitor<'de> for Guard<V> {
     }
 }
 
-impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Guard<S> {
+impl<'de, S: DeserializeSeed<'de>, const JSON: bool> DeserializeSeed<'de> for Guard<S, JSON> {
     type Value = S::Value;
 
     #[inline]
@@ -184,7 +220,7 @@ impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Guard<S> {
     }
 }
 
-impl<'de, A: de::SeqAccess<'de>> de::SeqAccess<'de> for Guard<A> {
+impl<'de, A: de::SeqAccess<'de>, const JSON: bool> de::SeqAccess<'de> for Guard<A, JSON> {
     type Error = A::Error;
 
     #[inline]
@@ -198,12 +234,17 @@ impl<'de, A: de::SeqAccess<'de>> de::SeqAccess<'de> for Guard<A> {
     }
 }
 
-impl<'de, A: de::MapAccess<'de>> de::MapAccess<'de> for Guard<A> {
+impl<'de, A: de::MapAccess<'de>, const JSON: bool> de::MapAccess<'de> for Guard<A, JSON> {
     type Error = A::Error;
 
     #[inline]
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, A::Error> {
-        self.inner.next_key_seed(Place { is_key: true, ..self.place }.guard(seed))
+        if JSON {
+            let Place { depth, sender, .. } = self.place;
+            self.inner.next_key_seed(json::KeySeed(seed, Place { depth, is_key: true, sender }))
+        } else {
+            self.inner.next_key_seed(Place { is_key: true, ..self.place }.guard(seed))
+        }
     }
 
     #[inline]
@@ -217,9 +258,9 @@ impl<'de, A: de::MapAccess<'de>> de::MapAccess<'de> for Guard<A> {
     }
 }
 
-impl<'de, A: de::EnumAccess<'de>> de::EnumAccess<'de> for Guard<A> {
+impl<'de, A: de::EnumAccess<'de>, const JSON: bool> de::EnumAccess<'de> for Guard<A, JSON> {
     type Error = A::Error;
-    type Variant = Guard<A::Variant>;
+    type Variant = Guard<A::Variant, JSON>;
 
     #[inline]
     fn variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<(S::Value, Self::Variant), A::Error> {
@@ -228,7 +269,7 @@ impl<'de, A: de::EnumAccess<'de>> de::EnumAccess<'de> for Guard<A> {
     }
 }
 
-impl<'de, A: de::VariantAccess<'de>> de::VariantAccess<'de> for Guard<A> {
+impl<'de, A: de::VariantAccess<'de>, const JSON: bool> de::VariantAccess<'de> for Guard<A, JSON> {
     type Error = A::Error;
 
     guards_the_visitor!(tuple_variant(length: usize) struct_variant(fields: Names));

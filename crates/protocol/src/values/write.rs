@@ -2,17 +2,18 @@
 
 use std::fmt::{self, Display};
 
-use loom_protocol::message_pack::SOME;
 use rmp::Marker;
 use serde::ser::{self, Serialize, SerializeMap};
 
 use super::depth::{Depth, TooDeep};
+use super::order;
 use super::sink::Sink;
-use super::{RAW_JSON, order};
+use crate::json_forms::{KEY_DEPTH, RAW_JSON, resembles_none};
+use crate::message_pack::SOME;
 
 /// Who will read the bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Form {
+pub enum Form {
     /// Loom, which must get the same value back.
     Exact,
     /// A client, who gets plain MessagePack. As in JSON, `Some(None)` is then null.
@@ -21,7 +22,7 @@ pub(super) enum Form {
 
 /// Why a value can't be encoded.
 #[derive(Debug, thiserror::Error)]
-pub(super) enum WriteError {
+pub enum WriteError {
     #[error(transparent)]
     TooDeep(#[from] TooDeep),
     #[error("a value could not be encoded: {0}")]
@@ -39,13 +40,13 @@ type Written = Result<(), WriteError>;
 
 /// Appends `value`, which may nest `levels` deep.
 #[inline]
-pub(super) fn write(sink: &mut impl Sink, value: &(impl Serialize + ?Sized), form: Form, levels: u16) -> Written {
-    value.serialize(Encoder { sink, depth: Depth::limit(levels), form, somes: 0, is_key: false })
+pub fn write(sink: &mut impl Sink, value: &(impl Serialize + ?Sized), form: Form, levels: u16) -> Written {
+    value.serialize(Encoder { sink, depth: Depth::limit(levels), form, somes: 0, is_key: false, keys: 0 })
 }
 
 /// Appends the header of a map.
 #[inline]
-pub(super) fn write_map_header(sink: &mut impl Sink, entries: u32) {
+pub fn write_map_header(sink: &mut impl Sink, entries: u32) {
     put_header(sink, Shape::Map, entries);
 }
 
@@ -57,6 +58,8 @@ struct Encoder<'a, S> {
     /// How many `Some`s lie directly around the value. They are written only if it turns out to be nil.
     somes: u8,
     is_key: bool,
+    /// How many keys the value is, or lies within.
+    keys: u16,
 }
 
 /// What has a length.
@@ -144,11 +147,27 @@ impl<'a, S: Sink> Encoder<'a, S> {
 
     #[inline]
     fn open(self, shape: Shape, declared: Option<usize>) -> Result<Items<'a, S>, WriteError> {
-        let Self { sink, depth, form, .. } = self;
+        let Self { sink, depth, form, keys, .. } = self;
         if let Some(length) = declared {
             put_length(sink, shape, length)?;
         }
-        Ok(Items { body: sink.length(), sink, depth: depth.enter()?, form, shape, declared, written: 0 })
+        Ok(Items { body: sink.length(), sink, depth: depth.enter()?, form, keys, shape, declared, written: 0 })
+    }
+
+    #[inline]
+    fn is_optional_key(&self) -> bool {
+        self.is_key && self.somes > 0 && self.form == Form::Public
+    }
+
+    #[inline(always)]
+    fn text(self, text: &str) -> Written {
+        if self.is_optional_key() && resembles_none(text) {
+            let length = u16::try_from(text.len()).map_err(|_| refuse("a key has too many quotes"))?;
+            put_marked!(self.sink, Str32, u32::from(length));
+            self.sink.put(text.as_bytes());
+            return Ok(());
+        }
+        put_string(self.sink, Shape::Text, text.as_bytes())
     }
 }
 
@@ -257,7 +276,7 @@ impl<'a, S: Sink> ser::Serializer for Encoder<'a, S> {
         if self.is_key && text == RAW_JSON {
             return Err(refuse(format_args!("the key `{RAW_JSON}` is reserved")));
         }
-        put_string(self.sink, Shape::Text, text.as_bytes())
+        self.text(text)
     }
 
     fn collect_str<T: Display + ?Sized>(self, text: &T) -> Written {
@@ -270,6 +289,9 @@ impl<'a, S: Sink> ser::Serializer for Encoder<'a, S> {
             }
         }
 
+        if self.is_optional_key() {
+            return self.serialize_str(&text.to_string());
+        }
         let body = self.sink.length();
         fmt::write(&mut Text(self.sink), format_args!("{text}")).map_err(refuse)?;
         let length = self.sink.length() - body;
@@ -287,6 +309,8 @@ impl<'a, S: Sink> ser::Serializer for Encoder<'a, S> {
             for _ in 0..self.somes {
                 self.sink.put(&[SOME]);
             }
+        } else if self.somes > 0 && self.keys > 0 {
+            return Err(refuse("a key holds `Some` of nothing, which clients could not tell from `None`"));
         }
         self.sink.put(&[Marker::Null.to_u8()]);
         Ok(())
@@ -313,7 +337,7 @@ impl<'a, S: Sink> ser::Serializer for Encoder<'a, S> {
 
     #[inline]
     fn serialize_unit_variant(self, _: &'static str, _: u32, variant: &'static str) -> Written {
-        put_string(self.sink, Shape::Text, variant.as_bytes())
+        self.text(variant)
     }
 
     #[inline]
@@ -391,6 +415,7 @@ struct Items<'a, S> {
     sink: &'a mut S,
     depth: Depth,
     form: Form,
+    keys: u16,
     shape: Shape,
     /// Where the first item begins.
     body: usize,
@@ -402,7 +427,14 @@ struct Items<'a, S> {
 impl<S: Sink> Items<'_, S> {
     #[inline]
     fn encoder(&mut self, is_key: bool) -> Encoder<'_, S> {
-        Encoder { sink: self.sink, depth: self.depth, form: self.form, somes: 0, is_key }
+        Encoder {
+            sink: self.sink,
+            depth: self.depth,
+            form: self.form,
+            somes: 0,
+            is_key,
+            keys: self.keys + u16::from(is_key),
+        }
     }
 
     /// Writes an array's item, or the value that completes a map's entry.
@@ -418,11 +450,11 @@ impl<S: Sink> Items<'_, S> {
         items: impl Iterator<Item = T>,
         add: impl Fn(&mut Items<'_, Vec<u8>>, T) -> Written,
     ) -> Written {
-        let (depth, form, shape) = (self.depth, self.form, self.shape);
+        let Self { depth, form, keys, shape, .. } = *self;
         let mut encoded = Vec::new();
         for item in items {
             let mut bytes = Vec::new();
-            add(&mut Items { sink: &mut bytes, depth, form, shape, body: 0, declared: None, written: 0 }, item)?;
+            add(&mut Items { sink: &mut bytes, depth, form, keys, shape, body: 0, declared: None, written: 0 }, item)?;
             encoded.push(bytes);
         }
         encoded.sort_unstable_by(|one, other| order::compare(one, other));
@@ -481,6 +513,11 @@ impl<S: Sink> SerializeMap for Items<'_, S> {
 
     #[inline]
     fn serialize_key<T: Serialize + ?Sized>(&mut self, key: &T) -> Written {
+        if self.form == Form::Public && self.keys >= KEY_DEPTH.into() {
+            return Err(refuse(format_args!(
+                "clients can't read keys that lie within keys more than {KEY_DEPTH} deep"
+            )));
+        }
         key.serialize(self.encoder(true))
     }
 

@@ -1,7 +1,7 @@
 //! Where the encoder's bytes go: to the heap, to the stack, or nowhere.
 
 /// Takes the encoder's bytes.
-pub(super) trait Sink {
+pub trait Sink {
     /// Whether only the number of bytes matters. It may then be too high, if that saves a branch.
     const ONLY_COUNTS: bool = false;
 
@@ -31,7 +31,7 @@ impl Sink for Vec<u8> {
 
 /// Keeps none of the bytes.
 #[derive(Default)]
-pub(super) struct Tally {
+pub struct Tally {
     length: usize,
 }
 
@@ -53,21 +53,23 @@ impl Sink for Tally {
 }
 
 /// The encoder writes a byte or two at a time. A `SmallVec` makes two calls to `memmove` of each such write.
-pub(super) struct Buffer {
+pub struct Buffer {
     length: usize,
     small: [u8; 128],
     /// Holds everything, once `length` has passed the end of `small`.
     large: Vec<u8>,
 }
 
-impl Buffer {
+impl Default for Buffer {
     #[inline]
-    pub(super) fn new() -> Self {
+    fn default() -> Self {
         Self { length: 0, small: [0; 128], large: Vec::new() }
     }
+}
 
+impl Buffer {
     #[inline]
-    pub(super) fn bytes(&self) -> &[u8] {
+    pub fn bytes(&self) -> &[u8] {
         self.small.get(..self.length).unwrap_or(&self.large)
     }
 

@@ -7,7 +7,7 @@ const MAX_WRAPPERS: u16 = 32;
 /// A value that nests more deeply than it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("passed the limit VALUE_DEPTH")]
-pub(super) struct TooDeep;
+pub struct TooDeep;
 
 /// The nesting that is still allowed at one place in a value.
 #[derive(Clone, Copy)]

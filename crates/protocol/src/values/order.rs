@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use loom_protocol::message_pack::{Token, Tokens};
+use crate::message_pack::{Token, Tokens};
 
 /// Compares two encoded values part by part: numbers by value, strings by their bytes, and lists as a dictionary does.
 pub(super) fn compare(one: &[u8], other: &[u8]) -> Ordering {

@@ -1,0 +1,166 @@
+//! Each leaf type, within each container, key and tag, comes back equal from the store and from a client of either encoding.
+
+use std::any::type_name;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+use std::marker::PhantomData;
+use std::net::IpAddr;
+use std::num::NonZero;
+use std::ops::Bound;
+use std::time::Duration;
+
+use loom::generated::{decode_arguments, encode, public_json};
+use loom::{Data, Name, Raw};
+use loom_protocol::{Encoding, Payload};
+use serde_json::json;
+use serde_json::value::RawValue;
+
+#[loom::data]
+#[derive(Eq, PartialOrd, Ord)]
+struct Member<T> {
+    it: T,
+}
+
+#[loom::data]
+#[derive(Eq, PartialOrd, Ord)]
+struct Newtype<T>(T);
+
+#[loom::data]
+#[derive(Eq, PartialOrd, Ord)]
+struct Unit;
+
+#[loom::data]
+#[derive(Eq, PartialOrd, Ord)]
+#[serde(rename_all = "lowercase")]
+enum External<T> {
+    Null,
+    One(T),
+    Pair(T, bool),
+    Named { it: T },
+}
+
+/// JSON with sorted keys has its content before its tag.
+#[loom::data]
+#[serde(tag = "t", content = "c")]
+enum Adjacent<T> {
+    One(T),
+    Pair(T, bool),
+    Named { it: T },
+}
+
+#[loom::data]
+#[derive(Eq, PartialOrd, Ord)]
+#[serde(tag = "is")]
+enum Internal<T> {
+    Held(Member<T>),
+    Named { it: T, next: Option<Box<Self>> },
+}
+
+trait Sample: Data + Clone + Debug {}
+
+impl<T: Data + Clone + Debug> Sample for T {}
+
+fn comes_back<T: Sample>(it: T) {
+    let value = Member { it };
+    let check = |way: &str, back: Result<Member<T>, String>| {
+        assert_eq!(back.map(|it| format!("{it:?}")), Ok(format!("{value:?}")), "a {} {way}", type_name::<T>());
+    };
+    let at_node = |args: &Payload| decode_arguments(args).map_err(|error| error.message);
+    let shown = Payload { encoding: Encoding::Json, bytes: public_json(&value).unwrap().to_string().into_bytes() };
+    check("as it is stored", at_node(&Payload { encoding: Encoding::Binary, bytes: encode(&value) }));
+    check("that a JSON client sends back", at_node(&shown));
+    check("that a Rust client reads from JSON", shown.to_value().map_err(|error| error.0));
+    check("from a Rust client", at_node(&Payload::from_value(Encoding::Binary, &value).unwrap()));
+    check("from a Rust client, in JSON", at_node(&Payload::from_value(Encoding::Json, &value).unwrap()));
+}
+
+fn in_containers<T: Sample>(leaf: &T) -> impl Sample {
+    let it = || leaf.clone();
+    let external = [External::Null, External::One(it()), External::Pair(it(), true), External::Named { it: it() }];
+    let adjacent = vec![Adjacent::One(it()), Adjacent::Pair(it(), true), Adjacent::Named { it: it() }];
+    let map = BTreeMap::from([(7, Box::new(it()))]);
+    (Newtype(it()), Some((it(),)), Ok::<T, T>(it()), Bound::Included(it()), it()..it(), map, external, adjacent)
+}
+
+fn in_tags<T: Sample>(it: T) -> Internal<T> {
+    Internal::Named { it: it.clone(), next: Some(Box::new(Internal::Held(Member { it }))) }
+}
+
+fn anywhere<T: Sample, const N: usize>(leaves: [T; N]) {
+    for leaf in leaves {
+        comes_back((in_containers(&leaf), in_tags(in_containers(&leaf))));
+    }
+}
+
+/// For what does not compile within an internally tagged enum.
+fn outside_tags<T: Sample, const N: usize>(leaves: [T; N]) {
+    leaves.iter().map(in_containers).for_each(comes_back);
+}
+
+fn as_keys<K: Sample + Ord>(keys: &[K]) -> impl Sample {
+    fn map<K: Clone, L: Ord>(keys: &[K], wrap: fn(K) -> L) -> BTreeMap<L, u8> {
+        keys.iter().cloned().map(wrap).zip(1..).collect()
+    }
+    let nested = map(keys, |key| BTreeMap::from([(key, 0)]));
+    Adjacent::One((map(keys, |key| key), map(keys, Newtype), map(keys, |key| (key, 1)), nested))
+}
+
+fn keys<K: Sample + Ord, const N: usize>(keys: [K; N]) {
+    for some in keys.chunks(1).chain([&keys[..]]) {
+        comes_back((as_keys(some), in_tags(as_keys(some))));
+    }
+}
+
+macro_rules! cases {
+    ($($name:ident: $case:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            $case;
+        }
+    )*};
+}
+
+const TEXTS: [&str; 9] = ["", "null", "\"null\"", "\"\"null\"", "null\"", "NaN", "5", "[1]", "{\"é\\\n"];
+
+cases! {
+    integers: anywhere([(u64::MAX, i64::MIN, NonZero::<i8>::MIN, true)]);
+    wide_integers: outside_tags([(u128::MAX, i128::MIN, NonZero::<u128>::MAX), (5, -5, NonZero::<u128>::MIN)]);
+    doubles: anywhere([0.1 + 0.2, -0.0, 1e300, f64::NAN, f64::INFINITY, f64::NEG_INFINITY]);
+    singles: anywhere([0.1, 7.038531e-26, f32::MAX, f32::NAN, f32::NEG_INFINITY]);
+    texts: anywhere(TEXTS.map(String::from));
+    nothing: anywhere([((), Unit, PhantomData::<u8>, None::<u8>, [0_u8; 0])]);
+    others: anywhere([('😀', Duration::MAX, IpAddr::from([10, 0, 0, 1]), BTreeSet::from([1, 2]))]);
+    any_values: anywhere([(json!({"null": [1, -2.5, "NaN", null]}), Raw::encode(&json!({"5": [1, "x"]})).unwrap())]);
+    json_text: outside_tags(["{\"sword\":[1]}", "null"].map(|text| RawValue::from_string(text.into()).unwrap()));
+    integer_keys: keys([i64::MIN, 0, 5]);
+    wide_keys: comes_back((as_keys(&[5, u128::MAX]), as_keys(&[Some(-5_i128), None])));
+    bool_keys: keys([false, true]);
+    text_keys: keys(TEXTS.map(String::from));
+    optional_text_keys: keys(TEXTS.map(|text| (!text.is_empty()).then(|| text.to_owned())));
+    optional_name_keys: keys(["", "null", "red"].map(|name| name.parse::<Name>().ok().map(Newtype)));
+    optional_number_keys: keys([None, Some(5)]);
+    letter_keys: keys(['"', '5']);
+    address_keys: keys([IpAddr::from([10, 0, 0, 1]), IpAddr::from([1_u16; 8])]);
+    empty_keys: (keys([()]), keys([Unit]));
+    variant_keys: keys([None, Some(External::Null), Some(External::One(1)), Some(External::Named { it: 2 })]);
+    tagged_keys: keys([in_tags(BTreeMap::from([(1, 2)]))]);
+    list_keys: keys([vec![], vec![Duration::MAX]]);
+}
+
+#[test]
+fn a_key_that_clients_could_not_read_is_not_written() {
+    fn within<K: Ord>(key: K) -> BTreeMap<K, u8> {
+        BTreeMap::from([(key, 1)])
+    }
+    let deepest = within(within(within(within(vec![""; 5000]))));
+    assert!(public_json(&deepest).is_some());
+    assert_eq!(public_json(&within(within(within(within(within(1)))))), None);
+    assert_eq!(public_json(&BTreeMap::from([(None, 500), (Some(None::<u8>), 1)])), None);
+}
+
+#[test]
+fn json_that_a_binary_client_sends_back_is_read_as_json() {
+    let value = Member { it: (BTreeMap::from([(5, f64::INFINITY)]), in_tags(BTreeMap::from([((1, -2), 3)]))) };
+    let args = Payload::from_value(Encoding::Binary, &public_json(&value)).unwrap();
+    assert_eq!(decode_arguments(&args), Ok(value));
+}
