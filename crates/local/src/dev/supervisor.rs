@@ -27,6 +27,11 @@ pub(super) struct Supervisor {
     /// The last build that all nodes ran.
     proven: Build,
     wanted: Build,
+    /// The builds since the proven one that some node has been started with, and that have not failed, oldest first.
+    hopeful: Vec<Build>,
+    /// Whether any node has been started with another build since. The cluster may then refuse the proven one.
+    is_proof_old: bool,
+    is_going_back: bool,
     /// Set during a rolling restart, to when it next tells what it waits for.
     next_report: Option<Instant>,
 }
@@ -40,17 +45,23 @@ impl Supervisor {
             restarts: vec![None; nodes],
             proven: build.clone(),
             wanted: build,
+            hopeful: Vec::new(),
+            is_proof_old: false,
+            is_going_back: false,
             next_report: None,
         }
     }
 
     pub(super) fn roll_in(&mut self, build: Build) {
         println!("The program was rebuilt. Rolling it in, one node at a time…");
-        self.wanted = build;
+        (self.wanted, self.is_going_back) = (build, false);
+        for node in self.cluster.all().filter(|&node| self.cluster.pid(node).is_none()) {
+            self.restarts[node].get_or_insert_with(Instant::now);
+        }
         self.next_report = Some(Instant::now() + SILENT_WAIT);
     }
 
-    /// Fails only if a node fails with a build that has worked before.
+    /// Fails only if a node fails with the only build that has been tried since all last ran.
     pub(super) fn step(&mut self) -> Result<()> {
         for (node, status) in self.cluster.take_exits() {
             let name = self.cluster.name(node);
@@ -94,8 +105,8 @@ impl Supervisor {
                 self.next_report = Some(Instant::now() + SILENT_WAIT);
             }
         } else {
-            println!("All nodes run the {} build.", if self.wanted == self.proven { "earlier" } else { "new" });
-            self.proven = self.wanted.clone();
+            println!("All nodes run the {} build.", if self.is_going_back { "earlier" } else { "new" });
+            (self.proven, self.hopeful, self.is_proof_old) = (self.wanted.clone(), Vec::new(), false);
             self.next_report = None;
         }
         Ok(())
@@ -104,6 +115,10 @@ impl Supervisor {
     fn start(&mut self, node: usize) -> Result<()> {
         self.restarts[node] = None;
         self.builds[node] = self.wanted.clone();
+        if self.wanted != self.proven && !self.hopeful.contains(&self.wanted) {
+            self.hopeful.push(self.wanted.clone());
+            self.is_proof_old = true;
+        }
         self.cluster.options_mut().binary = Some(self.wanted.program().into());
         if let Err(error) = self.cluster.spawn(node) {
             return self.fail(node, error);
@@ -114,13 +129,21 @@ impl Supervisor {
 
     /// Gives up the build with which a node has failed.
     fn fail(&mut self, node: usize, error: anyhow::Error) -> Result<()> {
-        if self.builds[node] == self.proven {
+        let failed = &self.builds[node];
+        if *failed == self.proven && !self.is_proof_old {
             return Err(error);
         }
         println!("{error:#}");
-        if self.builds[node] == self.wanted {
+        self.hopeful.retain(|build| build != failed);
+        if *failed == self.wanted {
+            if *failed == self.proven {
+                println!("The earlier build does not work any more. The data stays: mend the program, and rebuild it.");
+                self.next_report = None;
+                return Ok(());
+            }
             println!("The new build does not work. Going back to the earlier one…");
-            self.wanted = self.proven.clone();
+            // The cluster remembers every build that it has let in, and refuses one that would lose what those store.
+            (self.wanted, self.is_going_back) = (self.hopeful.last().unwrap_or(&self.proven).clone(), true);
         }
         self.restarts[node] = Some(Instant::now());
         Ok(())

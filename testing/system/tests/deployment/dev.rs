@@ -4,7 +4,7 @@ use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::mpsc;
 
@@ -98,13 +98,48 @@ fn a_dev_clusters_data_outlives_it_if_asked() {
     assert!(String::from_utf8_lossy(&resized.stderr).contains("a cluster of 3 nodes"), "{resized:?}");
 }
 
-#[test]
-fn a_dev_cluster_outlives_its_program_refuses_a_broken_build_and_rolls_a_good_one_in() {
+/// Three nodes of the guild's first build, and their program, which can be rebuilt.
+fn guild() -> (tempfile::TempDir, PathBuf, Dev) {
     let folder = tempfile::tempdir().unwrap();
     let program = folder.path().join("guild");
     // A file that this process had open for writing could be inherited by another test's child, and then not be run.
     assert!(Command::new("cp").arg(TEST_APP).arg(&program).status().unwrap().success());
     let dev = Dev::start(dev(&program, &["--nodes", "3"]).env("LOOM_TEST_APP", "guild-first"));
+    (folder, program, dev)
+}
+
+#[test]
+fn a_dev_cluster_outlives_builds_that_fail_amid_a_roll() {
+    let (folder, program, dev) = guild();
+    let (caller, stop) = (dev.caller(None), folder.path().join("stop"));
+    caller.call("/", "enlist", json!({"hero": "ada"})).unwrap();
+    let added = format!("LOOM_TEST_APP=guild-added exec '{TEST_APP}' \"$@\"");
+
+    // This build can't finish its roll before the broken one comes, and later it no longer starts.
+    fs::write(&stop, "sleep").unwrap();
+    let stop_file = format!("'{}'", stop.display());
+    rebuild(
+        &program,
+        &format!("while grep -qs sleep {stop_file}; do sleep 0.1; done; [ -e {stop_file} ] && exit 1; {added}"),
+    );
+    dev.until("n0 runs again");
+    rebuild(&program, "exit 1");
+    dev.until("Going back");
+    fs::remove_file(&stop).unwrap();
+    dev.until("All nodes run the earlier build");
+    assert_eq!(caller.call("/hero:ada", "fame", json!({})).unwrap(), 0);
+
+    fs::write(&stop, "").unwrap();
+    rebuild(&program, "exit 2");
+    dev.until("The data stays");
+    rebuild(&program, &added);
+    dev.until("All nodes run the new build");
+    assert_eq!(caller.call("/hero:ada", "fame", json!({})).unwrap(), 0);
+}
+
+#[test]
+fn a_dev_cluster_outlives_its_program_refuses_a_broken_build_and_rolls_a_good_one_in() {
+    let (_folder, program, dev) = guild();
     let caller = dev.caller(None);
     caller.call("/", "enlist", json!({"hero": "ada"})).unwrap();
     assert_eq!(caller.call("/hero:ada", "fame", json!({})).unwrap_err().code(), Some("unknown_event"));
