@@ -72,6 +72,7 @@ pub struct Standalone {
     /// The latest revision of the shared tables.
     revision: Rc<crate::state::shared::Revision>,
     visits: crate::background::Keeping,
+    keeps_transcripts: bool,
 }
 
 impl Standalone {
@@ -104,6 +105,7 @@ impl Standalone {
             tries: Vec::new(),
             revision: Rc::default(),
             visits: crate::background::Keeping::Always,
+            keeps_transcripts: false,
         };
         world.place_of(ROOT_SHARD);
         world
@@ -236,6 +238,18 @@ impl Standalone {
                 data: Payload { encoding: Encoding::Binary, bytes: data.into_vec() },
             }));
         }
+    }
+
+    /// From now on, remembers every output for [`Self::transcript`].
+    pub fn keep_transcripts(&mut self) {
+        self.keeps_transcripts = true;
+    }
+
+    /// What a subscriber of `context` that never left would have got.
+    pub fn transcript(&mut self, context: &Path) -> &[Vec<u8>] {
+        let owner = self.owner(context);
+        let transcripts = self.shards[owner].engine.parts.background.outputs.transcripts.as_ref();
+        transcripts.and_then(|all| all.get(context)).map_or(&[], Vec::as_slice)
     }
 
     /// Every dead letter, in the order of their ids.
@@ -379,6 +393,9 @@ impl Standalone {
     fn wake(&mut self, place: usize) -> &mut Shard {
         self.busy.insert(place);
         let shard = &mut self.shards[place];
+        if self.keeps_transcripts {
+            shard.engine.parts.background.outputs.transcripts.get_or_insert_default();
+        }
         shard.catch_up(self.now);
         shard.engine.parts.core.fixed_seed = Some(self.seed);
         shard.engine.parts.core.state.advance_clock(self.clock);

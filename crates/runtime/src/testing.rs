@@ -1,6 +1,7 @@
 //! Runs an application's events in a plain `#[test]`: the real engine, in memory, with a fake clock and no cluster.
 
 mod facts;
+mod names;
 mod tasks;
 mod views;
 mod visits;
@@ -91,6 +92,7 @@ impl<R: Root> Sandbox<R> {
     fn with_layout(layout: Layout) -> Self {
         let code = Arc::new(Build(application::<R>().into()));
         let mut engine = Standalone::with_layout(code.clone(), START_MS, layout);
+        engine.keep_transcripts();
         // Even an empty root has an upgrade due then, which the readers of its shared tables need.
         if R::VERSION > 1 {
             engine.set_builds(Builds::new(&stored::describe::<R>(), &[]));
@@ -117,7 +119,7 @@ impl<R: Root> Sandbox<R> {
         Player { sandbox: self, caller: player(subject) }
     }
 
-    /// Sends an event in JSON, as one of the application's servers would.
+    /// Sends an event in JSON, as one of the application's servers would. `to` is a path, or the `kind:name` of a findable context.
     #[track_caller]
     pub fn call(&self, to: &str, event: &str, args: Value) -> Result<Value, Declined> {
         self.call_from(&server(), to, event, &args)
@@ -207,7 +209,9 @@ impl<R: Root> Sandbox<R> {
     #[track_caller]
     fn call_from(&self, caller: &Caller, to: &str, event: &str, args: &Value) -> Result<Value, Declined> {
         let args = Payload { encoding: Encoding::Json, bytes: args.to_string().into_bytes() };
-        settle(self.engine.borrow_mut().call(caller, &parse(to), event, args))
+        let to = self.resolve(caller, to)?;
+        let outcome = self.engine.borrow_mut().call(caller, &to, event, args);
+        result_of(outcome).map(|result| in_json(&result))
     }
 }
 
@@ -351,9 +355,17 @@ fn read<T: DeserializeOwned>(payload: &Payload) -> T {
     decode(&payload.bytes).expect("results and outputs can be read back")
 }
 
+fn in_json(payload: &Payload) -> Value {
+    payload.to_json().expect("results and outputs have a form in JSON")
+}
+
 fn settle<T: DeserializeOwned>(outcome: Outcome) -> Result<T, Declined> {
+    result_of(outcome).map(|result| read(&result))
+}
+
+fn result_of(outcome: Outcome) -> Result<Payload, Declined> {
     match outcome {
-        Outcome::Ok(_, result) => Ok(read(&result)),
+        Outcome::Ok(_, result) => Ok(result),
         Outcome::Rejected(_, it) => Err(Declined {
             code: it.code.into(),
             message: it.message,

@@ -1,7 +1,7 @@
 //! Visits, and what each player gets of a context's outputs.
 
 use loom_protocol::receivers::Receivers;
-use loom_protocol::{Caller, Path, name_of_subject, visit};
+use loom_protocol::{Caller, Encoding, Path, Payload, name_of_subject, visit};
 
 use super::{Declined, Sandbox, Value, json, parse, player, tester};
 use crate::fields::presence::LAPSE;
@@ -43,10 +43,10 @@ impl<R: Root> Sandbox<R> {
 
     #[track_caller]
     pub(super) fn outputs_for(&self, player: Option<&str>, context: &str) -> Vec<Value> {
-        let outputs = self.engine.borrow_mut().outputs(&parse(context), 1).into_iter();
-        let outputs = outputs.map(|output| Receivers::split(output.data.bytes));
+        let outputs = self.engine.borrow_mut().transcript(&parse(context)).to_vec();
+        let outputs = outputs.into_iter().map(Receivers::split);
         let received = outputs.filter(|(receivers, _)| receivers.include(player));
-        received.map(|(_, data)| crate::encoding::decode(&data).expect("outputs can be read back")).collect()
+        received.map(|(_, bytes)| super::in_json(&Payload { encoding: Encoding::Binary, bytes })).collect()
     }
 }
 

@@ -22,6 +22,7 @@ mod large_contexts;
 mod large_intents;
 mod late_changes;
 mod later;
+mod like_a_cluster;
 mod limits;
 mod modules;
 mod namesakes;
