@@ -77,7 +77,11 @@ function answer(url: URL, address: string): object | undefined {
         p50_ms: 2,
         p99_ms: 6 + scatter(ago),
       });
-      return { history: range(300).map((index) => ({ at: now - (299 - index) * 1000, ...second(index) })) };
+      const cpu_by_node = Object.fromEntries(range(800).map((index) => [`n${index}`, scatter(index)]));
+      return {
+        cpu_by_node,
+        history: range(300).map((index) => ({ at: now - (299 - index) * 1000, ...second(index) })),
+      };
     }
     case "/v1/moves":
       return {

@@ -258,10 +258,40 @@ test("the costliest event and context come first, and lead to why their calls we
   await checkLayout(page, "slow");
 });
 
-// This fault is open, and is among the known issues.
-test.fails("calls to a kind that does not exist leave room to count real events", async () => {
+test("calls to a kind that does not exist leave room to count real events", async () => {
   const cluster = await founded({ program: "unruly" });
   for (const round of range(22)) await Promise.all(range(50).map((at) => cluster.send("/shed:1", `e${round}_${at}`)));
   await cluster.call("/", "dawdle", { ms: 100 });
   expect((await cluster.ask("top?by=event")).events.map((row: any) => row.event)).toContain("dawdle");
+});
+
+test("an outage after which the same node leads is listed, however many moves come after it", async () => {
+  const cluster = await emberfall();
+  expect((await cluster.ask("failovers")).failovers).toEqual([]);
+  await cluster.kill(1);
+  cluster.restart(1);
+  await cluster.call(ROOM, "look");
+  const page = await openPage(`${cluster.url()}#view=failovers`);
+  await page.locator(".tag.failover").first().waitFor({ timeout: 20_000 });
+
+  const move = { context: ROOM, from: "n1", to: "n1", pause_ms: 1, why: "operator" };
+  const moves = range(150).map((later) => ({ ...move, at: Date.now() + later }));
+  await page.route("**/v1/moves?*", (route) => route.fulfill({ json: { moves } }));
+  await page.locator(".tag.move").first().waitFor();
+  expect(await page.locator(".tag.failover").count()).toBeGreaterThan(0);
+});
+
+test("a drain that can't finish says so before it begins, and a drained node's CPU is what it measures", async () => {
+  const cluster = await emberfall({ nodes: 3 });
+  expect((await cluster.ask("status")).needed ?? []).toEqual([]);
+  await expect.poll(() => cluster.ask("drain", { node: "n3" }), patiently).toHaveProperty("copies");
+  const page = await openPage(`${cluster.url()}#node=n2`);
+  await nodeRow(page, "n3").getByText("may be stopped").waitFor();
+  await page.getByRole("button", { name: "Drain…" }).click();
+  expect.soft(await page.getByRole("dialog").innerText()).toContain("This drain can't finish");
+  await page.keyboard.press("Escape");
+
+  // It still holds replicas, so each event costs it time.
+  range(16).forEach(() => keepTalking(cluster));
+  await expect.poll(() => nodeRow(page, "n3").innerText(), patiently).toMatch(/[1-9]\d*%/);
 });

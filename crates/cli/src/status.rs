@@ -46,7 +46,7 @@ fn render_status(status: &Value, all_shards: bool) -> String {
     let shards: Vec<_> = rows(&status["shards"]).iter().filter(is_shown).map(with_trouble).collect();
     let mut parts = vec![
         format!("{}\n{}", headline(status), reserves(status)).trim_end().into(),
-        table(rows(&status["nodes"]), NODE_COLUMNS, ""),
+        table(&Vec::from_iter(rows(&status["nodes"]).iter().map(without_unknown_cpu)), NODE_COLUMNS, ""),
     ];
     let drained = rows(&status["nodes"]).iter().filter(|node| node["may_stop"] == true);
     parts.push(
@@ -63,6 +63,15 @@ fn render_status(status: &Value, all_shards: bool) -> String {
     parts.extend(rows(&status["advice"]).iter().map(text));
     parts.retain(|part| !part.is_empty());
     parts.join("\n\n")
+}
+
+/// Only the leader of a shard reports its use of the processor.
+fn without_unknown_cpu(node: &Value) -> Value {
+    let mut shown = node.clone();
+    if node["leads"] == 0 {
+        shown["cpu"] = Value::Null;
+    }
+    shown
 }
 
 /// A shard, with the worst that is so of it as its state.

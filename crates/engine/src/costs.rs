@@ -20,9 +20,11 @@ const MAX_STRIDE: u64 = 64;
 const MIN_TIMED_RUNS: u64 = 1024;
 /// Rates cover the present period and the one before.
 const PERIOD: Duration = Duration::from_secs(3);
-/// A server may call any name. Those beyond this many are counted together, as [`OTHERS`].
+/// Events beyond this many are counted together, as [`OTHERS`].
 const MAX_EVENTS: usize = 1024;
 const OTHERS: &str = "(others)";
+/// Stands for every kind that the application lacks, at which a server may call any name.
+const UNKNOWN: &str = "(unknown)";
 /// Stands for a step of a task or a timer that runs no handler.
 const UPKEEP: &str = "(upkeep)";
 /// A period that has met so many contexts forgets the cheaper half.
@@ -221,7 +223,13 @@ impl Costs {
     }
 
     #[inline]
-    pub(crate) fn begin_run(&mut self, to: &Path, method: &str, trigger: Trigger) -> Ticket {
+    pub(crate) fn begin_run(
+        &mut self,
+        to: &Path,
+        method: &str,
+        trigger: Trigger,
+        may_exist: impl FnOnce() -> bool,
+    ) -> Ticket {
         let stem = stem_of(to);
         for &place in &self.buckets[bucket_of(method)] {
             let account = &mut self.accounts[usize::from(place)];
@@ -229,7 +237,9 @@ impl Costs {
                 return account.ticket(place);
             }
         }
-        let place = self.open_account(to, method, trigger);
+        let kind = to.last().map_or("", |(kind, _)| kind);
+        let place =
+            if may_exist() { self.open_account(kind, method, trigger) } else { self.for_unknown_kinds(trigger) };
         self.accounts[usize::from(place)].ticket(place)
     }
 
@@ -259,10 +269,17 @@ impl Costs {
     }
 
     #[cold]
-    fn open_account(&mut self, to: &Path, method: &str, trigger: Trigger) -> u16 {
+    fn for_unknown_kinds(&mut self, trigger: Trigger) -> u16 {
+        let is_it = |account: &Account| &*account.method == UNKNOWN && account.trigger == trigger;
+        let open = self.buckets[bucket_of(UNKNOWN)].iter().find(|&&place| is_it(&self.accounts[usize::from(place)]));
+        open.copied().unwrap_or_else(|| self.open_account(UNKNOWN, UNKNOWN, trigger))
+    }
+
+    #[cold]
+    fn open_account(&mut self, kind: &str, method: &str, trigger: Trigger) -> u16 {
         let place = self.accounts.len();
         if place < MAX_EVENTS {
-            self.accounts.push(Account::new(to.last().map_or("", |(kind, _)| kind), method, trigger));
+            self.accounts.push(Account::new(kind, method, trigger));
             self.buckets[bucket_of(method)].push(place as u16);
         } else if place == MAX_EVENTS {
             self.accounts.push(Account::new(OTHERS, OTHERS, trigger));

@@ -44,7 +44,7 @@ pub(crate) struct Reading {
     calls_per_s: f32,
     p50_ms: f32,
     p99_ms: f32,
-    cpu: f32,
+    pub(crate) cpu: f32,
 }
 
 /// Kept by a node's first lane.

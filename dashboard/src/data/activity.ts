@@ -25,10 +25,15 @@ export interface Activity extends Gathered {
 /** A node that restarts forgets its part, so the page remembers all that it was ever told. */
 export function merged(known: Happening[], news: Happening[]): Happening[] {
   const unique = new Map([...known, ...news].map((one) => [`${one.kind} ${one.at} ${one.subject}`, one]));
-  const newestFirst = [...unique.values()].sort((a, b) => b.at - a.at);
-  // A burst of moves must not push out the failure that caused it.
-  const keep = (moves: boolean) => newestFirst.filter((one) => (one.kind === "move") === moves).slice(0, KEPT);
-  return [...keep(true), ...keep(false)].sort((a, b) => b.at - a.at);
+  return latest([...unique.values()], KEPT);
+}
+
+/** So many of each kind, newest first. A burst of moves or handovers must not push out the failure that caused it. */
+export function latest(all: Happening[], most: number): Happening[] {
+  const counts = new Map<string, number>();
+  const isAmongThem = ({ kind }: Happening): boolean =>
+    counts.set(kind, (counts.get(kind) ?? 0) + 1).get(kind)! <= most;
+  return all.toSorted((a, b) => b.at - a.at).filter(isAmongThem);
 }
 
 export async function fetchActivity(last?: Activity): Promise<Activity> {

@@ -6,7 +6,6 @@ export interface NodeStatus {
   state: "up" | "down" | "draining";
   contexts: number;
   events_per_s: number;
-  cpu: number;
   machine: string;
   resident_bytes: number;
   leads: number;
@@ -35,6 +34,8 @@ export interface Status {
   dead_letters: number;
   parked_tasks: number;
   failing_disks: string[];
+  /** The nodes whose drain could not finish. An earlier release does not tell. */
+  needed?: string[];
   nearly_full: NearlyFull[];
   advice: string[];
 }

@@ -11,6 +11,8 @@ export interface KnownNode extends Omit<NodeStatus, "state"> {
   state: NodeState;
   /** Its load comes from its shards' last reports, which are old if it or they no longer serve. */
   hasFigures: boolean;
+  /** Some shard has no quorum without it, and no other place for its replica. */
+  isNeeded: boolean;
 }
 
 export interface Overview extends Omit<Status, "nodes"> {
@@ -63,7 +65,8 @@ function overviewOf(status: Status): Overview {
   };
   const nodes = status.nodes.map((node) => {
     const state = stateOf(node);
-    return { ...node, state, hasFigures: isRunning(state) && !stalled.has(node.name) };
+    const isNeeded = status.needed?.includes(node.name) ?? false;
+    return { ...node, state, isNeeded, hasFigures: isRunning(state) && !stalled.has(node.name) };
   });
   return { ...status, nodes: nodes.sort((a, b) => byName(a.name, b.name)) };
 }

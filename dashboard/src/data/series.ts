@@ -15,12 +15,20 @@ export interface History {
   known: Map<number, Second>;
   /** The last second that the cluster has told of, known or not. */
   end: number;
+  /** The latest share of its cores that each node has used, whether or not it leads anything. */
+  cpu?: Map<string, number>;
+}
+
+interface Answer {
+  history: Second[];
+  cpu_by_node?: Record<string, number>;
 }
 
 export async function fetchHistory(last?: History): Promise<History> {
   const since = last ? (last.end - ASKED_AGAIN_S) * 1000 : 0;
-  const { history } = await api.get<{ history: Second[] }>("history", { all: true, since });
-  return extended(last, history, Math.floor(api.clusterTime() / 1000) - 2 * SETTLING_S);
+  const { history, cpu_by_node = {} } = await api.get<Answer>("history", { all: true, since });
+  const earliestEnd = Math.floor(api.clusterTime() / 1000) - 2 * SETTLING_S;
+  return { ...extended(last, history, earliestEnd), cpu: new Map(Object.entries(cpu_by_node)) };
 }
 
 /** A node that restarts forgets its part, so a second that was once known stays as it was. */

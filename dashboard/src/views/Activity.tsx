@@ -1,7 +1,7 @@
 // Failovers and moves, newest first, each with the contexts that it touched.
 
 import type { JSX } from "preact";
-import type { Activity as Feed, Happening } from "../data/activity";
+import { type Activity as Feed, type Happening, latest } from "../data/activity";
 import { linkTo } from "../data/address";
 import { clock, exact } from "../data/names";
 import type { Polled } from "../data/poll";
@@ -28,10 +28,11 @@ const COLUMNS: Column<Happening>[] = [
 const SHOWN = 100;
 
 export function Activity({ polled, hidesMoves }: { polled: Polled<Feed>; hidesMoves: boolean }): JSX.Element {
-  const rows = polled.value?.happenings.filter(({ kind }) => !hidesMoves || kind !== "move") ?? [];
+  const all = polled.value?.happenings.filter(({ kind }) => !hidesMoves || kind !== "move") ?? [];
+  const rows = latest(all, SHOWN);
   const tools = (
     <>
-      {rows.length > SHOWN && <span class="quiet">the latest {SHOWN}</span>}
+      {all.length > rows.length && <span class="quiet">the latest {SHOWN} of each kind</span>}
       <span class="choice">
         <a href={linkTo({ moves: hidesMoves ? undefined : "hidden" })}>{hidesMoves ? "show" : "hide"} moves</a>
       </span>
@@ -40,7 +41,7 @@ export function Activity({ polled, hidesMoves }: { polled: Polled<Feed>; hidesMo
   return (
     <Panel title="Failovers and moves" polled={polled} tools={tools}>
       {rows.length ? (
-        <Table columns={COLUMNS} rows={rows.slice(0, SHOWN)} keyOf={(row) => `${row.kind} ${row.at} ${row.subject}`} />
+        <Table columns={COLUMNS} rows={rows} keyOf={(row) => `${row.kind} ${row.at} ${row.subject}`} />
       ) : (
         <Nothing polled={polled}>None yet.</Nothing>
       )}

@@ -40,6 +40,7 @@ export function Cluster({ status }: { status: Polled<Overview> & { value: Overvi
   const everyMs = sparingly(nodes.length);
   const feed = useFeed(status.value, everyMs);
   const history = usePoll("history", everyMs / 2, fetchHistory);
+  const cpu = history.isOld ? undefined : history.value?.cpu;
   const marks = feed.value?.happenings ?? [];
   const port = demoPort();
 
@@ -92,7 +93,7 @@ export function Cluster({ status }: { status: Polled<Overview> & { value: Overvi
           {view.panel}
         </div>
         <aside>
-          <Nodes status={status} nodes={nodes} palette={palette} picked={place.node} />
+          <Nodes status={status} nodes={nodes} cpu={cpu} palette={palette} picked={place.node} />
           <Inspector selected={place.context} everyMs={everyMs} />
         </aside>
       </main>

@@ -20,12 +20,13 @@ const DRAIN_MS = 125_000;
 interface Props {
   status: Polled<object>;
   nodes: KnownNode[];
+  cpu?: Map<string, number>;
   palette: Palette;
   /** The node whose contexts are picked out on the map. */
   picked?: string;
 }
 
-export function Nodes({ status, nodes, palette, picked }: Props): JSX.Element {
+export function Nodes({ status, nodes, cpu, palette, picked }: Props): JSX.Element {
   const [filter, setFilter] = useState("");
   const many = nodes.length > LISTED_IN_FULL;
   const load = (node: KnownNode) => (node.hasFigures ? node.events_per_s : 0);
@@ -39,6 +40,10 @@ export function Nodes({ status, nodes, palette, picked }: Props): JSX.Element {
   const busiest = Math.max(1, ...nodes.map(load));
   const toggle = (name: string) => go({ node: name === picked ? undefined : name });
   const trouble = ({ state }: KnownNode) => (isRunning(state) ? undefined : state === "unknown" ? UNKNOWN : ALARM);
+  const showCpu = ({ name, state }: KnownNode, show: (share: number) => string): string | undefined => {
+    const share = isRunning(state) ? cpu?.get(name) : undefined;
+    return share === undefined ? undefined : show(share);
+  };
   const chosen = nodes.find((node) => node.name === picked);
 
   const tools = many ? (
@@ -63,7 +68,7 @@ export function Nodes({ status, nodes, palette, picked }: Props): JSX.Element {
               key={node.name}
               class={node.state === "up" || node.state === "unknown" ? "" : "marked"}
               title={`${node.name}: ${node.state}`}
-              style={{ background: trouble(node) ?? heatColour(node.cpu) }}
+              style={{ background: trouble(node) ?? showCpu(node, heatColour) ?? UNKNOWN }}
               onClick={() => toggle(node.name)}
             />
           ))}
@@ -90,7 +95,7 @@ export function Nodes({ status, nodes, palette, picked }: Props): JSX.Element {
               <span class={`tag ${node.state}`}>{node.state}</span>
             )}
             <span>{node.hasFigures ? rounded(node.events_per_s) : "–"}</span>
-            <span>{node.hasFigures ? percent(node.cpu) : "–"}</span>
+            <span>{showCpu(node, percent) ?? "–"}</span>
             <span>{node.hasFigures ? rounded(node.contexts) : "–"}</span>
           </button>
         ))}
@@ -103,9 +108,12 @@ export function Nodes({ status, nodes, palette, picked }: Props): JSX.Element {
 function Details({ node }: { node: KnownNode }): JSX.Element {
   const [action, setAction] = useState<Action>();
   const { name, state } = node;
+  const outlook = node.isNeeded
+    ? `This drain can't finish until more nodes are up: some shard has no quorum without ${name}.`
+    : "Other nodes take over its contexts, and those of its replicas that they may hold.";
   const drain: Action = {
     name: `Drain ${name}`,
-    consequence: `Other nodes take over its contexts and replicas. ${name} takes no work until it is restarted.`,
+    consequence: `${outlook} ${name} takes no work until it is restarted.`,
     run: async () => {
       const { copies } = await api.post<{ copies: number }>("drain", { node: name }, DRAIN_MS);
       const kept = ` No other machine could take ${plural(copies, "replica")} of it, so fewer losses are tolerated then.`;

@@ -5,7 +5,7 @@ const SLOW: Duration = Duration::from_millis(40);
 
 /// Returns whether the run was timed.
 fn run(costs: &mut Costs, to: &str, method: &str, took: Duration) -> bool {
-    let ticket = costs.begin_run(&to.parse().unwrap(), method, Trigger::Call);
+    let ticket = costs.begin_run(&to.parse().unwrap(), method, Trigger::Call, || true);
     costs.end_run(ticket, Cost { calls: 1, runs: 1, ..Cost::default() }, false);
     if ticket.is_timed() {
         costs.note_time(ticket, to, took, true);

@@ -32,7 +32,9 @@ impl Executor {
             Origin::Branch(_) => Trigger::Branch,
             Origin::Admin { .. } => return,
         };
-        let (ticket, meter) = (core.costs.borrow_mut().begin_run(&job.to, &job.method, trigger), &mut self.meter);
+        let may_exist = || self.application.may_exist(&job.to);
+        let (ticket, meter) =
+            (core.costs.borrow_mut().begin_run(&job.to, &job.method, trigger, may_exist), &mut self.meter);
         (meter.ticket, meter.log_bytes_before, meter.is_rejected) = (Some(ticket), core.state.log.bytes(), None);
         if ticket.is_timed() {
             meter.timed = Some((job.home().clone(), core.present()));

@@ -144,9 +144,14 @@ impl ClusterQuery {
                 })
             }
             Question::History { .. } => {
-                let nodes =
-                    self.rows.iter().filter_map(|(_, row)| if let Row::History(it) = row { Some(it) } else { None });
-                json!({ "history": history::of_cluster(nodes.flatten()) })
+                let nodes = self
+                    .rows
+                    .iter()
+                    .filter_map(|(node, row)| if let Row::History(it) = row { Some((node, it)) } else { None });
+                let latest =
+                    nodes.clone().filter_map(|(node, all)| Some((names.get(node)?, rounded(all.last()?.cpu, 3))));
+                let history = history::of_cluster(nodes.flat_map(|(_, readings)| readings));
+                json!({ "history": history, "cpu_by_node": BTreeMap::from_iter(latest) })
             }
             Question::Waits { limit } => json!({ "waits": self.ranked(*limit, names).rev().collect::<Vec<_>>() }),
             Question::Gate(gate) => json!({ "restoring": gate.is_restoring }),

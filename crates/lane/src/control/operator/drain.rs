@@ -115,6 +115,19 @@ pub(super) fn is_drained(now: Moment, node: NodeId, overview: &Overview, directo
     })
 }
 
+/// The nodes whose drain could not finish as things are, by gossip alone.
+pub(super) fn needed_nodes(now: Moment, overview: &Overview, directory: &Directory) -> Vec<NodeId> {
+    let mut needed = BTreeSet::new();
+    for shard in &overview.shards {
+        if !is_quorum(working_replicas(shard, directory).count().saturating_sub(1), shard) {
+            let may_move =
+                |node: &NodeId| shard.state == ShardState::Serving && shard.could_move(now, *node, directory);
+            needed.extend(working_replicas(shard, directory).filter(|node| !may_move(node)));
+        }
+    }
+    needed.into_iter().collect()
+}
+
 fn has_replica(node: NodeId, shard: &ShardSummary) -> bool {
     shard.record.members.contains(&node) || shard.record.learner == Some(node)
 }

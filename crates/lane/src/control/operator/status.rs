@@ -9,7 +9,7 @@ use loom_protocol::schema::{Build, Remembered};
 use loom_units::{Moment, NodeId, ShardId};
 use serde_json::{Value, json};
 
-use super::drain::is_drained;
+use super::drain::{is_drained, needed_nodes};
 use crate::control::{name_of, rounded};
 
 /// So many of the contexts that are nearly full are named.
@@ -116,6 +116,7 @@ fn status(
         "full_shards": overview.full_shards(),
         "torn_shards": torn_shards(&overview),
         "failing_disks": names(directory, failing_disks),
+        "needed": names(directory, &needed_nodes(now, &overview, directory)),
         "dead_letters": dead_letters(&overview),
         "parked_tasks": parked_tasks(&overview),
         "capacity": {
