@@ -6,10 +6,10 @@
 
 **How it showed.** A key `None` was stored as `Some("null")`, and tuples were refused.
 
-**Cause.** Such keys are written as text, and nothing reads them back.
+**Cause.** Such keys were written as text, and nothing read them back.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** [One reader of JSON](../decisions/one-reader-of-json.md) parses a key by the type that is wanted. `Some("null")` gets quotes of its own. A key with `Some(None)`, which no encoding tells from `None`, fails the event that would show it. The new test found that an internally tagged enum failed as a key, which is fixed too. A key of type `Raw` or `Value` still comes back from JSON as text: its type does not say what the text stands for.
 
-**Tests.** `wire_none_as_a_key_comes_back_as_a_name`, `wire_none_as_a_key_is_hidden_by_a_name`, `wire_tuple_keys_can_not_be_sent`, `wire_rust_json_arguments_with_number_keys`, expected to fail.
+**Tests.** `testing/api/tests/client_forms.rs`, and the four checks.
 
-**Cost.** None yet.
+**Cost.** See the decision.

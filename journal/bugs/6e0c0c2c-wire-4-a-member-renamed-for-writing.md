@@ -6,10 +6,10 @@
 
 **How it showed.** Reading and saving a value lost a member that has `rename(serialize = …)`.
 
-**Cause.** The schema for clients has only the name that is read.
+**Cause.** The schema for clients had only the name that is read.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** It has the name that is written, which `#[loom::data]` demands to be read too. That covers variants, `rename(deserialize = …)`, `rename_all` and `cfg_attr`. A second schema for results was rejected: every type would have two classes, and a result could not be sent back.
 
-**Tests.** `wire_bindings_miss_a_renamed_member`, expected to fail.
+**Tests.** The clients' suite, with `typed/awkward.rs` and `typed/RoundTrip.cs`, and `wire_bindings_miss_a_renamed_member`.
 
-**Cost.** None yet.
+**Cost.** Bindings must be generated again, and then have another name for such a member.

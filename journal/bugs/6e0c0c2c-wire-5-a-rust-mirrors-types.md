@@ -6,10 +6,10 @@
 
 **How it showed.** An infinite `f64`, a `u128` and tuple keys failed.
 
-**Cause.** It reads its JSON copy with plain Serde.
+**Cause.** It read its JSON copy with plain Serde.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** [One reader of JSON](../decisions/one-reader-of-json.md) serves the client too. Within a tagged enum that needs `#[loom::data]`: with plain derives Serde's buffer still gives an error.
 
-**Tests.** `wire_rust_mirror_can_not_read_its_types`, expected to fail.
+**Tests.** `a_member_is_read_in_its_own_type`, `testing/api/tests/client_forms.rs`, and `wire_rust_mirror_can_not_read_its_types`.
 
-**Cost.** None yet.
+**Cost.** A typed read of a mirror prints the member and parses it.

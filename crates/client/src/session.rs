@@ -176,7 +176,7 @@ impl Session {
     }
 
     fn encode(&self, args: &(impl Serialize + ?Sized)) -> Result<Payload, Error> {
-        Payload::from_value(self.shared.encoding, args).map_err(Error::BadArguments)
+        Payload::from_arguments(self.shared.encoding, args).map_err(Error::BadArguments)
     }
 
     /// Catches what would make a node close the connection, for then the call would be repeated for ever.

@@ -2,10 +2,12 @@
 
 use std::marker::PhantomData;
 
+use rmp::Marker;
 use serde::de::DeserializeSeed;
 use serde::{Deserialize, Serialize};
 
 use crate::json::Tree;
+use crate::json_forms::resembles_none;
 use crate::message_pack::{Token, Tokens};
 use crate::values::{Form, Sender, read_json, write};
 use crate::{Encoding, Payload, VALUE_DEPTH, transcode};
@@ -50,6 +52,32 @@ impl Payload {
             }
         }
         Ok(Self { encoding, bytes })
+    }
+
+    /// Encodes a call's arguments. In MessagePack, they say if a key among them means what it does in JSON.
+    #[doc(hidden)]
+    pub fn from_arguments<T: Serialize + ?Sized>(encoding: Encoding, args: &T) -> Result<Self, BadPayload> {
+        let mut payload = Self::from_value(encoding, args)?;
+        let mut members = Tokens::new(&payload.bytes);
+        if encoding == Encoding::Binary
+            && payload.bytes.windows(4).any(|word| word == b"null")
+            && has_token(&payload.bytes, is_text_of_none)
+            && payload.is_packed_json()
+            && payload.to_json() == Self::from_value(Encoding::Json, args).and_then(|text| text.to_json())
+            && let Some(Token::Map(count)) = members.read()
+        {
+            let header = ..payload.bytes.len() - members.bytes_left();
+            payload.bytes.splice(header, [Marker::Map32.to_u8()].into_iter().chain(count.to_be_bytes()));
+        }
+        Ok(payload)
+    }
+
+    /// Whether these arguments are MessagePack in which the key `"null"` may stand for `None`, as it does in JSON. They say so by a
+    /// header of 32 bits for a count that fits 16.
+    #[doc(hidden)]
+    #[inline]
+    pub fn has_keys_of_json(&self) -> bool {
+        self.bytes.starts_with(&[Marker::Map32.to_u8(), 0, 0]) && has_token(&self.bytes, is_text_of_none)
     }
 
     /// Decodes the value.
@@ -145,6 +173,10 @@ fn write_json<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(),
 fn has_token<'a>(bytes: &'a [u8], is_sought: impl FnMut(Token<'a>) -> bool) -> bool {
     let mut tokens = Tokens::new(bytes);
     std::iter::from_fn(|| tokens.read()).any(is_sought)
+}
+
+fn is_text_of_none(token: Token<'_>) -> bool {
+    matches!(token, Token::Text(text) if str::from_utf8(text).is_ok_and(resembles_none))
 }
 
 fn is_not_finite(token: Token<'_>) -> bool {

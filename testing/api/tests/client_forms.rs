@@ -70,8 +70,8 @@ fn comes_back<T: Sample>(it: T) {
     check("as it is stored", at_node(&Payload { encoding: Encoding::Binary, bytes: encode(&value) }));
     check("that a JSON client sends back", at_node(&shown));
     check("that a Rust client reads from JSON", shown.to_value().map_err(|error| error.0));
-    check("from a Rust client", at_node(&Payload::from_value(Encoding::Binary, &value).unwrap()));
-    check("from a Rust client, in JSON", at_node(&Payload::from_value(Encoding::Json, &value).unwrap()));
+    check("from a Rust client", at_node(&Payload::from_arguments(Encoding::Binary, &value).unwrap()));
+    check("from a Rust client, in JSON", at_node(&Payload::from_arguments(Encoding::Json, &value).unwrap()));
 }
 
 fn in_containers<T: Sample>(leaf: &T) -> impl Sample {
@@ -161,6 +161,15 @@ fn a_key_that_clients_could_not_read_is_not_written() {
 #[test]
 fn json_that_a_binary_client_sends_back_is_read_as_json() {
     let value = Member { it: (BTreeMap::from([(5, f64::INFINITY)]), in_tags(BTreeMap::from([((1, -2), 3)]))) };
-    let args = Payload::from_value(Encoding::Binary, &public_json(&value)).unwrap();
+    let args = Payload::from_arguments(Encoding::Binary, &public_json(&value)).unwrap();
     assert_eq!(decode_arguments(&args), Ok(value));
+}
+
+#[test]
+fn a_binary_client_that_sends_json_back_keeps_none_apart_from_its_name() {
+    for key in [None, Some("null".to_owned())] {
+        let value = Member { it: BTreeMap::from([(key, 500)]) };
+        let args = Payload::from_arguments(Encoding::Binary, &public_json(&value)).unwrap();
+        assert_eq!(decode_arguments(&args), Ok(value));
+    }
 }
