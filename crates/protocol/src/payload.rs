@@ -7,7 +7,7 @@ use serde::de::DeserializeSeed;
 use serde::{Deserialize, Serialize};
 
 use crate::json::Tree;
-use crate::json_forms::resembles_none;
+use crate::json_forms::{RAW_JSON, resembles_none};
 use crate::message_pack::{Token, Tokens};
 use crate::values::{Form, Sender, read_json, write};
 use crate::{Encoding, Payload, VALUE_DEPTH, transcode};
@@ -131,7 +131,11 @@ impl Payload {
     /// Whether this is MessagePack that has nothing but what JSON has, as when it was made from JSON.
     #[doc(hidden)]
     pub fn is_packed_json(&self) -> bool {
-        let is_foreign = |token| matches!(token, Token::Bytes(_) | Token::Some) || is_not_finite(token);
+        let is_foreign = |token| {
+            matches!(token, Token::Bytes(_) | Token::Some)
+                || is_not_finite(token)
+                || token == Token::Text(RAW_JSON.as_bytes())
+        };
         self.encoding == Encoding::Binary && !has_token(&self.bytes, is_foreign) && self.to_value::<Tree>().is_ok()
     }
 

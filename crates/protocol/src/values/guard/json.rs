@@ -9,13 +9,15 @@ use serde::{Serialize, forward_to_deserialize_any};
 use serde_json::de::{IoRead, Read};
 use serde_json::value::RawValue;
 
-use super::{Guard, Names, Place, Sender};
+use super::{Depth, Guard, Names, Place, Sender};
 use crate::json_forms::{KEY_DEPTH, float_named, resembles_none};
 
 /// What lies within tagged enums is parsed once more for each of them. That stops at about this many bytes in all.
 const MAX_REREAD_BYTES: usize = 4 << 20;
 /// So many tags within one another are read again however long the text is, and no more than the second number.
 const REREAD_TAGS: (usize, usize) = (4, 128);
+/// No scan of the whole text sees how deeply a key nests within its string.
+const LEVELS_IN_KEY: u16 = 128;
 
 /// Serde's buffers carry nothing of the parser that filled them, so this is kept beside it.
 #[derive(Clone, Copy)]
@@ -203,7 +205,7 @@ impl<'a> Key<'a, '_> {
     fn parse<T>(self, read: impl FnOnce(Parser<'_, IoRead<&'a [u8]>>) -> Parsed<T>) -> Parsed<T> {
         let outer = READING.get().expect("only a parser of JSON has such keys");
         let keys_left = outer.keys_left.checked_sub(1).ok_or_else(|| de::Error::custom("keys nest too deeply"))?;
-        let place = Place { is_key: false, ..self.place };
+        let place = Place { is_key: false, depth: Depth::limit(LEVELS_IN_KEY), ..self.place };
         Reading { keys_left, ..outer }.parse(IoRead::new(self.text.as_bytes()), place, read)
     }
 }
