@@ -127,7 +127,7 @@ fn each_join_has_one_leave_however_its_visit_ends() {
     assert_eq!([ada.ended(), bob.ended(), again.ended()], [Some("replaced".into()), Some("lapsed".into()), None]);
     [ada, bob, cyd].into_iter().for_each(|visit| visit.leave());
     let ends = [r#"ada {"dismissed":"replaced"}"#, "ada joined", r#"bob "lapsed""#, r#"cyd "left""#];
-    assert_eq!(port.outputs(SHIP), ends);
+    assert_eq!(port.outputs(SHIP), [&["ada joined", "bob joined", "cyd joined"], &ends[..]].concat());
 }
 
 #[test]
