@@ -80,7 +80,7 @@ impl Application {
     pub(super) fn read(schema: &Value) -> Result<Self> {
         let root = schema["root"].as_str().context("that is not an application's schema")?;
         let contexts = fields(&schema["contexts"]).map(|(kind, context)| Context::read(kind, kind == root, context));
-        let define = |schema| Definition { about: about(schema), content: Type::read(schema) };
+        let define = |schema| Definition { about: about(schema), content: Type::read_definition(schema) };
         let definitions = fields(&schema["$defs"]).map(|(name, schema)| (name.clone(), define(schema)));
         let feeds = fields(&schema["contexts"]).flat_map(|(_, context)| fields(&context["feeds"]));
         let feeds = feeds.map(|(name, schema)| (name.clone(), Type::read(schema))).collect();
@@ -233,6 +233,14 @@ impl Type {
         }
         demands.extend(rows(&schema["allOf"]).iter().map(Self::read));
         if demands.len() > 1 { Self::Intersection(demands) } else { demands.pop().unwrap_or(Self::Any) }
+    }
+
+    /// A struct without members may be sent as null, and comes as an empty list.
+    fn read_definition(schema: &Value) -> Self {
+        match Self::read(schema) {
+            Self::Null => Self::Union(vec![Self::Tuple(Vec::new()), Self::Null]),
+            other => other,
+        }
     }
 
     pub(super) fn union(choices: impl IntoIterator<Item = Self>) -> Self {

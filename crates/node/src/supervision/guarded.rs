@@ -120,6 +120,10 @@ impl Application for Guarded {
         self.inner.check_arguments(to, event, args)
     }
 
+    fn may_exist(&self, context: &Path) -> bool {
+        self.inner.may_exist(context)
+    }
+
     fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
         self.ask("a subscription", caller, context, &[], || self.inner.may_subscribe(caller, context)) == Ok(true)
     }
