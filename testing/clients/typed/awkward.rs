@@ -25,7 +25,8 @@ struct Everything {
     loads: Vec<Load>,
     marks: Vec<Mark>,
     tree: Tree,
-    keyed: (BTreeMap<Option<Name>, u8>, BTreeMap<(i8, i8), u8>),
+    purses: BTreeMap<Option<Name>, u8>,
+    tiles: BTreeMap<(i8, i8), u8>,
     respelled: Vec<Respelled>,
     only: (OnlyWord, OnlyWrapped, Option<OnlyTagged>),
 }
@@ -194,7 +195,8 @@ fn main() -> anyhow::Result<()> {
         loads: vec![Load::Sack { weight: 1 }, Load::Crate { weight: 2 }, Load::Sealed(Strict { only: 3 })],
         marks: vec![Mark],
         tree: Tree { branches: vec![Tree { branches: Vec::new() }] },
-        keyed: ([(None, 1), (Some("null".parse()?), 2)].into(), [((1, -2), 3)].into()),
+        purses: [(None, 1), (Some("null".parse()?), 2)].into(),
+        tiles: [((1, -2), 3)].into(),
         respelled: vec![Respelled::Bare, Respelled::Full { clan: Some("red".into()), rank: Some(1), both: Some(2) }],
         only: (OnlyWord::Healed, OnlyWrapped::Healed(Some(1)), Some(OnlyTagged::Healed { points: 1 })),
     };
