@@ -8,6 +8,8 @@
 
 **Cause.** `deliver` waits for a pipe's reader and flushes a file, but takes any other write for a delivery. [field-2](6e0c0c2c-field-2-a-feed-acknowledged-unread-records.md) noted this among its costs.
 
-**Fix.** Not fixed yet.
+**Fix.** That of [door-4](6e0c0c2c-door-4-a-feed-through-a-filter.md): nothing is acknowledged unless the output is a file.
 
-**Tests.** `link_feed_into_a_socket`, expected to fail.
+**Tests.** `link_feed_into_a_socket`, which now counts records, and not the line of the command's error too. `a_command_whose_reader_stops_early_fails_and_acknowledges_nothing` takes the same branch with a pipe.
+
+**Cost.** As for door-4.

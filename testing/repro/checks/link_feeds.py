@@ -18,7 +18,8 @@ def link_feed_into_a_socket(control):
     with harbour() as cluster:
 
         def printed(*flags):
-            return len(start_loom(cluster, "feed", "log", *flags).communicate()[0].splitlines())
+            lines = start_loom(cluster, "feed", "log", *flags).communicate()[0].splitlines()
+            return sum(line.startswith("{") for line in lines)
 
         boat = launch(cluster, "ada", "tern")
         for _ in range(100):
