@@ -8,8 +8,8 @@
 
 **Cause.** By reading, `Postmark::precedes` compares the clocks of two shards, and an outage leaves a shard's clock behind. After a late resolution it holds the sending's stamp against the receiver's clock. And `time_of_succession` pairs the clock of the shard that deleted a context with the name of the shard that creates the next.
 
-**Fix.** Not fixed yet.
+**Fix.** A decision stores its time, and the resolution carries that, so a sending counts from when its event was decided. A deletion by an earlier event is also dated by the time, and not by the clock alone.
 
-**Tests.** `tally_namesake_after_a_late_resolution`, `tally_namesake_after_a_move`, expected to fail.
+**Tests.** `tally_namesake_after_a_late_resolution`, `tally_namesake_after_a_move`, and two tests of `addressee` in the engine.
 
-**Cost.** None yet.
+**Cost.** Six bytes in each decision, and up to seven in each resolution.

@@ -8,8 +8,8 @@
 
 **Cause.** By reading, a marker is answered once the old address has queued `loom.returned`, which has yet to find the sender.
 
-**Fix.** Not fixed yet.
+**Fix.** The follow-up that takes a rejection to its sender takes the rejected one's own cell. So markers wait for it, and a later rejection goes the same way. It also needs no room under `PENDING_FOLLOW_UPS`. Having markers wait for returns in another queue was rejected: a return could stand behind the marker that waits for it.
 
-**Tests.** `tally_reports_change_places`, expected to fail.
+**Tests.** `tally_reports_change_places`, and `namesakes::rejections_keep_their_order_when_their_sender_changes_owner`.
 
-**Cost.** None yet.
+**Cost.** A queue stands still until a rejection has reached its sender, also if that has changed owner.

@@ -8,8 +8,8 @@
 
 **Cause.** By reading, `time_of_succession` dates the succession at the creation, and not at the deletion, if the same event has vacated the address.
 
-**Fix.** Not fixed yet.
+**Fix.** A deletion notes its place in its event, and the succession is dated there.
 
-**Tests.** `tally_follow_up_to_an_emptied_address`, expected to fail.
+**Tests.** `tally_follow_up_to_an_emptied_address`, and `namesakes::a_follow_up_that_is_sent_after_a_deletion_reaches_the_next_context_there`.
 
-**Cost.** None yet.
+**Cost.** A few bytes in the intent of a deletion.

@@ -8,8 +8,8 @@
 
 **Cause.** By reading, each arrival adds a marker for each receiver that is waited for. Those stay at the address, and count against its limit.
 
-**Fix.** Not fixed yet.
+**Fix.** A new marker replaces the same context's marker at the end of its queue, since it waits for all that the old one did.
 
-**Tests.** `tally_markers_use_up_the_limit`, expected to fail.
+**Tests.** `tally_markers_use_up_the_limit`, and `a_sender_that_goes_to_and_fro_has_one_marker_at_each_address` in the engine.
 
-**Cost.** None yet.
+**Cost.** Each follow-up that is queued has its method's name looked at.

@@ -6,6 +6,9 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+/// A follow-up that another shard has dated so little after a deletion may have been sent before it.
+pub(crate) const DOUBT_MS: u64 = 100;
+
 /// The context that something is for. Part of the stored format.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Addressee {
@@ -73,6 +76,7 @@ pub(crate) struct Commit {
     /// The clock of the event's stamp.
     pub(crate) stamp: u64,
     pub(crate) clock: u64,
+    /// The latest that the time may have been when its coordinator decided it. The shard may have heard of that much later.
     pub(crate) unix_ms: u64,
 }
 
@@ -85,17 +89,23 @@ impl Postmark {
         if self.event == change.event {
             return self.place < change.place;
         }
-        let is_earlier = |clock, unix_ms| {
-            if self.shard == change.shard {
-                clock < change.clock
-            } else {
-                // A change that lies in the future shows that the clocks have been set back.
-                unix_ms < change.unix_ms && change.unix_ms <= now_ms
-            }
+        // A change that lies in the future shows that the clocks have been set back.
+        let is_earlier_in_time = |unix_ms: u64| unix_ms < change.unix_ms && change.unix_ms <= now_ms;
+        let is_same_shard = self.shard == change.shard;
+        let was_sent_earlier = if is_same_shard {
+            // An earlier event's deletion may have the clock of a shard that had the address before a move.
+            let is_deletion = change.place == Place::default();
+            self.clock < change.clock || is_deletion && is_earlier_in_time(self.unix_ms.saturating_add(DOUBT_MS))
+        } else {
+            is_earlier_in_time(self.unix_ms)
         };
         let last_stamp_before = change.commit.map_or(change.clock, |commit| commit.stamp.saturating_sub(1));
-        is_earlier(self.clock, self.unix_ms)
-            && self.commit.is_none_or(|it| is_earlier(it.clock, it.unix_ms) || it.stamp <= last_stamp_before)
+        was_sent_earlier
+            && self.commit.is_none_or(|it| {
+                is_same_shard && it.clock < change.clock
+                    || is_earlier_in_time(it.unix_ms)
+                    || it.stamp <= last_stamp_before
+            })
     }
 }
 
@@ -134,5 +144,32 @@ impl Place {
     #[inline]
     pub(crate) fn leave(&mut self, depth: usize) {
         self.0.truncate(depth);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The clock of the change's shard is behind, as after an outage. Its step came at 5,000 ms.
+    fn change(place: Place) -> Postmark {
+        Postmark { event: 1, place, shard: 1, clock: 10, unix_ms: 5000, commit: None }
+    }
+
+    #[test]
+    fn a_sending_counts_from_its_decision_however_late_its_shard_hears_of_that() {
+        let decided_at = |unix_ms| {
+            let commit = Some(Commit { stamp: 900, clock: 901, unix_ms });
+            Postmark { event: 2, clock: 9, unix_ms: 3000, commit, ..change(Place::default()) }
+        };
+        let change = change(Place(SmallVec::from_slice(&[1])));
+        assert_eq!([4000, 6000].map(|ms| decided_at(ms).precedes(&change, 9000)), [true, false]);
+    }
+
+    #[test]
+    fn a_deletion_on_a_former_shard_is_dated_by_the_time() {
+        let deletion = change(Place::default());
+        let sent_at = |unix_ms| Postmark { event: 2, clock: 900, unix_ms, ..deletion.clone() };
+        assert_eq!([4000, 4900].map(|ms| sent_at(ms).precedes(&deletion, 9000)), [true, false]);
     }
 }

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use loom_sim::{
-    FAIR_SEEDS, FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, MIRROR_SEEDS, OVERLOAD_SEEDS, RANGE_SEEDS, REALM_SEEDS,
-    STRAINED_SEEDS, TASK_SEEDS, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
+    FAIR_SEEDS, FIRST_AUTHORING_SEED, FIRST_CARAVAN_SEED, MIRROR_SEEDS, NAMESAKE_SEEDS, OVERLOAD_SEEDS, RANGE_SEEDS,
+    REALM_SEEDS, STRAINED_SEEDS, TASK_SEEDS, TIMER_SEEDS, for_each_seed, run_seed, run_seed_with_backups,
 };
 
 #[global_allocator]
@@ -79,6 +79,16 @@ fn names_are_found_and_state_is_upgraded_through_any_faults() {
 fn names_stay_unique_and_lead_follow_ups_to_their_contexts_through_any_faults() {
     let mut failures = Vec::new();
     for_each_seed(REALM_SEEDS.start..REALM_SEEDS.start + 60, cores(), run_seed_with_backups, |result| {
+        failures.extend(result.err().map(|failure| failure.to_string()));
+        ControlFlow::Continue(())
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn nothing_reaches_a_namesake_through_any_faults() {
+    let mut failures = Vec::new();
+    for_each_seed(NAMESAKE_SEEDS.start..NAMESAKE_SEEDS.start + 60, cores(), run_seed_with_backups, |result| {
         failures.extend(result.err().map(|failure| failure.to_string()));
         ControlFlow::Continue(())
     });

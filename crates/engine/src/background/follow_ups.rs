@@ -17,6 +17,7 @@ pub(super) mod forwarding;
 mod in_flight;
 mod pacing;
 pub(super) mod pending;
+pub(super) mod returns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
@@ -65,6 +66,8 @@ pub(crate) struct FollowUps {
     postponed: Postponed<QueueId>,
     pacing: pacing::Pacing,
     waiters: backlog::Waiters,
+    /// The markers that the event which is being committed has made needless.
+    superseded: Vec<(Slot, Key)>,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -148,6 +151,7 @@ struct Sent {
     /// It is to be sent again, as are all behind it. It keeps its id, and a late answer counts: none might ever be in time.
     is_overdue: bool,
     is_marker: bool,
+    is_return: bool,
     /// Its receiver has not run it, because the one before it had not ended there.
     was_out_of_order: bool,
 }
@@ -171,6 +175,10 @@ impl Destination {
 
     fn next(pending: &Pending, queue: &[u8]) -> Self {
         match &pending.redirect {
+            // The follow-up whose place it has may have been for its own sender, and have gone the same way.
+            Some(Redirect { to, journey }) if pending.is_return_in_place() => {
+                Self::new(pending, to, &(journey.client_name(queue) + "r"))
+            }
             Some(Redirect { to, journey }) => Self::new(pending, to, &journey.client_name(queue)),
             None => Self::original(pending),
         }
@@ -278,7 +286,11 @@ impl FollowUps {
             TimerEntry::of_sender(&id.sender).store(&mut core.state.log);
         }
         let key = id.cell(core.state.tick().clock);
+        let superseded = backlog::superseded_marker(&core.state.pages[slot].cells, &key, follow_up);
         core.state.write(slot, Write::Put(&key, follow_up));
+        if let Some(marker) = superseded {
+            self.superseded.push((slot, marker));
+        }
         self.activate(id);
     }
 
@@ -407,7 +419,7 @@ impl FollowUps {
     fn settle_outcomes(&mut self, core: &mut Core, id: &QueueId, slot: Slot, queue: &mut Queue) -> Option<Report> {
         while !queue.is_reporting
             && !core.state.log.is_full()
-            && let Some(Sent { request, seq, outcome: Some(outcome), .. }) =
+            && let Some(Sent { request, seq, outcome: Some(outcome), is_return, .. }) =
                 queue.sent.pop_front_if(|sent| sent.outcome.is_some())
         {
             self.in_flight.remove(request);
@@ -421,6 +433,10 @@ impl FollowUps {
             };
             // A cell that can't be decoded stays, and is dealt with when it is next to be sent.
             let Ok(mut pending) = Pending::decode(cell) else { continue };
+            // The sender has been on another shard meanwhile, which has begun to return this very rejection.
+            if pending.is_return_in_place() != is_return {
+                continue;
+            }
             if let Some(receiver) = take_signature(&mut rejection).or(pending.addressee().id()) {
                 pending.ties.addressee = Addressee::of(Some(receiver));
             }
@@ -541,6 +557,7 @@ impl FollowUps {
                     is_overdue: false,
                     was_out_of_order: false,
                     is_marker: pending.is_marker(),
+                    is_return: pending.is_return_in_place(),
                 });
             }
             if place == 0 {

@@ -3,7 +3,7 @@
 
 use loom_protocol::{CallError, Encoding, ErrorCode, Outcome, Payload, Stamp};
 
-use crate::background::{Receiver, Redirect, StoredTask, TaskStep};
+use crate::background::{Receiver, Redirect, StoredTask, TaskStep, awaits_report};
 use crate::backup::is_restore_event;
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
@@ -77,7 +77,9 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
                 job.args.bytes = stored.arguments();
             }
         }
-        Origin::Report { key, .. } if state.pages[slot].cells.get(key).is_none() => return Err(Stop::Over),
+        Origin::Report { key, undelivered } if !awaits_report(&state.pages[slot].cells, key, undelivered) => {
+            return Err(Stop::Over);
+        }
         Origin::Report { .. } | Origin::Branch(_) | Origin::Admin { .. } => {}
     }
     if matches!(job.mode, Mode::Snapshot(_)) {

@@ -6,7 +6,7 @@ use loom_units::{Moment, ShardId};
 use serde_bytes::ByteBuf;
 
 use super::{Executor, failed_timers};
-use crate::background::sign;
+use crate::background::{awaits_report, sign};
 use crate::backup::{LAYOUT, result, snapshot_name};
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
@@ -50,7 +50,8 @@ impl Executor {
             Mode::DryRun => unreachable!("a dry run never commits"),
         };
         let spans_shards = job.attempt.is_some();
-        parts.background.commit_writes(&mut parts.core, stamp, spans_shards);
+        let decided_ms = spans_shards.then(|| parts.core.latest_ms());
+        parts.background.commit_writes(&mut parts.core, stamp, decided_ms);
         if spans_shards {
             self.decide(parts, &mut job, stamp);
             parts.core.counts.cross_shard_events += 1;
@@ -99,7 +100,11 @@ impl Executor {
             (Origin::Report { key, undelivered }, Outcome::Rejected(_, why)) => {
                 background.keep_dead_letter(core, slot, key, undelivered, &why.message);
             }
-            (Origin::Report { key, .. }, _) => background.follow_ups.remove(core, slot, key),
+            (Origin::Report { key, undelivered }, _) => {
+                if awaits_report(&core.state.pages[slot].cells, key, undelivered) {
+                    background.follow_ups.remove(core, slot, key);
+                }
+            }
             (Origin::Timer(timer), Outcome::Rejected(_, why)) => {
                 if why.code != "handler_failed" {
                     tracing::warn!(context = %job.to, timer = timer.name(), method = %job.method, code = %why.code, why.message, "a timer's event was rejected");

@@ -5,14 +5,12 @@ use loom_protocol::{Path, Rejection};
 use loom_units::stable_hash;
 
 use super::{Run, Scope};
-use crate::addressee::{Addressee, Journey, Place, Postmark};
-use crate::background::{Backlog, RETURNED, Receiver, Succession, Ties, earlier_key, last_end};
+use crate::addressee::{Addressee, DOUBT_MS, Journey, Place, Postmark};
+use crate::background::{Backlog, RETURNED, Receiver, Succession, Ties, earlier_key, is_behind_a_return, last_end};
+use crate::departure::Departure;
 use crate::job::Origin;
 use crate::state::layout::{EXISTS, FOLLOW_UP_COUNT, SUCCESSION};
 use crate::state::{Kind, Slot, Usage};
-
-/// A follow-up that another shard has dated so little after a deletion may have been sent before it.
-const DOUBT_MS: u64 = 100;
 
 /// Where a certain context is, as far as one address knows.
 #[derive(Debug, PartialEq, Eq)]
@@ -42,6 +40,12 @@ impl Scope {
             Receiver::Moved(redirect) => Whereabouts::MovedTo(redirect.to),
             Receiver::Unknown => Whereabouts::Gone,
         }
+    }
+
+    /// Whether the rejection that is being reported has an earlier one before it, which is still on its way to their sender.
+    pub fn is_behind_a_return(&self) -> bool {
+        let (run, slot) = self.own_page();
+        matches!(&run.job.origin, Origin::Report { key, .. } if is_behind_a_return(run.cells(slot), key))
     }
 
     /// Ends a follow-up before its handler starts, if its receiver is no longer at this address.
@@ -84,12 +88,17 @@ impl Run {
         self.state.write_set.deferred(slot, Kind::End).next().is_some()
     }
 
+    /// The place of a step that will store it.
+    pub(super) fn next_place(&mut self) -> Place {
+        self.footprint.spent.has_postmarks = true;
+        self.place.advance().clone()
+    }
+
     fn postmark(&mut self, unix_ms: u64) -> Postmark {
         let digest = |number: u64| (stable_hash(&number.to_le_bytes()) >> 16) as u32;
-        self.footprint.spent.has_postmarks = true;
         Postmark {
             event: digest(self.job.facts.seed),
-            place: self.place.advance().clone(),
+            place: self.next_place(),
             shard: if self.conditions.has_common_clock { 0 } else { digest(self.state.me.0) },
             clock: self.state.totals.clock,
             unix_ms,
@@ -144,10 +153,13 @@ impl Run {
     /// From when on follow-ups are for the context that has just come. None if the address knows of no earlier one.
     fn time_of_succession(&mut self, slot: Slot, former: Option<u64>) -> Option<Postmark> {
         let now_ms = self.conditions.earliest_ms;
-        if former.is_some() || self.has_vacated(slot) {
-            return Some(self.postmark(now_ms));
-        }
         // What has been sent since a deletion was meant for no earlier context.
+        if former.is_some() || self.has_vacated(slot) {
+            let postmark = self.postmark(now_ms);
+            let last = self.state.write_set.deferred(slot, Kind::End).last();
+            let deletion = last.and_then(|end| Departure::place_of_deletion(end.value));
+            return Some(Postmark { place: deletion.unwrap_or(postmark.place), ..postmark });
+        }
         let cells = &self.state.pages[slot].cells;
         let forgotten = || cells.scan(SUCCESSION).next().map(|_| (self.state.totals.clock, now_ms));
         let (clock, ended_ms) = last_end(cells).or_else(forgotten)?;

@@ -31,7 +31,7 @@ use crate::{
 /// a cell to a megabyte, and `clear` removes all those. `arm` sets as many timers as it may. `create`, `detach` and
 /// `delete` do that to the child that they are told, and `alternate` writes to it and its owner in turn. `emit` emits.
 /// `scatter` sends a follow-up to so many contexts, `heap` sends so many of a megabyte to one, and `spread` sets so many
-/// timers so many ms apart.
+/// timers so many ms apart. `shuttle` has a grandchild send a follow-up, and then change owner so often.
 struct Obliging;
 
 impl Application for Obliging {
@@ -104,6 +104,22 @@ impl Application for Obliging {
                         replay: None,
                     };
                     scope.set_timer(&number.to_string(), &timer);
+                }
+                Vec::new()
+            }
+            "shuttle" => {
+                let make = |owner: &Scope, name| {
+                    owner.create_child("kind", name);
+                    let Reach::Here(child) = owner.reach_child("kind", name) else {
+                        unreachable!("there is one shard")
+                    };
+                    child
+                };
+                let owners = ["a", "b"].map(|name| make(&scope, name));
+                make(&owners[0], "x").send(&"/kind:far".parse().unwrap(), "reply", vec![0], false);
+                for hop in 0..layout::decode::<usize>(&args.bytes).unwrap() {
+                    let parcel = owners[hop % 2].detach_child("kind", "x", None).unwrap();
+                    owners[1 - hop % 2].attach_child("kind", "x", &parcel);
                 }
                 Vec::new()
             }
@@ -235,6 +251,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
     for _ in 0..3 {
         for (attempt, &number) in attempts.clone().zip(&numbers) {
             let resolution = Resolution {
+                decided_ms: None,
                 remainder: None,
                 attempt,
                 stamp: Some(Stamp { clock: number + 1, shard: coordinator.0 }),

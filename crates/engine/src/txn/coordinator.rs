@@ -26,6 +26,9 @@ pub(crate) struct Decision {
     pub(crate) stamp: Stamp,
     /// Each participant that has not confirmed, with the intents that it is to apply.
     pub(crate) unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
+    /// See [`Resolution::decided_ms`]. It is stored behind the rest, where earlier formats have nothing.
+    #[serde(skip)]
+    decided_ms: Option<u64>,
     /// That of a move. It is stored in a table of its own.
     #[serde(skip)]
     pub(crate) remainder: Option<Rc<Chunk>>,
@@ -38,7 +41,8 @@ impl Decision {
         let (decisions, remainders) = (read_table(pages, DECISIONS_PAGE)?, read_table(pages, REMAINDERS_PAGE)?);
         let load = |(key, value)| {
             let remainder = remainders.get(key).map(decode).transpose()?;
-            Ok((decode(key)?, Self { remainder, ..decode(value)? }))
+            let (decision, rest) = postcard::take_from_bytes::<Self>(value).map_err(|_| Damaged)?;
+            Ok((decode(key)?, Self { remainder, decided_ms: decode(rest).ok(), ..decision }))
         };
         decisions.scan(&[]).map(load).collect()
     }
@@ -48,6 +52,7 @@ impl Decision {
         let resolution = Resolution {
             attempt,
             stamp: Some(self.stamp),
+            decided_ms: self.decided_ms.filter(|_| !apply.is_empty()),
             apply,
             remainder: self.remainder.clone(),
             revision: core.state.shared.floor(),
@@ -91,8 +96,14 @@ impl Coordinator {
         }
         // This is not an abort, which a shard would pass on to others that may be participants.
         for &shard in involved.iter().filter(|shard| !participants.contains_key(shard)) {
-            let resolution =
-                Resolution { attempt, stamp: Some(stamp), apply: Vec::new(), remainder: None, revision: 0 };
+            let resolution = Resolution {
+                attempt,
+                stamp: Some(stamp),
+                decided_ms: None,
+                apply: Vec::new(),
+                remainder: None,
+                revision: 0,
+            };
             core.outbox.to_shard_after_commit(shard, BetweenShards::Resolve(Box::new(resolution)));
         }
         if !participants.is_empty() {
@@ -124,8 +135,10 @@ impl Coordinator {
         if let Some(remainder) = &remainder {
             core.state.log.write_table(REMAINDERS_PAGE, Write::Put(&encode(&attempt), &encode(remainder)));
         }
-        let mut decision = Decision { stamp, unconfirmed, remainder, resend_at: Moment::NEVER };
-        core.state.log.write_table(DECISIONS_PAGE, Write::Put(&encode(&attempt), &encode(&decision)));
+        let now_ms = core.latest_ms();
+        let mut decision =
+            Decision { stamp, unconfirmed, decided_ms: Some(now_ms), remainder, resend_at: Moment::NEVER };
+        core.state.log.write_table(DECISIONS_PAGE, Write::Put(&encode(&attempt), &encode(&(&decision, now_ms))));
         decision.send_to_unconfirmed(core, attempt);
         let earlier = self.decisions.insert(attempt, decision);
         assert!(earlier.is_none(), "an attempt is decided once");

@@ -29,7 +29,8 @@ pub(crate) const IDLE_PATIENCE: Duration = Duration::from_secs(2);
 /// Tells `shards` that an attempt is dead. That needs no commit: only its own leader could have decided it.
 pub(crate) fn abort_at(core: &mut Core, attempt: AttemptId, shards: impl IntoIterator<Item = ShardId>) {
     for shard in shards {
-        let resolution = Resolution { attempt, stamp: None, apply: Vec::new(), remainder: None, revision: 0 };
+        let resolution =
+            Resolution { attempt, stamp: None, decided_ms: None, apply: Vec::new(), remainder: None, revision: 0 };
         core.outbox.to_shard(shard, BetweenShards::Resolve(Box::new(resolution)));
     }
 }

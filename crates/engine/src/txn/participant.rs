@@ -265,7 +265,8 @@ impl Participant {
                 assert!(intent.pages.iter().all(|page| core.state.map.owns(page)), "a locked page never moves");
                 intent.replay(&Path::root(), &mut core.state);
             }
-            background.commit_writes(core, stamp, true);
+            let decided_ms = resolution.decided_ms.unwrap_or_else(|| core.latest_ms());
+            background.commit_writes(core, stamp, Some(decided_ms));
             core.note_activity();
         }
         for slot in emitting {

@@ -249,6 +249,8 @@ fn a_follow_up_that_is_sent_after_a_deletion_reaches_the_next_context_there() {
         world.root().run(vec![delete("a")]);
         world.root().run_later(vec![tell("earlier")], vec![create("a")]);
         assert_eq!(diaries(&world, [OLD]), json!([["earlier"]]));
+        world.root().run(vec![tell("too early"), delete("a"), tell("between"), create("a")]);
+        assert_eq!((diaries(&world, [OLD]), world.dead_letters().len()), (json!([["between"]]), 1));
     }
 }
 
@@ -261,6 +263,27 @@ fn follow_ups_keep_their_order_when_their_sender_changes_owner() {
         world.root().run(steps.chain([give("b", "c"), give("c", "a"), send("a", "/room:d", "5")]).collect());
         assert_eq!(diaries(&world, ["/room:d"]), json!([["0", "1", "2", "3", "4", "5"]]));
         assert!(world.dead_letters().is_empty());
+    }
+}
+
+#[test]
+fn rejections_keep_their_order_when_their_sender_changes_owner() {
+    for way in [&["a", "b", "d", "c"][..], &["a", "b", "a"], &["a", "b", "a", "c"]] {
+        for world in worlds() {
+            let (last, mut steps) = (way[way.len() - 1], vec![send("a", "/room:z", "1"), send("a", "/room:z", "2")]);
+            steps.extend(way.windows(2).map(|hop| give(hop[0], hop[1])).chain([send(last, "/room:z", "3")]));
+            world.root().run(steps);
+            let heard = diaries(&world, [&format!("/room:{last}/room:x")]);
+            assert_eq!(heard, json!([["1 came back", "2 came back", "3 came back"]]), "{way:?}");
+        }
+    }
+}
+
+#[test]
+fn a_rejection_follows_a_sender_that_was_its_own_receiver() {
+    for world in worlds() {
+        world.root().run(vec![Step::Close(name("a"), true), send("a", OLD, "gold"), give("a", "b"), give("b", "c")]);
+        assert_eq!((diaries(&world, [OTHER]), world.dead_letters()), (json!([["gold came back"]]), vec![]));
     }
 }
 

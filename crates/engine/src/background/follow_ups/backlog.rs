@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::forwarding::Redirect;
 use super::pending::{AWAIT_BACKLOG, FollowUp, Pending, Ties, queue_key, split_key};
-use super::{FollowUps, MAX_DOUBLINGS, resend_at};
+use super::{FollowUps, MAX_DOUBLINGS, QueueId, resend_at};
 use crate::addressee::Journey;
 use crate::core::Core;
 use crate::message::{ReplyTo, Response};
@@ -57,6 +57,19 @@ impl Backlog {
             (queue, marker.tied(Ties::from_sender(Some(arrived))).encode())
         })
     }
+}
+
+/// The last cell of a queue, if it and the `new` one that is to follow it under `key` are markers of one context. The new one waits
+/// for all that the old one does, and a context that goes to and fro would otherwise pile them up.
+#[inline]
+pub(super) fn superseded_marker(cells: &Cells, key: &[u8], new: &[u8]) -> Option<Key> {
+    let context_of = |cell| {
+        postcard::from_bytes::<(&str, &str)>(cell).ok().filter(|&(_, method)| method == AWAIT_BACKLOG)?;
+        Pending::decode(cell).ok()?.ties.sender
+    };
+    let context = context_of(new)?;
+    let (last, old) = cells.last_before(key).filter(|(last, _)| last.starts_with(split_key(key).0))?;
+    (context_of(old)? == context).then(|| last.into())
 }
 
 /// The follow-up in this cell, if it was sent on this leg of this journey.
@@ -116,6 +129,18 @@ impl Waiters {
 }
 
 impl FollowUps {
+    /// Removes the [superseded](superseded_marker) markers. That changes counts, so the event's own writes must have been logged.
+    #[inline]
+    pub(in crate::background) fn drop_superseded(&mut self, core: &mut Core) {
+        while let Some((slot, marker)) = self.superseded.pop() {
+            self.remove(core, slot, &marker);
+            let (id, seq) = (QueueId::of_cell(&core.state.pages[slot].path, &marker), split_key(&marker).1);
+            if let Some(sent) = self.queues.get_mut(&id).and_then(|it| it.sent.pop_back_if(|sent| sent.seq == seq)) {
+                self.in_flight.remove(sent.request);
+            }
+        }
+    }
+
     /// A marker has come to the address that its context has left.
     #[cold]
     pub(crate) fn handle_marker(&mut self, core: &mut Core, reply_to: ReplyTo, call: &Call) {

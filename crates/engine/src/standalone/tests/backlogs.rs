@@ -220,3 +220,16 @@ fn each_sending_with_an_id_of_its_own_is_either_superseded_or_given_the_result()
     assert_eq!(served.len(), crate::message::MAX_SENDINGS);
     assert_eq!(superseded, (0..30).filter(|id| !served.contains(id)).collect::<Vec<_>>());
 }
+
+#[test]
+fn a_sender_that_goes_to_and_fro_has_one_marker_at_each_address() {
+    let mut world = sender("shuttle", 100);
+    settle(&mut world);
+    let state = &mut world.shards[0].engine.parts.core.state;
+    for (address, pending) in [("/kind:a/kind:x", 2), ("/kind:b/kind:x", 1)] {
+        let slot = state.open(&address.parse().unwrap()).unwrap();
+        let cells = &state.pages[slot].cells;
+        assert_eq!(cells.scan(layout::FOLLOW_UP).count(), pending);
+        assert_eq!(layout::read_counter(cells.get(layout::FOLLOW_UP_COUNT)), Some(pending as i128));
+    }
+}

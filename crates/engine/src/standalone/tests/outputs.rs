@@ -39,7 +39,14 @@ fn a_local_event_does_not_overtake_one_that_was_decided_here_and_whose_call_came
     let stamp = Some(world.shards[0].engine.parts.core.state.tick());
     send(&mut world, "emit", 2);
     settle(&mut world);
-    let resolution = Resolution { attempt, stamp, remainder: None, revision: 0, apply: vec![returned.intents[0].id] };
+    let resolution = Resolution {
+        decided_ms: None,
+        attempt,
+        stamp,
+        remainder: None,
+        revision: 0,
+        apply: vec![returned.intents[0].id],
+    };
     hand(&mut world, Incoming::Shard(ROOT_SHARD, BetweenShards::Resolve(Box::new(resolution))));
     settle(&mut world);
     assert_eq!(Vec::from_iter(world.outputs(&Path::root(), 1).iter().map(|output| output.data.bytes[0])), [1, 2]);
