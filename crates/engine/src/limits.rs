@@ -60,6 +60,8 @@ pub const LOGGED_BYTES: usize = 224 << 20;
 /// From this size on, what a context's upgrade does to its own state counts against [`LOGGED_BYTES`] alone, for as many steps as
 /// that state has bytes.
 pub const LARGE_UPGRADE_BYTES: usize = 1 << 20;
+/// The state that such an upgrade may grow to, in place of [`STATE_BYTES`]. A restore must have room for it.
+pub const UPGRADED_STATE_BYTES: usize = 224 << 20;
 /// The most that a step's lock and the framing of its write add to such an entry.
 pub const LOGGED_BYTES_PER_STEP: usize = 2 * BYTES_PER_STEP;
 const _: () = assert!(EVENT_BYTES + EVENT_STEPS as usize * LOGGED_BYTES_PER_STEP <= LOGGED_BYTES);

@@ -94,6 +94,7 @@ impl Run {
         self.footprint.accesses.retain(|(slot, _)| unused.binary_search(slot).is_err());
         self.footprint.observed.retain(|(slot, _)| unused.binary_search(slot).is_err());
         for slot in unused {
+            self.ranges.remove(&slot);
             state.try_evict(slot);
         }
         passing.loaded_bytes = 0;

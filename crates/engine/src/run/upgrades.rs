@@ -70,8 +70,12 @@ impl Run {
         self.show_progress();
     }
 
+    /// Counts a write of so many `bytes` to a page that had `before`.
     #[cold]
-    pub(super) fn charge_converted(&mut self, bytes: usize) {
+    pub(super) fn charge_converted(&mut self, slot: Slot, before: usize, bytes: usize) {
+        let (cells, most) = (&self.state.pages[slot].cells, limits::UPGRADED_STATE_BYTES);
+        let fits = cells.bytes() <= before.max(most) || cells.bytes_before(RECORD_POINTER) <= most;
+        self.check_total(fits, "UPGRADED_STATE_BYTES");
         self.footprint.spent.converted_bytes += bytes + FRAMING_BYTES;
         self.check_total(self.footprint.spent.logged_bytes() <= limits::LOGGED_BYTES, "LOGGED_BYTES");
     }

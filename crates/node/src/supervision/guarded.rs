@@ -26,8 +26,6 @@ pub(crate) struct Guarded {
 enum Fault {
     Aborted,
     NeverReturned,
-    /// Its caller has stopped two nodes.
-    Player,
 }
 
 /// What is poisoned if the rule with this fingerprint never returns. A quarantine has no other way to tell its reason.
@@ -77,8 +75,6 @@ impl Guarded {
             Err(Fault::Aborted)
         } else if self.quarantines.is_poisoned(|| of_endless_rule(*fingerprint)) {
             Err(Fault::NeverReturned)
-        } else if player.is_some_and(|it| self.quarantines.is_poisoned(|| loom_engine::fingerprint_of_player(it))) {
-            Err(Fault::Player)
         } else {
             Ok(aborts::watch_code(&code, rule))
         }
@@ -102,13 +98,10 @@ fn read<R>(
 #[deny(clippy::missing_trait_methods, reason = "a default would stand in for the application's own method")]
 impl Application for Guarded {
     fn admit(&self, caller: &Caller, to: &Path, event: &str, args: &Payload) -> Result<Option<Path>, CallError> {
+        self.check_caller(caller)?;
         self.ask(event, caller, to, &args.bytes, || self.inner.admit(caller, to, event, args)).unwrap_or_else(|fault| {
             Err(match fault {
                 Fault::Aborted => CallError::new(ErrorCode::Forbidden, "the event's access rule aborted at this call"),
-                Fault::Player => CallError::new(
-                    ErrorCode::Unavailable,
-                    "two of this player's calls have stopped nodes, so it is not served for a while",
-                ),
                 Fault::NeverReturned => {
                     CallError::new(ErrorCode::Unavailable, "the event's access rule never returned at this call")
                 }
@@ -122,6 +115,15 @@ impl Application for Guarded {
 
     fn may_exist(&self, context: &Path) -> bool {
         self.inner.may_exist(context)
+    }
+
+    fn check_caller(&self, caller: &Caller) -> Result<(), CallError> {
+        let fingerprint = || loom_engine::fingerprint_of_player(caller.subject.as_bytes());
+        if caller.role == Role::Player && self.quarantines.is_poisoned(fingerprint) {
+            let why = "two of this player's calls have stopped nodes, so it is not served for a while";
+            return Err(CallError::new(ErrorCode::Unavailable, why));
+        }
+        self.inner.check_caller(caller)
     }
 
     fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {

@@ -137,6 +137,12 @@ fn a_player_stops_no_more_than_two_nodes_with_different_calls() {
     }
     let third = json!({"to": "/", "event": "plunge", "args": {"levels": ENDLESS}});
     assert_eq!(fixture.http("POST /v1/call", Some(&token), &third.to_string()).status, 503);
+    let mut socket = fixture.try_socket(0, Some(&token)).unwrap();
+    for message in [json!({"op": "subscribe", "context": "/"}), json!({"op": "mirror", "id": 1, "context": "/"})] {
+        socket.send(&message);
+        let answer = std::iter::from_fn(|| socket.next()).find(|answer| answer["op"] != "window").unwrap();
+        assert_eq!(code(&answer), "unavailable", "{message}");
+    }
     assert_eq!(fixture.player("ada").call("pick", json!({"number": 0}))["ok"], 0);
     assert_eq!(starts(&fixture), 3);
 }

@@ -3,11 +3,13 @@
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use super::*;
-use crate::state::read_table;
+use crate::message::Priority;
+use crate::state::{Access, Blocker, Holder, Usage, read_table};
 use crate::{Collection, End};
 
 /// `ship` has each of two children `set` a cell, and then `use` it. Counts the uses that found the cell unset.
 /// `fill` makes a queue, and `drain` has the child `a` `take` its entries one by one, with other reads between. `read` makes so many steps.
+/// `survey` reads the first entry of each child, and then sets the cell. `swell` adds so many MiB in an upgrade.
 #[derive(Default)]
 struct Shipping(AtomicU32);
 
@@ -43,6 +45,17 @@ impl Application for Shipping {
                 (0..layout::decode::<u32>(&args.bytes).unwrap()).for_each(|_| scope.get(size, &[], |_| ()));
                 return Ok(layout::encode(&scope.allowance()).into_vec());
             }
+            "survey" => {
+                for name in scope.children("kind") {
+                    let Reach::Here(child) = scope.reach_child("kind", &name) else { unreachable!("it is here") };
+                    child.next(&mut Collection::Entries(size).all(), End::Front, |_, _| ());
+                }
+                scope.put(size, &[], &[4]);
+            }
+            "swell" => scope.upgrade(|| {
+                let mib = layout::decode::<u32>(&args.bytes).unwrap();
+                (0..mib).for_each(|key| scope.put(size, &key.to_be_bytes(), &vec![0; 1 << 20]));
+            }),
             "set" => scope.put(size, &[], &[4]),
             "use" => drop(self.0.fetch_add(scope.get(size, &[], |it| it.is_none()).into(), Ordering::Relaxed)),
             _ => return Obliging.invoke(scope, method, args),
@@ -123,4 +136,46 @@ fn a_run_gets_time_for_its_steps() {
     };
     assert_eq!(allowance_after(1_010_000).as_secs(), 4);
     assert_eq!(allowance_after(10), Duration::ZERO);
+}
+
+#[test]
+fn a_waiting_event_claims_no_range_of_a_page_that_it_has_let_go() {
+    let mut world = Standalone::new(Arc::new(Shipping::default()), 1_000_000);
+    for child in 0..20 {
+        world.call(&player(), &Path::root(), "create", args(&format!("{child:02}")));
+    }
+    // The root fills the memory, and the other children are let go together when the last has been loaded.
+    for large in ["/", "/kind:19"] {
+        world.call(&player(), &large.parse().unwrap(), "store", args(&0));
+    }
+    let core = &mut world.shards[0].engine.parts.core;
+    let (older, priority) = (JobId(u64::MAX), Priority { clock: 0, shard: 0 });
+    let claim = Holder::Claim { job: older, priority, protects_reads: true, local: false };
+    let (root, all) = (core.state.resident("/").unwrap(), Access { key: layout::STATE.into(), usage: Usage::ReadAll });
+    core.state.pages[root].locks.add(&all, claim);
+    core.state.max_resident_bytes = 1 << 19;
+    world.submit((Purpose::Event, None), &player(), &Path::root(), "survey", args(&0));
+    // Only a job that has waited before claims all that it has read.
+    for has_waited in [false, true] {
+        let core = &mut world.shards[0].engine.parts.core;
+        core.state.evict(0, 1000);
+        if has_waited {
+            core.release(Blocker::Claim(older));
+        }
+        world.turn(0);
+    }
+    let core = &mut world.wake(0).engine.parts.core;
+    core.state.pages[root].locks.remove(&all, claim);
+    core.release(Blocker::Claim(older));
+    assert!(matches!(world.outcome(), Some(Outcome::Ok(..))));
+}
+
+#[test]
+fn an_upgrade_leaves_no_more_state_than_a_restore_takes() {
+    let mut world = Standalone::new(Arc::new(Shipping::default()), 1_000_000);
+    for key in 0..40 {
+        world.call(&player(), &Path::root(), "store", args(&key));
+    }
+    let outcome = world.call(&player(), &Path::root(), "swell", args(&220_u32));
+    assert!(format!("{outcome:?}").contains("UPGRADED_STATE_BYTES"), "{outcome:?}");
 }
