@@ -27,7 +27,7 @@ A and B start with the same disks and settings in both, and are told the same tr
 | A sighting makes a rebooted replica stale at once | Nearly every fork of live snapshots would have too many stale replicas. |
 | The shorter or older of any two histories stops | A copy could stop its original. |
 
-The two sides go on apart, and say so in `status`, if the real one held a recovery election at the very entry where the old one did.
+The two sides go on apart, and say so in `status`, if the real one held a recovery election before it knew of a commit beyond the old disks.
 
 **Tests.** `a_declaration_is_refused_beside_a_disk_that_another_node_knows_to_be_old` in the simulator, `a_cluster_that_a_declaration_has_revived_stops_for_good_when_it_meets_the_real_one` on real nodes, and the check `group_lost_among_unknown_nodes`.
 The model finds the bug without sightings. What is left is expected to fail in `a_declaration_is_refused_beside_an_image_that_no_node_knows_to_be_old`, and in the model's `a_declaration_revives_no_group_at_all`.

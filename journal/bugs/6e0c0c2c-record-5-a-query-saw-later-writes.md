@@ -14,4 +14,4 @@ Logging a query's result when a write follows it would have kept such pairs pipe
 
 **Tests.** `a_query_whose_answer_is_lost_with_its_leader_does_not_see_its_clients_next_event` in the simulator, whose model now holds a query that was sent once to its client's order, and two tests of the gateway. `record_order_query_in_failover` and `types_query_kill` on real nodes. The judge of `record_all` no longer excuses it. A script demanded that twenty pairs of a write and a query end within 40 ms. It now demands their order, and another demands that time of queries behind a write.
 
-**Cost.** A write behind its client's open query waits one round trip between gateway and leader. Each call's event is looked up in a table of queries, and a request that names a predecessor has one more byte.
+**Cost.** A write behind its client's open query waits for its answer, and so [for the commit of any write before it](6e0c0c2c-second-3-writes-between-queries.md). Each call's event is looked up in a table of queries, and a request that names a predecessor has one more byte.

@@ -10,8 +10,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
 
-/// The upper half of the id of a branch whose election has left out voters that were declared lost.
-const DECLARED: u64 = u32::from_be_bytes(*b"lost") as u64;
+/// How a branch's id begins if its election has left out voters that were declared lost, and if not. The ids of earlier
+/// releases are all random.
+const DECLARED: [u8; 3] = *b"los";
+const UNANIMOUS: [u8; 3] = *b"all";
 
 /// The first entry of a recovery election. The default stands for the shard's founding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,8 +84,8 @@ impl History {
     pub fn is_revival_of(&self, other: &Self) -> bool {
         let shared = self.branches.iter().zip(&other.branches).take_while(|(ours, theirs)| ours == theirs).count();
         self.branches.get(shared).is_some_and(|ours| {
-            let is_overtaken = other.branches.get(shared).is_none_or(|theirs| theirs.at.index > ours.at.index);
-            ours.id >> 32 == DECLARED && is_overtaken && other.committed.index >= ours.at.index
+            let is_overtaken = other.branches.get(shared).is_none_or(|theirs| theirs.follows_commit_of(ours.at.index));
+            ours.id.to_be_bytes().starts_with(&DECLARED) && is_overtaken && other.committed.index >= ours.at.index
         })
     }
 
@@ -130,8 +132,19 @@ impl Tip {
 }
 
 impl Branch {
-    pub(crate) fn draw_id(random: u64, omits_voters: bool) -> u64 {
-        if omits_voters { DECLARED << 32 | u64::from(random as u32) } else { random }
+    /// The winner has `open` entries that it does not know to be committed. The id tells how many bits that number has.
+    pub(crate) fn draw_id(random: u64, omits_voters: bool, open: u64) -> u64 {
+        let mut id = random.to_be_bytes();
+        id[..3].copy_from_slice(if omits_voters { &DECLARED } else { &UNANIMOUS });
+        id[3] = (u64::BITS - open.leading_zeros()) as u8;
+        u64::from_be_bytes(id)
+    }
+
+    /// Whether that entry was surely committed before this election, which itself commits all that its winner holds.
+    fn follows_commit_of(self, index: LogIndex) -> bool {
+        let [a, b, c, open_bits, ..] = self.id.to_be_bytes();
+        let distance = self.at.index.0.saturating_sub(index.0);
+        matches!([a, b, c], DECLARED | UNANIMOUS) && distance.unbounded_shr(open_bits.into()) > 0
     }
 
     /// Short, since every message between shards has one. That of the founding is 0.
@@ -176,11 +189,15 @@ mod tests {
 
     #[test]
     fn only_a_declared_branch_that_the_other_has_outrun_is_a_revival() {
-        let declared = (5, 100, Branch::draw_id(9, true));
+        let declared = (5, 100, Branch::draw_id(9, true, 0));
         let revived = history(&[(3, 11, 70), declared, (9, 500, 71)], (9, 600));
         for (other, is_revival) in [
             (history(&[(3, 11, 70)], (3, 100)), true),
-            (history(&[(3, 11, 70), (4, 101, 72)], (4, 101)), true),
+            (history(&[(3, 11, 70), (4, 101, Branch::draw_id(72, false, 0))], (4, 101)), true),
+            (history(&[(3, 11, 70), (4, 104, Branch::draw_id(72, true, 3))], (4, 104)), true),
+            // Only the other's own election may have committed that entry.
+            (history(&[(3, 11, 70), (4, 103, Branch::draw_id(72, false, 3))], (4, 103)), false),
+            (history(&[(3, 11, 70), (4, 101, 72)], (4, 101)), false),
             (history(&[(3, 11, 70)], (3, 99)), false),
             (history(&[(3, 11, 70), declared], (5, 900)), false),
             // Copies of its own disks, from before the declaration.

@@ -171,6 +171,8 @@ pub struct Append {
     /// Whether the leader will write again within [`loom_units::Liveness::PROMISED_GAP`].
     pub(crate) promises_more: bool,
     pub(crate) warmth: Warmth,
+    /// The leader's, at most once in a tick. Followers don't hear each other.
+    pub(crate) sightings: Sightings,
 }
 
 /// Whether a follower is to build the pages that are being written, and why.

@@ -24,6 +24,11 @@ impl Sightings {
         self.0.iter().any(|seen| seen.lineage == mark.lineage)
     }
 
+    /// Takes over another replica's, but for that of its `own` lineage.
+    pub(crate) fn adopt(&mut self, others: &Self, own: ShortMark) {
+        others.0.iter().filter(|seen| seen.lineage != own.lineage).for_each(|&seen| self.note(seen));
+    }
+
     pub(crate) fn note(&mut self, mark: ShortMark) {
         match self.0.iter().position(|seen| seen.lineage == mark.lineage) {
             Some(place) if !mark.is_beyond(self.0[place]) => return,

@@ -64,9 +64,10 @@ impl Kind {
             Type::Other(name) => name != "u128" && name != "i128",
             Type::Special(_, form) => parts_within(form, &self.types).len() > 1 || self.heeds_form(form),
             Type::Map { value, .. } => may_be_null(value),
+            // A variant's name is a required member, so only the form tells two variants apart that hold `null`.
             Type::Struct(members) => members
                 .values()
-                .any(|it| !it.required && it.default.as_deref() != Some("null") && may_be_null(&it.value)),
+                .any(|it| (it.required || it.default.as_deref() != Some("null")) && may_be_null(&it.value)),
             _ => false,
         })
     }
@@ -266,4 +267,16 @@ impl Kind {
         };
         idle.map(note).collect()
     }
+}
+
+#[test]
+fn a_null_counts_if_it_is_all_that_a_variant_holds() {
+    let ignores_form = |required: bool| {
+        let (value, default) = (Type::OneOf(vec![Type::Bool, Type::Null]), (!required).then(|| "null".into()));
+        let member = Member { value, required, default, names: Default::default() };
+        let arguments = Type::Struct([("Title".into(), member)].into());
+        let method = serde_json::from_value(serde_json::json!({"arguments": arguments, "is_event": true})).unwrap();
+        Kind { methods: [("change".into(), method)].into(), ..Kind::default() }.ignores_form("change")
+    };
+    assert_eq!([false, true].map(ignores_form), [true, false]);
 }

@@ -150,6 +150,7 @@ impl Disorder {
             succession,
             may_give_up: false,
             promises_more: false,
+            sightings: Default::default(),
             warmth: if self.one_in(2) { crate::message::Warmth::Heir } else { Default::default() },
         }
     }

@@ -136,6 +136,7 @@ fn append(previous: Position, terms: &[u64], committed: u64, rejoin_grant: Optio
         succession: Succession::None,
         may_give_up: false,
         promises_more: false,
+        sightings: Default::default(),
         warmth: Default::default(),
     })
 }
@@ -216,6 +217,7 @@ fn an_entry_that_makes_no_sense_is_damage_and_no_panic() {
                 succession: Succession::None,
                 may_give_up: false,
                 promises_more: false,
+                sightings: Default::default(),
                 warmth: Default::default(),
             }),
         );
@@ -302,7 +304,7 @@ fn the_formats_stay_as_they_are() {
     };
     assert_eq!(
         postcard::to_stdvec(&message).unwrap(),
-        [1, 2, 3, 1, 9, 15, 10, 11, 12, 13, 14, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0, 0, 0]
+        [1, 2, 3, 1, 9, 15, 10, 11, 12, 13, 14, 0, 4, 5, 1, 6, 0, 7, 0, 1, 8, 0, 0, 0, 0, 0, 0]
     );
 }
 

@@ -210,3 +210,36 @@ fn an_image_with_its_guard_is_exposed_by_a_fellow_that_has_seen_more() {
 fn an_image_with_its_guard_is_exposed_although_no_fellow_has_seen_more() {
     resume_image(&mut three(), false);
 }
+
+#[test]
+fn a_follower_exposes_the_image_of_a_follower_that_it_never_hears() {
+    let mut world = three();
+    world.run(1000);
+    let image = Machine { directory: world.directory(1), rollback_guard: None };
+    for _ in 0..10 {
+        world.write(1);
+        world.run(200);
+    }
+    (0..3).for_each(|node| world.kill(node));
+    world.change_machine(1, image);
+    world.start(2);
+    let end = world.replica(1).unverified_mark().unwrap();
+    assert!(world.replica(2).sightings().expose(end));
+}
+
+#[test]
+fn an_uncommitted_entry_on_a_lost_disk_makes_no_revival_of_the_real_shard() {
+    let mut world = World::five();
+    (1..5).for_each(|node| world.kill(node));
+    world.propose(0);
+    world.run(20);
+    let [mut real, mut copy] = [2, 3].map(|seed| world.copy(seed));
+    real.kill(0);
+    real.run(3000);
+    real.declare_lost(&[1, 2, 3, 4], &[0]);
+    let [real, copy] = [&mut real, &mut copy].map(|world| {
+        world.write(5);
+        world.replica(world.leader().unwrap()).history()
+    });
+    assert!(!real.is_revival_of(&copy));
+}

@@ -35,6 +35,9 @@ impl Replica {
         let contact = self.outbox.contact_mut(from).expect("it was just heard");
         contact.is_sighting_old |= is_new_generation && self.sightings.have_lineage_of(mark);
         if message.recovery_status == RecoveryStatus::Trusted && message.serial > 0 && self.members.contains(from) {
+            if let Body::Append(append) = &message.body {
+                self.sightings.adopt(&append.sightings, self.writer.submitted_mark().into());
+            }
             self.sightings.note(mark);
             if matches!(message.body, Body::Append(_) | Body::Ack(_)) && std::mem::take(&mut contact.is_sighting_old) {
                 self.writer.insist();

@@ -1,0 +1,15 @@
+# second-3: writes between queries commit one at a time
+
+2027-01-09 · order · current
+
+**Who found it.** A model that tested an earlier fix on real nodes, and had written none of the code.
+
+**How it showed.** One client sent 400 pairs of a query and a write, and flushes took 20 ms. After 4 s, about 600 of the 800 calls got `unavailable`. Before [record-5's fix](6e0c0c2c-record-5-a-query-saw-later-writes.md), all succeeded in 0.1 s.
+
+**Cause.** A write waits for the answer to the query before it, and that waits for the commit of the write before.
+
+**Fix.** None has been tried. The bug is open. A leader could hand the gateway a query's result at once, and confirm it after the commit.
+
+**Tests.** `second_writes_between_queries`, expected to fail.
+
+**Cost.** None yet.
