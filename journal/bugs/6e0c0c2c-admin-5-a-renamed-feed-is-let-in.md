@@ -8,8 +8,8 @@
 
 **Cause.** `Kind::outline` clears `feeds`, so `Build::ids` takes the build for the one that is running.
 
-**Fix.** Not fixed yet.
+**Fix.** An outline may leave out only what the earlier record may not have known. So a build stands for a record only if it has that record's feeds. The same mistake let a build pass that had dropped a field from `converts`, and that is compared too. The first fix's test asked the sandbox, which does not know of running builds.
 
-**Tests.** `admin_renamed_feed_is_let_in`, expected to fail.
+**Tests.** `a_build_that_lacks_a_feed_or_a_conversion_is_not_taken_for_the_running_one`, and the check `admin_renamed_feed_is_let_in`.
 
-**Cost.** None yet.
+**Cost.** None.

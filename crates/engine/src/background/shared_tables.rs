@@ -77,8 +77,15 @@ impl Round {
         lacked.min_by_key(|id| ask.partial.as_ref().is_none_or(|(begun, _)| begun != id))
     }
 
+    /// Whether it can still hand out all of an edition, now that the root has published the `latest`.
+    fn has(&self, edition: u64, latest: &Manifest) -> bool {
+        let Revision { manifest, editions } = &self.revision;
+        editions.contains_key(&edition) || manifest.sides_of(edition).eq(latest.sides_of(edition))
+    }
+
     fn piece_for(&self, ask: &SharingAsk, root: &Cells) -> Option<TablePiece> {
         let edition = self.lacked_by(ask)?;
+        assert!(self.has(edition, &Manifest::of(root)), "the root has cleared rows that a round hands out");
         let after = ask.partial.as_ref().filter(|(begun, _)| *begun == edition).map_or(&[][..], |(_, key)| key);
         let start = join(&[after, &[0]]);
         let (cells, is_last) = match self.revision.editions.get(&edition) {
@@ -233,7 +240,7 @@ impl Distribution {
             self.round.revision.editions.clear();
         }
         let round = &mut self.round;
-        let is_gone = |id| !round.revision.editions.contains_key(&id) && !latest.editions().contains(&id);
+        let is_gone = |id| !round.has(id, &latest);
         if latest != round.revision.manifest
             && (!round.is_open || number < least || round.lacked_by(ask).is_some_and(is_gone))
         {
@@ -285,4 +292,16 @@ fn take_in(core: &mut Core, from: ShardId, answer: SharingAnswer, waiting: Optio
         }
         SharingAnswer::Piece { .. } => ASK_EVERY,
     }
+}
+
+#[test]
+fn a_round_loses_an_edition_of_format_8_with_the_first_table_that_is_published_anew() {
+    let tables = ["prices", "monsters"].map(crate::FieldId::of);
+    let manifest = Manifest::from_cell(Some(&encode(&(7_u64, Vec::from(tables.map(|it| it.prefix()))))), 1);
+    let mut latest = manifest.clone();
+    let round = Round { revision: Revision { manifest, ..Revision::default() }, is_open: true };
+    latest.publish(crate::FieldId::of("quests"), 8, 0);
+    assert!(round.has(7, &latest));
+    latest.publish(tables[0], 9, 0);
+    assert!(!round.has(7, &latest));
 }

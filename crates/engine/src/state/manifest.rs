@@ -94,6 +94,11 @@ impl Manifest {
         self.tables.values().map(|table| table.edition).collect()
     }
 
+    /// The published sides that make up an edition. One of data format 8 loses a side with each table that is published anew.
+    pub(crate) fn sides_of(&self, edition: u64) -> impl Iterator<Item = &Prefix> {
+        self.tables.iter().filter(move |(_, table)| table.edition == edition).map(|(side, _)| side)
+    }
+
     /// The root's cells that make up an edition, from the key `start` on.
     pub(crate) fn cells_of<'a>(
         &'a self,
@@ -101,7 +106,7 @@ impl Manifest {
         root: &'a Cells,
         start: &'a [u8],
     ) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
-        self.tables.iter().filter(move |(_, table)| table.edition == edition).flat_map(move |(side, _)| {
+        self.sides_of(edition).flat_map(move |side| {
             root.scan_from(start.max(side.as_slice())).take_while(move |(key, _)| key.starts_with(side))
         })
     }

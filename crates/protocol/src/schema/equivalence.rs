@@ -18,7 +18,8 @@ impl Build {
         let mut builds = vec![Vec::new()];
         for kind in &self.kinds {
             let namesakes = Vec::from_iter(earlier.iter().filter(|old| old.name == kind.name));
-            let alike = Vec::from_iter(namesakes.iter().filter(|old| kind.may_stand_for(old, &namesakes)));
+            let is_alike = |old: &Kind| kind.may_stand_for(old, &namesakes) && self.dropped_feeds(old).next().is_none();
+            let alike = Vec::from_iter(namesakes.iter().filter(|old| is_alike(old)));
             let longer = builds.iter().flat_map(|kinds| alike.iter().map(move |&&old| [&kinds[..], &[old]].concat()));
             builds = longer.take(MAX_BUILDS).collect();
         }
@@ -44,7 +45,13 @@ impl Kind {
             let had = old.aliases();
             had.iter().any(|alias| count(&had, alias) > count(&kept, alias) && stored.contains(&alias.1))
         };
-        has_its_form && self.differences(old).is_empty() && takes_calls_of(old) && !needs_dropped_alias()
+        // An outline leaves out what `old` may not have recorded. What it has recorded must still be so.
+        let converts_as_much = old.converts.is_subset(&self.converts);
+        has_its_form
+            && converts_as_much
+            && self.differences(old).is_empty()
+            && takes_calls_of(old)
+            && !needs_dropped_alias()
     }
 
     /// This without all that a release may not have known of the same types.

@@ -53,3 +53,14 @@ fn a_consumer_reads_and_acknowledges_a_feed_that_the_build_lacks() {
     market.call(FEED, "loom.feed.ack", json!({"consumer": "warehouse", "cursor": batch["cursor"]})).unwrap();
     assert_eq!(read()["records"], json!([]));
 }
+
+#[test]
+fn a_build_that_lacks_a_feed_or_a_conversion_is_not_taken_for_the_running_one() {
+    let running = loom::application::<trades::Market>().stored_schema();
+    assert!(!loom::application::<renamed::Market>().stored_schema().ids(&running.kinds).contains(&running.id()));
+
+    let mut converting = running.clone();
+    converting.kinds[0].converts.insert("stalls".into());
+    assert!(converting.ids(&running.kinds).contains(&running.id()));
+    assert!(!running.ids(&converting.kinds).contains(&converting.id()));
+}
