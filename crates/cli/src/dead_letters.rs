@@ -9,8 +9,8 @@ use loom_client::{Operator, Path};
 use serde_json::{Value, json};
 
 use crate::connection::Connection;
-use crate::listing::{Listing, change, report};
-use crate::screen::{Column, Form, Screen, text};
+use crate::listing::{Listing, change, report, report_retry};
+use crate::screen::{Column, Form, Screen};
 
 const OUTLASTS_FAILOVER: Duration = Duration::from_secs(30);
 
@@ -91,15 +91,7 @@ pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Scr
             let (ids, left) = choice.ids(&operator, even_if_applied).await?;
             let body = json!({ "to": to, "even_if_applied": even_if_applied, "drop_retired": drop_retired });
             let found = change(&operator, "dead-letters/retry", &ids, body).await?;
-            if left == 0 {
-                return report(screen, "Sent again", found, ids.len());
-            }
-            screen.show(&json!({ "found": found, "may_be_applied": left }), |_| {
-                format!(
-                    "Sent again: {found}. Left, since their senders were restored and they may have had their effects: \
-                     {left}. To send those too, add --even-if-applied."
-                )
-            })
+            report_retry(screen, "Sent again", found, ids.len(), left)
         }
         Some(Action::Discard { choice, yes }) => {
             let (ids, _) = choice.ids(&operator, true).await?;
@@ -127,14 +119,7 @@ impl Choice {
     /// All are listed before any is retried, since one that is rejected again would be listed anew.
     /// Also counts those that are left out because they may have been applied.
     async fn ids(self, operator: &Operator, even_if_applied: bool) -> Result<(Vec<String>, usize)> {
-        let (mut ids, mut left) = (self.ids, 0);
-        if let Some(subtree) = &self.from {
-            let choose = |letter: &Value| match even_if_applied || letter["may_be_applied"] != true {
-                true => ids.push(text(&letter["id"])),
-                false => left += 1,
-            };
-            LISTING.visit(operator, subtree, None, usize::MAX, choose).await?;
-        }
-        Ok((ids, left))
+        let Some(subtree) = &self.from else { return Ok((self.ids, 0)) };
+        LISTING.choose(operator, subtree, |_| true, even_if_applied).await
     }
 }

@@ -19,6 +19,24 @@ pub(crate) struct Listing {
 }
 
 impl Listing {
+    /// The ids of the subtree's items that are chosen, and how many more are left out because they may have been applied.
+    pub(crate) async fn choose(
+        &self,
+        operator: &Operator,
+        subtree: &Path,
+        is_chosen: impl Fn(&Value) -> bool,
+        even_if_applied: bool,
+    ) -> Result<(Vec<String>, usize)> {
+        let (mut ids, mut left) = (Vec::new(), 0);
+        let choose = |item: &Value| match even_if_applied || item["may_be_applied"] != true {
+            _ if !is_chosen(item) => {}
+            true => ids.push(crate::screen::text(&item["id"])),
+            false => left += 1,
+        };
+        self.visit(operator, subtree, None, usize::MAX, choose).await?;
+        Ok((ids, left))
+    }
+
     pub(crate) async fn show(
         &self,
         operator: &Operator,
@@ -89,5 +107,18 @@ pub(crate) fn report(screen: Screen, done: &str, found: usize, named: usize) -> 
     screen.show(&json!({ "found": found }), |_| match named.saturating_sub(found) {
         0 => format!("{done}: {found}."),
         absent => format!("{done}: {found}. Unknown, or already retried or discarded: {absent}."),
+    })
+}
+
+/// The same, for a retry that has `left` some out because they may have been applied.
+pub(crate) fn report_retry(screen: Screen, verb: &str, found: usize, asked: usize, left: usize) -> Result<()> {
+    if left == 0 {
+        return report(screen, verb, found, asked);
+    }
+    screen.show(&json!({ "found": found, "may_be_applied": left }), |_| {
+        format!(
+            "{verb}: {found}. Left, since they may have had their effects before a restore: {left}. To retry those too, add \
+             --even-if-applied."
+        )
     })
 }

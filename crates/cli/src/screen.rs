@@ -50,7 +50,7 @@ impl Screen {
 
     /// Asks before something that can't be undone.
     pub(crate) fn confirm(self, warning: &str) -> Result<()> {
-        if self.json || !io::stdin().is_terminal() {
+        if !self.can_ask() {
             bail!("{warning} Add --yes to go on.");
         }
         eprint!("{warning}\nGo on? [y/N] ");
@@ -58,6 +58,10 @@ impl Screen {
         io::stdin().read_line(&mut answer)?;
         ensure!(matches!(answer.trim(), "y" | "Y" | "yes"), "nothing was changed");
         Ok(())
+    }
+
+    pub(crate) fn can_ask(self) -> bool {
+        !self.json && io::stdin().is_terminal()
     }
 }
 

@@ -9,7 +9,7 @@ use serde_json::Value;
 use serde_json::json;
 
 use crate::connection::Connection;
-use crate::listing::{Listing, change, report};
+use crate::listing::{Listing, change, report, report_retry};
 use crate::screen::{Column, Form, Screen, text};
 
 const LISTING: Listing =
@@ -19,6 +19,7 @@ const COLUMNS: &[Column] = &[
     Column("ID", "id", Form::Text),
     Column("TASK", "task", Form::Text),
     Column("PARKED", "at", Form::Ago),
+    Column("MAY BE APPLIED", "may_be_applied", Form::Text),
     Column("BECAUSE", "why", Form::Text),
 ];
 
@@ -44,7 +45,13 @@ pub(crate) struct TasksArgs {
 #[derive(Subcommand)]
 enum Action {
     /// Let parked tasks go on, with the same keys. One whose context was deleted must be named by its id
-    Retry(Choice),
+    Retry {
+        #[command(flatten)]
+        choice: Choice,
+        /// Also those that may have run under other keys, before their events were restored from a backup
+        #[arg(long)]
+        even_if_applied: bool,
+    },
     /// Give parked tasks up for good
     Discard {
         #[command(flatten)]
@@ -72,33 +79,40 @@ pub(crate) async fn run(args: TasksArgs, cluster: &Connection, screen: Screen) -
     let operator = cluster.operator()?;
     match args.action {
         None => LISTING.show(&operator, screen, &args.from, args.after, args.limit).await,
-        Some(Action::Retry(choice)) => {
+        Some(Action::Retry { choice, even_if_applied }) => {
             // Another context may be at a deleted one's address by now, and would get its result.
             let has_context = |task: &Value| task["orphaned"] != true;
-            let ids = choice.ids(&operator, has_context).await?;
-            let found = pursue(&operator, "tasks/retry", &ids, has_context).await?;
-            report(screen, "Retried", found, ids.len())
+            let (ids, left) = choice.ids(&operator, has_context, even_if_applied).await?;
+            let body = json!({ "even_if_applied": even_if_applied });
+            let found = pursue(&operator, "tasks/retry", &ids, &body, has_context).await?;
+            report_retry(screen, "Retried", found, ids.len(), left)
         }
         Some(Action::Discard { choice, yes }) => {
-            let ids = choice.ids(&operator, |_| true).await?;
+            let (ids, _) = choice.ids(&operator, |_| true, true).await?;
             if !yes && !ids.is_empty() {
                 screen.confirm(&format!(
                     "Tasks that may have had an effect, and will never get a result: {}.",
                     ids.len()
                 ))?;
             }
-            let found = pursue(&operator, "tasks/discard", &ids, |_| true).await?;
+            let found = pursue(&operator, "tasks/discard", &ids, &json!({}), |_| true).await?;
             report(screen, "Discarded", found, ids.len())
         }
     }
 }
 
 /// Changes tasks, and returns how many. One whose id has changed meanwhile, since its context has left, is found again by its key.
-async fn pursue(operator: &Operator, endpoint: &str, ids: &[String], is_wanted: fn(&Value) -> bool) -> Result<usize> {
+async fn pursue(
+    operator: &Operator,
+    endpoint: &str,
+    ids: &[String],
+    body: &Value,
+    is_wanted: fn(&Value) -> bool,
+) -> Result<usize> {
     let (mut ids, mut changed, mut left) = (ids.to_vec(), 0, Vec::new());
     for _ in 0..MAX_ROUNDS {
         let asked = std::mem::take(&mut ids);
-        let found = change(operator, endpoint, &asked, json!({})).await?;
+        let found = change(operator, endpoint, &asked, body.clone()).await?;
         changed += found;
         if found == asked.len() {
             break;
@@ -124,16 +138,15 @@ async fn pursue(operator: &Operator, endpoint: &str, ids: &[String], is_wanted: 
 
 impl Choice {
     /// All are listed before any is retried, since one that is parked again would be listed anew.
-    async fn ids(self, operator: &Operator, is_wanted: fn(&Value) -> bool) -> Result<Vec<String>> {
-        let mut ids = self.ids;
-        if let Some(subtree) = &self.from {
-            let choose = |task: &Value| {
-                if is_wanted(task) && self.task.as_ref().is_none_or(|kind| task["task"] == **kind) {
-                    ids.push(text(&task["id"]));
-                }
-            };
-            LISTING.visit(operator, subtree, None, usize::MAX, choose).await?;
-        }
-        Ok(ids)
+    /// Also counts those that are left out because they may have been applied.
+    async fn ids(
+        self,
+        operator: &Operator,
+        is_wanted: fn(&Value) -> bool,
+        even_if_applied: bool,
+    ) -> Result<(Vec<String>, usize)> {
+        let Some(subtree) = &self.from else { return Ok((self.ids, 0)) };
+        let is_chosen = |task: &Value| is_wanted(task) && self.task.as_ref().is_none_or(|kind| task["task"] == **kind);
+        LISTING.choose(operator, subtree, is_chosen, even_if_applied).await
     }
 }

@@ -304,7 +304,7 @@ impl Standalone {
 
     /// Retries or discards a parked task, as an operator does.
     pub fn remedy_task(&mut self, task: &TaskRef, remedy: TaskRemedy) -> Outcome {
-        self.operate(&task.context, AdminOp::Tasks(vec![(task.key, remedy)]))
+        self.operate(&task.context, AdminOp::Tasks(vec![(task.key, remedy)], false))
     }
 
     /// The same for a dead letter.

@@ -45,6 +45,8 @@ pub const PROBE: &str = "loom.restore.probe";
 pub const IMPORT: &str = "loom.restore.import";
 /// The same for a restore [in place](Progress::is_in_place).
 pub const IMPORT_IN_PLACE: &str = "loom.restore.import_in_place";
+/// Like that, but loads nothing. It marks what a run that did not know of being in place has loaded at the parts' addresses.
+pub const MARK_IN_PLACE: &str = "loom.restore.mark_in_place";
 /// Sent to a context with the path of a child, lists that child. A missing owner is created empty. A deeper path is not listed.
 pub const ADOPT: &str = "loom.restore.adopt";
 /// Like [`ADOPT`], for an owner with a unique name, which only [`EnlistStep::Create`] creates. Rejects with `no_such_context` if it is missing.
@@ -241,13 +243,16 @@ pub struct Claim {
 /// use loom_protocol::backup::{Import, Opened, Part, Restore};
 ///
 /// fn import_of(parts: Vec<Part>, opened: &Opened, restore: Restore) -> Import {
-///     Import { stamp: opened.stamp, parts, restore }
+///     Import { stamp: opened.stamp, at: opened.at, parts, restore }
 /// }
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Import {
     /// The backup's. Later events get later stamps.
     pub stamp: Stamp,
+    /// When the backup was taken, in Unix ms.
+    #[serde(default)]
+    pub at: Option<u64>,
     /// What to store.
     pub parts: Vec<Part>,
     /// The same for all parts of a restore.
@@ -409,7 +414,7 @@ pub struct Unfinished {
 /// ```
 /// use loom_protocol::backup::{Import, Vet};
 ///
-/// fn first_vet(Import { stamp, parts, restore }: Import) -> Vet {
+/// fn first_vet(Import { stamp, parts, restore, .. }: Import) -> Vet {
 ///     Vet { stamp, parts, restore, continued: Vec::new(), resumes: false }
 /// }
 /// ```

@@ -9,9 +9,6 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
 
-use super::cluster_id;
-use super::selection::Selection;
-
 /// Those that last.
 pub(super) async fn of_cluster(operator: &Operator) -> Result<Vec<Ban>> {
     #[derive(Deserialize)]
@@ -31,14 +28,12 @@ pub(super) fn of_directory(directory: &Directory) -> Vec<Ban> {
     unlifted.map(|ban| Ban { subject: ban.subject.to_string(), until: Some(ban.until_ms) }).collect()
 }
 
-/// The bans that a restore is to bring along. Fails, with nothing changed, if the cluster would refuse them.
-pub(super) async fn vet<'a>(operator: &Operator, selection: &'a Selection) -> Result<&'a [Ban]> {
-    // A cluster has the bans of its own backup already, or has lifted them.
-    if selection.bans.is_empty() || cluster_id(operator).await?.is_some_and(|id| Some(id) == selection.header.cluster) {
-        return Ok(&[]);
+/// Fails, with nothing changed, if the cluster would refuse them.
+pub(super) async fn vet(operator: &Operator, bans: &[Ban]) -> Result<()> {
+    if !bans.is_empty() {
+        operator.post::<IgnoredAny>("bans/restore", &json!({ "bans": bans, "check": true })).await?;
     }
-    operator.post::<IgnoredAny>("bans/restore", &json!({ "bans": selection.bans, "check": true })).await?;
-    Ok(&selection.bans)
+    Ok(())
 }
 
 /// Returns once every running node enforces them.

@@ -42,6 +42,9 @@ pub(super) struct Header {
     /// The id of the cluster that it was taken of. A backup from 0.1.0 has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) cluster: Option<String>,
+    /// The id of that cluster's root shard, which its forks have too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) root_shard: Option<String>,
     /// See [`Extent::without`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) without: Vec<String>,

@@ -12,6 +12,7 @@ mod founding;
 mod history;
 mod homes;
 mod inspect;
+mod kinship;
 mod mixing;
 mod owners;
 mod place;
@@ -27,7 +28,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 pub(crate) use inspect::inspect;
-use loom_client::{Error, Operator, Path, Session};
+use loom_client::{Error, Path, Session};
 use loom_protocol::backup::UNSETTLED;
 pub(crate) use rescue::{NotProvenWhole, RescueArgs, rescue};
 pub(crate) use restore::{RestoreArgs, restore};
@@ -75,11 +76,6 @@ fn ask_first(warning: &str, has_agreed: bool, screen: Screen) -> Result<()> {
     }
     eprintln!("{warning}");
     Ok(())
-}
-
-/// Nothing, if the node is in no founded cluster.
-async fn cluster_id(operator: &Operator) -> Result<Option<String>> {
-    Ok(operator.get::<Value>("status", &[]).await?["cluster"].as_str().map(String::from))
 }
 
 /// What scripts are told about a backup.

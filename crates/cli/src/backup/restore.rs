@@ -19,10 +19,11 @@ use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use super::file::Header;
+use super::kinship::Kinship;
 use super::selection::{self, Selection};
 use super::series::parse_time;
 use super::side_by_side::{After, send_all};
-use super::{ask_first, bans, call, cluster_id, doubles, fit, founding, homes, mixing, once_settled, owners, summary};
+use super::{ask_first, bans, call, doubles, fit, founding, homes, mixing, once_settled, owners, summary};
 use crate::connection::Connection;
 use crate::dead_letters;
 use crate::screen::Screen;
@@ -31,6 +32,8 @@ use crate::screen::Screen;
 const FIRST_LAYOUT: u32 = 1;
 const WAKES_PER_EVENT: usize = 128;
 const NAMES_AT_ONCE: usize = 256;
+const UNRECORDED: &str = "What clients' events have paid out of the subtree since the backup is doubled, and what they have paid in \
+                          is lost. No disk records those events.";
 
 #[derive(Args)]
 pub(crate) struct RestoreArgs {
@@ -81,10 +84,10 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             args.renamed || was == is || was.is_empty(),
             "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
         );
-        let bans = bans::vet(&cluster.operator()?, &selection).await?;
         let is_whole_world = header.extent().has_every_context();
         let check_build = |build: &Build| if args.force_schema { Ok(()) } else { fit::check(build, &selection) };
         if is_whole_world {
+            bans::vet(&cluster.operator()?, &selection.bans).await?;
             founding::found(&cluster.operator()?, args.tolerate, header.layout, check_build).await?;
         }
         let remembered: Remembered = cluster.operator()?.get("stored-schema", &[]).await?;
@@ -93,21 +96,32 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         let client = cluster.client(Encoding::Binary).await?;
         let session = client.session();
         // A cluster's own backup only undoes a deletion.
-        let is_own = header.cluster.is_some() && header.cluster == cluster_id(&cluster.operator()?).await?;
-        let earlier = mixing::overlapping(&session, &header.root).await?;
-        let undoes_history = !header.root.is_root() && (is_own || !earlier.is_empty());
-        let Progress { restore, stage, is_in_place, .. } =
-            where_to_begin(&session, header, args.resume, undoes_history).await?;
+        let is_own = Kinship::of(&cluster.operator()?).await?.shares_history_with(header);
+        let mut earlier = mixing::overlapping(&session, &header.root).await?;
+        let is_in_place = |earlier: &[Source]| !header.root.is_root() && (is_own || !earlier.is_empty());
+        let Progress { restore, stage, is_in_place: was_in_place, .. } =
+            where_to_begin(&session, header, args.resume, is_in_place(&earlier)).await?;
         let resumes = stage > Stage::Checking;
+        let source = Source { extent: header.extent(), cluster: header.cluster.clone(), stamp: header.stamp };
+        earlier.retain(|other| !args.resume || *other != source);
+        // The note of an earlier release does not say.
+        let is_in_place = was_in_place || is_in_place(&earlier);
+        // A cluster that has come through the backup's moment has its bans already, or has lifted them.
+        let has_had_bans = is_own || earlier.iter().any(|other| !is_whole_world && other.stamp >= header.stamp);
+        let bans = if has_had_bans { &[][..] } else { &selection.bans };
+        bans::vet(&cluster.operator()?, bans).await?;
         let loader = Loader { client, session, selection: &selection, header, restore, resumes, is_in_place };
         let findings = loader.vet(build, &[&remembered.kinds[..], kinds].concat(), progress("Vetting")).await?;
         if stage <= Stage::Naming {
-            let source = Source { extent: header.extent(), cluster: header.cluster.clone(), stamp: header.stamp };
             let replaced = earlier.into_iter().find(|other| is_in_place && other.extent.root == header.root);
             let claim = async || {
                 let mut harms = owners::missed_upgrades(&selection, &remembered);
                 if is_in_place {
                     harms.extend(doubles::find(&loader.client, cluster, &selection, build).await?);
+                }
+                // This holds for every restore in place, so a script is not stopped for it.
+                if is_in_place && (screen.can_ask() || !harms.is_empty()) {
+                    harms.push(UNRECORDED.into());
                 }
                 if !harms.is_empty() {
                     ask_first(&harms.join("\n"), args.yes, screen)?;
@@ -121,7 +135,7 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
         }
         if is_in_place {
             advice = format!(
-                "\nWhat it may have sent to the rest of the world already is held: see `loom dead-letters --from {}`.",
+                "\nWhat it may have sent to the rest of the world already is held: see `loom dead-letters --from {}`.\n{UNRECORDED}",
                 header.root
             );
         }
@@ -135,7 +149,10 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
             }
             bans::restore(&cluster.operator()?, bans).await?;
             cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
-            if is_in_place && stage <= Stage::Loading {
+            if is_in_place && !was_in_place {
+                loader.mark_loaded(&findings).await?;
+            }
+            if is_in_place && (stage <= Stage::Loading || !was_in_place) {
                 let senders = dead_letters::senders(&cluster.operator()?, &header.root).await?;
                 loader.doubt_later_dead_letters(&senders).await?;
             }
@@ -232,7 +249,7 @@ struct Findings {
 
 impl Loader<'_> {
     fn import_of(&self, parts: Vec<Part>) -> Import {
-        Import { stamp: self.header.stamp, parts, restore: self.restore.clone() }
+        Import { stamp: self.header.stamp, at: Some(self.header.at), parts, restore: self.restore.clone() }
     }
 
     async fn import(&self, session: &Session, parts: Vec<Part>) -> Result<Vec<usize>> {
@@ -258,6 +275,15 @@ impl Loader<'_> {
             self.import(session, paths.into_iter().map(empty_part).collect()).await
         };
         self.send_paths(senders.chunks(1), mark).await
+    }
+
+    async fn mark_loaded(&self, findings: &Findings) -> Result<()> {
+        let mark = async |session: &Session, paths: Vec<Path>| {
+            let import = self.import_of(paths.into_iter().map(empty_part).collect());
+            call(session, &import.parts[0].context, backup::MARK_IN_PLACE, &import).await
+        };
+        let addresses = BTreeSet::from_iter(findings.within.iter().flatten().chain([&self.header.root]));
+        self.send_paths(addresses.into_iter().map(std::slice::from_ref), mark).await
     }
 
     /// Has `send` take the chunks side by side. The first goes alone, since it has the root, and a path's parts keep their order.
@@ -329,7 +355,7 @@ impl Loader<'_> {
         });
         let (begun, forwarding) = (RefCell::new(Vec::<Unfinished>::new()), RefCell::new(BTreeSet::new()));
         let vet = async |session: &Session, parts: Vec<Part>| {
-            let Import { stamp, parts, restore } = self.import_of(parts);
+            let Import { stamp, parts, restore, .. } = self.import_of(parts);
             let vet = Vet { stamp, parts, restore, continued: begun.borrow().clone(), resumes: self.resumes };
             let ask = async || call::<Vetted>(session, &vet.parts[0].context, backup::VET, &vet).await;
             let vetted = once_settled(ask).await?;
@@ -413,7 +439,7 @@ impl Loader<'_> {
     /// Vets the addresses again, without their cells.
     async fn check_addresses(&self, chunks: &[Vec<Path>]) -> Result<()> {
         let vet = async |session: &Session, paths: Vec<Path>| {
-            let Import { stamp, parts, restore } = self.import_of(paths.into_iter().map(empty_part).collect());
+            let Import { stamp, parts, restore, .. } = self.import_of(paths.into_iter().map(empty_part).collect());
             let vet = Vet { stamp, parts, restore, continued: Vec::new(), resumes: false };
             let ask = async || call::<Vetted>(session, &vet.parts[0].context, backup::VET, &vet).await;
             Ok(once_settled(ask).await?.elsewhere)

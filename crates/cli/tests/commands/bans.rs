@@ -90,3 +90,23 @@ pub(crate) fn an_unban_that_was_held_up_lifts_no_later_ban() {
     assert_eq!(paused.finish().0, 1);
     game.loom.says("bans", "mallory");
 }
+
+pub(crate) fn an_older_backup_brings_back_none_that_the_predecessor_has_lifted() {
+    let (old, new) = (Game::with_farms("first", &["a"]), Game::with_farms("first", &[]));
+    old.loom.says("ban ada", "banned");
+    let earlier = old.back_up("/");
+    old.loom.says("unban ada", "not banned");
+    new.loom.says(&format!("restore {}", old.back_up("/")), "Restored");
+    crate::in_place::bring_back(&new, &earlier);
+    assert_eq!(bans_of(&new), json!([]));
+}
+
+pub(crate) fn a_command_that_would_leave_them_out_gets_no_backup() {
+    let game = Game::with_farms("first", &[]);
+    let keep = json!({"snapshot": "any", "shards": [1]});
+    let ask = || game.cluster.operator().post(&game.cluster.address(0), "/v1/backup/keep", &keep);
+    assert!(ask().is_ok());
+    game.loom.says("ban mallory", "banned");
+    assert!(format!("{:?}", ask()).contains("would leave out"), "{:?}", ask());
+    game.back_up("/");
+}

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use crate::shire::Game;
 
-fn snapshot(game: &mut Game, node: usize, folder: &Path) {
+pub(crate) fn snapshot(game: &mut Game, node: usize, folder: &Path) {
     game.cluster.kill(node);
     assert!(
         Command::new("cp").arg("-a").arg(game.cluster.data_directory(node)).arg(folder).status().unwrap().success()
@@ -16,14 +16,14 @@ fn snapshot(game: &mut Game, node: usize, folder: &Path) {
 }
 
 /// The new cluster's id, or else the refusal.
-fn fork(data: &Path, label: &str) -> Result<String, String> {
+pub(crate) fn fork(data: &Path, label: &str) -> Result<String, String> {
     let mut command = Command::new(std::env::current_exe().unwrap());
     let output = command.args(["fork", "--label", label, "--data"]).arg(data).output().unwrap();
     let [said, refusal] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
     said.split_once("--cluster ").map(|(_, id)| id[..16].into()).ok_or(refusal)
 }
 
-fn start_on(folder: &Path, nodes: usize) -> Game {
+pub(crate) fn start_on(folder: &Path, nodes: usize) -> Game {
     let options = Options { data_folder: Some(folder.into()), ..Game::options("first", nodes) };
     let mut cluster = LocalCluster::start_unfounded(options).unwrap();
     cluster.await_health().unwrap();

@@ -7,12 +7,12 @@ use crate::shire::Game;
 
 const RAZE: &str = r#"/ raze {"farm":"a"}"#;
 
-fn bring_back(game: &Game, file: &str) {
+pub(crate) fn bring_back(game: &Game, file: &str) {
     game.call(RAZE);
     game.loom.says(&format!("restore {file} --context /farm:a"), "Restored");
 }
 
-fn letters(game: &Game) -> Vec<Value> {
+pub(crate) fn letters(game: &Game) -> Vec<Value> {
     game.loom.json("dead-letters")["dead_letters"].as_array().cloned().unwrap_or_default()
 }
 
@@ -21,10 +21,14 @@ fn await_letters(game: &Game, count: usize) {
     game.awaits(count, |game| letters(game).len().into());
 }
 
-/// A world whose backup has a timer of the farm `a`, which `set` sets for so many ms. That is raised until the backup is in time.
 fn with_timer_in_backup(set: impl Fn(&Game, u128)) -> (Game, String) {
+    with_timer_of("first", &["a", "b"], set)
+}
+
+/// A world whose backup has a timer of the farm `a`, which `set` sets for so many ms. That is raised until the backup is in time.
+pub(crate) fn with_timer_of(build: &str, farms: &[&str], set: impl Fn(&Game, u128)) -> (Game, String) {
     let in_time = (0..5).find_map(|doublings| {
-        let game = Game::with_farms("first", &["a", "b"]);
+        let game = Game::with_farms(build, farms);
         let (ms, start) = (2000 << doublings, std::time::Instant::now());
         set(&game, ms);
         let file = game.back_up("/");

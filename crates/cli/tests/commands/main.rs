@@ -16,11 +16,13 @@ mod grants;
 mod in_place;
 mod inn;
 mod insight;
+mod manor;
 mod mint;
 mod nested_pieces;
 mod old_backup;
 mod paused;
 mod places;
+mod repeats;
 mod rescues;
 mod restored_builds;
 mod restored_names;
@@ -77,6 +79,8 @@ fn main() -> ExitCode {
             Ok("tavern") => loom::main::<loom_test_apps::tavern::Tavern>(),
             Ok("shire-cents") => loom::main::<shire::cents::Shire>(),
             Ok("shire-first") => loom::main::<shire::first::Shire>(),
+            Ok("shire-manor") => loom::main::<manor::first::Manor>(),
+            Ok("shire-manor-second") => loom::main::<manor::second::Manor>(),
             Ok("shire-homed") => loom::main::<grants::homed::Crown>(),
             Ok("shire-homeless") => loom::main::<grants::homeless::Crown>(),
             Ok("shire-retired") => loom::main::<shire::retired::Shire>(),
@@ -136,6 +140,15 @@ fn main() -> ExitCode {
         restored_builds::a_rescue_after_a_deploy_was_turned_back_fits_the_build_that_ran,
         restored_builds::a_restore_that_is_refused_founds_no_cluster,
         restored_builds::a_backup_from_amid_a_deploy_is_refused_by_the_earlier_build,
+        repeats::the_result_of_a_task_that_has_ended_does_not_reach_the_outside_again,
+        repeats::a_task_that_is_started_again_runs_only_if_the_operator_insists,
+        repeats::an_upgrade_that_runs_again_does_not_reach_the_outside,
+        repeats::a_fact_is_recorded_again_only_if_the_operator_insists,
+        repeats::the_end_of_a_visit_is_held_on_other_shards_too,
+        repeats::a_fork_has_seen_what_its_original_did,
+        repeats::a_restore_is_resumed_in_place_though_its_note_does_not_say_so,
+        bans::an_older_backup_brings_back_none_that_the_predecessor_has_lifted,
+        bans::a_command_that_would_leave_them_out_gets_no_backup,
         in_place::what_a_timer_has_set_off_outside_is_not_done_again,
         in_place::a_visit_that_has_ended_does_not_end_again_for_the_outside,
         in_place::an_event_that_ends_a_restored_visit_does_not_tell_the_outside_again,

@@ -54,18 +54,28 @@ impl Paused {
     }
 }
 
+/// Of the operator's requests, the gate sees only a few.
+fn relay_requests(mut client: impl BufRead, mut node: TcpStream, gate: &Gate) -> io::Result<()> {
+    while let sent @ [_, ..] = client.fill_buf()? {
+        let (text, length) = (String::from_utf8_lossy(sent), sent.len());
+        if ["POST /v1/bans", "POST /v1/backup/read", r#"{"restoring":false}"#].iter().any(|it| text.contains(it)) {
+            gate.lock().unwrap()(&text);
+        }
+        node.write_all(sent)?;
+        client.consume(length);
+    }
+    Ok(())
+}
+
 fn relay(client: TcpStream, mut node: TcpStream, gate: &Gate) -> io::Result<()> {
     let (mut answers, mut to_client) = (node.try_clone()?, client.try_clone()?);
     thread::spawn(move || (io::copy(&mut answers, &mut to_client), to_client.shutdown(Shutdown::Both)));
     let (mut client, mut head) = (BufReader::new(client), String::new());
     while !head.ends_with("\r\n\r\n") && client.read_line(&mut head)? > 0 {}
-    if head.starts_with("POST /v1/bans") {
-        gate.lock().unwrap()(&head);
+    if !head.starts_with("GET /v1/ws") {
+        return relay_requests(head.as_bytes().chain(client), node, gate);
     }
     node.write_all(head.as_bytes())?;
-    if !head.starts_with("GET /v1/ws") {
-        return io::copy(&mut client, &mut node).map(drop);
-    }
     loop {
         let (frame, message) = read_frame(&mut client)?;
         gate.lock().unwrap()(&String::from_utf8_lossy(&message));

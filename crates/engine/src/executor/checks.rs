@@ -68,13 +68,14 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
         }
         Origin::Task { task, step } => {
             let stored = state.pages[slot].cells.get(&task.key.cell()).map(StoredTask::decode);
-            if let (None, TaskStep::Record(context, result)) = (stored, step) {
+            if let (None, TaskStep::Record(context, result)) = (&stored, step) {
                 parts.background.tasks.send_after(parts.core.now.moment, task.clone(), *context, result.clone());
             }
             let stored = stored.filter(|stored| step.applies_to(stored)).ok_or(Stop::Over)?;
             job.method = stored.handler().into();
             if matches!(step, TaskStep::Finish) {
                 job.args.bytes = stored.arguments();
+                job.facts.replay = stored.replay;
             }
         }
         Origin::Report { key, undelivered } if !awaits_report(&state.pages[slot].cells, key, undelivered) => {

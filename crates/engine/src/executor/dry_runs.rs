@@ -43,7 +43,15 @@ impl Executor {
                 continue;
             };
             let follows = Digest::default();
-            let key = CallKey { to, method: "".into(), args: Vec::new(), read_only: true, follows, place: None };
+            let key = CallKey {
+                to,
+                method: "".into(),
+                args: Vec::new(),
+                read_only: true,
+                follows,
+                place: None,
+                replay: None,
+            };
             if job.calls.find(&key).is_none() {
                 job.calls.add(key, Place::default(), Prelude::default());
             }

@@ -125,7 +125,7 @@ impl Job {
             longest_step: self.history.run_times.longest_step(),
             patience: (self.due != Moment::NEVER).then(|| self.due - core.now.moment),
             read_only: call.key.read_only,
-            event,
+            event: EventFacts { replay: call.key.replay.clone(), ..event },
             to: call.key.to.clone(),
             method: call.key.method.clone(),
             args: Payload { encoding: Encoding::Binary, bytes: call.key.args.clone() },

@@ -267,6 +267,7 @@ impl Shard {
             let stretch = export.read(&at_cut, from.as_deref(), 128 << 10).unwrap();
             imports.extend(stretch.chunks.into_iter().map(|parts| Import {
                 stamp,
+                at: None,
                 parts,
                 restore: Restore::default(),
             }));
@@ -734,7 +735,7 @@ fn a_long_value_is_logged_only_twice_when_it_is_restored() {
         let fragment = crate::backup::Fragment { key: &[0, 0x80, 0, 0], value: &stretch, is_last: number == stretches };
         let cells = crate::state::layout::encode(&fragment).into_vec().into();
         let part = Part { context: Path::root(), exists: false, sleeps: false, cells };
-        Import { stamp: Stamp::default(), parts: vec![part], restore: Restore::default() }
+        Import { stamp: Stamp::default(), at: None, parts: vec![part], restore: Restore::default() }
     });
     let mut shard = roomy();
     shard.restore(crate::backup::LAYOUT, &Vec::from_iter(imports));
@@ -757,7 +758,7 @@ fn the_records_of_a_backup_without_roles_serve_every_role() {
     let cells = cells.map(|(key, value)| [&[key.len() as u8], key, &[value.len() as u8], value, &[1]].concat());
     let part = Part { context: Path::root(), exists: false, sleeps: false, cells: cells.concat().into() };
     let mut shard = roomy();
-    shard.restore(1, &[Import { stamp: Stamp::default(), parts: vec![part], restore: Restore::default() }]);
+    shard.restore(1, &[Import { stamp: Stamp::default(), at: None, parts: vec![part], restore: Restore::default() }]);
 
     for role in [Role::Player, Role::Server, Role::Operator] {
         for seq in [5, 6, 38] {

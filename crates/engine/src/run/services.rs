@@ -1,6 +1,7 @@
 //! What visits and feeds ask of a run.
 
 use super::Scope;
+use crate::background::{FollowUp, follow_up_of_fact};
 use crate::fact::{self, FactRecord};
 use crate::limits;
 use crate::state::Usage;
@@ -26,6 +27,14 @@ impl Scope {
         let (event, context) = (&run.job.facts, run.state.pages[slot].path.as_str());
         let record = FactRecord { time_ms: event.time_ms, context, caller: &event.caller.subject, data };
         let emission = layout::encode(&(fact::MARK[0], fact::MARK[1], feed, record));
+        if run.job.facts.replay.as_ref().is_some_and(|replay| replay.is_in_place()) {
+            // It goes alone, so that it can be held at the border.
+            let stamp = run.state.tick();
+            drop(run);
+            let FollowUp { to, method, args } =
+                follow_up_of_fact(stamp, stamp, &emission[fact::MARK.len()..]).follow_up;
+            return self.send(&to, &method, args.bytes, false);
+        }
         drop(run);
         self.emit(&emission);
     }

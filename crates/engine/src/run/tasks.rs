@@ -1,6 +1,6 @@
 //! What runs do to the cells of tasks. The [part that schedules them](crate::background::Tasks) only reads those.
 
-use loom_protocol::{Caller, Overload, Role, Timeouts};
+use loom_protocol::{Caller, Overload, Rejection, Role, Timeouts};
 
 use super::{Interrupt, Run, Scope};
 use crate::background::{StoredTask, TaskStep, caller_digest};
@@ -23,6 +23,7 @@ impl Scope {
         let mut task =
             StoredTask::new(kind, input, run.job.facts.time_ms).started_for(caller_digest(&run.job.facts.caller));
         if run.job.facts.replay.is_some() {
+            (task.replay, task.may_be_applied) = (run.job.facts.replay.clone(), true);
             task =
                 task.park("a restore has run its event again, which may have started it before", run.job.facts.time_ms);
         }
@@ -53,8 +54,20 @@ impl Scope {
     }
 
     /// Retries or discards parked tasks at an address, where no context need exist. The result is JSON.
-    pub(super) fn remedy_tasks(&self, remedies: &[(TaskKey, TaskRemedy)]) -> Vec<u8> {
+    pub(super) fn remedy_tasks(&self, remedies: &[(TaskKey, TaskRemedy)], even_if_applied: bool) -> Vec<u8> {
         let (mut run, slot) = self.own_page();
+        let cells = &run.state.pages[slot].cells;
+        let is_risky = |&&(key, remedy): &&(TaskKey, TaskRemedy)| {
+            remedy != TaskRemedy::Discard && StoredTask::find(cells, key).is_some_and(|task| task.may_be_applied)
+        };
+        if let Some((key, _)) = remedies.iter().find(is_risky).filter(|_| !even_if_applied) {
+            drop(run);
+            let why = format!(
+                "the task {key} may have run under another key, since its event was restored from a backup. If you know that it \
+                 has not, retry it with --even-if-applied"
+            );
+            self.abort(Rejection::new("bad_request", why));
+        }
         let mut found = 0;
         for &(key, remedy) in remedies {
             found += usize::from(run.remedy_task(slot, key, remedy));

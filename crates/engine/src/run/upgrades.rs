@@ -39,7 +39,7 @@ impl Scope {
         drop(run);
         let result = catch_unwind(AssertUnwindSafe(|| {
             let was_empty_root = self.is_empty_root();
-            self.upgrade_with_tables(body);
+            self.repeat(self.take_replay_of_upgrade(), || self.upgrade_with_tables(body));
             if was_empty_root {
                 self.mark_pristine();
             }

@@ -146,8 +146,12 @@ fn a_rescue_keeps_the_facts_of_an_event_that_it_finishes() -> Verdict {
 
     let mut world = Standalone::new(Fair::application(), fair.cluster.unix_ms());
     for parts in rescued.chunks.clone() {
-        let import =
-            Import { stamp: rescued.stamp, parts, restore: Restore { id: 1, run: 0, extent: Rescue::extent() } };
+        let import = Import {
+            stamp: rescued.stamp,
+            at: None,
+            parts,
+            restore: Restore { id: 1, run: 0, extent: Rescue::extent() },
+        };
         assert!(committed(&send(&mut world, &Path::root(), backup::IMPORT, &import)));
     }
     for sleeper in rescued.chunks.iter().flatten().filter(|part| part.sleeps) {

@@ -186,7 +186,8 @@ impl DeadLetters {
         if pending.as_ref().is_some_and(Pending::is_marker) {
             return;
         }
-        if pending.as_ref().is_some_and(|pending| pending.ties.replay.is_some() && pending.is_held_back()) {
+        let held = pending.as_ref().filter(|pending| pending.is_held_back());
+        if held.and_then(|held| held.ties.replay.as_deref()).is_some_and(Replay::is_in_place) {
             core.state.write(slot, Write::Put(&doubt_about(key), &[]));
         }
         let caller = pending.as_ref().map_or(0, |pending| pending.caller);

@@ -30,7 +30,7 @@ pub(crate) struct FollowUp {
 /// What a [`FOLLOW_UP`] cell holds.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Pending {
-    pub(in crate::background) follow_up: FollowUp,
+    pub(crate) follow_up: FollowUp,
     /// See [`Undelivered::has_handler`].
     pub(in crate::background) has_handler: bool,
     pub(in crate::background) redirect: Option<Redirect>,
@@ -57,7 +57,7 @@ pub(crate) struct Ties {
     /// The leg of its journey on which that sent it. A retried dead letter has none, since nothing is to wait for it.
     pub(crate) leg: Option<u64>,
     pub(crate) addressee: Addressee,
-    /// Set if it may have been delivered before its sender was restored in place.
+    /// Set if it may have been delivered before its sender was restored.
     #[serde(default)]
     pub(crate) replay: Option<Box<Replay>>,
 }
@@ -164,18 +164,20 @@ impl Pending {
         Self { restored: Some(Restored { id, extent, is_lost: false }), chase: Chase::default(), ..self }
     }
 
-    pub(crate) fn restored_in_place(mut self, restore: &Restore, now_ms: u64) -> Self {
-        self.ties.replay = Replay::new(&restore.extent.root, self.at.min(now_ms), now_ms);
-        self.restored_by(restore)
+    /// It may have been applied by `now_ms`, in a history that a restore has undone within the `border`.
+    pub(crate) fn undone(mut self, border: &Path, now_ms: u64) -> Self {
+        self.ties.replay = Replay::join(self.ties.replay.take(), Replay::new(border, self.at.min(now_ms), now_ms));
+        self
     }
 
-    /// Its event may have run before, so it stays within the restored subtree. Loom's own follow-ups keep the tree true, and go on.
+    /// Its event may have run before, so it stays within the border. Loom's own follow-ups keep the tree true, and only pass the mark on.
     #[cold]
     pub(crate) fn sent_again(mut self, replay: &Replay) -> Self {
-        if self.follow_up.method.starts_with("loom.") {
+        self.ties.replay = Some(Box::new(replay.clone()));
+        let method = &self.follow_up.method;
+        if !replay.is_in_place() || (method.starts_with("loom.") && method != loom_protocol::facts::APPEND) {
             return self;
         }
-        self.ties.replay = Some(Box::new(replay.clone()));
         self.restored_by(&Restore { extent: Extent::subtree(replay.root.clone()), ..Restore::default() })
     }
 

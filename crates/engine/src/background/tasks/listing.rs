@@ -25,6 +25,7 @@ pub struct ParkedTask {
     has_result: bool,
     result: Option<Payload>,
     is_orphaned: bool,
+    may_be_applied: bool,
     why: String,
     at_ms: u64,
 }
@@ -42,6 +43,7 @@ impl ParkedTask {
             "has_result": self.has_result,
             "result": json(&self.result),
             "orphaned": self.is_orphaned,
+            "may_be_applied": self.may_be_applied,
             "why": self.why,
             "at": self.at_ms,
         })
@@ -86,6 +88,7 @@ pub(super) fn list(
             has_result: task.result.is_some(),
             result: task.result.and_then(if_short),
             is_orphaned: cells.get(&id.key.cell()).is_none(),
+            may_be_applied: task.may_be_applied,
             why: task.parked.unwrap_or_default().into(),
             at_ms: task.since_ms,
         });

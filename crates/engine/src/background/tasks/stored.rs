@@ -3,6 +3,7 @@
 use loom_pages::Cells;
 use serde::{Deserialize, Serialize};
 
+use crate::replay::Replay;
 use crate::state::layout::{Key, ORPHANED_TASK, TASK, TASK_SHARE, decode, encode, join};
 use crate::task::{TASK_FINISHED, TaskKey};
 
@@ -10,7 +11,7 @@ use crate::task::{TASK_FINISHED, TaskKey};
 const WHY_BYTES: usize = 1024;
 
 /// What a [`TASK`] or an [`ORPHANED_TASK`] cell holds.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct StoredTask<'a> {
     pub(super) kind: &'a str,
     #[serde(with = "serde_bytes")]
@@ -24,6 +25,12 @@ pub(crate) struct StoredTask<'a> {
     /// The digest of the caller whose event started it. It comes after the rest, but not in an older cell.
     #[serde(skip)]
     caller: Option<u64>,
+    /// Set if its result may have been handled before a restore. This and the next come last, and only then.
+    #[serde(skip)]
+    pub(crate) replay: Option<Box<Replay>>,
+    /// The event that started it has run again, and may have started it before under another key.
+    #[serde(skip)]
+    pub(crate) may_be_applied: bool,
 }
 
 /// What a task needs next.
@@ -36,7 +43,16 @@ pub(super) enum Need {
 
 impl<'a> StoredTask<'a> {
     pub(crate) fn new(kind: &'a str, input: &'a [u8], now_ms: u64) -> Self {
-        Self { kind, input, since_ms: now_ms, result: None, parked: None, caller: None }
+        Self {
+            kind,
+            input,
+            since_ms: now_ms,
+            result: None,
+            parked: None,
+            caller: None,
+            replay: None,
+            may_be_applied: false,
+        }
     }
 
     pub(crate) fn started_for(self, caller: u64) -> Self {
@@ -51,13 +67,18 @@ impl<'a> StoredTask<'a> {
     /// A cell that can't be decoded, which only a forged backup or parcel can bring, counts as a parked task.
     pub(crate) fn decode(cell: &'a [u8]) -> Self {
         match postcard::take_from_bytes(cell) {
-            Ok((task, rest)) => Self { caller: decode(rest).ok(), ..task },
+            Ok((task, rest)) => match decode::<(u64, bool, _, _)>(rest) {
+                Ok((caller, has_caller, replay, may_be_applied)) => {
+                    Self { caller: has_caller.then_some(caller), replay, may_be_applied, ..task }
+                }
+                Err(_) => Self { caller: decode(rest).ok(), ..task },
+            },
             Err(_) => Self::new("", &[], 0).park("it can't be decoded", 0),
         }
     }
 
     /// The context's task with this key, or else the one that a deleted context has left at the address.
-    pub(super) fn find(cells: &'a Cells, key: TaskKey) -> Option<Self> {
+    pub(crate) fn find(cells: &'a Cells, key: TaskKey) -> Option<Self> {
         match cells.get(&key.cell()) {
             Some(cell) => Some(Self::decode(cell)),
             None => {
@@ -68,6 +89,10 @@ impl<'a> StoredTask<'a> {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
+        if self.replay.is_some() {
+            return encode(&(self, self.caller.unwrap_or(0), self.caller.is_some(), &self.replay, self.may_be_applied))
+                .into_vec();
+        }
         self.caller.map_or_else(|| encode(self), |caller| encode(&(self, caller))).into_vec()
     }
 
@@ -91,8 +116,10 @@ impl<'a> StoredTask<'a> {
         Self { parked: Some(&why[..why.floor_char_boundary(WHY_BYTES)]), since_ms: now_ms, ..self }
     }
 
+    /// Whoever retries one that may have been applied has said that it was not.
     pub(crate) fn unpark(self, now_ms: u64) -> Self {
-        Self { parked: None, since_ms: now_ms, ..self }
+        let replay = self.replay.filter(|_| !self.may_be_applied);
+        Self { parked: None, since_ms: now_ms, replay, may_be_applied: false, ..self }
     }
 
     /// The method that takes its result.
@@ -137,5 +164,9 @@ fn the_format_is_pinned() {
     let with_caller = StoredTask::decode(&bytes).started_for(5).encode();
     assert_eq!(with_caller, [&bytes[..], &[5]].concat());
     assert_eq!(StoredTask::decode(&with_caller).share_cell().unwrap()[..], [0, 0x32, 0, 0, 0, 0, 0, 0, 0, 5]);
+    let mut repeated = StoredTask::decode(&with_caller);
+    (repeated.replay, repeated.may_be_applied) = (Replay::new(&loom_protocol::Path::root(), 0, 6), true);
+    assert_eq!(repeated.encode(), [&with_caller[..], &[1, 1, 1, b'/', 6, 1]].concat());
+    assert_eq!(StoredTask::decode(&repeated.encode()).encode(), repeated.encode());
     assert!(StoredTask::decode(&[9]).is_parked());
 }

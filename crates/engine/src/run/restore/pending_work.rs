@@ -1,47 +1,116 @@
-//! Loads what has yet to happen: timers, follow-ups, dead letters, tasks and forwarding addresses.
+//! Loads what has yet to happen: timers, follow-ups, dead letters, tasks, upgrades and forwarding addresses.
 //!
-//! A restore *in place* undoes a history that the rest of the world has seen. What the backup has pending may have been done since,
-//! and what the address has kept since may come of events that are now undone.
+//! What the backup has pending may have been done since, and is [marked](crate::replay) so. A restore *in place* undoes a history that
+//! the rest of the world has seen, and what the address has kept since may come of events that are now undone.
 
-use loom_protocol::backup::{Extent, Restore};
+use loom_protocol::Path;
+use loom_protocol::backup::{Extent, Import, Restore};
 
 use crate::background::{
     Pending, StoredTask, Timer, dead_letter_of, doubt_about, restored_forwarding, shares_after_write, time_of_deletion,
 };
 use crate::replay::Replay;
 use crate::run::Run;
-use crate::state::layout::{DEAD_LETTER, DEAD_LETTER_TALLY, DeadLetterTally, FOLLOW_UP_COUNT, decode, encode, join};
+use crate::state::layout::{
+    DEAD_LETTER, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, FOLLOW_UP, FOLLOW_UP_COUNT, REPEATED_UPGRADE,
+    TASK, TIMER, VERSION_FIELD, decode, encode, join,
+};
+use crate::state::manifest::version_in;
 use crate::state::{Kind, Slot};
 use crate::task::TaskKey;
 
 /// By so much the clock that dated a deletion may have been behind the one that fired a timer.
 const CLOCKS_DIFFER_MS: u64 = 2000;
 
-impl Run {
-    pub(super) fn import_timer_in_place(&mut self, slot: Slot, key: &[u8], cell: &[u8], extent: &Extent) {
-        let deleted_ms = time_of_deletion(&mut self.state, slot).unwrap_or(u64::MAX).saturating_add(CLOCKS_DIFFER_MS);
-        let now_ms = self.conditions.latest_ms.saturating_add(CLOCKS_DIFFER_MS);
-        match decode::<Timer>(cell) {
-            Ok(timer) if timer.due <= deleted_ms.min(now_ms) => {
-                let replay = Replay::new(&extent.root, timer.due, now_ms);
-                self.write(slot, Kind::Put, key, &encode(&Timer { replay, ..timer }));
-            }
-            _ => self.write(slot, Kind::Put, key, cell),
+/// The history that a restore undoes.
+pub(super) struct Undone {
+    /// See [`Replay::root`].
+    border: Path,
+    /// When the backup was taken, if the command says.
+    begun_ms: Option<u64>,
+}
+
+impl Undone {
+    pub(super) fn by(import: &Import, is_in_place: bool) -> Self {
+        Self {
+            border: if is_in_place { import.restore.extent.root.clone() } else { Path::root() },
+            begun_ms: import.at,
         }
     }
 
-    pub(super) fn import_follow_up(
-        &mut self,
-        slot: Slot,
-        key: &[u8],
-        cell: &[u8],
-        restore: &Restore,
-        is_in_place: bool,
-    ) {
+    pub(super) fn is_in_place(&self) -> bool {
+        !self.border.is_root()
+    }
+}
+
+impl Run {
+    /// The cell with a mark, if it holds work that may have been done since. Every restored cell passes here.
+    pub(super) fn marked(&mut self, slot: Slot, key: &[u8], cell: &[u8], undone: &Undone) -> Option<Vec<u8>> {
+        let (border, now_ms) = (&undone.border, self.conditions.latest_ms);
+        if key.starts_with(TIMER) {
+            let deleted_ms = time_of_deletion(&mut self.state, slot).filter(|_| undone.is_in_place());
+            let ended_ms = deleted_ms.unwrap_or(u64::MAX).min(now_ms).saturating_add(CLOCKS_DIFFER_MS);
+            let timer = decode::<Timer>(cell).ok().filter(|timer| timer.due <= ended_ms)?;
+            let replay = Replay::new(border, timer.due, now_ms.saturating_add(CLOCKS_DIFFER_MS));
+            Some(encode(&Timer { replay: Replay::join(timer.replay, replay), ..timer }).into_vec())
+        } else if key.starts_with(FOLLOW_UP) {
+            Some(Pending::decode(cell).ok()?.undone(border, now_ms).encode())
+        } else if key.starts_with(TASK) {
+            let orphan = self.state.pages[slot].cells.get(&TaskKey::of_cell(key)?.orphan_cell());
+            // One that the deletion has left had not ended, unless it had before an earlier restore.
+            let replay = orphan.map_or_else(|| self.replay_since_backup(undone), |it| StoredTask::decode(it).replay);
+            let mut task = StoredTask::decode(cell);
+            task.replay = Replay::join(task.replay, replay);
+            Some(task.encode())
+        } else {
+            None
+        }
+    }
+
+    fn replay_since_backup(&self, undone: &Undone) -> Option<Box<Replay>> {
+        let now_ms = self.conditions.latest_ms;
+        Replay::new(
+            &undone.border,
+            undone.begun_ms.unwrap_or(now_ms).min(now_ms),
+            now_ms.saturating_add(CLOCKS_DIFFER_MS),
+        )
+    }
+
+    /// An upgrade that is due has no cell but the version, which may come in any part of the context.
+    pub(super) fn mark_upgrade(&mut self, slot: Slot, undone: &Undone) {
+        let (path, cells) = (&self.state.pages[slot].path, &self.state.pages[slot].cells);
+        let exists = path.is_root() || cells.get(EXISTS).is_some();
+        let earlier = cells.get(REPEATED_UPGRADE).and_then(|cell| decode(cell).ok());
+        if exists && version_in(cells.get(&VERSION_FIELD.prefix())) < self.builds.latest_version(path) {
+            if let Some(replay) = Replay::join(earlier, self.replay_since_backup(undone)) {
+                self.write(slot, Kind::Put, REPEATED_UPGRADE, &encode(&replay));
+            }
+        } else if earlier.is_some() {
+            self.write(slot, Kind::Remove, REPEATED_UPGRADE, &[]);
+        }
+    }
+
+    /// Marks what an interrupted run has loaded here without knowing that it was in place, unless that has been woken.
+    pub(super) fn mark_loaded(&mut self, slot: Slot, undone: &Undone) {
+        let cells = &self.state.pages[slot].cells;
+        if cells.get(DORMANT).is_none() {
+            return;
+        }
+        let pending = [TIMER, TASK, FOLLOW_UP].into_iter().flat_map(|prefix| cells.scan(prefix));
+        let pending = Vec::from_iter(pending.map(|(key, cell)| (key.to_vec(), cell.to_vec())));
+        for (key, cell) in pending {
+            if let Some(marked) = self.marked(slot, &key, &cell, undone) {
+                self.write(slot, Kind::Put, &key, &marked);
+            }
+        }
+        self.mark_upgrade(slot, undone);
+        self.doubt_later_dead_letters(slot, 0);
+    }
+
+    pub(super) fn import_follow_up(&mut self, slot: Slot, key: &[u8], cell: &[u8], restore: &Restore) {
         let restored = match Pending::decode(cell) {
             // Without the directory of names, a restore lists each name as it stands after these changes.
             Ok(pending) if pending.is_relisting() && !restore.extent.is_whole() => return,
-            Ok(pending) if is_in_place => pending.restored_in_place(restore, self.conditions.latest_ms).encode(),
             Ok(pending) => pending.restored_by(restore).encode(),
             // It becomes a dead letter when it is to be sent.
             Err(_) => cell.to_vec(),

@@ -15,7 +15,7 @@ fn a_view_that_was_copied_during_a_restore_shows_the_subtree_once_its_owner_list
     let (stamp, chunks) = old.back_up(&child).unwrap();
     let parts = chunks.concat();
 
-    operate(&mut new, &child, backup::IMPORT, &Import { stamp, parts, restore: Default::default() });
+    operate(&mut new, &child, backup::IMPORT, &Import { stamp, at: None, parts, restore: Default::default() });
     let mut assembly = Assembly::new(new.now.moment, GATEWAY.0, Path::root(), new.application.views(), 1);
     assert!(new.catch_up(&mut assembly));
     operate(&mut new, &Path::root(), backup::ADOPT, &child);

@@ -26,6 +26,20 @@ pub(super) fn check(asker: &str, now_ms: u64, directory: &Directory) -> Result<(
     }
 }
 
+/// The command of an earlier release would leave the bans out of a backup, and report success.
+pub(super) fn check_backup(
+    request: &crate::OperatorRequest,
+    now_ms: u64,
+    directory: &Directory,
+) -> Result<(), ApiError> {
+    let is_unaware = request.endpoint == "backup/keep" && request.arguments["takes_bans"] != true;
+    if is_unaware && request.arguments["shards"] != json!([]) && directory.bans().any(|ban| ban.until_ms > now_ms) {
+        let why = "this command would leave out the cluster's bans. Use the `loom` command of the nodes' own release";
+        return Err(ApiError::bad_request(why));
+    }
+    Ok(())
+}
+
 /// A ban for so many seconds from now. Zero lifts it.
 pub(super) fn directive(
     subject: String,

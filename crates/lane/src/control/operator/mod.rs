@@ -121,6 +121,7 @@ impl OperatorApi {
         let must_wait = !membership.is_settled() && membership.directory().config().is_some();
         let progress = Request::try_from(request).and_then(|parsed| {
             bans::check(&request.subject, now.unix_ms, membership.directory())?;
+            bans::check_backup(request, now.unix_ms, membership.directory())?;
             if !must_wait || matches!(parsed, Request::Status | Request::Init { .. }) {
                 self.begin(now, (id, &request.subject), parsed, membership, effects)
             } else if self.held.len() < MAX_TASKS {
@@ -351,8 +352,8 @@ impl OperatorApi {
             Request::DeadLetters { sender, numbers, remedy } => {
                 (Work::Remedy(sender, AdminOp::DeadLetters { numbers, remedy }, OpState::ToSend), MOVE_LIMIT)
             }
-            Request::Tasks { context, remedies } => {
-                (Work::Remedy(context, AdminOp::Tasks(remedies), OpState::ToSend), MOVE_LIMIT)
+            Request::Tasks { context, remedies, even_if_applied } => {
+                (Work::Remedy(context, AdminOp::Tasks(remedies, even_if_applied), OpState::ToSend), MOVE_LIMIT)
             }
             Request::Drain(name) => {
                 let node = running_node(directory, &name)?;

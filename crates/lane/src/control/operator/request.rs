@@ -46,7 +46,7 @@ pub(super) enum Request {
     Consult(Wish),
     RestoreBans { bans: Vec<BanRecord>, only_check: bool },
     DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
-    Tasks { context: Path, remedies: Vec<(TaskKey, TaskRemedy)> },
+    Tasks { context: Path, remedies: Vec<(TaskKey, TaskRemedy)>, even_if_applied: bool },
     SetRule { target: String, place: Option<Place> },
     Query { question: Question, whole_cluster: bool },
 }
@@ -270,7 +270,8 @@ impl Arguments<'_> {
         if ids.iter().any(|id| id.context != context) {
             return Err(wrong());
         }
-        Ok(Request::Tasks { context, remedies: ids.iter().map(|id| id.key).zip(remedies).collect() })
+        let remedies = ids.iter().map(|id| id.key).zip(remedies).collect();
+        Ok(Request::Tasks { context, remedies, even_if_applied: self.0["even_if_applied"] == true })
     }
 
     /// A query has its numbers as strings.

@@ -108,6 +108,7 @@ fn status(
         "restoring": directory.gate().is_restoring,
         "tolerate": config.map(|config| config.tolerate),
         "cluster": config.map(|config| config.cluster.to_string()),
+        "root_shard": config.map(|config| format!("{:016x}", config.root_shard.0)),
         "node": name_of(directory, me),
         "nodes": nodes.collect::<Vec<_>>(),
         "shards": overview.shards.iter().map(|summary| shard(directory, summary)).collect::<Vec<_>>(),
