@@ -62,6 +62,12 @@ pub enum Unusable {
 }
 
 impl StoppedDirectory {
+    /// Whether a node that starts on the directory at `path` would convert it.
+    pub fn has_earlier_format(path: &Path) -> bool {
+        let identity = data_directory::read_identity(path).ok().flatten();
+        identity.is_some_and(|(format, _)| data_directory::EARLIER_FORMATS.contains(&&*format))
+    }
+
     /// Reads the directory at `path`, with its node `metadata` of that name. It needs room in `scratch` for a copy of the log, and
     /// leaves nothing there.
     pub fn open(path: &Path, scratch: &Path, metadata: &str) -> Result<Self, Unusable> {

@@ -1,26 +1,12 @@
 //! Takes a cluster's bans into a backup, and from there into another cluster.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use indicatif::HumanCount;
 use loom_client::Operator;
 use loom_cluster::Directory;
 use loom_protocol::operator::Ban;
-use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
-
-/// Those that last.
-pub(super) async fn of_cluster(operator: &Operator) -> Result<Vec<Ban>> {
-    #[derive(Deserialize)]
-    struct Listed {
-        bans: Vec<Ban>,
-    }
-    match operator.get::<Listed>("bans", &[]).await {
-        // The nodes of 0.1.0 have no bans.
-        Err(error) if error.code() == Some("no_such_endpoint") => Ok(Vec::new()),
-        listed => Ok(listed.context("the bans can't be read")?.bans),
-    }
-}
 
 /// Those that were not lifted. This machine's clock has no say in which have ended.
 pub(super) fn of_directory(directory: &Directory) -> Vec<Ban> {

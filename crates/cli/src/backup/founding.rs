@@ -3,13 +3,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use loom_client::Operator;
+use anyhow::{Context, Result, bail, ensure};
+use loom_client::{Operator, Path, Session};
+use loom_protocol::backup::{PROGRESS, Progress, Restore, Source};
 use loom_protocol::schema::Build;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::PATIENCE;
+use super::{PATIENCE, call, mixing};
 use crate::change::{await_readiness, id_advice};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
@@ -40,8 +41,30 @@ pub(super) async fn found(
 }
 
 /// Returns once no running node serves any call but the restore's.
-pub(super) async fn close(operator: &Operator) -> Result<()> {
-    set_restoring(operator, true).await.context("callers can't be kept out")
+pub(super) async fn close(operator: &Operator, session: &Session, restore: &Restore) -> Result<()> {
+    set_restoring(operator, true).await.context("callers can't be kept out")?;
+    // This command may have been paused.
+    if !is_noted(session, &restore.extent.root).await? {
+        open(operator).await?;
+        bail!("another command has resumed this restore");
+    }
+    Ok(())
+}
+
+pub(super) async fn is_closed(operator: &Operator) -> Result<bool> {
+    Ok(operator.get::<Value>("status", &[]).await?["restoring"] == true)
+}
+
+/// Whether the restore from this source was interrupted just before its last step.
+pub(super) async fn only_awaits_opening(operator: &Operator, session: &Session, source: &Source) -> Result<bool> {
+    let root = &source.extent.root;
+    Ok(mixing::overlapping(session, root).await?.contains(source)
+        && !is_noted(session, root).await?
+        && is_closed(operator).await?)
+}
+
+async fn is_noted(session: &Session, root: &Path) -> Result<bool> {
+    Ok(call::<Option<Progress>>(session, root, PROGRESS, &()).await?.is_some())
 }
 
 /// Lets callers in. Returns what the operator is to do with the cluster's id.

@@ -12,6 +12,7 @@ mod founding;
 mod history;
 mod homes;
 mod inspect;
+mod keepers;
 mod kinship;
 mod mixing;
 mod owners;

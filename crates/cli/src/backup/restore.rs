@@ -9,7 +9,7 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanCount, ProgressBar};
-use loom_client::{Client, Encoding, Error, Path, Session};
+use loom_client::{Client, Encoding, Error, Operator, Path, Session};
 use loom_engine::Surroundings;
 use loom_protocol::backup::{
     self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Source, Stage, Step, Unfinished, Vet, Vetted,
@@ -54,7 +54,7 @@ pub(crate) struct RestoreArgs {
     /// Restore it even though the cluster's build would lose or misread some of its state
     #[arg(long)]
     force_schema: bool,
-    /// Finish an interrupted restore of this subtree's backup. If the command that began it still runs, that fails
+    /// Finish an interrupted restore of this backup. If the command that began it still runs, that fails
     #[arg(long)]
     resume: bool,
     /// Don't ask before restoring a subtree that may not fit the world around it
@@ -72,104 +72,11 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     let size = Some(file.metadata()?.len());
     let progress =
         |doing| screen.progress(size, "{msg} {wide_bar} {bytes}/{total_bytes} ({eta} left)").with_message(doing);
-    let selection = Selection::verify(file, args.context, &progress("Checking"));
+    let selection = Selection::verify(file, args.context.clone(), &progress("Checking"));
     let selection = selection.with_context(|| format!("{name} can't be restored"))?;
-    let Selection { header, totals, kinds, .. } = &selection;
+    let Selection { header, totals, .. } = &selection;
 
-    let mut advice = String::new();
-    if !args.check {
-        let schema: Value = cluster.operator()?.get("schema", &[]).await?;
-        let (was, is) = (&header.application, schema["title"].as_str().unwrap_or_default());
-        ensure!(
-            args.renamed || was == is || was.is_empty(),
-            "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
-        );
-        let is_whole_world = header.extent().has_every_context();
-        let check_build = |build: &Build| if args.force_schema { Ok(()) } else { fit::check(build, &selection) };
-        if is_whole_world {
-            bans::vet(&cluster.operator()?, &selection.bans).await?;
-            founding::found(&cluster.operator()?, args.tolerate, header.layout, check_build).await?;
-        }
-        let remembered: Remembered = cluster.operator()?.get("stored-schema", &[]).await?;
-        let build = &remembered.build;
-        check_build(build)?;
-        let client = cluster.client(Encoding::Binary).await?;
-        let session = client.session();
-        // A cluster's own backup only undoes a deletion.
-        let is_own = Kinship::of(&cluster.operator()?).await?.shares_history_with(header);
-        let mut earlier = mixing::overlapping(&session, &header.root).await?;
-        let is_in_place = |earlier: &[Source]| !header.root.is_root() && (is_own || !earlier.is_empty());
-        let Progress { restore, stage, is_in_place: was_in_place, .. } =
-            where_to_begin(&session, header, args.resume, is_in_place(&earlier)).await?;
-        let resumes = stage > Stage::Checking;
-        let source = Source { extent: header.extent(), cluster: header.cluster.clone(), stamp: header.stamp };
-        earlier.retain(|other| !args.resume || *other != source);
-        // The note of an earlier release does not say.
-        let is_in_place = was_in_place || is_in_place(&earlier);
-        // A cluster that has come through the backup's moment has its bans already, or has lifted them.
-        let has_had_bans = is_own || earlier.iter().any(|other| !is_whole_world && other.stamp >= header.stamp);
-        let bans = if has_had_bans { &[][..] } else { &selection.bans };
-        bans::vet(&cluster.operator()?, bans).await?;
-        let loader = Loader { client, session, selection: &selection, header, restore, resumes, is_in_place };
-        let findings = loader.vet(build, &[&remembered.kinds[..], kinds].concat(), progress("Vetting")).await?;
-        if stage <= Stage::Naming {
-            let replaced = earlier.into_iter().find(|other| is_in_place && other.extent.root == header.root);
-            let claim = async || {
-                let mut harms = owners::missed_upgrades(&selection, &remembered);
-                if is_in_place {
-                    harms.extend(doubles::find(&loader.client, cluster, &selection, build).await?);
-                }
-                // This holds for every restore in place, so a script is not stopped for it.
-                if is_in_place && (screen.can_ask() || !harms.is_empty()) {
-                    harms.push(UNRECORDED.into());
-                }
-                if !harms.is_empty() {
-                    ask_first(&harms.join("\n"), args.yes, screen)?;
-                }
-                if !is_own {
-                    mixing::claim(&loader.session, &source, replaced.clone(), args.yes, screen).await?;
-                }
-                owners::upgrade(&loader.session, &header.root, &build.kinds).await
-            };
-            loader.begin(&findings, claim, replaced.clone()).await?;
-        }
-        if is_in_place {
-            advice = format!(
-                "\nWhat it may have sent to the rest of the world already is held: see `loom dead-letters --from {}`.\n{UNRECORDED}",
-                header.root
-            );
-        }
-        let mut kinds = kinds.clone();
-        // The first release recorded no homes.
-        let hides_records =
-            (!is_whole_world && homes::yield_to(&remembered, &mut kinds)) || header.layout == FIRST_LAYOUT;
-        let load = async {
-            if is_whole_world {
-                founding::close(&cluster.operator()?).await?;
-            }
-            bans::restore(&cluster.operator()?, bans).await?;
-            cluster.operator()?.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
-            if is_in_place && !was_in_place {
-                loader.mark_loaded(&findings).await?;
-            }
-            if is_in_place && (stage <= Stage::Loading || !was_in_place) {
-                let senders = dead_letters::senders(&cluster.operator()?, &header.root).await?;
-                loader.doubt_later_dead_letters(&senders).await?;
-            }
-            loader.load(findings, stage.max(Stage::Loading), hides_records, progress("Restoring")).await
-        };
-        let remedy =
-            if header.extent().is_whole() { "start it again in a new cluster" } else { "run it again with --resume" };
-        let is_there = load.await.with_context(|| format!("the restore stopped halfway, so {remedy}"))?;
-        ensure!(
-            is_there,
-            "{} has been deleted or moved since it was loaded; to load it anew, run this without --resume",
-            header.root
-        );
-        if is_whole_world {
-            advice = format!("\n{}", founding::open(&cluster.operator()?).await?);
-        }
-    }
+    let advice = if args.check { String::new() } else { load(&args, &selection, cluster, screen, progress).await? };
     screen.show(&summary(header, totals), |_| {
         // Given to --at, a shorter time would choose the backup before this one.
         let taken = humantime::format_rfc3339_millis(header.taken());
@@ -183,7 +90,121 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     })
 }
 
-async fn where_to_begin(session: &Session, header: &Header, resumes: bool, is_in_place: bool) -> Result<Progress> {
+/// Returns advice for the operator.
+async fn load(
+    args: &RestoreArgs,
+    selection: &Selection,
+    cluster: &Connection,
+    screen: Screen,
+    progress: impl Fn(&'static str) -> ProgressBar,
+) -> Result<String> {
+    let (Selection { header, kinds, .. }, operator) = (selection, &cluster.operator()?);
+    let mut advice = String::new();
+    let schema: Value = operator.get("schema", &[]).await?;
+    let (was, is) = (&header.application, schema["title"].as_str().unwrap_or_default());
+    ensure!(
+        args.renamed || was == is || was.is_empty(),
+        "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
+    );
+    let is_whole_world = header.extent().has_every_context();
+    let check_build = |build: &Build| if args.force_schema { Ok(()) } else { fit::check(build, selection) };
+    if is_whole_world {
+        bans::vet(operator, &selection.bans).await?;
+        founding::found(operator, args.tolerate, header.layout, check_build).await?;
+    }
+    let remembered: Remembered = operator.get("stored-schema", &[]).await?;
+    let build = &remembered.build;
+    check_build(build)?;
+    let client = cluster.client(Encoding::Binary).await?;
+    let session = client.session();
+    // A cluster's own backup only undoes a deletion.
+    let is_own = Kinship::of(operator).await?.shares_history_with(header);
+    let mut earlier = mixing::overlapping(&session, &header.root).await?;
+    let is_in_place = |earlier: &[Source]| !header.root.is_root() && (is_own || !earlier.is_empty());
+    let source = Source { extent: header.extent(), cluster: header.cluster.clone(), stamp: header.stamp };
+    if args.resume && is_whole_world && founding::only_awaits_opening(operator, &session, &source).await? {
+        return Ok(format!("\n{}", founding::open(operator).await?));
+    }
+    let Progress { restore, stage, is_in_place: was_in_place, .. } =
+        where_to_begin(operator, &session, header, args.resume, is_in_place(&earlier)).await?;
+    let resumes = stage > Stage::Checking;
+    earlier.retain(|other| !args.resume || *other != source);
+    // The note of an earlier release does not say.
+    let is_in_place = was_in_place || is_in_place(&earlier);
+    // A cluster that has come through the backup's moment has its bans already, or has lifted them.
+    let has_had_bans = is_own || earlier.iter().any(|other| !is_whole_world && other.stamp >= header.stamp);
+    let bans = if has_had_bans { &[][..] } else { &selection.bans };
+    bans::vet(operator, bans).await?;
+    let loader = Loader { client, session, selection, header, restore, resumes, is_in_place };
+    let findings = loader.vet(build, &[&remembered.kinds[..], kinds].concat(), progress("Vetting")).await?;
+    if stage <= Stage::Naming {
+        let replaced = earlier.into_iter().find(|other| is_in_place && other.extent.root == header.root);
+        let claim = async || {
+            let mut harms = owners::missed_upgrades(selection, &remembered);
+            if is_in_place {
+                harms.extend(doubles::find(&loader.client, cluster, selection, build).await?);
+            }
+            // This holds for every restore in place, so a script is not stopped for it.
+            if is_in_place && (screen.can_ask() || !harms.is_empty()) {
+                harms.push(UNRECORDED.into());
+            }
+            if !harms.is_empty() {
+                ask_first(&harms.join("\n"), args.yes, screen)?;
+            }
+            if !is_own {
+                mixing::claim(&loader.session, &source, replaced.clone(), args.yes, screen).await?;
+            }
+            // Such a restore can be resumed only if no caller has been let in.
+            if header.extent().is_whole() {
+                founding::close(operator, &loader.session, &loader.restore).await?;
+            }
+            owners::upgrade(&loader.session, &header.root, &build.kinds).await
+        };
+        loader.begin(&findings, claim, replaced.clone()).await?;
+    }
+    if is_in_place {
+        advice = format!(
+            "\nWhat it may have sent to the rest of the world already is held: see `loom dead-letters --from {}`.\n{UNRECORDED}",
+            header.root
+        );
+    }
+    let mut kinds = kinds.clone();
+    // The first release recorded no homes.
+    let hides_records = (!is_whole_world && homes::yield_to(&remembered, &mut kinds)) || header.layout == FIRST_LAYOUT;
+    let load = async {
+        if is_whole_world {
+            founding::close(operator, &loader.session, &loader.restore).await?;
+        }
+        bans::restore(operator, bans).await?;
+        operator.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
+        if is_in_place && !was_in_place {
+            loader.mark_loaded(&findings).await?;
+        }
+        if is_in_place && (stage <= Stage::Loading || !was_in_place) {
+            let senders = dead_letters::senders(operator, &header.root).await?;
+            loader.doubt_later_dead_letters(&senders).await?;
+        }
+        loader.load(findings, stage.max(Stage::Loading), hides_records, progress("Restoring")).await
+    };
+    let is_there = load.await.context("the restore stopped halfway, so run it again with --resume")?;
+    ensure!(
+        is_there,
+        "{} has been deleted or moved since it was loaded; to load it anew, run this without --resume",
+        header.root
+    );
+    if is_whole_world {
+        advice = format!("\n{}", founding::open(operator).await?);
+    }
+    Ok(advice)
+}
+
+async fn where_to_begin(
+    operator: &Operator,
+    session: &Session,
+    header: &Header,
+    resumes: bool,
+    is_in_place: bool,
+) -> Result<Progress> {
     let (root, backup, extent) = (&header.root, header.stamp.to_string(), header.extent());
     let restore = Restore { id: RandomState::new().hash_one(header.at), run: 0, extent };
     let anew = Progress { backup, restore, stage: Stage::Checking, is_in_place };
@@ -191,7 +212,7 @@ async fn where_to_begin(session: &Session, header: &Header, resumes: bool, is_in
         ensure!(!resumes, "no restore of {root} is unfinished; run it without --resume");
         return Ok(anew);
     };
-    check_resumable(&earlier)?;
+    check_resumable(operator, &earlier).await?;
     ensure!(
         earlier.backup == anew.backup && earlier.restore.extent == anew.restore.extent,
         "the restore of another backup of {root}, with the stamp {}, is unfinished; finish that one with --resume",
@@ -200,7 +221,7 @@ async fn where_to_begin(session: &Session, header: &Header, resumes: bool, is_in
     ensure!(resumes, "a restore of this backup is unfinished; if its command has stopped, add --resume");
     let resumed: Progress = call(session, root, backup::RESUME, &()).await?;
     ensure!(resumed.restore.id == earlier.restore.id, "another restore of {root} has begun meanwhile");
-    check_resumable(&resumed)?;
+    check_resumable(operator, &resumed).await?;
     if resumed.stage > Stage::Checking {
         return Ok(resumed);
     }
@@ -210,10 +231,10 @@ async fn where_to_begin(session: &Session, header: &Header, resumes: bool, is_in
 }
 
 /// An earlier build left a whole world's contexts open to calls, whose effects a second import would overwrite.
-fn check_resumable(earlier: &Progress) -> Result<()> {
+async fn check_resumable(operator: &Operator, earlier: &Progress) -> Result<()> {
     ensure!(
-        earlier.stage == Stage::Checking || !earlier.restore.extent.is_whole(),
-        "a restore of the whole world is unfinished; if its command has stopped, start again in a new cluster"
+        earlier.stage == Stage::Checking || !earlier.restore.extent.is_whole() || founding::is_closed(operator).await?,
+        "a restore of the whole world is unfinished, and callers have been let in; if its command has stopped, start again in a new cluster"
     );
     Ok(())
 }

@@ -30,12 +30,16 @@ const FINAL_STATUSES: [u16; 4] = [400, 401, 403, 422];
 
 /// No replica has this shard's share. The shard lost its leader during the cut, or all its replicas have let go since.
 #[derive(Debug)]
-pub(super) struct Lost(u64);
+pub(super) struct Lost {
+    shard: u64,
+    /// It was waiting for other backups to end, so nothing is wrong.
+    pub(super) was_waiting: bool,
+}
 
 impl fmt::Display for Lost {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let why = "they have restarted, can't be reached, or are short of disk space. See `loom status`";
-        write!(formatter, "no replica of the shard {:016x} has kept the snapshot: {why}", self.0)
+        write!(formatter, "no replica of the shard {:016x} has kept the snapshot: {why}", self.shard)
     }
 }
 
@@ -89,6 +93,8 @@ struct Share {
     /// The nodes whose reads have failed since the last that worked, and when the first did.
     failed: Vec<String>,
     failing_since: Option<Instant>,
+    /// One of those was busy with other backups.
+    is_waiting: bool,
 }
 
 impl Reader<'_> {
@@ -114,10 +120,15 @@ impl Reader<'_> {
                     (operator, read, Err(error)) => {
                         let share = self.shares.get_mut(&read.shard).expect("a share that is read has not ended");
                         share.failed.extend(share.source.take());
-                        let since = *share.failing_since.get_or_insert_with(Instant::now);
-                        self.bear(operator, error, since)?;
+                        let is_busy = matches!(error.downcast_ref(), Some(Error::Operator { status: 429, .. }));
+                        if is_busy {
+                            (share.is_waiting, share.failing_since) = (true, None);
+                        } else {
+                            let since = *share.failing_since.get_or_insert_with(Instant::now);
+                            self.bear(operator, error, since)?;
+                        }
                         let node = self.best_holder(read.shard).unwrap_or(read.node);
-                        self.read(Read { node, ..read }, PAUSE);
+                        self.read(Read { node, ..read }, if is_busy { 5 * PAUSE } else { PAUSE });
                     }
                 },
             }
@@ -146,7 +157,7 @@ impl Reader<'_> {
         }
         for (&shard, share) in self.shares.iter_mut().filter(|(_, share)| share.holders.is_empty()) {
             if share.missing_since.get_or_insert_with(Instant::now).elapsed() > LOST_AFTER {
-                return Err(Lost(shard));
+                return Err(Lost { shard, was_waiting: share.is_waiting });
             }
         }
         Ok(nodes)

@@ -22,6 +22,7 @@ mod nested_pieces;
 mod old_backup;
 mod paused;
 mod places;
+mod reach;
 mod repeats;
 mod rescues;
 mod restored_builds;
@@ -147,6 +148,9 @@ fn main() -> ExitCode {
         repeats::the_end_of_a_visit_is_held_on_other_shards_too,
         repeats::a_fork_has_seen_what_its_original_did,
         repeats::a_restore_is_resumed_in_place_though_its_note_does_not_say_so,
+        reach::a_subtree_is_backed_up_while_the_root_is_down,
+        reach::many_backups_of_one_shard_are_read_at_once,
+        reach::the_restore_of_a_whole_world_is_resumed,
         bans::an_older_backup_brings_back_none_that_the_predecessor_has_lifted,
         bans::a_command_that_would_leave_them_out_gets_no_backup,
         in_place::what_a_timer_has_set_off_outside_is_not_done_again,

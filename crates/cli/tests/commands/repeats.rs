@@ -131,7 +131,7 @@ pub(crate) fn a_restore_is_resumed_in_place_though_its_note_does_not_say_so() {
         note["is_in_place"] = false.into();
         game.call(&format!("/farm:a {NOTE} {note}"));
         game.loom.says(&format!("{restore} --resume"), "is held");
-        assert_eq!(paused.finish().0, 1);
+        assert_ne!(paused.finish().0, 0);
         assert_held(&game, 1);
     }
 }

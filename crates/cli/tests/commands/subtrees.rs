@@ -297,10 +297,12 @@ pub(crate) fn a_restore_of_the_root_that_was_paused_overwrites_nothing() {
         let first = Paused::start(&loom, &restore, |sent| sent.contains(IMPORT));
         loom.ends_with(1, &restore, "is unfinished");
         if is_whole {
-            loom.ends_with(1, &format!("{restore} --resume"), "new cluster");
+            loom.says(&format!("{restore} --resume"), "Restored");
+            assert_eq!(loom.json("inspect /")["fields"]["motto"], "thrift");
+            loom.says(r#"call / proclaim {"motto":"plenty"}"#, "{}");
         }
-        assert_eq!(first.finish().0, 0);
-        assert_eq!(loom.json("inspect /")["fields"]["motto"], "thrift");
+        assert_eq!(first.finish().0 != 0, is_whole);
+        assert_eq!(loom.json("inspect /")["fields"]["motto"], if is_whole { "plenty" } else { "thrift" });
         loom.ends_with(3, &restore, "not_empty");
     }
 }

@@ -21,6 +21,28 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// How often a node asks for its build to be enrolled.
 const ASK_EVERY: Duration = Duration::from_millis(100);
 
+fn refusal(differences: &str, id: SchemaId) -> String {
+    format!(
+        "this build can't take over the cluster's state, and has run no event:\n{differences}\n\
+         Start this node with its previous build. To join in spite of this, add --force-schema {id}"
+    )
+}
+
+impl super::Identity {
+    /// Why the node's build would be kept out, if the directory that it has `saved` suffices to tell.
+    pub fn refusal_by(&self, saved: &[u8]) -> Option<String> {
+        let mut directory = crate::Directory::default();
+        for record in super::saved::saved_records(saved)? {
+            directory.merge(Moment::default(), record);
+        }
+        let (kinds, id) = (directory.kinds(), self.build.id());
+        let (differences, ids) = (self.build.differences(&kinds), self.build.ids(&kinds));
+        let may_be_running = directory.nodes().any(|(_, node)| node.schema.is_some_and(|it| ids.contains(&it)));
+        (!differences.is_empty() && !may_be_running && self.forced_schema != Some(id))
+            .then(|| refusal(&explain(&differences), id))
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct SchemaCheck {
     forced: Option<SchemaId>,
@@ -60,10 +82,7 @@ impl SchemaCheck {
                 return deadline;
             } else {
                 self.is_over = true;
-                state.actions.push_back(Action::Halt(format!(
-                    "this build can't take over the cluster's state, and has run no event:\n{differences}\n\
-                     Start this node with its previous build. To join in spite of this, add --force-schema {id}"
-                )));
+                state.actions.push_back(Action::Halt(refusal(&differences, id)));
                 return Moment::NEVER;
             }
         }

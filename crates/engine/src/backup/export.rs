@@ -53,6 +53,8 @@ pub enum ExportError {
     Unreadable,
     /// No backup can be made of them. With a code, and a message.
     Refused(String, String),
+    /// This replica can give the pages once other backups have ended.
+    Busy,
 }
 
 impl From<Damaged> for ExportError {

@@ -48,7 +48,7 @@ pub(crate) struct Cut {
 #[derive(Default)]
 struct Asked {
     /// The subtrees that the shard is thought to own.
-    sought: Vec<Path>,
+    sought: BTreeSet<Path>,
     reply: Option<Box<BarrierRaised>>,
 }
 
@@ -102,7 +102,7 @@ impl Cut {
                 continue;
             }
             leads.extend(asked.reply.iter().filter_map(|reply| onward(reply, shard, &prefix)));
-            asked.sought.push(prefix);
+            asked.sought.insert(prefix);
             if asked.sought.len() == 1 {
                 self.ask(core, shard);
             }
@@ -172,8 +172,8 @@ fn onward(reply: &BarrierRaised, shard: ShardId, prefix: &Path) -> Option<(Shard
 }
 
 fn route_in(reply: &BarrierRaised, prefix: &Path) -> Option<ShardId> {
-    // The routes are sorted, so the last that contains it is the longest.
-    reply.routes.iter().rfind(|(route, _)| route.prefix.contains(prefix)).map(|(route, _)| route.shard)
+    let place_of = |owner: &str| reply.routes.binary_search_by_key(&owner, |(route, _)| route.prefix.as_str()).ok();
+    prefix.lineage().find_map(place_of).map(|place| reply.routes[place].0.shard)
 }
 
 /// This shard's side of the snapshot reads that it takes part in.

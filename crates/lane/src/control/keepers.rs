@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Directory, Record, ShardRecord, Topic};
-use loom_units::{LaneKey, Moment, NodeId, stable_hash};
+use loom_units::{LaneKey, Moment, NodeId, ShardId, stable_hash};
 
 use super::Effect;
 use crate::network::control_message::{Message, TaskId};
@@ -28,6 +28,8 @@ pub(super) struct Round {
 #[derive(Debug)]
 pub(super) enum Errand {
     Read(Topic),
+    /// Asks the nodes of these shards instead of the keepers. Their leaders know every build that has written to them.
+    ReadAt(Topic, Vec<ShardId>),
     Write(Vec<Record>),
     /// The same, but every node that is up must save them too.
     WriteEverywhere(Vec<Record>),
@@ -39,7 +41,7 @@ impl Round {
     }
 
     pub(super) fn writes(&self) -> bool {
-        !matches!(self.errand, Errand::Read(_))
+        !matches!(self.errand, Errand::Read(_) | Errand::ReadAt(..))
     }
 
     /// `node` has saved the records, or else the directory has taken in what it has told.
@@ -57,26 +59,30 @@ impl Round {
         directory: &Directory,
         effects: &mut Vec<Effect>,
     ) -> bool {
-        let Some(root) = root_of(directory) else { return false };
+        let groups = match &self.errand {
+            Errand::ReadAt(_, shards) => shards.iter().map(|&shard| directory.shard(shard)).collect(),
+            _ => root_of(directory).map(|root| vec![root]),
+        };
+        let Some(groups) = groups else { return false };
         let needed = match &self.errand {
             // It is the first to know of a build that has been let in.
-            Errand::Read(Topic::Schemas) => vec![root.leader],
+            Errand::Read(Topic::Schemas) | Errand::ReadAt(..) => groups.iter().map(|group| group.leader).collect(),
             Errand::WriteEverywhere(_) => directory.nodes().filter(|(_, it)| it.is_up()).map(|(id, _)| id).collect(),
             _ => Vec::new(),
         };
         let is_awaited = |node: &&NodeId| !self.answered.contains(node);
-        if root.members.iter().filter(is_awaited).count() * 2 < root.members.len()
-            && !needed.iter().any(|it| is_awaited(&it))
-        {
+        let has_answered =
+            |group: &&ShardRecord| group.members.iter().filter(is_awaited).count() * 2 < group.members.len();
+        if groups.iter().all(has_answered) && !needed.iter().any(|it| is_awaited(&it)) {
             return true;
         }
         let mut own_digest = None;
-        for &node in root.members.iter().chain(&needed).filter(is_awaited) {
+        for &node in groups.iter().flat_map(|group| &group.members).chain(&needed).filter(is_awaited) {
             if self.ask_at.get(&node).is_some_and(|&at| now < at) {
                 continue;
             }
             let (message, is_short) = match &self.errand {
-                Errand::Read(topic) => {
+                Errand::Read(topic) | Errand::ReadAt(topic, _) => {
                     let digest = *own_digest.get_or_insert_with(|| digest_of(&topic.records(directory)));
                     (
                         Message::Consult { task_id, topic: topic.clone(), digest },

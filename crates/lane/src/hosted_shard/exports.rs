@@ -94,6 +94,9 @@ impl Exports {
                 answer(outbox, exporter.served.take().expect("a job is for somebody"), stretch);
             }
             let goes_on = replica.has_cut(&exporter.snapshot) && now - exporter.asked_at < IDLE_LIMIT;
+            if let Some((asker, _)) = exporter.next.take_if(|_| replica.must_cut_wait(&exporter.snapshot)) {
+                answer(outbox, asker, Err(ExportError::Busy));
+            }
             if goes_on {
                 exporter.begin_next(replica, bytes);
             } else {

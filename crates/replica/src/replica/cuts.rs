@@ -25,7 +25,11 @@ use crate::{DiskError, Fullness, Reader, SegmentId};
 /// How long a replica keeps a cut that nobody asks for.
 pub const CUT_LEASE: Duration = Duration::from_secs(20);
 /// Beyond so many, a cut makes way: first one that no backup has claimed.
-const MAX_CUTS: usize = 4;
+const MAX_CUTS: usize = 1024;
+/// So many cuts may have their writes in memory, or more while those are small. The others wait for their turn.
+const LARGE_COPIES: usize = 4;
+const SMALL_COPIES: usize = 16;
+const SMALL_COPIES_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub(super) struct Cuts(Vec<Cut>);
@@ -41,6 +45,7 @@ struct Cut {
     tail: Range<LogIndex>,
     copying: Option<Pending<Result<Arc<[Bytes]>, DiskError>>>,
     copied: Option<Arc<[Bytes]>>,
+    copied_bytes: usize,
     is_claimed: bool,
     is_read: bool,
     lease_end: Moment,
@@ -56,6 +61,14 @@ impl Cuts {
     /// Whether one has yet to copy this entry, or an earlier one.
     pub(super) fn need_entry(&self, index: LogIndex) -> bool {
         self.0.iter().any(|cut| cut.copied.is_none() && cut.tail.start <= index)
+    }
+
+    /// Whether the cut at this place can't have its writes copied before another has ended.
+    fn must_wait(&self, place: usize) -> bool {
+        let has_copy = |cut: &&Cut| cut.copied.is_some() || cut.copying.is_some();
+        let (copies, bytes) =
+            self.0.iter().filter(has_copy).fold((0, 0), |sum, cut| (sum.0 + 1, sum.1 + cut.copied_bytes));
+        !has_copy(&&self.0[place]) && copies >= if bytes < SMALL_COPIES_BYTES { SMALL_COPIES } else { LARGE_COPIES }
     }
 
     fn place_of(&self, name: &str) -> Option<usize> {
@@ -116,6 +129,11 @@ impl Replica {
         }
     }
 
+    /// Whether that cut can't be read before another backup has ended.
+    pub fn must_cut_wait(&self, name: &str) -> bool {
+        self.cuts.place_of(name).is_some_and(|place| self.cuts.must_wait(place))
+    }
+
     /// That cut's pages, once they can be read. Until then, ask again after each poll.
     pub fn cut_pages(&mut self, name: &str) -> Option<CutPages> {
         let place = self.cuts.place_of(name)?;
@@ -151,6 +169,7 @@ impl Replica {
                     tail: manifest.covers.index.next()..entry.index,
                     copying: None,
                     copied: None,
+                    copied_bytes: 0,
                     is_claimed: false,
                     is_read: false,
                     lease_end: now + CUT_LEASE,
@@ -172,7 +191,7 @@ impl Replica {
         for place in (0..self.cuts.0.len()).rev() {
             let cut = &mut self.cuts.0[place];
             match Pending::take_from(&mut cut.copying) {
-                Some(Ok(tail)) => cut.copied = Some(tail),
+                Some(Ok(tail)) => (cut.copied_bytes, cut.copied) = (tail.iter().map(Bytes::len).sum(), Some(tail)),
                 Some(Err(error)) => {
                     tracing::warn!(shard = ?self.shard, %error, "a backup can't be read from this replica");
                     cut.lease_end = now;
@@ -182,6 +201,10 @@ impl Replica {
             if self.store.saved().entry > cut.manifest {
                 cut.outlived_since.get_or_insert(now);
                 self.copy_tail(place);
+                // It would keep the log from being trimmed.
+                if self.cuts.must_wait(place) {
+                    self.cuts.0[place].lease_end = now;
+                }
             }
             let end = self.end_of_cut(&self.cuts.0[place]);
             if now < end {
@@ -208,7 +231,9 @@ impl Replica {
     /// Begins to copy a cut's writes out of the log, unless that has begun.
     fn copy_tail(&mut self, place: usize) {
         let cut = &self.cuts.0[place];
-        if cut.copied.is_some() || cut.copying.is_some() {
+        // The size of a copy is known only once it has been made.
+        let is_busy = self.cuts.0.iter().filter(|cut| cut.copying.is_some()).count() >= LARGE_COPIES;
+        if cut.copied.is_some() || cut.copying.is_some() || is_busy || self.cuts.must_wait(place) {
             return;
         }
         let stretch = self.stretch_between(cut.tail.start.previous(), cut.tail.end);

@@ -49,6 +49,7 @@ pub(super) fn answer(request: OperatorRequestId, stretch: Result<PackedStretch, 
     let (status, code, message) = match stretch {
         Ok(stretch) => return Effect::Report(request, Box::new(move || json!({ "stretch": stretch.to_text() }))),
         Err(ExportError::Unreadable) => (410, SNAPSHOT_LOST.into(), "that replica can't read the snapshot".into()),
+        Err(ExportError::Busy) => (429, "overloaded".into(), "other backups are being read from that replica".into()),
         Err(ExportError::Refused(code, message)) => (422, code, message),
     };
     Effect::Answer(request, OperatorResponse { status, body: json!({ "error": { "code": code, "message": message } }) })

@@ -337,6 +337,7 @@ impl OperatorApi {
             Request::Ban { subject, seconds } => {
                 consult(Wish::Direct(bans::directive(subject, seconds, unix_ms, directory)?))
             }
+            Request::ConsultAt(topic, shards) => (Work::Consult(Consultation::at(topic, shards)), LOOKUP_LIMIT),
             Request::ReadBackup(read) => (Work::Backup(BackupRead::new(read)), LOOKUP_LIMIT),
             Request::Lost(names) => (Work::Lost(Declaration::new(now, &names, membership)?), LOOKUP_LIMIT),
             Request::Forget(name) => return forget::forget(now, &name, membership).map(Some),

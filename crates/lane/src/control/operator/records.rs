@@ -45,6 +45,11 @@ impl Consultation {
         Self { wish, round: Round::new(Errand::Read(topic)) }
     }
 
+    /// Reads what the nodes of these shards know, for a backup that has no other use for the root shard.
+    pub(super) fn at(topic: Topic, shards: Vec<loom_units::ShardId>) -> Self {
+        Self { round: Round::new(Errand::ReadAt(topic.clone(), shards)), ..Self::new(Wish::Read(topic)) }
+    }
+
     /// Returns whether it is done.
     pub(super) fn advance(
         &mut self,

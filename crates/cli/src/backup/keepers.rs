@@ -1,0 +1,70 @@
+//! Reads what a backup takes from the root shard's nodes: the stored schemas, and the bans.
+//!
+//! A subtree's backup must not depend on those. If they are away, it asks the nodes of its own shards.
+
+use anyhow::{Context, Result};
+use loom_client::{Error, Operator, Path};
+use loom_protocol::backup::Opened;
+use loom_protocol::operator::Ban;
+use loom_protocol::schema::{Kind, Remembered};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+
+pub(super) struct Keepers<'a> {
+    operator: &'a Operator,
+    are_needed: bool,
+    are_away: bool,
+}
+
+impl<'a> Keepers<'a> {
+    pub(super) fn new(operator: &'a Operator, root: &Path) -> Self {
+        Self { operator, are_needed: root.is_root(), are_away: false }
+    }
+
+    /// None if the keepers are away.
+    pub(super) async fn kinds(&mut self) -> Result<Vec<Kind>> {
+        Ok(self.ask::<Remembered>("stored-schema").await?.map(|remembered| remembered.kinds).unwrap_or_default())
+    }
+
+    /// They cover every build that wrote before the cut.
+    pub(super) async fn schemas(&mut self, cut: &Opened) -> Result<Remembered> {
+        Ok(self.read("stored-schema", cut).await?)
+    }
+
+    /// Those that last.
+    pub(super) async fn bans(&mut self, cut: &Opened) -> Result<Vec<Ban>> {
+        #[derive(Deserialize)]
+        struct Listed {
+            bans: Vec<Ban>,
+        }
+        match self.read::<Listed>("bans", cut).await {
+            // The nodes of 0.1.0 have no bans.
+            Err(error) if error.code() == Some("no_such_endpoint") => Ok(Vec::new()),
+            listed => Ok(listed.context("the bans can't be read")?.bans),
+        }
+    }
+
+    async fn read<T: DeserializeOwned>(&mut self, endpoint: &str, cut: &Opened) -> Result<T, Error> {
+        match self.ask(endpoint).await? {
+            Some(answer) => Ok(answer),
+            None => self.operator.post(&format!("backup/{endpoint}"), &json!({ "shards": cut.shards })).await,
+        }
+    }
+
+    async fn ask<T: DeserializeOwned>(&mut self, endpoint: &str) -> Result<Option<T>, Error> {
+        if self.are_away {
+            return Ok(None);
+        }
+        match self.operator.get(endpoint, &[]).await {
+            Err(error) if !self.are_needed && error.code().is_none_or(|code| code == "unavailable") => {
+                eprintln!(
+                    "warning: the root shard is out of reach, so the backup has the bans that the subtree's nodes know"
+                );
+                self.are_away = true;
+                Ok(None)
+            }
+            answer => answer.map(Some),
+        }
+    }
+}

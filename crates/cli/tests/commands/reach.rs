@@ -1,0 +1,52 @@
+//! Backups and restores come to an end, whatever is beside them.
+
+use loom_local::LocalCluster;
+use loom_protocol::backup::{IMPORT, WAKE};
+
+use crate::paused::Paused;
+use crate::shire::Game;
+
+pub(crate) fn a_subtree_is_backed_up_while_the_root_is_down() {
+    let mut game = Game::of(LocalCluster::start(Game::options("first", 2)).unwrap());
+    let root = usize::from(game.loom.json("where /")["node"] == "n1");
+    game.settle("a");
+    game.loom.says("ban mallory", "banned");
+    game.loom.says(&format!("move /farm:a n{}", 1 - root), "");
+    game.call("/farm:a sow");
+    game.cluster.kill(root);
+    let file = game.back_up("/farm:a");
+    game.loom.says(&format!("restore {file} --check"), "1 bans");
+    Game::with_farms("retired", &[]).loom.ends_with(1, &format!("restore {file}"), "is retired");
+    Game::with_farms("manor", &[]).loom.ends_with(1, &format!("restore {file} --renamed"), "can't take over");
+}
+
+pub(crate) fn many_backups_of_one_shard_are_read_at_once() {
+    let game = Game::with_farms("first", &["a"]);
+    let start = |number| {
+        let backup = format!("backup {} --context /farm:a", game.file(&format!("at-once-{number}")));
+        Paused::start(&game.loom, &backup, |sent| sent.contains("/v1/backup/read"))
+    };
+    let backups = Vec::from_iter((0..8).map(start));
+    game.call(r#"/farm:a earn {"coins":7}"#);
+    for (number, backup) in backups.into_iter().enumerate() {
+        assert_eq!(backup.finish().0, 0);
+        let stored = game.loom.json(&format!("inspect /farm:a --from {}", game.file(&format!("at-once-{number}"))));
+        assert_eq!(stored["fields"], serde_json::json!({}), "the backup has had to start over");
+    }
+}
+
+pub(crate) fn the_restore_of_a_whole_world_is_resumed() {
+    let old = Game::with_farms("first", &["a", "b"]);
+    old.call(r#"/farm:a breed {"count":300}"#);
+    old.call(r#"/farm:b earn {"coins":7}"#);
+    let restore = format!("restore {} --tolerate 0", old.back_up("/"));
+    for steps in [[IMPORT, ""], [IMPORT, "/farm:b"], [WAKE, ""], [r#"{"restoring":false}"#, ""]] {
+        let new = Game::of(LocalCluster::start_unfounded(Game::options("first", 1)).unwrap());
+        let paused = Paused::start(&new.loom, &restore, move |sent| steps.iter().all(|step| sent.contains(step)));
+        new.loom.says(&format!("{restore} --resume"), "Restored");
+        new.call(r#"/farm:b earn {"coins":1}"#);
+        paused.finish();
+        assert_eq!(new.call("/farm:b coins"), 8, "{steps:?}");
+        assert_eq!(new.call(r#"/farm:a/sheep:299 grow {"wool":1}"#), 1);
+    }
+}

@@ -1,0 +1,28 @@
+//! Judges a build before it converts an earlier release's data directory, on which the previous build could then not start.
+
+use std::fs;
+
+use anyhow::bail;
+use loom_cluster::DIRECTORY_METADATA;
+use loom_storage::StoppedDirectory;
+
+use super::Unfit;
+use crate::config::Config;
+
+pub(super) fn check_build(config: &Config) -> anyhow::Result<()> {
+    if !StoppedDirectory::has_earlier_format(&config.data) {
+        return Ok(());
+    }
+    // The node may have no other place to write to.
+    let scratch = config.data.join(".loom-scratch");
+    let saved = fs::create_dir_all(&scratch)
+        .map_err(anyhow::Error::from)
+        .and_then(|()| Ok(StoppedDirectory::open(&config.data, &scratch, DIRECTORY_METADATA)?.metadata));
+    let _ = fs::remove_dir_all(scratch);
+    match saved.map(|saved| config.settings.identity.refusal_by(&saved?)) {
+        Ok(Some(why)) => bail!(Unfit(why)),
+        Ok(None) => {}
+        Err(error) => tracing::warn!(%error, "the build can be judged only once the data directory has been converted"),
+    }
+    Ok(())
+}
