@@ -341,7 +341,7 @@ impl Tasks {
     /// Makes what is known of a task agree with its cell.
     fn follow_cell(&mut self, state: &State, slot: Slot, task: TaskRef) {
         let stored = StoredTask::find(&state.pages[slot].cells, task.key);
-        if self.entries.get(&task).is_some_and(|entry| Some(entry.need) == stored.map(|stored| stored.need())) {
+        if self.entries.get(&task).is_some_and(|entry| Some(entry.need) == stored.as_ref().map(StoredTask::need)) {
             return;
         }
         self.forget(&task);
