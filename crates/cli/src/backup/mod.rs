@@ -23,6 +23,7 @@ mod selection;
 mod series;
 mod shares;
 mod side_by_side;
+mod spreading;
 mod take;
 
 use std::time::{Duration, Instant};

@@ -23,6 +23,7 @@ use super::kinship::Kinship;
 use super::selection::{self, Selection};
 use super::series::parse_time;
 use super::side_by_side::{After, send_all};
+use super::spreading::{self, Room};
 use super::{ask_first, bans, call, doubles, fit, founding, homes, mixing, once_settled, owners, summary};
 use crate::connection::Connection;
 use crate::dead_letters;
@@ -184,6 +185,9 @@ async fn load(
             let senders = dead_letters::senders(operator, &header.root).await?;
             loader.doubt_later_dead_letters(&senders).await?;
         }
+        if is_whole_world && stage <= Stage::Loading {
+            loader.spread_world(operator, progress("Placing")).await?;
+        }
         loader.load(findings, stage.max(Stage::Loading), hides_records, progress("Restoring")).await
     };
     let is_there = load.await.context("the restore stopped halfway, so run it again with --resume")?;
@@ -288,6 +292,13 @@ impl Loader<'_> {
         let (root, rest): (Vec<_>, Vec<_>) = contexts.into_iter().partition(|path| *path == self.header.root);
         self.send_paths(root.chunks(1), &close).await?;
         self.send_paths(rest.chunks(WAKES_PER_EVENT), &close).await
+    }
+
+    async fn spread_world(&self, operator: &Operator, bar: ProgressBar) -> Result<()> {
+        let Some(room) = Room::for_world(operator, self.selection.totals.bytes).await? else { return Ok(()) };
+        let moves = room.plan(self.selection.chunks(false, &bar)?)?;
+        self.close(moves.iter().map(|(path, _)| path.clone()).collect()).await?;
+        spreading::carry_out(operator, &moves).await
     }
 
     /// An import marks the dead letters that were sent since the backup. Their senders' addresses need not be in the backup.

@@ -37,6 +37,7 @@ macro_rules! build {
             pub(crate) struct Farm {
                 coins: Counter,
                 barns: Children<Barn>,
+                hay: Map<u32, String>,
                 guests: Presence,
                 harvests: Feed<Harvest>,
             }
@@ -72,6 +73,16 @@ macro_rules! build {
                 #[event]
                 fn earn(&self) {
                     self.coins.add(1);
+                }
+
+                /// Stores 1 MB that does not compress to less than half. Returns how many it has.
+                #[event]
+                fn make_hay(&self, cx: &Cx) -> usize {
+                    let bale = String::from_iter((0..62_500).scan(loom_units::Random(cx.random()), |random, _| {
+                        Some(format!("{:016x}", random.next_u64()))
+                    }));
+                    self.hay.insert(&(self.hay.len() as u32), bale);
+                    self.hay.len()
                 }
 
                 #[query]

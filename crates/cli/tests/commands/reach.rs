@@ -1,6 +1,6 @@
 //! Backups and restores come to an end, whatever is beside them.
 
-use loom_local::LocalCluster;
+use loom_local::{LocalCluster, Options};
 use loom_protocol::backup::{IMPORT, WAKE};
 
 use crate::paused::Paused;
@@ -49,4 +49,30 @@ pub(crate) fn the_restore_of_a_whole_world_is_resumed() {
         assert_eq!(new.call("/farm:b coins"), 8, "{steps:?}");
         assert_eq!(new.call(r#"/farm:a/sheep:299 grow {"wool":1}"#), 1);
     }
+}
+
+pub(crate) fn a_world_that_would_crowd_one_disk_is_spread_before_it_is_loaded() {
+    let flags = vec!["--disk-mib=256".into(), "--no-balancing".into()];
+    let (options, farms) = (Options { flags, ..Game::options("manor", 2) }, ["a", "b", "c", "d", "e", "f"]);
+    let old = Game::with_farms("manor", &farms);
+    for farm in farms {
+        (0..14).for_each(|_| drop(old.call(&format!("/farm:{farm} make_hay"))));
+    }
+    let new = Game::of(LocalCluster::start(options).unwrap());
+    new.loom.says(&format!("restore {}", old.back_up("/")), "Restored");
+    let nodes = farms.map(|farm| new.loom.json(&format!("where /farm:{farm}"))["node"].take());
+    assert!(nodes.iter().all(|node| nodes.iter().filter(|other| *other == node).count() <= 4), "{nodes:?}");
+    farms.iter().for_each(|farm| assert_eq!(new.call(&format!("/farm:{farm} make_hay")), 15));
+}
+
+pub(crate) fn a_refused_build_does_not_convert_the_data_directory() {
+    let mut game = Game::with_farms("first", &["a"]);
+    assert!(game.cluster.terminate(0).unwrap().success());
+    let (data, earlier) = (game.cluster.data_directory(0), "format 8\nnode n0\n");
+    let identity = format!("{earlier}checksum {:08x}\n", crc32fast::hash(earlier.as_bytes()));
+    std::fs::write(data.join("identity"), &identity).unwrap();
+    game.cluster.options_mut().environment = Game::options("manor", 0).environment;
+    let _ = game.cluster.restart(0);
+    game.awaits(true, |game| game.cluster.log_tail(0).contains("with its previous build").into());
+    assert_eq!(std::fs::read_to_string(data.join("identity")).unwrap(), identity);
 }

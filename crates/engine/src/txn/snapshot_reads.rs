@@ -404,3 +404,24 @@ fn is_clear(core: &mut Core, participant: &mut Participant, read: &Read, step: S
     };
     writers.is_empty() && !core.state.barriers.iter().any(is_frozen)
 }
+
+#[test]
+fn the_owner_of_a_subtree_is_found_without_a_look_at_all_routes() {
+    let route = |prefix: &str, shard| {
+        (crate::routes::Route { prefix: prefix.parse().unwrap(), shard: ShardId(shard), epoch: 0 }, true)
+    };
+    let rooms = (1..300_000).map(|room| route(&format!("/room:{room:06}"), room));
+    let attempt = AttemptId { shard: ShardId(0), term: Default::default(), number: 0 };
+    let reply = BarrierRaised {
+        attempt,
+        step: Step::Stop,
+        clock: 0,
+        routes: [route("/", 0)].into_iter().chain(rooms).collect(),
+    };
+    #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "nothing else counts this work")]
+    let start = std::time::Instant::now();
+    for (route, _) in &reply.routes {
+        assert!(start.elapsed() < Duration::from_secs(30), "the search takes quadratic time");
+        assert_eq!(route_in(&reply, &route.prefix.child("seat", "1").unwrap()), Some(route.shard));
+    }
+}

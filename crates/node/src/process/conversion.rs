@@ -3,7 +3,7 @@
 use std::fs;
 
 use anyhow::bail;
-use loom_cluster::DIRECTORY_METADATA;
+use loom_lane::DIRECTORY_METADATA;
 use loom_storage::StoppedDirectory;
 
 use super::Unfit;

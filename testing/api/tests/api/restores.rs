@@ -922,14 +922,14 @@ impl Realm {
 #[loom::events]
 impl Keep {}
 
-/// That is why a restore founds its own cluster, in which no call comes first.
 #[test]
-fn a_root_whose_upgrade_creates_children_is_empty_only_until_it_is_read() {
+#[should_panic(expected = "K57")]
+fn a_root_that_was_only_read_is_still_empty_though_its_upgrade_creates_children() {
     let mut world = World { shards: Standalone::new(loom::application::<Realm>(), START_MS), operator: "restorer" };
     assert!(world.call::<IgnoredAny>("/", backup::CHECK, 3).is_ok());
     assert_eq!(world.call("/", "keeps", json!({})), Ok(1));
     let checked = world.call::<IgnoredAny>("/", backup::CHECK, 3);
-    assert!(format!("{checked:?}").contains("not_empty"), "{checked:?}");
+    assert!(checked.is_ok(), "K57: {checked:?}");
 }
 
 #[loom::task(concurrency = 1, timeout = "5s", backoff = "1s", deadline = "1h")]

@@ -65,6 +65,8 @@ pub(super) struct OperatorApi {
     next_task_id: TaskId,
     next_review: Moment,
     pub(super) failing_disks: FailingDisks,
+    /// This lane's part of the disk's budget.
+    pub(super) disk_bytes: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -105,7 +107,7 @@ enum OpState {
 impl OperatorApi {
     pub(super) fn new(me: NodeId, generation: GenerationId) -> Self {
         let (tasks, held, next_review, failing_disks) = Default::default();
-        Self { me, tasks, held, next_task_id: TaskId(generation.0), next_review, failing_disks }
+        Self { me, tasks, held, next_task_id: TaskId(generation.0), next_review, failing_disks, disk_bytes: None }
     }
 
     /// `now` has the time by which tokens expire.
@@ -303,8 +305,8 @@ impl OperatorApi {
                 (Work::Init(None), INIT_LIMIT)
             }
             Request::Build => {
-                let build = membership.build().clone();
-                effects.push(Effect::Report(id, Box::new(move || status::build(&build))));
+                let (build, disk_bytes) = (membership.build().clone(), self.disk_bytes);
+                effects.push(Effect::Report(id, Box::new(move || status::build(&build, disk_bytes))));
                 return Ok(None);
             }
             Request::RestoreBans { bans, only_check: true } => {

@@ -347,8 +347,8 @@ fn names(directory: &Directory, nodes: &[NodeId]) -> Vec<String> {
     nodes.iter().map(|&node| name_of(directory, node)).collect()
 }
 
-pub(super) fn build(build: &Build) -> Value {
-    json!({ "build": serde_json::to_value(build).unwrap_or_default(), "backup_layout": loom_engine::BACKUP_LAYOUT })
+pub(super) fn build(build: &Build, disk_bytes: Option<u64>) -> Value {
+    json!({ "build": serde_json::to_value(build).unwrap_or_default(), "backup_layout": loom_engine::BACKUP_LAYOUT, "disk_bytes_per_core": disk_bytes })
 }
 
 pub(super) fn stored_schema(directory: &Directory, build: &Build) -> Value {
