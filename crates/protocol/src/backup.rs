@@ -38,6 +38,8 @@ pub const CLAIM: &str = "loom.restore.claim";
 pub const SOURCES: &str = "loom.restore.sources";
 /// Gives the version of its target's state as it is stored, or 0 if there is no such context.
 pub const VERSION: &str = "loom.restore.version";
+/// Sent to `/`, gives whether an event there has published shared tables. The upgrade of an empty root does not count.
+pub const HAS_TABLES: &str = "loom.restore.has_tables";
 /// Gives whether its target exists.
 pub const PROBE: &str = "loom.restore.probe";
 /// Sent to the first part's context with an [`Import`]. Gives the positions of the parts that live on other shards,
@@ -96,6 +98,9 @@ pub struct Opened {
     /// The time of the cut in Unix ms, by the clock of the root's events. A node of an earlier release does not say.
     #[serde(default)]
     pub at: Option<u64>,
+    /// Whether shared tables had been published.
+    #[serde(default)]
+    pub has_tables: bool,
 }
 
 /// The body of `POST /v1/backup/keep`, which gives [`Kept`].

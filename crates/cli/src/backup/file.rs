@@ -45,6 +45,9 @@ pub(super) struct Header {
     /// The id of that cluster's root shard, which its forks have too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) root_shard: Option<String>,
+    /// Whether its contexts are known to have had shared tables to read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_tables: bool,
     /// See [`Extent::without`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) without: Vec<String>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use loom_client::{Path, Session};
-use loom_protocol::backup::VERSION;
+use loom_protocol::backup::{HAS_TABLES, VERSION};
 use loom_protocol::schema::{Kind, ROOT, Remembered, UPGRADE};
 use serde::de::IgnoredAny;
 use serde_json::json;
@@ -53,6 +53,17 @@ pub(super) fn missed_upgrades(selection: &Selection, cluster: &Remembered) -> Ve
         })
     };
     of(root).filter_map(missed).collect()
+}
+
+/// What the operator must know if the subtree would not find the shared tables that it had.
+pub(super) async fn missing_tables(session: &Session, Selection { header, .. }: &Selection) -> Result<Option<String>> {
+    let (root, needs_them) = (&header.root, header.has_tables && !header.root.is_root());
+    let are_missing = needs_them && !call::<bool>(session, &Path::root(), HAS_TABLES, &()).await?;
+    Ok(are_missing.then(|| {
+        format!(
+            "{root} had shared tables to read, and this cluster has published none. Its timers would not wait for them."
+        )
+    }))
 }
 
 /// Runs the owners' upgrades that are due, as their next events would. The subtree has had them, and must not be there yet.

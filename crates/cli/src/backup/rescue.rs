@@ -121,6 +121,7 @@ fn header(rescue: &Rescue<'_>, disks: &Disks) -> Result<Header> {
         running: disks.running(),
         owners: [].into(),
         needs: Vec::new(),
+        has_tables: false,
         root_shard: disks.remembered.root_shard().map(|shard| format!("{:016x}", shard.0)),
         cluster: disks.cluster.map(|cluster| format!("{cluster:016x}")),
     })

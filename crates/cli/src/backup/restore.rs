@@ -142,6 +142,7 @@ async fn load(
         let replaced = earlier.into_iter().find(|other| is_in_place && other.extent.root == header.root);
         let claim = async || {
             let mut harms = owners::missed_upgrades(selection, &remembered);
+            harms.extend(owners::missing_tables(&loader.session, selection).await?);
             if is_in_place {
                 harms.extend(doubles::find(&loader.client, cluster, selection, build).await?);
             }

@@ -151,6 +151,7 @@ fn main() -> ExitCode {
         reach::a_subtree_is_backed_up_while_the_root_is_down,
         reach::a_world_that_would_crowd_one_disk_is_spread_before_it_is_loaded,
         reach::a_refused_build_does_not_convert_the_data_directory,
+        repeats::a_subtree_comes_before_the_shared_tables_only_if_the_operator_agrees,
         reach::many_backups_of_one_shard_are_read_at_once,
         reach::the_restore_of_a_whole_world_is_resumed,
         bans::an_older_backup_brings_back_none_that_the_predecessor_has_lifted,

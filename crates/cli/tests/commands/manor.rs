@@ -19,6 +19,14 @@ impl loom::Fact for Harvest {
     const FEED: &str = "harvests";
 }
 
+#[loom::data]
+struct Price(u32);
+
+impl loom::Row for Price {
+    type Key = u32;
+    const TABLE: &str = "prices";
+}
+
 macro_rules! build {
     ($build:ident, $version:tt, $($upgrade:tt)*) => {
         pub(crate) mod $build {
@@ -31,6 +39,7 @@ macro_rules! build {
             #[loom::context]
             pub(crate) struct Manor {
                 farms: Children<Farm>,
+                prices: Shared<Price>,
             }
 
             #[loom::context(owner = Manor, version = $version)]
@@ -50,6 +59,11 @@ macro_rules! build {
                 #[event]
                 fn settle(&self, farm: Name) {
                     self.farms.create(&farm);
+                }
+
+                #[event]
+                fn publish(&self) {
+                    self.prices.publish();
                 }
 
                 #[event]
@@ -83,6 +97,11 @@ macro_rules! build {
                     }));
                     self.hay.insert(&(self.hay.len() as u32), bale);
                     self.hay.len()
+                }
+
+                #[event]
+                fn price(&self, cx: &Cx<Self>) -> Option<u32> {
+                    cx.shared::<Price>().get(&1).map(|price| price.0)
                 }
 
                 #[query]

@@ -135,3 +135,13 @@ pub(crate) fn a_restore_is_resumed_in_place_though_its_note_does_not_say_so() {
         assert_held(&game, 1);
     }
 }
+
+pub(crate) fn a_subtree_comes_before_the_shared_tables_only_if_the_operator_agrees() {
+    let (old, new) = (Game::with_farms("manor", &["a"]), Game::with_farms("manor", &[]));
+    old.call("/ publish");
+    old.call("/farm:a price");
+    let restore = format!("restore {}", old.back_up("/farm:a"));
+    new.loom.ends_with(1, &restore, "had shared tables");
+    new.call("/ publish");
+    new.loom.says(&restore, "Restored");
+}

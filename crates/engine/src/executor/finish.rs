@@ -207,8 +207,8 @@ impl Executor {
         // They are not told of the attempt's end, since that news might overtake the cut.
         attempt.cut = None;
         let (snapshot, shards) = (snapshot_name(attempt.id), shards.iter().map(|shard| shard.0).collect());
-        let at = Some(parts.core.now.unix_ms);
-        answer_backup(parts, &job, Ok(result(&Opened { snapshot, stamp, layout: LAYOUT, shards, at })));
+        let (at, has_tables) = (Some(parts.core.now.unix_ms), parts.core.state.shared.floor() > 0);
+        answer_backup(parts, &job, Ok(result(&Opened { snapshot, stamp, layout: LAYOUT, shards, at, has_tables })));
         self.retire(parts, job);
     }
 }
