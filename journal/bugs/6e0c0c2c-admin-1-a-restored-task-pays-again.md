@@ -8,8 +8,8 @@
 
 **Cause.** `import_task` gives a task no `Replay`, as timers and follow-ups get. The event that finishes it counts as new.
 
-**Fix.** Not fixed yet.
+**Fix.** By [the rule for all pending work](../decisions/restores-in-place.md#one-rule-for-every-restore), a restored task has a mark, which the event of its result takes. A task that the deletion left as an orphan had not ended, and gets none.
 
-**Tests.** `admin_restored_task_pays_again`, expected to fail.
+**Tests.** `repeats::the_result_of_a_task_that_has_ended_does_not_reach_the_outside_again`, which failed before, and the check `admin_restored_task_pays_again`.
 
-**Cost.** None yet.
+**Cost.** A marked task's cell is longer by the mark.

@@ -8,8 +8,8 @@
 
 **Cause.** Backups have no lifts, and `bans::vet` skips a file's bans only in the very cluster that wrote it.
 
-**Fix.** Not fixed yet.
+**Fix.** A subtree brings no bans into a cluster that has had it from the same or a later backup. Putting lifts into backups was rejected, since a cluster forgets a lift after a week.
 
-**Tests.** `admin_lifted_ban_returns`, expected to fail.
+**Tests.** `bans::an_older_backup_brings_back_none_that_the_predecessor_has_lifted`, which failed before, and the check `admin_lifted_ban_returns`.
 
-**Cost.** None yet.
+**Cost.** None.

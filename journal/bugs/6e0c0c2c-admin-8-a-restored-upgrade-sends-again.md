@@ -8,8 +8,8 @@
 
 **Cause.** Only timers, follow-ups and visits get a `Replay`, and `missed_upgrades` compares only the versions of the subtree's owners.
 
-**Fix.** Not fixed yet.
+**Fix.** An upgrade that is due is pending work, so by [the rule for all pending work](../decisions/restores-in-place.md#one-rule-for-every-restore) its context gets a mark, under which the upgrade runs. Only asking first was rejected, since the operator's yes would still double the follow-up.
 
-**Tests.** `admin_restored_context_upgrades_again`, expected to fail.
+**Tests.** `repeats::an_upgrade_that_runs_again_does_not_reach_the_outside`, which failed before, and the check `admin_restored_context_upgrades_again`.
 
-**Cost.** None yet.
+**Cost.** One more cell in each outdated context that is restored, until its upgrade.

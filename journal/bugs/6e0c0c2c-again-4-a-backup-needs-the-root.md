@@ -8,8 +8,8 @@
 
 **Cause.** Probably the fix of ops-3, which reads the stored schemas from a majority of that shard. That fix stays, since a backup with old schemas is worse.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** If the root shard's nodes don't answer, a subtree's backup asks the leader and most nodes of each shard in its cut. A leader has learnt every kind that its shard has logged, so those schemas cover the data. Asking only the addressed node was rejected, since that may be cut off.
 
-**Tests.** `restore_backup_beside_a_paused_root`, `features_restore_replays_names`, expected to fail.
+**Tests.** `reach::a_subtree_is_backed_up_while_the_root_is_down`, which failed before, and the checks `restore_backup_beside_a_paused_root` and `features_restore_replays_names`.
 
-**Cost.** None yet.
+**Cost.** Such a backup first waits 4 s for each address, and may lack a ban that gossip had not brought yet. It warns of that.

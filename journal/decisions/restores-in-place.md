@@ -17,7 +17,16 @@ A subtree that is restored into the world it was deleted from goes back in time,
 The mark says how much of the undone time was left when the work first ran. A timer that it sets inherits the rest, so one that is due after the undone time is new work.
 That time ends at the restore. A timer is spared if it was due after its deletion, and the address still knows when that was. So more may be held than had really run, but nothing is dropped.
 
-A restore is in place if the file is of this cluster, or if the root's list of sources overlaps the subtree. A fork that is given its original's backup is not recognized.
+A restore is in place if the file is of this cluster, or if the root's list of sources overlaps the subtree. A fork is known by its shards.
+
+## One rule for every restore
+The marks were first given case by case, and testers found tasks, upgrades, facts and calls to other shards without them. The rule now has three parts, each with one place in the code.
+
+- **Every restore has a border.** In place it is the subtree's. Otherwise it is the world's, which only tasks cross.
+- **All that is pending gets a mark.** Every restored cell passes `Run::marked`, and a due upgrade gets a cell of its own.
+- **A marked run marks all that it leaves pending,** Loom's own follow-ups too, and what would cross the border waits for `--even-if-applied`.
+
+Outside a restore in place, a chain of timers keeps its mark for an hour at most. Without that bound, a ticking timer in a year-old backup would park its tasks for a year.
 
 ## What can't be done
 Clients' events since the backup are on no disk, so what they paid across the border can't be listed or undone. The manual says so.
