@@ -22,7 +22,7 @@ def restore_doubles_a_clients_payment(control):
         file = world.folder / "world"
         run(world, "/room:a", ["add", 7])
         world.must("backup", file)
-        run(world, "/room:a", ["add", -7])
+        run(world, "/room:a", ["drain"])
         run(world, "/room:a", PAY)
         require(poll(lambda: coins(world), 10), "the payment did not arrive")
         if control:
