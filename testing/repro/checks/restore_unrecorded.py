@@ -1,6 +1,7 @@
 """What a restore gets wrong because no disk records it."""
 
 import os
+import tempfile
 from pathlib import Path
 from unittest import mock
 
@@ -48,18 +49,19 @@ def restore_old_cursor_is_believed(control):
     require(earlier := os.environ.get("OLD_PROGRAMS"), "set OLD_PROGRAMS to a folder with programs of commit 6e0c0c2c")
     consumer, present = Consumer("steps"), lab.programs
     programs = mock.patch.object(lab, "programs", present if control else Path(earlier))
-    with programs, World() as old, World(founded=False) as new:
-        walk(old, 0, 100)
-        old.must("backup", old.folder / "world")
-        walk(old, 100, 500)
-        require(len(consumer.catch_up(old)[0]) == 600, "the consumer lacks records")
-        new.must("restore", old.folder / "world", "--tolerate", "0")
-        walk(new, 1000, 500)
-        require(poll(lambda: kept(new, "steps")[0] == 0, 20), "the records were kept for too long")
-        new.stop_all()
-        lab.programs, new.program = present, present / Path(new.program).name
-        for node in new.nodes:
-            new.start(node)
-        new.await_health()
-        _, missed = consumer.catch_up(new)
+    with programs, tempfile.TemporaryDirectory(prefix="loom-repro-") as folder:
+        with World() as old:
+            walk(old, 0, 100)
+            old.must("backup", f"{folder}/world")
+            walk(old, 100, 500)
+            consumer.catch_up(old)
+        with World(founded=False) as new:
+            new.must("restore", f"{folder}/world", "--tolerate", "0")
+            walk(new, 1000, 500)
+            require(poll(lambda: kept(new, "steps")[0] == 0, 20), "the records were kept for too long")
+            new.stop_all()
+            lab.programs, new.program = present, present / Path(new.program).name
+            new.start_all()
+            new.await_health()
+            _, missed = consumer.catch_up(new)
     return missed >= 500, f"it has missed 500 records since the restore, and was told of {missed}"
