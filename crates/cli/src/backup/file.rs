@@ -292,6 +292,8 @@ mod tests {
 
     fn file(chunks: &[&str]) -> Vec<u8> {
         let header = Header {
+            has_tables: false,
+            root_shard: None,
             root: Path::root(),
             stamp: Stamp::default(),
             at: 1,
