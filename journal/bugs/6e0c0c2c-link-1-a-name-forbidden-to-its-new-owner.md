@@ -1,13 +1,15 @@
-# link-1: a call by name was forbidden to the context's new owner
+# link-1: a call by name was `forbidden` for good after a change of owner
 
 2027-01-09 · clients · current
 
 **Who found it.** A model that wrote none of the code, on real nodes.
 
-**How it showed.** A rule over `caller.target()` lets only a boat's owner sail it. A player looked at `boat:NAME`, bought it, and got `forbidden` for each later call by name, in TypeScript, Python and C# (P156).
+**How it showed.** A player looked at `boat:NAME`, bought it, and could never sail it by name.
 
-**Cause.** The session sends to the path that it remembers, and looks the name up again only after a rejection. An `allow` rule gives an error. That error says nothing about an earlier copy, so a fix must not send a call anew that is in doubt.
+**Cause.** The session sent the call to the path that it remembered, where the rule refused it. It forgot a path only at a rejection.
 
-**Fix.** Not fixed yet.
+**Fix.** It forgets the path at the error `forbidden` too. It looks the name up and sends the call anew only if that was its only copy, since the error says nothing of an earlier one.
 
-**Tests.** `link_name_is_forbidden_to_its_new_owner`, expected to fail.
+**Tests.** "a name is looked up again if a rule refuses its old path, unless an earlier copy may have been applied" in the clients' common suite; `link_name_is_forbidden_to_its_new_owner` on real nodes.
+
+**Cost.** A call that is truly forbidden costs one more search.

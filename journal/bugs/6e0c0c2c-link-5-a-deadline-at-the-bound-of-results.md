@@ -1,13 +1,15 @@
-# link-5: a call at the bound of results was applied long after its deadline
+# link-5: a deadline was ignored at the bound of retry records
 
-2027-01-09 · overload · current
+2027-01-09 · flow control · current
 
 **Who found it.** A model that wrote none of the code, on real nodes.
 
-**How it showed.** A player was at `--player-records-mib` for 15 s. His call with a deadline of 1 s was refused all that time, and then applied, in all four clients (P60, N321).
+**How it showed.** A call with a deadline of 1 s was applied 15 s late.
 
-**Cause.** `Overload::RetryRecords` never has `"taken":false`, so the clients take the call to be in doubt. By reading, `Overload::Tasks` is the same.
+**Cause.** That `overloaded` never had `"taken":false`, so the client could not give the call up.
 
-**Fix.** Not fixed yet.
+**Fix.** The gateway declines a call whose only sending a shard has answered with `overloaded`, for whatever reason, together with the calls behind it. It enforces no pause for these, since an `ack` may free the subject at once.
 
-**Tests.** `link_deadline_is_ignored_at_the_bound_of_results`, expected to fail.
+**Tests.** `calls_that_meet_the_bound_of_records_are_declined_unless_an_earlier_sending_is_in_doubt`; `link_deadline_is_ignored_at_the_bound_of_results` on real nodes.
+
+**Cost.** None.

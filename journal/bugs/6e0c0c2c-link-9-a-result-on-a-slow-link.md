@@ -4,10 +4,12 @@
 
 **Who found it.** A model that wrote none of the code, on real nodes.
 
-**How it showed.** A result of 700 KB takes 14 s at 50 KB/s. Rust and TypeScript had it after about 31 s. Python and C# had no outcome after 150 s, and 30 and 16 connections (P122).
+**How it showed.** In Python and C#, a result of 700 KB at 50 KB/s had not come after 150 s and up to 30 connections.
 
-**Cause.** In Python, the call is overdue when the first grace ends, so its node is suspected, and the client opens a spare primary. That settles while idle, which ends the longer grace. The call goes there, and its silence sets the count of stalls back to none. C# has the same rules, but was not traced.
+**Cause.** A call whose answer was still crossing counted as lost after 6 s. Its node was suspected, a spare connection settled, and that reset the count of stalls by which a slow link is given longer.
 
-**Fix.** Not fixed yet.
+**Fix.** These clients take no call for lost while its connection is silent, or, in C#, within a frame.
 
-**Tests.** `link_result_never_crosses_a_slow_link`, expected to fail.
+**Tests.** "a call is not taken for lost while its connection is silent, and may be bringing a large answer" in the clients' common suite; `link_result_never_crosses_a_slow_link` on real nodes.
+
+**Cost.** None.

@@ -1,15 +1,15 @@
-# wire-2: a failure ended subscriptions with `forbidden`
+# wire-2: subscriptions ended when they met on one connection
 
 2027-01-09 · clients · current
 
 **Who found it.** A model that wrote none of the code, on real nodes.
 
-**How it showed.** 8 of 72 ended when a node was killed, in all four clients.
+**How it showed.** A player had 72 subscriptions on two nodes. One node was killed, and eight ended with `forbidden`.
 
-**Cause.** They resume on one connection, whose limit is 64.
+**Cause.** The limit is for each connection, and a client resumes all on one.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** Subscriptions and mirrors that are resumed may pass the limit. For each further 64, the connection takes the place of one more of the player's connections, until it no longer needs that. So what a player can hold at a node is bounded as before. With no place left the error is retryable. Spreading them in the clients would have failed those that keep one connection.
 
-**Tests.** `wire_subscriptions_meet_after_failure`, expected to fail.
+**Tests.** `mirrors_that_are_resumed_beyond_the_limit_take_the_places_of_connections`; `wire_subscriptions_meet_after_failure` on real nodes.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -68,15 +68,15 @@ async def compile_csharp(output, *sources):
 class Driver:
     def __init__(self, process):
         self.reports = collections.defaultdict(asyncio.Queue)
-        self._process = process
+        self.process = process
 
     def do(self, action, label, **fields):
         """Unless they are given, the event is named after the label, and goes to one room in one session."""
         command = {"do": action, "as": label, "session": "s", "to": "/room:1", "event": label, "args": {}, **fields}
-        self._process.stdin.write(json.dumps(command).encode() + b"\n")
+        self.process.stdin.write(json.dumps(command).encode() + b"\n")
 
     def signal(self, number):
-        self._process.send_signal(number)
+        self.process.send_signal(number)
 
     async def report(self, label, wait=MAX_WAIT):
         return await take(self.reports[label], f"report of `{label}`", wait)
@@ -89,7 +89,7 @@ class Driver:
         return report
 
     async def read(self):
-        async for line in self._process.stdout:
+        async for line in self.process.stdout:
             report = json.loads(line)
             self.reports[report.pop("of")].put_nowait(report)
 

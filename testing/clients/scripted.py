@@ -8,6 +8,7 @@ import logging
 import math
 import random
 import re
+import signal
 import struct
 import time
 from dataclasses import dataclass, field
@@ -95,6 +96,10 @@ class Stage:
         self.news = asyncio.Event()
         self.calls = {}
         self.mirror_ids = set()
+        # What each of some connections answers to every `subscribe`.
+        self.repelling = {}
+        # Set once the client has been stopped at its next ping.
+        self.suspension = None
         self.marked_at = self.latest_arrival = 0
 
     def now_ms(self):
@@ -134,11 +139,20 @@ class Stage:
                         return await socket.send(json.dumps({"op": "error", "error": error}))
                     if message["op"] == "ping":
                         await asyncio.sleep(self.lag)
+                        await self.suspend_if_due()
                         await hello()
+                    elif message["op"] == "subscribe" and socket in self.repelling:
+                        await socket.send(json.dumps(self.repelling[socket]))
                     elif message["op"] != "auth" or presented:
                         self.heard.append((socket, time.monotonic(), {"token": presented, **place, **message}))
                         self.news.set()
                     presented = message.get("token", presented)
+
+    async def suspend_if_due(self):
+        if self.suspension and not self.suspension.is_set():
+            self.driver.process.send_signal(signal.SIGSTOP)
+            self.suspension.set()
+            await asyncio.sleep(0.1)
 
     async def step(self, words, value):
         match words:
@@ -156,12 +170,25 @@ class Stage:
                 await asyncio.sleep(0.2)
                 asked = [it["n"] for on, _, it in self.heard if on is self.connections[name] and it["op"] == "sync"]
                 await self.step([name, ">"], {"op": "update", **value, **({"synced": asked[-1]} if asked else {})})
+            case [name, "repels"]:
+                self.repelling[self.connections[name]] = value
+                await self.step([name, ">"], value)
+            case ["suspend", ms]:
+                self.suspension = asyncio.Event()
+                await asyncio.wait_for(self.suspension.wait(), 60)
+                await asyncio.sleep(int(ms) / 1000)
+                self.driver.process.send_signal(signal.SIGCONT)
+            case ["recent", variable, ms]:
+                age = self.variables["$now"] - self.variables[variable]
+                expect(age < int(ms), f"the date is {age} ms old")
             case [name, "drops"]:
                 self.connections[name].transport.close()
             case [name, "closed"]:
                 await asyncio.wait_for(self.connections[name].wait_closed(), 5)
             case [name, "freezes"]:
                 self.connections[name].transport.pause_reading()
+            case [name, "thaws"]:
+                self.connections[name].transport.resume_reading()
             case [name, "hangs"]:
                 self.connections[name].transport.pause_reading()
                 self.connections[name].server.server.close()

@@ -17,7 +17,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/live-game.md", 1600),
     ("docs/evolution.md", 2370),
     ("docs/guarantees.md", 3250),
-    ("docs/protocol.md", 4150),
+    ("docs/protocol.md", 4200),
     ("docs/dashboard.md", 510),
     ("docs/operations.md", 2700),
     ("docs/recovery.md", 3700),

@@ -23,7 +23,12 @@ namespace Loom
         public double ClusterSeconds => Now + offset;
         public long ClusterMs => (long)(ClusterSeconds * 1000);
 
-        public void Correct(long clusterMs, double heardAt) => offset = clusterMs / 1000.0 - heardAt;
+        /// <remarks>A <c>hello</c> that has been awaited for long, as by a suspended process, may be that old. It only bounds the time.</remarks>
+        public void Correct(long clusterMs, double askedAt, double heardAt)
+        {
+            double least = clusterMs / 1000.0 - heardAt, most = clusterMs / 1000.0 - askedAt;
+            offset = most - least > LargestDrift ? Math.Max(least, Math.Min(offset, most)) : least;
+        }
 
         /// <summary>Whether the device has slept since this was last asked. The steady clock stands still then.</summary>
         public bool HasSlept()

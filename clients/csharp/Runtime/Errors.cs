@@ -49,6 +49,9 @@ namespace Loom
     {
         internal RefusedException(string code, string message) : base(code, message) { }
         internal RefusedException(Json error) : base(error) { }
+
+        /// <summary>Whether no other copy of the call can have taken effect.</summary>
+        internal bool WasOnlyCopy { get; set; }
     }
 
     /// <summary>A subscription or mirror is over: its context is gone, or the caller has lost the right to it.</summary>

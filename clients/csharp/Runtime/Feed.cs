@@ -52,6 +52,8 @@ namespace Loom
         public string Context { get; private set; }
         public Json View { get; private set; }
         public string Stamp { get; private set; }
+        /// <summary>Between connections, the copy may be another cluster's, as after a restore. Its stamp then says nothing.</summary>
+        public bool IsLive => isFlowing && link.IsOpen;
         public long Synced { get; private set; }
         public LoomException Error { get; private set; }
         /// <summary>Called once in each poll, after the messages.</summary>
@@ -180,9 +182,10 @@ namespace Loom
             var now = Clock.Now;
             waitUntil = now + Pool.Backoff(setbacks++, error);
             failingSince = Math.Min(failingSince, now);
-            if (now - failingSince <= Pool.PatienceWithErrors) return;
+            // One error alone is not worth a second connection to the only address.
+            if (now - failingSince <= Pool.PatienceWithErrors && (error["code"].TextOrNull != "unavailable" || !pool.KnowsSeveral)) return;
             failingSince = now;
-            pool.Suspect(link);
+            pool.Shun(link);
         }
 
         void Withdraw()

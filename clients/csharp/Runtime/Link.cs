@@ -17,6 +17,8 @@ namespace Loom
         /// <summary>The sessions that wait for room in the window, in the order of their turns.</summary>
         readonly LinkedList<Outbox> turns = new LinkedList<Outbox>();
         readonly Dictionary<Outbox, LinkedListNode<Outbox>> places = new Dictionary<Outbox, LinkedListNode<Outbox>>();
+        /// <summary>When each <c>hello</c> that is still to come was asked for.</summary>
+        readonly Queue<double> pingedAt = new Queue<double>();
         /// <summary>The one that may send a call ahead of those.</summary>
         Outbox resumed;
         Wire wire;
@@ -55,6 +57,8 @@ namespace Loom
         public bool WasRefused { get; private set; }
         /// <summary>For how many times the allowed silence nothing has come.</summary>
         public int Silences => vigil.Silences;
+        /// <summary>A large frame is arriving, or may be. If it never ends, the link's silence is the pool's to judge.</summary>
+        public bool MayBeBringingAnswer => Silences > 0 || wire.IsWithinFrame;
         /// <summary>Whether no large message can have been left over from an earlier connection.</summary>
         public bool HasSettled => hasCaughtUp && !hasFeeds;
         /// <summary>Until then it is avoided, since its node may be cut off from the others.</summary>
@@ -144,6 +148,7 @@ namespace Loom
             if (wire == null)
             {
                 DialledAt = Clock.Now;
+                pingedAt.Enqueue(DialledAt);
                 wire = new Wire(pool.Dialler, Node.Address, token);
             }
             else if (token != presented && pool.Tokens.HasExpired(presented))
@@ -174,13 +179,13 @@ namespace Loom
         {
             var op = message["op"].TextOrNull;
             if (op == "reply" && owedReplies > 0) owedReplies--;
-            if (op == "error") HandleError(message["error"]);
+            if (!message["error"].IsNull) HandleError(message["error"]);
             if (op == "window") window = Math.Max(message["calls"].IntegerOrZero, 1);
             else if (op == "hello") HandleHello(message["time"].IntegerOrZero, heardAt);
             else if (IsOpen) pool.HandleMessage(this, message);
         }
 
-        /// <summary>Ends the link at a refusal of its token. Subscriptions and mirrors then resume with the source's next.</summary>
+        /// <summary>Ends the link at a refusal of its token. Calls and feeds then resume with the source's next.</summary>
         void HandleError(Json error)
         {
             var mayGetAnother = error["code"].TextOrNull == "unauthorized" && pool.Tokens?.IsFixed == false;
@@ -193,7 +198,7 @@ namespace Loom
             // The `hello` may have waited through the sleep.
             pool.NoticeWaking();
             if (IsClosed) return;
-            pool.Clock.Correct(clusterMs, heardAt);
+            pool.Clock.Correct(clusterMs, pingedAt.Count > 0 ? pingedAt.Dequeue() : heardAt, heardAt);
             if (IsOpen) return;
             // A handshake takes three round trips with TLS.
             vigil.NoteRoundTrip((heardAt - wire.AttemptedAt) / 3 * Vigil.BeatsPerSilence / pool.Silence);
@@ -211,7 +216,11 @@ namespace Loom
             beats++;
             if (Clock.Now - calledAt > ForgetCallsAfter) owedReplies = 0;
             var result = vigil.HandleBeat(owedReplies > 0, pool.Patience, pool.IsHasty);
-            if (result == BeatResult.Ping || (vigil.UnansweredBeats == 0 && beats % BeatsPerClockCheck == 0)) wire.Send("{\"op\":\"ping\"}");
+            if (result == BeatResult.Ping || (vigil.UnansweredBeats == 0 && beats % BeatsPerClockCheck == 0))
+            {
+                pingedAt.Enqueue(Clock.Now);
+                wire.Send("{\"op\":\"ping\"}");
+            }
             if (result == BeatResult.Silent) pool.HandleSilence(this);
         }
     }

@@ -110,7 +110,7 @@ namespace Loom
             feed.End(new LoomException("closed", "the mirror is closed"));
         }
 
-        bool Shows(string stamp) => stamp != null && string.CompareOrdinal(Stamp, stamp) >= 0;
+        bool Shows(string stamp) => stamp != null && feed.IsLive && Stamp == feed.Stamp && string.CompareOrdinal(Stamp, stamp) >= 0;
 
         Task Await(Waiter waiter)
         {

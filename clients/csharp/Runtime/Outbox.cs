@@ -106,7 +106,7 @@ namespace Loom
         /// <summary>Leaves a connection that gives no answer of any kind, and does whatever else is due.</summary>
         public void Review()
         {
-            if (inFlight > 0 && pool.WaitedSince(Math.Max(progressAt, sentAt)) > Pool.Overdue)
+            if (inFlight > 0 && pool.WaitedSince(Math.Max(progressAt, sentAt)) > Pool.Overdue && !link.MayBeBringingAnswer)
             {
                 pool.Suspect(link);
                 Use(null);

@@ -45,6 +45,8 @@ namespace Loom
         public const double Overdue = 6;
         /// <summary>A node that has failed in either way is avoided for this long.</summary>
         const double Suspicion = 5;
+        /// <summary>A node that has turned a feed away is avoided for this long, in which several more can be tried.</summary>
+        const double Shunning = 30;
         /// <summary>Further addresses in <c>via</c> are ignored.</summary>
         const int MaxKnownNodes = 4096;
         /// <summary>When this many routes are known they are all forgotten, at the cost of one extra hop each.</summary>
@@ -158,6 +160,8 @@ namespace Loom
         /// <summary>The connection on which to watch a context, which is kept open for that.</summary>
         public Link LinkForFeed(string context, Link present = null)
         {
+            // A visit is kept as well at any node, so it holds no connection open.
+            if (context.Contains("/loom.visit:")) return Primary;
             KnownNode node;
             var link = (feedRoutes.TryGetValue(context, out node) ? LinkTo(node) : null) ?? IfSound(present) ?? Primary;
             if (link == null) return null;
@@ -241,11 +245,16 @@ namespace Loom
             foreach (var link in links) link.Close("this device has slept");
         }
 
-        public void Suspect(Link link)
+        public void Suspect(Link link, double seconds = Suspicion)
         {
-            link.SuspectUntil = link.Node.SuspectUntil = Clock.Now + Suspicion;
+            link.SuspectUntil = link.Node.SuspectUntil = Math.Max(link.SuspectUntil, Clock.Now + seconds);
             ChoosePrimary();
         }
+
+        /// <summary>Its node can't serve a subscription or a mirror.</summary>
+        public void Shun(Link link) => Suspect(link, Shunning);
+
+        public bool KnowsSeveral => nodes.Values.Count(node => node.IsTrusted) > 1;
 
         /// <summary>With an error there is no context: the address is not its host, only another node to try.</summary>
         public void HandleVia(string address, string context)
@@ -301,7 +310,7 @@ namespace Loom
         {
             if (Clock.Now - hastyFrom >= StrainLasts) hastyFrom = Clock.Now;
             // A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
-            var hasMoved = lastSilenceAt <= link.OpenedAt && (lastSilent != link.Node || nodes.Values.Count(node => node.IsTrusted) == 1);
+            var hasMoved = lastSilenceAt <= link.OpenedAt && (lastSilent != link.Node || !KnowsSeveral);
             if (hasMoved && !link.HasSettled && Clock.Now - lastSilenceAt < StrainLasts) NoteStrain();
             lastSilent = link.Node;
             lastSilenceAt = Clock.Now;

@@ -100,15 +100,20 @@ namespace Loom
         public async Task<Committed<Json>> CallFollowing(string to, string name, Json args = null)
         {
             var later = ForLaterSteps();
+            var target = to;
             for (var hops = 0; ; hops++)
             {
                 try
                 {
-                    return await (hops == 0 ? this : later).Call(to, name, args);
+                    if (hops == 0) return await Call(to, name, args);
+                    var committed = await later.Call(target, name, args);
+                    return new Committed<Json>(committed.Value, committed.Stamp, to);
                 }
                 catch (RejectedException rejection) when (rejection.MovedTo != null && hops < MaxHops)
                 {
                     to = rejection.MovedTo;
+                    // That target also names the context, so that the call reaches no namesake.
+                    target = rejection.Fields["follow"].TextOrNull ?? to;
                 }
             }
         }
@@ -169,7 +174,7 @@ namespace Loom
             public override void Settle(Json reply)
             {
                 var stamp = reply["stamp"].TextOrNull;
-                if (!reply["error"].IsNull) Fail(new RefusedException(reply["error"]));
+                if (!reply["error"].IsNull) Fail(new RefusedException(reply["error"]) { WasOnlyCopy = Copies == 1 });
                 else if (!reply["rejected"].IsNull) Fail(new RejectedException(reply["rejected"], stamp));
                 else Commit(reply["ok"], stamp);
             }

@@ -114,6 +114,8 @@ namespace Loom
         State state;
         Link link;
         double askedAt = double.NegativeInfinity;
+        /// <summary>Whether its latest request got a retryable error.</summary>
+        bool wasPutOff;
 
         public Watch(string context, Pool pool)
         {
@@ -164,10 +166,13 @@ namespace Loom
                 link = null;
                 var error = message["error"];
                 if (!error["retry"].IsTrue) Subscription.End(hasEnded ? new EndedException(error) : new RefusedException(error));
+                else if (wasPutOff) pool.Shun(from);
+                wasPutOff = error["retry"].IsTrue;
             }
             else if (op == "subscribed" && state == State.Asked)
             {
                 state = State.Flowing;
+                wasPutOff = false;
                 Subscription.Confirm(message["next"].IntegerOrZero, message["incarnation"].IntegerOrZero, message["cluster"].IntegerOrZero);
             }
             else if (op == "gap" && state == State.Flowing)

@@ -44,10 +44,11 @@ namespace Loom
             {
                 if (paths.TryGetValue(target, out path)) return await session.CallFollowing(path, name, args);
             }
-            // A guard does not tell whether its context is still there.
-            catch (RejectedException rejection) when (rejection.Code == "no_such_context" || rejection.Code == "forbidden")
+            // Neither a guard nor a rule tells whether its context is still there.
+            catch (LoomException error) when (error.Code == "no_such_context" || error.Code == "forbidden")
             {
                 paths.Remove(target);
+                if ((error as RefusedException)?.WasOnlyCopy == false) throw;
             }
             var parts = target.Split(':');
             path = await session.Find(parts[0], parts[1]);

@@ -40,6 +40,7 @@ namespace Loom
         readonly CancellationTokenSource closing = new CancellationTokenSource();
         int reads;
         double attemptedAt = double.PositiveInfinity;
+        volatile bool isWithinFrame;
 
         public Wire(Dialler dialler, string address, string token)
         {
@@ -60,6 +61,8 @@ namespace Loom
             room.Release();
             return true;
         }
+
+        public bool IsWithinFrame => isWithinFrame;
 
         public void Send(string message)
         {
@@ -112,7 +115,8 @@ namespace Loom
                 if (part.MessageType == WebSocketMessageType.Close) return;
                 Interlocked.Increment(ref reads);
                 count += part.Count;
-                if (!part.EndOfMessage) continue;
+                isWithinFrame = !part.EndOfMessage;
+                if (isWithinFrame) continue;
                 arrivals.Enqueue(new Arrival { At = Clock.Now, Frame = Json.Parse(Encoding.UTF8.GetString(bytes, 0, count)) });
                 count = 0;
                 if (bytes.Length > UsualFrameBytes) bytes = new byte[UsualFrameBytes];

@@ -29,8 +29,10 @@ class Clock:
     def now(self) -> float:
         return monotonic() + self._offset
 
-    def correct(self, cluster_ms: int) -> None:
-        self._offset = cluster_ms / 1000 - monotonic()
+    def correct(self, cluster_ms: int, asked_at: float) -> None:
+        # A `hello` that has been awaited for long, as by a suspended process, may be that old. It only bounds the time.
+        least, most = cluster_ms / 1000 - monotonic(), cluster_ms / 1000 - asked_at
+        self._offset = max(least, min(self._offset, most)) if most - least > MAX_DRIFT else least
 
     def has_slept(self) -> bool:
         """Whether the machine has slept since this was last asked. The steady clock stands still then."""

@@ -30,6 +30,9 @@ class Rejected(LoomError):
 class Refused(LoomError):
     """A final error. After `unauthorized`, `forbidden` or `expired`, an earlier copy may have taken effect."""
 
+    # Whether no other copy of the call was sent.
+    was_only_copy = False
+
 
 class Ended(Refused):
     """A subscription or mirror is over: its context is gone, or the caller has lost the right to it."""

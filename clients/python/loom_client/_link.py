@@ -73,6 +73,8 @@ class Link:
         self._presented = ""
         self._unwritten: deque[str] = deque()
         self._has_unwritten = asyncio.Event()
+        # When each `hello` that is still to come was asked for.
+        self._pinged_at = deque([self.dialled_at])
         self._owed_replies = 0
         self._window = math.inf
         # Whom to call, in this order, when the window has room.
@@ -195,7 +197,7 @@ class Link:
             op = message.get("op")
             if op == "reply" and self._owed_replies > 0:
                 self._owed_replies -= 1
-            if op == "error":
+            if message.get("error"):
                 self._handle_error(message["error"])
             if op == "window":
                 self._window = max(message["calls"], 1)
@@ -207,7 +209,7 @@ class Link:
         self._resume_waiting()
 
     def _handle_error(self, error: Message) -> None:
-        """Ends the link at a refusal of its token. Subscriptions and mirrors then resume with the source's next."""
+        """Ends the link at a refusal of its token. Calls and feeds then resume with the source's next."""
         tokens = self._owner.tokens
         if tokens and not tokens.is_fixed and error["code"] == "unauthorized":
             tokens.handle_refusal(self._presented)
@@ -220,7 +222,7 @@ class Link:
         self._owner.notice_waking()
         if self.is_closed:
             return
-        self._owner.clock.correct(cluster_ms)
+        self._owner.clock.correct(cluster_ms, self._pinged_at.popleft() if self._pinged_at else monotonic())
         if not self.is_open:
             self.is_open = True
             self.opened_at = monotonic()
@@ -259,6 +261,7 @@ class Link:
                 self._resume_waiting()
             result = self._vigil.handle_beat(self._owed_replies > 0, self._owner.patience(), self._owner.is_hasty())
             if result == "ping" or (not self._vigil.unanswered_beats and beats % BEATS_PER_CLOCK_CHECK == 0):
+                self._pinged_at.append(monotonic())
                 self._append('{"op":"ping"}')
             elif result == "silent":
                 self._owner.handle_silence(self)

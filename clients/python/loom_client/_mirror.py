@@ -65,10 +65,10 @@ class Mirror(Generic[View]):
         feed = self._feed
         try:
             async with asyncio.timeout(WAIT_BEFORE_SYNC):
-                await feed.until(lambda: feed.stamp >= result.stamp)
+                await feed.until(lambda: feed.shows(result.stamp))
         except TimeoutError:
             n = feed.request_sync()
-            await feed.until(lambda: feed.stamp >= result.stamp or feed.synced >= n)
+            await feed.until(lambda: feed.shows(result.stamp) or feed.synced >= n)
         return result
 
     async def __aiter__(self) -> AsyncIterator[View]:
@@ -153,6 +153,10 @@ class Feed:
                 raise self.error
             self._news.clear()
             await self._news.wait()
+
+    def shows(self, stamp: str) -> bool:
+        # Between connections, the copy may be another cluster's, as after a restore. Its stamp then says nothing.
+        return self._is_flowing and self._link is not None and self._link.is_open and self.stamp >= stamp
 
     def request_sync(self) -> int:
         if self._is_flowing and self.synced >= self._wanted_sync:
@@ -252,9 +256,10 @@ class Feed:
         self._wait_until = now + backoff(self._setbacks, error)
         self._setbacks += 1
         self._failing_since = min(self._failing_since, now)
-        if now - self._failing_since > PATIENCE:
+        # One error alone is not worth a second connection to the only address.
+        if now - self._failing_since > PATIENCE or (error.get("code") == "unavailable" and self._pool.knows_several()):
             self._failing_since = now
-            self._pool.suspect(link)
+            self._pool.shun(link)
 
     def _withdraw(self) -> None:
         if self._link:

@@ -55,11 +55,13 @@ class Whereabouts:
         try:
             if known := self._paths.get(target):
                 return await send(known)
-        except Rejected as rejection:
-            # A guard does not tell whether its context is still there.
-            if rejection.code not in ("no_such_context", "forbidden"):
+        except (Rejected, Refused) as error:
+            # Neither a guard nor a rule tells whether its context is still there.
+            if error.code not in ("no_such_context", "forbidden"):
                 raise
             self._paths.pop(target, None)
+            if isinstance(error, Refused) and not error.was_only_copy:
+                raise
         kind, name = target.split(":")
         if path := await find(kind, name):
             return await send(path)

@@ -96,6 +96,8 @@ class Outbox:
         if error and error.get("retry"):
             self._handle_retryable(call, error)
         else:
+            if error and call.copies == 1:
+                error["taken"] = False
             self._remove(reply["seq"]).settle(reply)
             self._setbacks = 0
             self._progress_at = monotonic()
@@ -103,7 +105,9 @@ class Outbox:
 
     def review(self) -> None:
         """Leaves a connection that gives no answer of any kind, and does whatever else time has made due."""
-        if self._link and self._in_flight() and self._pool.waited_since(max(self._progress_at, self._sent_at)) > OVERDUE:
+        is_overdue = self._in_flight() and self._pool.waited_since(max(self._progress_at, self._sent_at)) > OVERDUE
+        # A silent link may be bringing a large answer, and is the pool's to judge.
+        if self._link and is_overdue and not self._link.silences:
             self._pool.suspect(self._link)
             self._use(None)
         self._send()

@@ -48,6 +48,8 @@ MAX_REDIAL = 1.5
 PATIENCE = 2.0
 # Such a node is avoided for this long.
 SUSPICION = 5.0
+# A node that has turned a feed away is avoided for this long, in which several more can be tried.
+SHUN = 30.0
 # A node answers within 5 s. After this long a request is taken as lost.
 OVERDUE = 6.0
 # A link carries a feed if one has been found there this lately. Every tick looks at them all.
@@ -140,6 +142,9 @@ class Pool:
 
     def link_for_feed(self, context: str, present: Link | None = None) -> Link | None:
         """The connection on which to watch `context`, which is kept open for that."""
+        # A visit is kept as well at any node, so it holds no connection open.
+        if "/loom.visit:" in context:
+            return self.primary
         link = self.link_to(self._feed_routes.get(context)) or self.if_sound(present) or self.primary
         if link:
             if link.fed_at is None and self._max_connections > 1:
@@ -201,9 +206,16 @@ class Pool:
         for link in self._links():
             link.close("this machine has slept")
 
-    def suspect(self, link: Link) -> None:
-        link.suspect_until = self._nodes[link.address].suspect_until = monotonic() + SUSPICION
+    def suspect(self, link: Link, seconds: float = SUSPICION) -> None:
+        link.suspect_until = self._nodes[link.address].suspect_until = max(link.suspect_until, monotonic() + seconds)
         self._choose_primary()
+
+    def shun(self, link: Link) -> None:
+        """Its node can't serve a subscription or a mirror."""
+        self.suspect(link, SHUN)
+
+    def knows_several(self) -> bool:
+        return len(self._trusted()) > 1
 
     def handle_via(self, address: str, context: str | None) -> None:
         """With an error there is no `context`: the address is not its host, only another node to try."""
@@ -270,7 +282,7 @@ class Pool:
         left, at = self._last_silence
         self._last_silence = (link.address, monotonic())
         # A move has not helped. Nodes that fail together say nothing about the network, nor does one that flaps.
-        has_moved = at <= link.opened_at and (left != link.address or len(self._trusted()) == 1)
+        has_moved = at <= link.opened_at and (left != link.address or not self.knows_several())
         if has_moved and not link.has_settled and monotonic() - at < STRAIN_LASTS:
             self._note_strain()
         self._tick_soon()

@@ -98,7 +98,9 @@ class Session:
             if isinstance(reply, LoomError):
                 future.set_exception(reply)
             elif error := reply.get("error"):
-                future.set_exception(Refused(error["code"], error["message"]))
+                refusal = Refused(error["code"], error["message"])
+                refusal.was_only_copy = error.get("taken") is False
+                future.set_exception(refusal)
             elif why := reply.get("rejected"):
                 details = why.get("moved_to"), reply["stamp"], why.get("fields")
                 future.set_exception(Rejected(why["code"], why["message"], *details))
@@ -114,14 +116,18 @@ class Session:
         This is a coroutine: each of its events takes its turn after whatever the session has sent by then.
         """
         session, later, args = self, self._for_later_steps(), deepcopy(args)
-        for _ in range(MAX_HOPS):
+        target, hops = to, 0
+        while True:
             try:
-                return await session.call(to, event, args)
+                committed = await session.call(target, event, args)
             except Rejected as rejection:
-                if not rejection.moved_to:
+                if not rejection.moved_to or hops == MAX_HOPS:
                     raise
-                session, to = later, rejection.moved_to
-        return await session.call(to, event, args)
+                session, to, hops = later, rejection.moved_to, hops + 1
+                # That target also names the context, so that the call reaches no namesake.
+                target = rejection.fields.get("follow", to)
+            else:
+                return Committed(committed.value, committed.stamp, to) if hops else committed
 
     async def find(self, kind: str, name: str) -> str | None:
         """The present path of the context `kind:name`, whose type must be `findable`.

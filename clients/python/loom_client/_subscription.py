@@ -113,6 +113,8 @@ class Watch:
         self._state: Literal["unasked", "asked", "superseded", "flowing"] = "unasked"
         self._link: Link | None = None
         self._asked_at = 0.0
+        # Whether its latest request got a retryable error.
+        self._was_put_off = False
 
     def replace_reader(self, reader: Reader) -> None:
         self.reader = reader
@@ -150,14 +152,10 @@ class Watch:
             if op in ("subscribed", "error"):
                 self._withdraw()
         elif op == "error":
-            self._state = "unasked"
-            self._link = None
-            error = message["error"]
-            if not error.get("retry"):
-                failure = Ended if message.get("ended") else Refused
-                reader.end(failure(error["code"], error["message"], error.get("moved_to")))
+            self._handle_error(link, message["error"], Ended if message.get("ended") else Refused)
         elif op == "subscribed" and self._state == "asked":
             self._state = "flowing"
+            self._was_put_off = False
             reader.incarnation = message.get("incarnation") or 0
             reader.cluster = message.get("cluster") or 0
             reader.wanted = reader.wanted or message["next"]
@@ -173,6 +171,15 @@ class Watch:
                 self._deliver(Output(message["n"], message["stamp"], message.get("data")), message["n"] + 1)
             elif message["n"] > reader.wanted:
                 self._withdraw()
+
+    def _handle_error(self, link: Link, error: Message, failure: type[Ended | Refused]) -> None:
+        self._state = "unasked"
+        self._link = None
+        if not error.get("retry"):
+            self.reader.end(failure(error["code"], error["message"], error.get("moved_to")))
+        elif self._was_put_off:
+            self._pool.shun(link)
+        self._was_put_off = bool(error.get("retry"))
 
     def _skip_to(self, n: int) -> None:
         if n > (self.reader.wanted or n):

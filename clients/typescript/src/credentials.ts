@@ -19,8 +19,10 @@ export class Clock {
     return Math.floor(performance.now() + this.offset);
   }
 
-  correct(clusterMs: number): void {
-    this.offset = clusterMs - performance.now();
+  /** A `hello` that has been awaited for long, as by a suspended process, may be that old. It only bounds the time. */
+  correct(clusterMs: number, askedAt: number): void {
+    const [least, most] = [clusterMs - performance.now(), clusterMs - askedAt];
+    this.offset = most - least > MAX_DRIFT_MS ? Math.max(least, Math.min(this.offset, most)) : least;
   }
 
   /** Whether the machine has slept since this was last asked. The steady clock stands still then. */

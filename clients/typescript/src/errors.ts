@@ -35,6 +35,8 @@ export class Rejected extends LoomError {
 /** A final error. After `unauthorized`, `forbidden` or `expired`, an earlier copy of the call may have taken effect. */
 export class Refused extends LoomError {
   override name = "Refused";
+  /** @internal Whether no other copy of the call can have taken effect. */
+  wasOnlyCopy = false;
 
   constructor(
     code: string,

@@ -53,6 +53,8 @@ export class Link {
   private frame = "";
   private presented?: string;
   private greetedAt?: number;
+  /** When each `hello` that is still to come was asked for. */
+  private readonly pingedAt = [this.dialledAt];
   private owedReplies = 0;
   private window = Infinity;
   /** Whom to call, in this order, when the window has room. */
@@ -171,7 +173,8 @@ export class Link {
       return this.close("a frame is not JSON");
     }
     for (const message of messages) {
-      if (message.op === "error" && this.state !== "closed") this.handleError(message.error);
+      const error = message.op === "error" || message.op === "reply" ? message.error : undefined;
+      if (error && this.state !== "closed") this.handleError(error);
       if (message.op === "reply" && this.owedReplies > 0) this.owedReplies--;
       if (message.op === "window") this.window = Math.max(message.calls, 1);
       if (message.op === "hello") this.handleHello(message.time);
@@ -192,7 +195,7 @@ export class Link {
     }
   }
 
-  /** Ends the link at a refusal of its token. Subscriptions and mirrors then resume with the source's next. */
+  /** Ends the link at a refusal of its token. Calls and feeds then resume with the source's next. */
   private handleError({ code, message }: CallError): void {
     const mayGetAnother = code === "unauthorized" && typeof this.owner.options.token === "function";
     this.wasRefused = code === "unauthorized" && this.state === "opening";
@@ -205,13 +208,13 @@ export class Link {
     // The `hello` may have waited through the sleep.
     this.owner.noticeWaking();
     if (this.state === "closed") return;
-    this.owner.clock.correct(time);
+    this.owner.clock.correct(time, this.pingedAt.shift() ?? performance.now());
     if (this.state === "open") return;
     if (this.presented !== undefined && this.greetedAt === undefined) {
       // The link opens at the answer to this ping. The node has then accepted the token, and takes frames of over 64 KiB.
       this.greetedAt = performance.now();
       this.present(this.presented);
-      return this.append('{"op":"ping"}');
+      return this.ping();
     }
     this.state = "open";
     this.openedAt = performance.now();
@@ -229,8 +232,13 @@ export class Link {
     this.resumeWaiting();
     const result = this.vigil.handleBeat(this.owedReplies > 0, this.owner.patience(), this.owner.isHasty());
     const isClockDue = this.vigil.unansweredBeats === 0 && this.beats % BEATS_PER_CLOCK_CHECK === 0;
-    if (result === "ping" || isClockDue) this.append('{"op":"ping"}');
+    if (result === "ping" || isClockDue) this.ping();
     if (result === "silent") this.owner.handleSilence(this);
+  }
+
+  private ping(): void {
+    this.pingedAt.push(performance.now());
+    this.append('{"op":"ping"}');
   }
 
   private present(token: string): void {

@@ -115,6 +115,8 @@ class Copy<View> implements Mirror<View> {
   private request?: { link: Link; id: number; caller: string; unansweredSince?: number; unfinished: Change[] };
   /** Known from the first update. It keeps the mirror from passing to another context that has come to the path. */
   private identity?: number;
+  /** The id of the request that brought the stamp. */
+  private stampedBy = 0;
   private hops = 0;
   private notBefore = 0;
   private lastSync = 0;
@@ -141,7 +143,9 @@ class Copy<View> implements Mirror<View> {
 
   async reflect<Result extends { stamp: string }>(call: Result | Promise<Result>): Promise<Result> {
     const result = await call;
-    if (this.stamp >= result.stamp) return result;
+    // Between connections, the copy may be another cluster's, as after a restore. Its stamp then says nothing.
+    const isLive = this.request?.id === this.stampedBy && this.request.link.state === "open";
+    if (isLive && this.stamp >= result.stamp) return result;
     const goal = { sync: Infinity, stamp: result.stamp };
     const timer = setTimeout(() => (goal.sync = this.sendSync()), SYNC_AFTER_MS);
     await this.await(goal).finally(() => clearTimeout(timer));
@@ -195,6 +199,7 @@ class Copy<View> implements Mirror<View> {
       if (!message.stamp) return;
       this.identity ??= message.identity;
       this.hops = 0;
+      this.stampedBy = request.id;
       this.from = request.caller === link.caller ? { stamp: message.stamp, caller: link.caller } : undefined;
       this.apply(request.unfinished.splice(0), message.stamp, message.synced ?? 0);
       return;
@@ -205,7 +210,7 @@ class Copy<View> implements Mirror<View> {
     if (retry) {
       // One error alone is not worth a second connection to the only address.
       const isRepeated = this.notBefore > 0 && performance.now() - this.notBefore < OVERDUE_MS;
-      if (isRepeated || this.owner.pool.knowsSeveral()) this.owner.pool.suspect(link);
+      if (isRepeated || this.owner.pool.knowsSeveral()) this.owner.pool.shun(link);
       this.notBefore = performance.now() + (after_ms ?? 0);
     } else if (moved_to && this.stamp && this.hops < MAX_HOPS) {
       this.hops++;

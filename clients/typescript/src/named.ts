@@ -1,6 +1,6 @@
 // Calls to a context that is given as `kind:name`, wherever it is now.
 
-import { Refused, Rejected } from "./errors.js";
+import { LoomError, Refused } from "./errors.js";
 
 /** With more paths than this, a session forgets them all. */
 const MAX_PATHS = 1024;
@@ -43,9 +43,10 @@ export class Whereabouts {
     try {
       if (known !== undefined) return await sendTo(known);
     } catch (error) {
-      // A guard does not tell whether its context is still there.
-      if (!(error instanceof Rejected && ["no_such_context", "forbidden"].includes(error.code))) throw error;
+      // Neither a guard nor a rule tells whether its context is still there.
+      if (!(error instanceof LoomError && ["no_such_context", "forbidden"].includes(error.code))) throw error;
       this.paths.delete(target);
+      if (error instanceof Refused && !error.wasOnlyCopy) throw error;
     }
     return sendTo(await find(kind, name));
   }

@@ -78,7 +78,9 @@ export class Outbox {
       const call: OpenCall = { copies: 0, deadline: performance.now() + deadlineMs, to, fields, resolve, reject };
       this.open.push(call);
       this.send();
-      if (!call.id && deadlineMs <= MAX_TIMER_MS) call.timer = setTimeout(() => this.giveUp(call), deadlineMs);
+      // Sending may have failed it, with all the others.
+      const isHeld = !call.id && this.open.at(-1) === call;
+      if (isHeld && deadlineMs <= MAX_TIMER_MS) call.timer = setTimeout(() => this.giveUp(call), deadlineMs);
     });
   }
 
@@ -93,6 +95,7 @@ export class Outbox {
       reply.error = { code: "expired", message, retry: false };
     }
     if (reply.error?.retry) return this.handleRetryable(link, call, reply.error);
+    if (reply.error && call.copies === 1) reply.error.taken = false;
     this.remove(call);
     this.setbacks = 0;
     this.progressAt = performance.now();

@@ -40,6 +40,8 @@ const MAX_REDIAL_MS = 1500;
 const DIALS_WHILE_PUT_OFF = 5;
 /** A node that only gives retryable errors may be cut off from the others. It is avoided for this long. */
 const SUSPICION_MS = 5000;
+/** A node that has turned a feed away is avoided for this long, in which several more can be tried. */
+const SHUN_MS = 30_000;
 const UNUSED_LIFETIME_MS = 60_000;
 /** A link carries a feed if one has been found there this lately. Every tick looks at them all. */
 const FEED_LASTS_MS = 1000;
@@ -147,6 +149,8 @@ export class Pool implements LinkOwner {
 
   /** The connection on which to watch `context`, which is kept open for that. */
   linkForFeed(context: string): Link | undefined {
+    // A visit is kept as well at any node, so it holds no connection open.
+    if (context.includes("/loom.visit:")) return this.home;
     const link = this.feedRoutes.get(context)?.links.find((it) => this.ifSound(it)) ?? this.home;
     if (!link) return undefined;
     if (!this.fedAt.has(link) && this.options.maxConnections !== 1) link.send('{"op":"guide"}');
@@ -220,9 +224,14 @@ export class Pool implements LinkOwner {
     return performance.now() - Math.max(time, this.home ? this.graceUntil(this.home) : 0);
   }
 
-  suspect(link: Link): void {
-    link.suspectUntil = this.nodeOf(link).suspectUntil = performance.now() + SUSPICION_MS;
+  suspect(link: Link, ms: number = SUSPICION_MS): void {
+    link.suspectUntil = this.nodeOf(link).suspectUntil = Math.max(link.suspectUntil, performance.now() + ms);
     this.chooseHome();
+  }
+
+  /** Its node can't serve a subscription or a mirror. */
+  shun(link: Link): void {
+    this.suspect(link, SHUN_MS);
   }
 
   /** With a retryable error there is no `context`: the address is not its host, only another node to try. */

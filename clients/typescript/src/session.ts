@@ -77,7 +77,7 @@ export class Session<A> {
       throw new Refused("too_large", "the call is over 1 MiB");
     }
     const { stamp, ok, rejected, error } = await this.push(to, fields, this.deadlineMs);
-    if (error) throw new Refused(error.code, error.message);
+    if (error) throw Object.assign(new Refused(error.code, error.message), { wasOnlyCopy: error.taken === false });
     if (rejected) throw new Rejected(rejected.code, rejected.message, stamp!, rejected.moved_to, rejected.fields);
     return { value: ok as Result, stamp: stamp! };
   }
@@ -96,12 +96,14 @@ export class Session<A> {
 
   private async follow<Result>(to: string, fields: string): Promise<Committed<Result> & { path: string }> {
     const later = this.forLaterSteps();
-    for (let hops = 0; ; hops++) {
+    for (let [hops, target] = [0, to]; ; hops++) {
       try {
-        return { path: to, ...(await (hops === 0 ? this : later).send<Result>(to, fields)) };
+        return { path: to, ...(await (hops === 0 ? this : later).send<Result>(target, fields)) };
       } catch (error) {
         if (!(error instanceof Rejected) || !error.movedTo || hops === MAX_HOPS) throw error;
         to = error.movedTo;
+        // That target also names the context, so that the call reaches no namesake.
+        target = typeof error.fields.follow === "string" ? error.fields.follow : to;
       }
     }
   }

@@ -89,6 +89,8 @@ export class Watch {
   private state: "unasked" | "asked" | "superseded" | "flowing" = "unasked";
   private link?: Link;
   private askedAt = 0;
+  /** Whether its latest request got a retryable error. */
+  private wasPutOff = false;
 
   constructor(
     private readonly context: string,
@@ -130,9 +132,12 @@ export class Watch {
     } else if (message.op === "error") {
       [this.state, this.link] = ["unasked", undefined];
       const { retry, code, message: why, moved_to } = message.error;
+      if (retry && this.wasPutOff) this.pool.shun(link);
+      this.wasPutOff = retry;
       if (!retry) reader.fail(new (message.ended ? Ended : Refused)(code, why, moved_to));
     } else if (message.op === "subscribed" && state === "asked") {
       this.state = "flowing";
+      this.wasPutOff = false;
       reader.incarnation = message.incarnation ?? 0;
       reader.cluster = message.cluster ?? 0;
       reader.wanted ??= message.next;

@@ -46,8 +46,13 @@ impl Clock {
 
     /// Takes the time of a `hello` on a connection that was dialled after so many wakings. False if the machine has
     /// slept since: the `hello` may then have waited through that.
+    ///
+    /// One that has been `awaited` for long, as by a suspended process, may be that old. It only bounds the time.
     #[must_use]
-    pub(crate) fn correct(&self, cluster_ms: u64, wakings: u32) -> bool {
+    pub(crate) fn correct(&self, mut cluster_ms: u64, awaited: Duration, wakings: u32) -> bool {
+        if awaited > MAX_DRIFT {
+            cluster_ms = self.unix_ms().clamp(cluster_ms, cluster_ms.saturating_add(awaited.as_millis() as u64));
+        }
         let mut latest = self.latest();
         if latest.wakings == wakings {
             *latest = Reading::now(cluster_ms, wakings);

@@ -1,5 +1,6 @@
 //! One WebSocket to one node. It moves frames, presents tokens and notices silence; the hub decides all else.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use futures_util::stream::{SplitSink, SplitStream};
 use futures_util::{SinkExt, StreamExt};
 use loom_net::Address;
-use loom_protocol::{ClientMessage, Encoding, ErrorCode, NodeMessage};
+use loom_protocol::{ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Reply};
 use serde_json::Value;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -84,6 +85,8 @@ pub(crate) struct Link {
     vigil: Mutex<Vigil>,
     /// The token that it presented last, if the client has any.
     presented: Mutex<String>,
+    /// When each `hello` that is still to come was asked for.
+    pinged_at: Mutex<VecDeque<Instant>>,
 }
 
 impl Link {
@@ -97,7 +100,17 @@ impl Link {
     ) -> Self {
         let wakings = transport.clock.wakings();
         let vigil = Mutex::new(Vigil::new(pulse));
-        Self { node, address, wakings, lane, transport, hub, vigil, presented: Mutex::default() }
+        Self {
+            node,
+            address,
+            wakings,
+            lane,
+            transport,
+            hub,
+            vigil,
+            presented: Mutex::default(),
+            pinged_at: Mutex::default(),
+        }
     }
 
     /// Until it has opened, it ends when the sender of `given_up` is dropped.
@@ -162,7 +175,7 @@ impl Link {
         let (mut socket, _) = handshake?;
         let first = socket.next().await.ok_or("closed before `hello`")??;
         match self.decode(&first)?.first() {
-            Some(NodeMessage::Hello { time, .. }) => self.correct_clock(*time)?,
+            Some(NodeMessage::Hello { time, .. }) => self.correct_clock(*time, asked_at.elapsed())?,
             Some(NodeMessage::Error { error, .. }) => return Err(error.clone().into()),
             _ => return Err("the first message is not `hello`".into()),
         }
@@ -174,8 +187,8 @@ impl Link {
         Vigil::beat(self.transport.settings.silence)
     }
 
-    fn correct_clock(&self, cluster_ms: u64) -> Result<(), Fault> {
-        if self.transport.clock.correct(cluster_ms, self.wakings) {
+    fn correct_clock(&self, cluster_ms: u64, awaited: Duration) -> Result<(), Fault> {
+        if self.transport.clock.correct(cluster_ms, awaited, self.wakings) {
             Ok(())
         } else {
             Err("this machine has slept".into())
@@ -198,16 +211,17 @@ impl Link {
                 continue;
             };
             let mut messages = self.decode(&message.ok_or("closed by the node")??)?;
+            for message in &messages {
+                if let NodeMessage::Hello { time, .. } = message {
+                    let awaited = self.pinged_at().pop_front().map(|at| at.elapsed());
+                    self.correct_clock(*time, awaited.unwrap_or_default())?;
+                }
+            }
             if let Some(position) = messages.iter().position(|message| self.refuses_token(message)) {
                 self.note_refusal();
                 messages.truncate(position);
                 self.tell(News::Messages(messages)).await?;
                 return Err("the node has refused the token".into());
-            }
-            for message in &messages {
-                if let NodeMessage::Hello { time, .. } = message {
-                    self.correct_clock(*time)?;
-                }
             }
             let replies = messages.iter().filter(|message| matches!(message, NodeMessage::Reply(_))).count();
             if self.vigil().handle_frame(replies as u32) {
@@ -244,15 +258,16 @@ impl Link {
         }
     }
 
-    /// Whether the link is to end at this message. Subscriptions and mirrors then resume with the source's next token.
+    /// Whether the link is to end at this message. Calls and feeds then resume with the source's next token.
     fn refuses_token(&self, message: &NodeMessage) -> bool {
         let may_get_another = self.transport.tokens.is_some() && !self.transport.settings.is_token_fixed;
-        may_get_another
-            && matches!(
-                message,
-                NodeMessage::Error { error, .. } | NodeMessage::Ended { error, .. } | NodeMessage::MirrorError { error, .. }
-                    if error.code == ErrorCode::Unauthorized
-            )
+        let error = match message {
+            NodeMessage::Error { error, .. } | NodeMessage::Ended { error, .. } => error,
+            NodeMessage::MirrorError { error, .. } => error,
+            NodeMessage::Reply(Reply { outcome: Outcome::Error(error), .. }) => error,
+            _ => return false,
+        };
+        may_get_another && error.code == ErrorCode::Unauthorized
     }
 
     fn note_refusal(&self) {
@@ -293,6 +308,7 @@ impl Link {
     async fn check_clock(&self, urgent: &mpsc::Sender<Message>) -> Result<Infallible, Fault> {
         loop {
             sleep(self.transport.settings.silence.saturating_mul(SILENCES_PER_CLOCK_CHECK)).await;
+            self.pinged_at().push_back(Instant::now());
             urgent.send(self.alone(&ClientMessage::Ping)?).await?;
         }
     }
@@ -326,6 +342,10 @@ impl Link {
 
     fn vigil(&self) -> MutexGuard<'_, Vigil> {
         self.vigil.lock().expect("nothing panics with the lock")
+    }
+
+    fn pinged_at(&self) -> MutexGuard<'_, VecDeque<Instant>> {
+        self.pinged_at.lock().expect("nothing panics with the lock")
     }
 
     fn presented(&self) -> MutexGuard<'_, String> {

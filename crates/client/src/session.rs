@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use loom_protocol::{CallError, Encoding, ErrorCode, MAX_CALL_BYTES, Outcome, Path, Payload, Stamp};
+use loom_protocol::{CallError, Encoding, ErrorCode, MAX_CALL_BYTES, Outcome, Path, Payload, Stamp, following};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Semaphore, oneshot};
@@ -144,9 +144,11 @@ impl Session {
         let mut outcome = self.send(to, event, args.clone()).await?;
         for _ in 0..MAX_HOPS {
             let Outcome::Rejected(_, rejection) = &outcome else { break };
-            let Some(moved_to) = &rejection.moved_to else { break };
+            let Some((moved_to, target)) = rejection.moved_to.as_ref().zip(following::next_target(rejection)) else {
+                break;
+            };
             to.clone_from(moved_to);
-            outcome = later.send(to, event, args.clone()).await?;
+            outcome = later.send(&target, event, args.clone()).await?;
         }
         typed(outcome)
     }

@@ -116,7 +116,7 @@ impl Mirrors {
         if error.code.is_retryable() {
             // One error alone is not worth a second connection to the only address.
             if nodes.knows_several() || (mirror.not_before > Moment(0) && now - mirror.not_before < OVERDUE) {
-                nodes.suspect(now, node);
+                nodes.shun(now, node);
             }
             mirror.not_before = now + Duration::from_millis(error.after_ms.unwrap_or(0).into());
         } else if let Some(moved_to) = error.moved_to.as_deref().filter(|_| mirror.has_begun && mirror.hops < MAX_HOPS)

@@ -149,7 +149,7 @@ impl Hub {
                         NodeMessage::MirrorError { id, error } => {
                             self.mirrors.handle_error(now, node, id, error, &mut self.nodes);
                         }
-                        other => self.watches.handle_message(node, other, &mut self.nodes),
+                        other => self.watches.handle_message(now, node, other, &mut self.nodes),
                     }
                 }
                 return;

@@ -48,6 +48,8 @@ const FIRST_REDIAL: Duration = Duration::from_millis(100);
 const MAX_REDIAL: Duration = Duration::from_millis(1500);
 /// A node that only gives retryable errors may be cut off from the others. It is avoided for this long.
 const SUSPICION: Duration = Duration::from_secs(5);
+/// A node that has turned a feed away is avoided for this long, in which several more can be tried.
+const SHUNNING: Duration = Duration::from_secs(30);
 const UNUSED_LIFETIME: Duration = Duration::from_secs(60);
 /// A network counts as strained for this long after the last sign. The allowed silence, and the waits before a ping
 /// and between dials, are then so many times as long. That still keeps a failover within 10 s.
@@ -365,8 +367,17 @@ impl Nodes {
     }
 
     pub(super) fn suspect(&mut self, now: Moment, node: NodeIndex) {
+        self.avoid(now, node, SUSPICION);
+    }
+
+    /// The node can't serve a subscription or a mirror.
+    pub(super) fn shun(&mut self, now: Moment, node: NodeIndex) {
+        self.avoid(now, node, SHUNNING);
+    }
+
+    fn avoid(&mut self, now: Moment, node: NodeIndex, time: Duration) {
         for index in [node, self.whole_node(node)] {
-            self.nodes[index].suspect_until = now + SUSPICION;
+            self.nodes[index].suspect_until = self.nodes[index].suspect_until.max(now + time);
         }
         self.choose_primary(now);
     }

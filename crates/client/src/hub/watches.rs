@@ -59,6 +59,8 @@ struct Watch {
     /// Known once confirmed. It keeps a resumption from passing to another cluster, as after a restore.
     cluster: Option<u64>,
     state: State,
+    /// Whether its latest request got a retryable error.
+    was_put_off: bool,
 }
 
 /// Messages do not say which request they answer. So there is one request at a time, and it is never withdrawn before
@@ -91,7 +93,8 @@ impl State {
 
 impl Watches {
     pub(super) fn add(&mut self, now: Moment, context: Path, subscriber: Subscriber, nodes: &mut Nodes) {
-        let mut watch = Watch { subscriber, incarnation: None, cluster: None, state: State::Unasked };
+        let mut watch =
+            Watch { subscriber, incarnation: None, cluster: None, state: State::Unasked, was_put_off: false };
         match self.0.get_mut(&context) {
             Some(old) if !old.subscriber.updates.is_closed() => return watch.fail(Error::AlreadySubscribed(context)),
             Some(Watch { state: State::Asked { node, at } | State::Superseded { node, at }, .. }) => {
@@ -104,7 +107,7 @@ impl Watches {
         self.0.insert(context, watch);
     }
 
-    pub(super) fn handle_message(&mut self, node: NodeIndex, message: NodeMessage, nodes: &mut Nodes) {
+    pub(super) fn handle_message(&mut self, now: Moment, node: NodeIndex, message: NodeMessage, nodes: &mut Nodes) {
         let context = match &message {
             NodeMessage::Output(output) => &output.context,
             NodeMessage::Subscribed { context, .. } | NodeMessage::Gap { context, .. } => context,
@@ -119,7 +122,12 @@ impl Watches {
             (NodeMessage::Subscribed { .. } | NodeMessage::Error { .. }, State::Superseded { .. }) => {
                 watch.withdraw(context, nodes);
             }
-            (NodeMessage::Error { error, .. }, _) if error.code.is_retryable() => watch.state = State::Unasked,
+            (NodeMessage::Error { error, .. }, _) if error.code.is_retryable() => {
+                watch.state = State::Unasked;
+                if std::mem::replace(&mut watch.was_put_off, true) {
+                    nodes.shun(now, node);
+                }
+            }
             (NodeMessage::Error { error, .. }, _) => {
                 watch.fail(Error::Refused(error.clone()));
                 self.0.remove(context);
@@ -129,7 +137,7 @@ impl Watches {
                 self.0.remove(context);
             }
             (&NodeMessage::Subscribed { next, incarnation, cluster, .. }, State::Asked { .. }) => {
-                watch.state = State::Flowing { node };
+                (watch.state, watch.was_put_off) = (State::Flowing { node }, false);
                 watch.incarnation = Some(incarnation);
                 watch.cluster = cluster;
                 let first = *watch.subscriber.next.get_or_insert(next);

@@ -15,9 +15,16 @@ const MAX_KEPT: usize = 100_000;
 
 #[derive(Default)]
 pub(super) struct DeclinedCalls {
-    pause_ends: HashMap<CallKey, Moment>,
+    calls: HashMap<CallKey, Declined>,
     /// In the order in which they were declined. Some have come back already.
     in_order: VecDeque<(CallKey, Moment)>,
+}
+
+struct Declined {
+    /// When it was first declined.
+    since: Moment,
+    pause_ends: Moment,
+    has_come_back: bool,
 }
 
 impl DeclinedCalls {
@@ -26,20 +33,23 @@ impl DeclinedCalls {
     }
 
     /// A call that comes back too soon keeps its first pause.
-    pub(super) fn note(&mut self, call: CallKey, pause_ends: Moment) {
-        if self.pause_ends.contains_key(&call) {
-            return;
-        }
+    pub(super) fn note(&mut self, call: CallKey, now: Moment, pause: Duration) {
+        let since = match self.calls.get(&call) {
+            Some(earlier) if !earlier.has_come_back => return,
+            earlier => earlier.map_or(now, |it| it.since),
+        };
         if self.in_order.len() == MAX_KEPT {
             self.forget_first();
         }
-        self.pause_ends.insert(call, pause_ends);
-        self.in_order.push_back((call, pause_ends));
+        self.calls.insert(call, Declined { since, pause_ends: now + pause, has_come_back: false });
+        self.in_order.push_back((call, now + pause));
     }
 
-    /// Whether the call was declined and has waited out its pause. That counts once.
-    pub(super) fn take_if_paused(&mut self, call: CallKey, now: Moment) -> bool {
-        self.pause_ends.get(&call).is_some_and(|&ends| ends <= now) && self.pause_ends.remove(&call).is_some()
+    /// How long ago the call was first declined, if it has waited out its latest pause. Each pause counts once.
+    pub(super) fn take_if_paused(&mut self, call: CallKey, now: Moment) -> Option<Duration> {
+        let call = self.calls.get_mut(&call).filter(|it| it.pause_ends <= now && !it.has_come_back)?;
+        call.has_come_back = true;
+        Some(now - call.since)
     }
 
     /// Forgets the calls that have not come back within `patience` of the ends of their pauses.
@@ -54,8 +64,21 @@ impl DeclinedCalls {
 
     fn forget_first(&mut self) {
         let (call, ends) = self.in_order.pop_front().expect("there is a call to forget");
-        if self.pause_ends.get(&call) == Some(&ends) {
-            self.pause_ends.remove(&call);
+        if self.calls.get(&call).is_some_and(|it| it.pause_ends == ends) {
+            self.calls.remove(&call);
         }
+    }
+}
+
+#[test]
+fn a_call_that_is_declined_again_and_again_counts_its_whole_wait() {
+    let (mut declined, pause) = (DeclinedCalls::default(), Duration::from_secs(2));
+    for round in 0..8 {
+        let now = Moment(0) + pause * round;
+        declined.note((1, 1), now, pause);
+        declined.forget_old(now + pause, Duration::from_secs(5));
+        assert_eq!(declined.take_if_paused((1, 1), now), None);
+        assert_eq!(declined.take_if_paused((1, 1), now + pause), Some(pause * (round + 1)));
+        assert_eq!(declined.take_if_paused((1, 1), now + pause), None);
     }
 }

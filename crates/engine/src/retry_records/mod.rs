@@ -10,6 +10,8 @@ mod reclaim;
 #[cfg(test)]
 mod tests;
 
+use std::num::NonZeroU64;
+
 use loom_pages::{Series, SeriesItem};
 use loom_protocol::{Encoding, Outcome, Payload, Role, Stamp};
 use smallvec::SmallVec;
@@ -59,6 +61,8 @@ pub(crate) struct CallId {
     pub(crate) digest: Option<CallDigest>,
     /// Whether another call with its id was open when it came. It can then get a recorded outcome, but is never run.
     pub(crate) is_rival: bool,
+    /// The id of the context that it [follows](loom_protocol::following).
+    pub(crate) sought: Option<NonZeroU64>,
     /// From the latest search for its record.
     pub(crate) vacancy: Option<Vacancy>,
 }

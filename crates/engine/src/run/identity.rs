@@ -1,7 +1,7 @@
 //! How a run tells a context from the others that have had its address, and notes what later runs need for that.
 
 use loom_protocol::backup::{DIRECTORY_PREFIX, RELIST};
-use loom_protocol::{Path, Rejection};
+use loom_protocol::{Path, Rejection, following};
 use loom_units::stable_hash;
 
 use super::{Run, Scope};
@@ -48,11 +48,30 @@ impl Scope {
         matches!(&run.job.origin, Origin::Report { key, .. } if is_behind_a_return(run.cells(slot), key))
     }
 
+    /// Ends a client's call that follows a context, if that is not at this address.
+    #[inline]
+    fn check_sought(&self) -> Result<(), Rejection> {
+        let sought = if let Origin::Call(call) = &self.run().job.origin { call.id.sought.map(u64::from) } else { None };
+        // A home lies beneath the path that its caller has chosen, and its target may be on another shard.
+        if sought.is_none() || self.run().job.home.is_some() {
+            return Ok(());
+        }
+        // Anybody can work out this id of an earlier release, so it must not lead past a guard.
+        if sought == Some(stable_hash(self.path().as_str().as_bytes())) {
+            return Ok(());
+        }
+        match self.whereabouts(sought) {
+            Whereabouts::Here => Ok(()),
+            Whereabouts::MovedTo(to) => Err(following::rejection(&self.path(), Some(to), sought)),
+            Whereabouts::Gone => Err(following::rejection(&self.path(), None, None)),
+        }
+    }
+
     /// Ends a follow-up before its handler starts, if its receiver is no longer at this address.
     #[inline]
     pub(super) fn check_receiver(&self) -> Result<(), Rejection> {
         if self.run().addressee().is_none() {
-            return Ok(());
+            return self.check_sought();
         }
         let (mut run, slot) = self.own_page();
         // This read waits for an event that has brought the context here, and has not been resolved on this shard yet.

@@ -1,5 +1,7 @@
 //! Keeps callers from a world that is not theirs to see yet: one that is being restored, or one that may have been
 //! founded by mistake beside the real one.
+//!
+//! Whatever a closed gate keeps out gets a retryable error at once, so that its client can try another node.
 
 use loom_cluster::Directory;
 use loom_protocol::{CallError, Caller, ErrorCode, Role};

@@ -19,6 +19,8 @@ const RENEW_EVERY: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 /// The wait after a shard has turned a visit away. Two shards point at each other until a move has ended.
 const PAUSE: Duration = Duration::from_millis(20);
+/// A client that takes a visit to another connection has at least this long for it, however short the grace.
+const HANDOVER: Duration = Duration::from_secs(1);
 const PLACED_PER_TURN: usize = 1024;
 
 pub(super) struct Visits {
@@ -28,6 +30,8 @@ pub(super) struct Visits {
     rolls: BTreeMap<ShardId, Roll>,
     /// Each with the moment from which its shard may be looked up.
     unplaced: VecDeque<(Moment, Path)>,
+    /// The subscriptions that have been given up and still count, each until its moment, once that is set.
+    leaving: BTreeMap<(ConnectionId, Path), Option<Moment>>,
     due: Moment,
     random: Random,
 }
@@ -49,18 +53,24 @@ struct Roll {
     /// The call that is out, and since when.
     unanswered: Option<(RollCall, Moment)>,
     send_at: Moment,
+    /// Whether its shard has been found out of reach since its last answer.
+    was_cut_off: bool,
 }
 
 impl Visits {
     pub(super) fn new(random: Random) -> Self {
-        let (visits, by_connection, rolls, unplaced) = Default::default();
-        Self { visits, by_connection, rolls, unplaced, due: Moment::NEVER, random }
+        let (visits, by_connection, rolls, unplaced, leaving) = Default::default();
+        Self { visits, by_connection, rolls, unplaced, leaving, due: Moment::NEVER, random }
     }
 
     /// How many visits the connection keeps, apart from any at `address`.
     pub(super) fn count_of(&self, connection: ConnectionId, address: Option<&Path>) -> usize {
         let others = |all: &BTreeSet<Path>| all.len() - usize::from(address.is_some_and(|it| all.contains(it)));
         self.by_connection.get(&connection).map_or(0, others)
+    }
+
+    pub(super) fn connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.by_connection.iter().filter(|(_, all)| !all.is_empty()).map(|(&connection, _)| connection)
     }
 
     /// Confirms at once. If the visit turns out to be over, the subscription ends.
@@ -77,6 +87,7 @@ impl Visits {
         }
         let confirmation = NodeMessage::Subscribed { context: address.clone(), next: 1, incarnation: 0, cluster: None };
         clients.send(connection, confirmation);
+        self.leaving.remove(&(connection, address.clone()));
         self.adopt(connection, [address]);
     }
 
@@ -91,6 +102,25 @@ impl Visits {
     }
 
     pub(super) fn unsubscribe(&mut self, connection: ConnectionId, address: &Path) {
+        let is_kept = self.by_connection.get(&connection).is_some_and(|all| all.contains(address));
+        if is_kept && visit::grace_of(visit::ticket_at(address).unwrap_or_default()) < HANDOVER {
+            self.leaving.entry((connection, address.clone())).or_default();
+            self.due = Moment(0);
+        } else {
+            self.remove(connection, address);
+        }
+    }
+
+    /// Ends the subscriptions whose time for a handover is over. Returns when the next one's is.
+    fn end_handovers(&mut self, now: Moment) -> Moment {
+        let over = self.leaving.extract_if(.., |_, until| *until.get_or_insert(now + HANDOVER) <= now);
+        for ((connection, address), _) in Vec::from_iter(over) {
+            self.remove(connection, &address);
+        }
+        self.leaving.values().flatten().copied().fold(Moment::NEVER, Moment::min)
+    }
+
+    fn remove(&mut self, connection: ConnectionId, address: &Path) {
         if self.by_connection.get_mut(&connection).is_some_and(|all| all.remove(address)) {
             self.drop_connection(connection, address);
         }
@@ -98,8 +128,9 @@ impl Visits {
 
     /// Takes away all the visits of a connection that has closed, or that goes to another lane.
     pub(super) fn release(&mut self, connection: ConnectionId) -> BTreeSet<Path> {
-        let addresses = self.by_connection.remove(&connection).unwrap_or_default();
+        let mut addresses = self.by_connection.remove(&connection).unwrap_or_default();
         addresses.iter().for_each(|address| self.drop_connection(connection, address));
+        addresses.retain(|address| self.leaving.remove(&(connection, address.clone())).is_none());
         addresses
     }
 
@@ -140,6 +171,7 @@ impl Visits {
                 if roll.unanswered.take_if(|(call, _)| call.number == number).is_none() {
                     return;
                 }
+                roll.was_cut_off = false;
                 for (address, _) in &struck {
                     roll.visits.remove(address);
                     roll.changed.remove(address);
@@ -189,8 +221,10 @@ impl Visits {
     #[inline]
     pub(super) fn poll(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) -> Moment {
         if uplink.now() >= self.due {
+            let next_handover = self.end_handovers(uplink.now());
             self.place_some(uplink);
             self.call_rolls(uplink, clients);
+            self.due = self.due.min(next_handover);
         }
         self.due.max(uplink.now())
     }
@@ -213,7 +247,12 @@ impl Visits {
         let (now, mut strays) = (uplink.now(), Vec::new());
         self.rolls.retain(|_, roll| !roll.is_spent(now));
         for (&shard, roll) in self.rolls.iter_mut().filter(|(_, roll)| roll.send_at <= now) {
-            if let Some((_, since)) = roll.unanswered.as_mut().filter(|(_, since)| now - *since > RollCall::LEASE) {
+            // The clients must be elsewhere before the lease is over, since a grace may be nothing.
+            let is_cut_off = roll.unanswered.is_some() && !roll.was_cut_off && uplink.is_cut_off_from(shard);
+            roll.was_cut_off |= is_cut_off;
+            if let Some((_, since)) = &mut roll.unanswered
+                && (is_cut_off || now - *since > RollCall::LEASE)
+            {
                 *since = now;
                 // A silent shard sends nobody on. And it may be this node that is cut off, so its clients are to try another.
                 for address in roll.visits.clone() {

@@ -328,15 +328,11 @@ pub(crate) fn is_method(method: &str) -> bool {
     matches!(method, LEAVE | STATE | LAPSE | FORGET)
 }
 
-/// Anybody can make up a ticket for himself. So these events are closed where attending is, or they would tell him which contexts
-/// exist, and where they have gone.
+/// The rule of joining is not asked again, since a visit outlasts a change of owner or of claims. [`strangers`] keeps others out.
 pub(crate) fn admit<C: Context>(caller: Applicant<'_>, event: &str, args: &Payload) -> Admission {
     field_of::<C>().ok_or_else(|| unknown_event::<C>(event))?;
     let Which { visit, .. } = decode_arguments(args)?;
-    let attending =
-        || C::admit_event(caller, visit::ATTEND, &Payload { encoding: Encoding::Binary, bytes: Vec::new() });
-    let is_closed = !C::joins_by_arguments() && !caller.is_trusted() && attending().is_err();
-    permit(visit::is_held_by(&visit, caller.caller) && !is_closed, event).map(|()| None)
+    permit(visit::is_held_by(&visit, caller.caller), event).map(|()| None)
 }
 
 pub(crate) fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) -> Invocation {
@@ -345,7 +341,7 @@ pub(crate) fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) ->
     if method == STATE {
         scope.begin_query_of_address();
     }
-    if strangers::is_stranger::<C>(scope, &id) {
+    if strangers::is_stranger(scope, &id) {
         return Ok(Ok(if method == STATE { state(Some(LAPSED)) } else { vec![EMPTY_MAP] }));
     }
     check_context(scope, &id);

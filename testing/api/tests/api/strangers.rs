@@ -97,7 +97,7 @@ impl Cabin {
         self.bunks.create(&name("b"));
     }
 
-    #[on_join(allow = caller.is("ada"))]
+    #[on_join(allow = caller.is("ada") && caller.target().as_str().starts_with("/town:a/"))]
     fn enter(&self) {}
 }
 

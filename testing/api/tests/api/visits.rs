@@ -158,7 +158,7 @@ fn a_ticket_of_a_players_own_making_reaches_no_context_that_is_closed_to_him() {
     let port = port();
     port.root().tow();
     let ticket = visit::new_ticket(0, 0, 0, &Caller::new("eve", Role::Player), Duration::ZERO);
-    for (context, code) in [("/dock:a", "unknown_event"), ("/dock:none", "unknown_event"), (SHIP, "forbidden")] {
+    for (context, code) in [("/dock:a", "unknown_event"), ("/dock:none", "unknown_event"), (SHIP, "no_such_context")] {
         for event in [visit::LEAVE, visit::STATE] {
             let answer = port.call_as("eve", context, event, json!({"visit": ticket}));
             assert_eq!(

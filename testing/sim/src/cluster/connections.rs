@@ -52,7 +52,7 @@ impl Cluster {
     }
 
     /// The node at the other end.
-    pub(crate) fn node_of(&self, id: ConnectionId) -> Option<usize> {
+    pub fn node_of(&self, id: ConnectionId) -> Option<usize> {
         self.connections.get(&id).map(|connection| connection.node)
     }
 

@@ -251,3 +251,36 @@ fn a_table_that_the_root_lacks_is_empty() -> Verdict {
     assert_eq!(result(&ask(&mut town()?, 1, "reader", "rates")?), 0);
     Ok(())
 }
+
+#[test]
+fn a_node_that_knows_no_cluster_puts_visits_and_subscriptions_off_at_once() -> Verdict {
+    let mut fair = ground()?;
+    let address = attend(&mut fair)?;
+    let new = fair.cluster.add_node(1);
+    fair.cluster.set_isolated(new, true);
+    fair.run_for(ms(3000))?;
+    let connections = [keep(&mut fair, new, &address, 9), fair.subscribe(new, &path("/tent:0"), Start::default())];
+    fair.run_for(ms(100))?;
+    for heard in connections.map(|connection| fair.received(connection)) {
+        assert!(matches!(heard, [NodeMessage::Error { error, .. }] if error.code.is_retryable()), "{heard:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_that_is_cut_off_sends_visitors_and_mirrors_away_within_the_lease() -> Verdict {
+    let mut fair = ground()?;
+    let address = attend(&mut fair)?;
+    let visitor = keep(&mut fair, GATEWAY, &address, 9);
+    // The mirror with this id is no player's.
+    let mirror = ClientMessage::Mirror { id: 8, context: "/tent:0".into(), from: None, identity: None };
+    let viewer = fair.send_once(GATEWAY, mirror);
+    fair.run_for(ms(2000))?;
+    assert!(matches!(fair.received(viewer).last(), Some(NodeMessage::Update(_))), "{:?}", fair.received(viewer));
+    fair.cluster.set_isolated(GATEWAY, true);
+    fair.run_for(ms(2300))?;
+    assert_eq!(fair.cluster.node_of(visitor), None, "the visitor is still connected");
+    fair.run_for(ms(1200))?;
+    assert!(matches!(fair.received(viewer).last(), Some(NodeMessage::MirrorError { .. })));
+    Ok(())
+}

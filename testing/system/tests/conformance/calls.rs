@@ -152,3 +152,24 @@ fn a_node_that_is_cut_off_still_answers_and_commits_nothing() {
         eventually("the old host", || Some(socket.ask(&call)).filter(|reply| !is_retryable(reply)).ok_or(json!(0)));
     assert_eq!(again["stamp"], elsewhere["stamp"]);
 }
+
+#[test]
+fn a_call_that_follows_a_context_reaches_no_namesake() {
+    let Region { path, rooms, player, mut socket, mut caller } = Region::open(shared());
+    let third = format!("{path}/room:2");
+    for call in [
+        caller.call(&path, "open_room", json!({"room": "2"})),
+        caller.call(&path, "travel", json!({"player": "p", "from": rooms[0], "to": rooms[1]})),
+        caller.call(&path, "travel", json!({"player": "p", "from": rooms[1], "to": third})),
+        caller.call(&rooms[1], "spawn", json!({"player": "p", "gold": 7, "items": {}})),
+    ] {
+        assert!(socket.settle(&call).get("ok").is_some(), "{call}");
+    }
+    let mut target = player;
+    for room in [&rooms[1], &third] {
+        let reply = socket.settle(&caller.walk(&target));
+        assert_eq!(reply["rejected"]["moved_to"], format!("{room}/player:p"), "{reply}");
+        target = reply["rejected"]["fields"]["follow"].as_str().unwrap().into();
+    }
+    assert!(socket.settle(&caller.walk(&target)).get("ok").is_some());
+}

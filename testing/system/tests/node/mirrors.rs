@@ -378,3 +378,20 @@ fn a_connection_has_one_long_update_under_way_at_a_time_and_short_ones_pass_it()
     }
     assert_ne!(finished.last(), Some(&(LONG + 1)));
 }
+
+#[test]
+fn mirrors_that_are_resumed_beyond_the_limit_take_the_places_of_connections() {
+    let fixture = skirmish_with_flags(1, "skirmish", &["--player-connections=2", "--player-subscriptions=1"]);
+    let (_server, mut socket) = (open_arena(&fixture), fixture.player("eve"));
+    let token = fixture.keys().token("eve", Role::Player);
+    let mut mirror = |id: u32, from: &Value| {
+        socket.send(&json!({"op": "mirror", "id": id, "context": ARENA, "from": from}));
+        std::iter::repeat_with(|| socket.next().unwrap()).find(|message| message["id"] == id).unwrap()
+    };
+    let stamp = mirror(1, &json!(null))["stamp"].take();
+    assert_eq!(code(&mirror(2, &json!(null))), "forbidden");
+    assert_eq!(mirror(3, &stamp)["op"], "update");
+    assert_eq!(code(&mirror(4, &stamp)), "overloaded", "the player has no third place");
+    socket.send(&json!({"op": "unmirror", "id": 3}));
+    eventually("the place to be given back", || fixture.try_socket(0, Some(&token)).is_ok());
+}

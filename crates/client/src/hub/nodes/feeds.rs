@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use loom_protocol::{ClientMessage, Path, Timeouts};
+use loom_protocol::{ClientMessage, Path, Timeouts, visit};
 use loom_units::Moment;
 
 use super::{MAX_ROUTES, Nodes, State, UNUSED_LIFETIME};
@@ -19,6 +19,10 @@ const MAX_ROUTES_TO_FOLLOW: usize = 1024;
 impl Nodes {
     /// The connection on which to watch `context`, which is kept open for that.
     pub(in crate::hub) fn node_for_feed(&mut self, now: Moment, context: &Path) -> Option<NodeIndex> {
+        // A visit is kept as well at any node, so it holds no connection open.
+        if visit::ticket_at(context).is_some() {
+            return self.primary;
+        }
         let node = self.feed_routes.get(context).copied().filter(|&node| self.is_sound(now, node)).or(self.primary)?;
         self.nodes[node].used_at = now;
         if self.nodes[node].fed_at.replace(now).is_none() && self.transport.settings.max_connections > 1 {

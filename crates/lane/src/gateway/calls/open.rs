@@ -51,6 +51,8 @@ pub(super) struct OpenCall {
     /// it was turned away is final.
     is_in_doubt: bool,
     pub(super) is_query: bool,
+    /// Why its shard has declined it, if not for its queue.
+    pub(super) overload: Option<Box<CallError>>,
     hops: u8,
     /// How often the client has sent it again while it was open.
     duplicates: u32,
@@ -103,6 +105,7 @@ impl OpenCalls {
             was_out_of_order: false,
             is_in_doubt: false,
             is_query,
+            overload: None,
             hops: 0,
             duplicates: 0,
             clock,

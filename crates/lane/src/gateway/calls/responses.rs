@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use loom_engine::{Purpose, RequestId, Response, is_denial};
 use loom_pages::prefetch;
-use loom_protocol::Outcome;
+use loom_protocol::{ErrorCode, Outcome};
 use loom_units::ShardId;
 
 use super::{Calls, Source, request_id};
@@ -109,6 +109,14 @@ impl Calls {
             }
             Response::Done(Outcome::Ok(..) | Outcome::Rejected(..)) if is_early => {
                 call.note_out_of_order(timing);
+            }
+            // Its only sending has come to nothing. An `ack` may end the overload at once, so the gateway adds no pause.
+            Response::Done(Outcome::Error(error))
+                if error.code == ErrorCode::Overloaded && call.request().number.is_some() =>
+            {
+                call.note_turned_away(timing, false);
+                call.overload = Some(error);
+                self.table[call.client()].pipeline.note_declined(call.seq(), uplink.now());
             }
             Response::Done(outcome) => {
                 if !matches!(outcome, Outcome::Error(_)) {

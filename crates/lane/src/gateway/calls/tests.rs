@@ -830,3 +830,20 @@ fn a_query_is_never_answered_with_an_older_read_than_the_one_before_it() {
         });
     }
 }
+
+#[test]
+fn calls_that_meet_the_bound_of_records_are_declined_unless_an_earlier_sending_is_in_doubt() {
+    for is_in_doubt in [false, true] {
+        with_gateway(|bench| {
+            bench.lane.elect(1);
+            (1..=2).for_each(|seq| bench.take(request(seq, "/")));
+            if is_in_doubt {
+                bench.calls.send_all_again(&mut bench.lane.uplink(bench.now), &mut bench.clients, vec![0, 1]);
+            }
+            for seq in [2, 1] {
+                answer_seq(bench, seq, Overload::RetryRecords.error(Timeouts::STANDARD).into());
+            }
+            assert_eq!(Vec::from_iter(replies(bench).iter().map(|it| it.1)), [!is_in_doubt; 2]);
+        });
+    }
+}

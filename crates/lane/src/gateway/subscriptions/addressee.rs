@@ -14,11 +14,13 @@ pub(in crate::gateway) struct Addressee {
     player: Option<CompactString>,
     /// It has been passed over up to this number, and has not been told. So outputs for others cost it no message each.
     untold: Option<u64>,
+    /// The outputs before this one were there when it subscribed. It is charged for those that it gets.
+    pub(super) live_from: u64,
 }
 
 impl Addressee {
     pub(in crate::gateway) fn of(caller: &Caller) -> Self {
-        Self { player: (caller.role == Role::Player).then(|| name_of_subject(&caller.subject)), untold: None }
+        Self { player: (caller.role == Role::Player).then(|| name_of_subject(&caller.subject)), ..Self::default() }
     }
 
     pub(super) fn is_player(&self) -> bool {

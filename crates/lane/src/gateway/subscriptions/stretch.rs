@@ -99,6 +99,9 @@ impl Stretch {
             }
             let outputs = batch.outputs.outputs();
             addressee.tell_of_withheld(clients, to, &outputs[0].context);
+            if *n < addressee.live_from {
+                clients.note_replay(to, batch.end.min(addressee.live_from) - *n);
+            }
             let lacking = &outputs[outputs.len() - (batch.end - *n) as usize..];
             if lacking.len() == outputs.len() {
                 clients.deliver(to, Delivery::Outputs(batch.outputs.clone()));

@@ -19,6 +19,10 @@ struct Bench {
     lane: FakeLane,
     existence: Existence,
     outputs_per_feed: u64,
+    /// Every output, as it is stored.
+    output: Vec<u8>,
+    /// How many outputs have been charged for.
+    charged: u64,
     /// The number that each connection awaits.
     awaited: HashMap<ConnectionId, u64>,
 }
@@ -32,6 +36,8 @@ impl Bench {
             lane,
             existence: Existence::Exists,
             outputs_per_feed: OUTPUTS_PER_FEED,
+            output: Vec::new(),
+            charged: 0,
             awaited: HashMap::default(),
         }
     }
@@ -55,7 +61,7 @@ impl Bench {
         self.lane.outbox.take_local(&mut asked);
         assert!(asked.len() <= 1);
         if let Some(Envelope::FromGateway(_, FromGateway::Watch(watch))) = asked.pop_front() {
-            let (Watch { context, token, from, .. }, output) = (*watch, (Stamp::default(), Default::default()));
+            let (Watch { context, token, from, .. }, output) = (*watch, (Stamp::default(), self.output.clone().into()));
             let first = from.unwrap_or(NEXT);
             let outputs = vec![output; (NEXT - first).min(self.outputs_per_feed) as usize];
             let existence = self.existence.clone();
@@ -64,6 +70,7 @@ impl Bench {
                 Feed { context, token, current: 0, existence, incarnation, oldest: 1, next: NEXT, first, outputs };
             self.subscriptions.handle_feed(&self.lane.uplink(Moment(0)), clients, feed);
         }
+        self.charged += clients.replayed();
         clients.spell_out_deliveries();
         for (connection, message) in clients.messages() {
             if let NodeMessage::Output(output) = message {
@@ -285,4 +292,17 @@ fn large_outputs_of_many_contexts_are_not_read_again_and_again() {
     }
     assert_eq!(delivered, CONTEXTS);
     assert!(read < 3 * CONTEXTS, "the shard has read {read} outputs, most of them in vain");
+}
+
+#[test]
+fn a_player_is_charged_only_for_the_past_outputs_that_it_gets() {
+    for (receiver, charged) in [("ada", 5), ("bob", 0)] {
+        let mut bench = Bench { output: loom_protocol::receivers::Receivers::join([receiver], &[]), ..Bench::new() };
+        let ada = Addressee::of(&loom_protocol::Caller::new("ada", loom_protocol::Role::Player));
+        let start = Start { from: Some(NEXT - 5), ..Start::default() };
+        bench.awaited.insert(ConnectionId(0), NEXT - 5);
+        bench.subscriptions.subscribe(Moment(0), (ConnectionId(0), ada), Path::root(), start);
+        bench.round_trip();
+        assert_eq!(bench.charged, charged);
+    }
 }

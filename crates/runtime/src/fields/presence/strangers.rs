@@ -1,25 +1,23 @@
 //! Keeps a ticket of a player's own making from telling him whether a context exists, or where it has gone.
 //!
-//! The rule of `#[on_join]` does that at the gateway, unless it names an argument, which the other calls about a visit lack.
-//! The ticket then does it, since it names its context's id. But a ticket or a context of an earlier release has no id that is secret.
+//! The ticket itself does that, since it names its context's id. But a ticket or a context of an earlier release has no id that is secret.
 
 use loom_engine::Scope;
 use loom_protocol::{Payload, Role, visit};
 use loom_units::stable_hash;
 
 use super::{Which, dismissals};
+use crate::Name;
 use crate::context::trail;
 use crate::encoding::decode_arguments;
 use crate::invocation::Invocation;
-use crate::{Context, Name};
 
 /// Asks an address to which a context has gone whether that knows a ticket.
 pub(crate) const ASK: &str = "loom.ask_ticket";
 
 /// Whether nothing shows that the caller has ever been let in with this ticket.
-pub(super) fn is_stranger<C: Context>(scope: &Scope, ticket: &Name) -> bool {
-    C::joins_by_arguments()
-        && scope.is_clients_call()
+pub(super) fn is_stranger(scope: &Scope, ticket: &Name) -> bool {
+    scope.is_clients_call()
         && scope.caller().role == Role::Player
         && visit::context_of(ticket).is_none_or(|id| id == stable_hash(scope.path().as_str().as_bytes()))
         && !is_known(scope, ticket)
