@@ -93,9 +93,7 @@ fn tower_name(tower: usize) -> &'static str {
 
 /// Each floor has a tenant of its own name. The even ones are in the north tower.
 fn town(seed: u64) -> Result<Stage, Violation> {
-    let mut shape = Shape { tolerate: 1, ..Shape::of(3) };
-    // Any node has room for both towers.
-    shape.tuning.resident_bytes = 1 << 30;
+    let shape = Shape { tolerate: 1, ..Shape::of(3) };
     let mut stage = Stage::found(&shape, seed)?;
     stage.run_for(ms(1500))?;
     for (tower, address) in TOWERS.into_iter().enumerate() {

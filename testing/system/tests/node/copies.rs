@@ -191,12 +191,6 @@ fn a_copy_that_is_ahead_is_refused_even_under_the_name_of_a_node_that_is_down() 
 fn a_new_node_that_meets_a_cluster_and_its_copy_joins_only_one() {
     let mut original = original();
     let (_folder, mut copy) = with_a_copy(&mut original, |_| ());
-    // Until its lanes have told that they serve again, an original that was idle is just an old state of its copy.
-    for address in original.cluster.addresses() {
-        eventually("it to catch up", || {
-            original.cluster.operator().request(&address, "/caughtupz", None).unwrap().0 == 200
-        });
-    }
     original.cluster.options_mut().flags = vec![seeds_of(&copy.cluster)];
     let new = original.cluster.join().unwrap();
     eventually("it to join one side", || status(&original, new)["ready"] == true);
