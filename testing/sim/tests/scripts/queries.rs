@@ -81,11 +81,22 @@ fn a_query_whose_answer_is_lost_with_its_leader_does_not_see_its_clients_next_ev
 
 #[test]
 fn a_clients_queries_and_events_keep_their_order() -> Verdict {
+    play_and_look_in_turns(1000)
+}
+
+/// One after another, they take 20 round trips of at least 4 ms.
+#[test]
+#[should_panic(expected = "has not come")]
+fn a_clients_queries_and_events_keep_their_order_without_waiting_for_each_others_replies() {
+    play_and_look_in_turns(40).unwrap();
+}
+
+fn play_and_look_in_turns(within_ms: u64) -> Verdict {
     let mut league = league()?;
     let client = league.add_client(Some(GATEWAY));
     let pair = |player| [LadderEvent::Play(1, vec![Score(player, 20)]), LadderEvent::Look(1, vec![Rank(1)])];
     let sent: Vec<_> = (2..22).flat_map(pair).map(|event| league.submit(client, event)).collect();
-    league.reply(sent[39])?;
+    league.run_for(ms(within_ms))?;
     for (rank, pair) in (2..).zip(sent.chunks(2)) {
         let Some(Outcome::Ok(_, result)) = league.outcome(pair[1]) else { panic!("rank {rank} has not come") };
         assert_eq!(result.to_value(), Ok([rank]));
