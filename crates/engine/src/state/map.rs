@@ -100,13 +100,14 @@ impl Map {
 
     /// What a move of `prefix` takes: all that can be reached from there without leaving this shard.
     pub(crate) fn subtree(&self, prefix: &Path) -> Subtree {
-        let mut holes: Vec<Route> = Vec::new();
+        let mut subtree = Subtree::whole(prefix.clone());
         for route in self.beneath(prefix).filter(|route| self.is_boundary(route)) {
-            if !holes.iter().any(|hole| hole.prefix.contains(&route.prefix)) {
-                holes.push(route.clone());
+            if subtree.covers(route.prefix.as_str()) {
+                assert!(subtree.holes.last().is_none_or(|last| last.prefix < route.prefix), "holes are sorted");
+                subtree.holes.push(route.clone());
             }
         }
-        Subtree { prefix: prefix.clone(), holes }
+        subtree
     }
 
     pub(crate) fn give(&mut self, route: Route, log: &mut Log) {
