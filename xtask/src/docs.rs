@@ -28,12 +28,12 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/performance.md", 1080),
     ("docs/glossary.md", 800),
     ("docs/internals/architecture.md", 1720),
-    ("docs/internals/transactions.md", 1_900),
+    ("docs/internals/transactions.md", 1980),
     ("docs/internals/replication.md", 4400),
     ("docs/internals/storage.md", 2700),
     ("docs/internals/flow-control.md", 2450),
     ("docs/internals/feeds.md", 720),
-    ("docs/internals/cluster.md", 1870),
+    ("docs/internals/cluster.md", 1900),
     ("docs/internals/testing.md", 1480),
 ];
 

@@ -23,7 +23,10 @@ impl Executor {
     /// Sends the calls that the job's last run added, as its attempt's first if it has none.
     pub(super) fn send_round(&mut self, core: &mut Core, job: &mut Job, round: &Round) {
         if job.attempt.is_none() {
-            if job.mode != Mode::DryRun && self.runner.footprint.wide && job.history.breadth == Breadth::Narrow {
+            if job.mode != Mode::DryRun
+                && self.runner.footprint.first_at_once.is_some()
+                && job.history.breadth == Breadth::Narrow
+            {
                 job.widen(Breadth::Wide);
             }
             let (attempt, deadline) = (core.new_attempt(), core.now.moment + job.attempt_timeout(core));
@@ -245,6 +248,9 @@ impl Executor {
     /// Asks the shards of a snapshot read for their barriers, unless they have been asked.
     pub(super) fn await_cut(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
         if job.attempt.is_none() {
+            if !self.jobs.take_turn(parts.core.now.moment, &job) {
+                return self.await_turn(parts, job);
+            }
             let (core, timeouts) = (&mut parts.core, job.history.timeouts);
             let attempt = core.new_attempt();
             let deadline = core.now.moment + job.attempt_timeout(core).min(barrier_limit(core, timeouts));
@@ -279,6 +285,7 @@ impl Executor {
             }
             CutProgress::Cut(stamp) => {
                 let mut job = self.jobs.take(id);
+                self.jobs.end_turn(&parts.core, &job);
                 job.begin_reading(&parts.core, stamp);
                 self.advance(parts, job);
             }

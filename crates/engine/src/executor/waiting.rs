@@ -28,7 +28,13 @@ impl Executor {
                 job.history.is_erratic = true;
                 return self.queue(parts, job);
             }
-            Some(round) => self.send_round(&mut parts.core, &mut job, &round),
+            Some(round) => {
+                job.note_whether_it_sweeps();
+                if !self.jobs.take_turn(parts.core.now.moment, &job) {
+                    return self.await_turn(parts, job);
+                }
+                self.send_round(&mut parts.core, &mut job, &round);
+            }
             None => assert!(blocker.is_some() || job.calls.open().next().is_some(), "nothing would wake this job"),
         }
         let blocker = self.line_up(&mut parts.core, &mut job, blocker, self.runner.footprint.blocked_at.clone());
@@ -52,6 +58,15 @@ impl Executor {
             return blocker;
         };
         if self.jobs.join_line(core, job, wanted) { blocker } else { Some(Blocker::Line) }
+    }
+
+    /// Parks a sweep, which first lets go of all that it holds.
+    pub(super) fn await_turn(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+        if job.attempt.is_some() {
+            return self.restart(parts, job, Mode::Locking);
+        }
+        self.abandon_attempt(&mut parts.core, &mut job);
+        self.park(parts, job, Some(Blocker::Line));
     }
 
     /// Puts a job in the table, until `blocker` goes or its calls are answered.
@@ -87,6 +102,7 @@ impl Executor {
     pub(crate) fn time_out_jobs(&mut self, parts: &mut Parts, can_run: bool) {
         let now = parts.core.now.moment;
         self.answers.forget_idle(now);
+        self.jobs.begin_turns(&parts.core);
         let quarantines = self.quarantines.len();
         self.quarantines.retain(|_, &mut (_, until)| now < until);
         if self.quarantines.len() < quarantines {

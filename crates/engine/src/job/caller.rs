@@ -9,6 +9,7 @@ use loom_protocol::{Encoding, Payload, Stamp};
 use loom_units::{Moment, ShardId};
 
 use super::calls::Round;
+use super::turns::CALLS_OF_A_SWEEP;
 use super::{Attempt, Breadth, Job};
 use crate::core::Core;
 use crate::message::{BetweenShards, CallRef, EventFacts, Mode, Prepare, PrepareResult, Returned};
@@ -47,6 +48,13 @@ impl Job {
         assert!(breadth != Breadth::Narrow, "an event keeps its head start");
         if std::mem::replace(&mut self.history.breadth, breadth) == Breadth::Narrow {
             self.priority.clock = self.priority.clock.saturating_sub(WIDE_HEAD_START_NS);
+        }
+    }
+
+    /// Looks at the calls that its last run has added.
+    pub(crate) fn note_whether_it_sweeps(&mut self) {
+        if !self.is_branch() && self.history.sweeps_from.is_none() && self.calls.unsent().len() >= CALLS_OF_A_SWEEP {
+            self.history.sweeps_from = Some(self.calls.unsent()[0].key.to.clone());
         }
     }
 

@@ -247,7 +247,7 @@ pub(crate) enum Blocker {
     Intent(AttemptId),
     /// The claims of this job.
     Claim(JobId),
-    /// Its turn, among many branches that wait for the same cell.
+    /// Its turn, among many branches that wait for the same cell, or among sweeps of the same contexts.
     Line,
     Barrier(AttemptId),
     /// The end of this job, which is the same client's previous event.

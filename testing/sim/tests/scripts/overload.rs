@@ -88,7 +88,6 @@ fn reads_that_overlap_without_end_do_not_keep_a_context_from_moving() -> Verdict
 
 /// An owner writes to its twelve children every 20 ms, while their own calls keep three lanes a third busy.
 #[test]
-#[should_panic(expected = "convoy-1")]
 fn more_sweeps_than_can_commit_do_not_hold_up_the_contexts_that_they_lock() {
     let mut shape = Shape { latency: ms(2), ..Shape::of(7) };
     shape.tuning.stopwatch = Some(loom_sim::stopwatch);
@@ -107,7 +106,21 @@ fn more_sweeps_than_can_commit_do_not_hold_up_the_contexts_that_they_lock() {
         grove.run_for(ms(20)).unwrap();
         open.retain(|&(call, _)| grove.outcome(call).is_none());
         let wait = open.first().map_or(ms(0), |&(_, sent)| grove.cluster.time() - sent);
-        assert!(wait < ms(100), "convoy-1: a child's call has waited for {wait:?}");
+        assert!(wait < ms(100), "a child's call has waited for {wait:?}");
     }
     grove.finish().unwrap();
+}
+
+#[test]
+fn sweeps_that_do_not_conflict_share_their_turns() -> Verdict {
+    let mut grove = spread_grove(&Shape { latency: ms(2), ..Shape::of(7) })?;
+    let mut calls = Vec::new();
+    for _ in 0..400 {
+        let client = grove.add_client(Some(GATEWAY));
+        calls.push(grove.submit(client, GroveEvent::Run(path(OWNER), vec![Step::Each(vec![Step::Add(1)])])));
+        grove.run_for(ms(5))?;
+    }
+    grove.run_for(ms(300))?;
+    assert_eq!(calls.iter().filter(|&&call| grove.outcome(call).is_some_and(committed)).count(), calls.len());
+    grove.finish()
 }

@@ -1,0 +1,125 @@
+//! Events that call the same many contexts take turns at their coordinator, where they hold nothing while they wait.
+//!
+//! Such a *sweep* stops the writers of all those contexts. If sweeps waited at the locks, each would take them as the last let go,
+//! and the contexts' own events would wait for the whole backlog. So a turn that others have waited for is followed by a rest.
+//! Sweeps that don't conflict end as soon together as one does alone, so a turn takes as many as keep it short.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use loom_protocol::Path;
+use loom_units::Moment;
+
+use crate::message::{JobId, Priority};
+
+/// An event that sends so many calls together is a sweep. So is a snapshot read.
+pub(super) const CALLS_OF_A_SWEEP: usize = 8;
+/// A turn should last for at most one part in so many of an attempt's timeout.
+const TURN_PART: u32 = 2;
+/// It is over after so many timeouts, since a long event may be waiting for something else.
+const LONGEST_TURN: u32 = 5;
+/// Locks outlast their turn by a commit, for which a rest allows this part of a timeout.
+const COMMIT_PART: u32 = 6;
+const FIRST_WIDTH: usize = 2;
+/// Sweeps that have gained nothing by sharing a turn go singly for so many timeouts.
+const SINGLY_FOR: u32 = 20;
+
+/// By the first context on another shard that the sweeps call. Only those that are in use.
+#[derive(Default)]
+pub(super) struct Turns(BTreeMap<Path, Rota>);
+
+#[derive(Default)]
+struct Rota {
+    /// Those whose turn it is, and that have not ended it.
+    running: Vec<JobId>,
+    waiting: BTreeMap<JobId, Priority>,
+    /// When the present turn began, or when the next may.
+    begins: Moment,
+    /// How many have had the present turn, and how many may.
+    admitted: usize,
+    width: usize,
+    /// How long the first of them to end has taken.
+    quickest: Option<Duration>,
+    singly_until: Moment,
+}
+
+impl Turns {
+    /// Returns whether it is the job's turn. If not, [`Self::advance`] will name it when it is.
+    pub(super) fn take(&mut self, now: Moment, first_callee: &Path, priority: Priority, job: JobId) -> bool {
+        let new = || Rota { begins: now, width: FIRST_WIDTH, ..Rota::default() };
+        let rota = self.0.entry(first_callee.clone()).or_insert_with(new);
+        if rota.running.contains(&job) {
+            return true;
+        }
+        let is_open = rota.waiting.is_empty() && rota.has_room(now);
+        if is_open {
+            rota.admit(now, job);
+        } else {
+            rota.waiting.insert(job, priority);
+        }
+        is_open
+    }
+
+    /// Ends the job's turn, or its wait for one. Attempts have this `timeout`.
+    pub(super) fn leave(&mut self, now: Moment, timeout: Duration, first_callee: &Path, job: JobId) {
+        let Some(rota) = self.0.get_mut(first_callee) else { return };
+        rota.waiting.remove(&job);
+        let had_turn = rota.running.extract_if(.., |other| *other == job).count() > 0;
+        if had_turn {
+            rota.quickest.get_or_insert(now - rota.begins);
+        }
+        if rota.running.is_empty() && rota.waiting.is_empty() {
+            self.0.remove(first_callee);
+        } else if had_turn && rota.running.is_empty() {
+            rota.end_turn(now, timeout);
+        }
+    }
+
+    /// Begins the turns that are due, and returns their jobs.
+    pub(super) fn advance(&mut self, now: Moment, timeout: Duration) -> Vec<JobId> {
+        let mut admitted = Vec::new();
+        for rota in self.0.values_mut().filter(|rota| !rota.waiting.is_empty()) {
+            if !rota.running.is_empty() && now - rota.begins > timeout * LONGEST_TURN {
+                rota.end_turn(now, timeout);
+            }
+            while rota.has_room(now)
+                && let Some((&job, _)) = rota.waiting.iter().min_by_key(|&(_, priority)| priority)
+            {
+                rota.waiting.remove(&job);
+                rota.admit(now, job);
+                admitted.push(job);
+            }
+        }
+        admitted
+    }
+
+    pub(super) fn waiting(&self) -> impl Iterator<Item = JobId> {
+        self.0.values().flat_map(|rota| rota.waiting.keys().copied())
+    }
+}
+
+impl Rota {
+    fn has_room(&self, now: Moment) -> bool {
+        now >= self.begins && self.admitted < self.width
+    }
+
+    fn admit(&mut self, now: Moment, job: JobId) {
+        if self.admitted == 0 {
+            self.begins = now;
+        }
+        self.admitted += 1;
+        self.running.push(job);
+    }
+
+    fn end_turn(&mut self, now: Moment, timeout: Duration) {
+        let (took, admitted) = (now - self.begins, std::mem::take(&mut self.admitted));
+        let one_by_one = self.quickest.take().unwrap_or_default().mul_f32(admitted as f32);
+        if admitted > 1 && took > one_by_one.mul_f32(0.75) {
+            self.singly_until = now + timeout * SINGLY_FOR;
+        }
+        let fitting = admitted as f32 * (timeout / TURN_PART).div_duration_f32(took);
+        self.width = if now < self.singly_until { 1 } else { (fitting.ceil() as usize).clamp(1, 2 * admitted) };
+        self.begins = now + took.min(timeout) + timeout / COMMIT_PART;
+        self.running.clear();
+    }
+}
