@@ -17,7 +17,7 @@ use loom_units::{LogIndex, NodeId, ShardId, Term};
 
 use crate::damage::{classify, classify_read};
 use crate::data_directory::{self, shard_of, unless_missing};
-use crate::log::extent::SPARE;
+use crate::log::foreign::is_needed;
 use crate::log::{Log, LoggedReplica};
 use crate::provenance::Fork;
 use crate::set_aside::{self, SetAsideDirectory};
@@ -210,7 +210,7 @@ fn copy_log(from: &Path, to: &Path) -> io::Result<()> {
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
-        if entry.path().extension().is_none_or(|extension| extension != SPARE) {
+        if is_needed(&entry.path()) {
             // Unlike `fs::copy`, this does not pass on that a file is read-only.
             io::copy(&mut File::open(entry.path())?, &mut File::create(to.join(entry.file_name()))?)?;
         }

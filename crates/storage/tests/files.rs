@@ -4,11 +4,12 @@ mod support;
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use loom_replica::{CLUSTER_ID_METADATA, Disk, DiskError, LogJob, Outcome, PageJob, Reader, SavedReplica, SideJob};
-use loom_storage::{OpenError, Options, Storage};
+use loom_storage::{OpenError, Options, StoppedDirectory, Storage};
 use loom_units::{LogIndex, ShardId};
 use support::{Machine, Running, SHARD, append, checkpoint, entry, part, segment};
 
@@ -383,4 +384,36 @@ fn a_directory_serves_one_process_and_one_name() {
     drop(node);
     let renamed = Options { node: "n2".to_owned(), ..machine.options() };
     assert!(matches!(Storage::open(renamed, |_, _| ()), Err(OpenError::OtherNode { .. })));
+}
+
+#[test]
+fn files_that_others_leave_beside_the_log_stop_neither_a_start_nor_a_rescue_and_are_kept() {
+    let names: [&[u8]; 9] = [
+        b"0000000000000001 (copy).raftlog",
+        b"0000000000000001.bak.rewrite",
+        b"0000000000000001.old.raftlog.reserved",
+        "Bitte niemals l\u{f6}schen.txt".as_bytes(),
+        b"l\xf6schen.txt",
+        b"7.raftlog",
+        b"+000000000000001.raftlog",
+        b"keys.spare",
+        b"notes/today.txt",
+    ];
+    for name in names.map(std::ffi::OsStr::from_bytes) {
+        let machine = Machine::new();
+        machine.start().log(append(1..=9, 1, 1));
+        let log = machine.path("data/log");
+        fs::create_dir(log.join("notes")).unwrap();
+        // A script may leave the same name again.
+        for text in ["first", "second"] {
+            fs::write(log.join(name), text).unwrap();
+            let stopped = StoppedDirectory::open(&machine.path("data"), &machine.path(""), "cluster").unwrap();
+            assert_eq!((stopped.replicas.len(), &stopped.damage[..]), (1, &[][..]), "{name:?}");
+            drop(stopped);
+            assert_eq!(saved(&machine).entries, Some(LogIndex(1)..=LogIndex(9)), "{name:?}");
+            let mut all =
+                files(&log).into_iter().flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] });
+            assert!(all.any(|file| fs::read(file).unwrap() == text.as_bytes()), "{name:?} is gone");
+        }
+    }
 }

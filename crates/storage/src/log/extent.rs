@@ -26,7 +26,7 @@ pub(crate) const REWRITE: usize = 1;
 /// The extension of a purged file that waits to be written over.
 pub(crate) const SPARE: &str = "spare";
 /// What `raft-engine` called those in format 4.
-const SPARE_OF_FORMAT_4: &str = "reserved";
+const SPARE_OF_FORMAT_4: &str = "raftlog.reserved";
 
 pub(crate) const RECORD: &str = "FLUSHED";
 /// The record begins with a sealed [`Position`] for each queue. In format 4 it had nothing else.
@@ -146,7 +146,7 @@ impl Listing {
             let Some(metadata) = unless_missing(fs::metadata(&path))? else { continue };
             if let Some((queue, file)) = parse_name(&path) {
                 listing.queues[queue].insert(file, metadata.len());
-            } else if path.extension().is_some_and(|extension| extension == SPARE || extension == SPARE_OF_FORMAT_4) {
+            } else if is_spare(&path) {
                 listing.spares.insert(path, metadata.len());
             }
         }
@@ -169,8 +169,18 @@ pub(crate) fn file_name(queue: usize, file: u64) -> String {
 
 /// A file's queue and number.
 pub(crate) fn parse_name(path: &Path) -> Option<(usize, u64)> {
-    let (number, extension) = path.file_name()?.to_str()?.split_once('.')?;
-    Some((QUEUES.iter().position(|queue| *queue == extension)?, number.parse().ok()?))
+    let (number, extension) = split_name(path)?;
+    Some((QUEUES.iter().position(|queue| *queue == extension)?, number))
+}
+
+pub(crate) fn is_spare(path: &Path) -> bool {
+    split_name(path).is_some_and(|(_, extension)| extension == SPARE || extension == SPARE_OF_FORMAT_4)
+}
+
+/// The number and the extension of a file that is named just as [`file_name`] would.
+fn split_name(path: &Path) -> Option<(u64, &str)> {
+    let (digits, extension) = path.file_name()?.to_str()?.split_once('.')?;
+    Some((digits.parse().ok().filter(|number| format!("{number:016}") == digits)?, extension))
 }
 
 fn encode(key: &str, words: &[u64]) -> Vec<u8> {

@@ -2,6 +2,7 @@
 
 pub(crate) mod extent;
 pub(crate) mod files;
+pub(crate) mod foreign;
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
@@ -409,6 +410,10 @@ impl Log {
 fn recover(config: &Config) -> Result<Opened, DiskError> {
     let directory = Path::new(&config.dir);
     let files = LogFiles::new(directory).map_err(|error| classify(&error))?;
+    // Most of them do no harm, and on a full disk there may be no room for a folder.
+    if let Err(error) = foreign::move_away(directory) {
+        tracing::warn!(%error, directory = config.dir, "files that are not the log's can't be moved: remove them");
+    }
     let opened = contain(|| Engine::open_with_file_system(config.clone(), Arc::new(files.clone())));
     let engine = opened.map_err(DiskError::Unavailable)?.map_err(convert)?;
     files.finish_recovery().map_err(|error| classify(&error))?;
