@@ -83,14 +83,17 @@ impl Search {
         2 * self.answered.len() > self.asked
     }
 
-    /// The node through which to probe in this round. Replicas can reach their leader, so they take turns, if any answer.
-    fn next_relay(&self, me: NodeId, leader: NodeId, directory: &Directory) -> Option<NodeId> {
+    /// The nodes through which to probe in this round: all replicas that answer, since some of them may be cut off from their
+    /// leader too. If none does, the other nodes take turns.
+    fn next_relays(&self, me: NodeId, leader: NodeId, directory: &Directory) -> Vec<NodeId> {
         let is_between = |node: &NodeId| *node != me && *node != leader;
-        let mut nodes: Vec<_> = self.answered.iter().copied().filter(is_between).collect();
-        if nodes.is_empty() {
-            nodes.extend(directory.nodes().map(|(node, _)| node).filter(is_between));
+        let replicas: Vec<_> = self.answered.iter().copied().filter(is_between).collect();
+        if !replicas.is_empty() {
+            return replicas;
         }
-        nodes.get(((self.silence.as_nanos() / HEARTBEAT.as_nanos()) as usize).checked_rem(nodes.len())?).copied()
+        let nodes: Vec<_> = directory.nodes().map(|(node, _)| node).filter(is_between).collect();
+        let turn = ((self.silence.as_nanos() / HEARTBEAT.as_nanos()) as usize).checked_rem(nodes.len());
+        Vec::from_iter(turn.map(|turn| nodes[turn]))
     }
 }
 
@@ -326,10 +329,11 @@ impl Router {
                     && let Some(leader) = contact.leader.or_else(|| Some(directory.shard(shard)?.leader))
                     && leader != self.me
                     && !search.answered.contains(&leader)
-                    && let Some(via) = search.next_relay(self.me, leader, directory)
                 {
                     search.probed = Some(leader);
-                    outbox.send_via(via, Peer(leader, shard.lane()), Signal::Probe(shard));
+                    for via in search.next_relays(self.me, leader, directory) {
+                        outbox.send_via(via, Peer(leader, shard.lane()), Signal::Probe(shard));
+                    }
                 }
             }
             self.deadline = self.deadline.min(contact.ask_at);
