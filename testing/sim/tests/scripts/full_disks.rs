@@ -298,6 +298,7 @@ fn an_event_that_would_grow_another_full_shard_waits_and_holds_up_no_read_or_del
 #[test]
 fn an_event_whose_result_would_not_fit_in_its_retry_record_is_refused_until_there_is_room() -> Verdict {
     let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), 0)?;
+    orchard.grove.run_for(ms(500))?;
     orchard.run((0..100).map(|leaf| Step::Create(leaf.to_string())).collect())?;
     orchard.run(vec![Step::Each(vec![Step::Mix(1)])])?;
     // Each digest takes nine bytes.
