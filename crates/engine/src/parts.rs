@@ -30,7 +30,7 @@ impl Parts {
             participant: Participant::load(&mut core)?,
             coordinator: Coordinator::load(&core)?,
             incoming_moves: IncomingMoves::load(&mut core)?,
-            background: Background::load(&core)?,
+            background: Background::load(&mut core)?,
             snapshot_reads: SnapshotReads::default(),
             outgoing_moves: OutgoingMoves::default(),
             heat: Heat::new(application),
@@ -62,5 +62,7 @@ impl Parts {
             && self.snapshot_reads.is_empty()
             && self.incoming_moves.is_empty()
             && self.outgoing_moves.is_empty()
+            && self.background.strays.is_empty()
+            && !self.core.state.log.has_backlog
     }
 }

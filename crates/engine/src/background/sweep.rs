@@ -1,5 +1,5 @@
 //! Walks slowly over all pages and forgets what is old: retry records, forwarding addresses, outputs of contexts that
-//! fell silent, and pages that a move left behind. This is what bounds the disk under endless load.
+//! fell silent, and pages that an earlier release's move left behind. This is what bounds the disk under endless load.
 //!
 //! A context that leaves memory with nothing left to forget is [settled](Write::SETTLE), and is not read again until it changes.
 
@@ -27,6 +27,10 @@ use crate::state::{Damaged, Scan, Slot, State, read_table};
 const MIN_PAGES: u64 = 32;
 /// How often a busy shard logs the sweep's progress.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// An idle one that has something to forget logs it so many times in a retry window, and in a term that may be as short as the last.
+const IDLE_SAVES: u32 = 16;
+/// The cell of [`SWEEP_PAGE`] that holds [`Sweep::unswept_since`].
+const UNSWEPT: &[u8] = b"unswept";
 /// A pass waits for a large page to be built for at most this share of the retry window.
 const LOAD_WAIT_SHARE: u32 = 16;
 
@@ -42,6 +46,15 @@ pub(crate) struct Sweep {
     /// When `progress.led` was last brought up to date.
     swept_at: Moment,
     saved_at: Moment,
+    /// The last activity by the clock of `progress`, until nothing that it may have left is still to be forgotten.
+    unswept_since: Option<Duration>,
+    /// Whether that is `Some` in the log, and since when this leader leads if it has found it so.
+    is_logged_as_unswept: bool,
+    inherited_at: Option<Moment>,
+    /// The last activity that has been noted there.
+    activity: Moment,
+    /// Whether this pass may have left something that a later one will forget.
+    has_left_some: bool,
 }
 
 /// What one leader leaves to the next, so that the sweep goes on however short their terms are. Its clock is the time
@@ -79,7 +92,22 @@ impl Sweep {
         let saved = read_table(&*state.committed, SWEEP_PAGE)?;
         let progress: Progress = saved.get(&[]).map(decode).transpose()?.unwrap_or_default();
         let pass = progress.place.clone().map(|place| Scan::new(state, page_key(&Path::root())).after(place));
-        Ok(Self { progress, pass, loading: None, pages_due: 0, cutoff: 0, swept_at: now, saved_at: now })
+        // An earlier release has not said.
+        let unswept_since = saved.get(UNSWEPT).map_or(Ok(saved.get(&[]).map(|_| progress.led)), decode)?;
+        Ok(Self {
+            progress,
+            pass,
+            loading: None,
+            pages_due: 0,
+            cutoff: 0,
+            swept_at: now,
+            saved_at: now,
+            unswept_since,
+            is_logged_as_unswept: unswept_since.is_some(),
+            inherited_at: unswept_since.map(|_| now),
+            activity: now,
+            has_left_some: true,
+        })
     }
 
     /// Whether a call that was first sent at this Unix ms is older than the window, both by the wall clock and by the
@@ -108,14 +136,38 @@ impl Sweep {
         reclaimer: &mut Reclaimer,
         effort: Effort,
     ) -> bool {
+        if core.last_activity > std::mem::replace(&mut self.activity, core.last_activity) {
+            self.unswept_since = Some(self.progress.led + (core.now.moment - self.swept_at));
+        }
         self.sweep_due_pages(core, outputs, reclaimer, effort);
-        let now = core.now;
-        // An idle shard writes nothing. It does not grow either.
-        if core.last_activity > self.saved_at && now.moment - self.saved_at >= SAVE_INTERVAL {
-            self.saved_at = now.moment;
+        if self.is_logged_as_unswept != self.unswept_since.is_some() || self.is_save_due(core) {
+            (self.saved_at, self.is_logged_as_unswept) = (core.now.moment, self.unswept_since.is_some());
             core.state.log.write_table(SWEEP_PAGE, Write::Put(&[], &encode(&self.progress)));
+            core.state.log.write_table(SWEEP_PAGE, Write::Put(UNSWEPT, &encode(&self.unswept_since)));
+            outputs.ageing.save(core);
         }
         self.pages_due > 0 && self.loading.is_none()
+    }
+
+    /// The time that a leader has not logged is lost with it, and puts off all that is to be forgotten.
+    fn is_save_due(&self, core: &Core) -> bool {
+        let (now, window) = (core.now.moment, core.retry_window);
+        let unsaved = now - self.saved_at;
+        let Some(since) = self.unswept_since.filter(|_| unsaved >= SAVE_INTERVAL) else { return false };
+        let may_have_records = self.progress.led < since + 2 * window;
+        core.last_activity > self.saved_at
+            || unsaved >= if may_have_records { window / IDLE_SAVES } else { life_of_outputs(window) / 2 }
+            || self.inherited_at.is_some_and(|began| unsaved >= (now - began) / IDLE_SAVES)
+    }
+
+    fn end_pass(&mut self, core: &mut Core) {
+        let state = &mut *core.state;
+        state.floors.forget(self.cutoff, &mut state.expiry, &mut state.log);
+        (self.pass, self.pages_due, self.progress.place) = (None, 0, None);
+        let has_left_some = self.has_left_some || !state.floors.is_empty();
+        // A pass may not meet the pages whose first writes had not committed when it began.
+        let lasts = if has_left_some { longest_life(core.retry_window) } else { core.retry_window };
+        self.unswept_since.take_if(|since| self.progress.pass_began >= *since + lasts);
     }
 
     /// Lets more pages fall due, and returns whether a pass is under way. One starts every half window, until the
@@ -129,8 +181,10 @@ impl Sweep {
         let since_pass_began = progress.led.saturating_sub(progress.pass_began);
         if self.pass.is_none()
             && since_pass_began >= window / 2
-            && now.moment - core.last_activity < since_pass_began + window + 2 * life_of_outputs(window)
+            && (self.unswept_since.is_some()
+                || now.moment - core.last_activity < since_pass_began + longest_life(window))
         {
+            self.has_left_some = false;
             self.pass = Some(Scan::new(&core.state, page_key(&Path::root())));
             (progress.pass_began, progress.met) = (progress.led, (progress.met.1, 0));
         }
@@ -153,12 +207,7 @@ impl Sweep {
         while self.pages_due > 0 && !effort.is_spent() {
             let next = || Some((self.pass.as_mut()?.next(&mut core.state)?, core.now.moment));
             let Some((key, since)) = self.loading.take().or_else(next) else {
-                let state = &mut *core.state;
-                state.floors.forget(self.cutoff, &mut state.expiry, &mut state.log);
-                self.pass = None;
-                self.pages_due = 0;
-                self.progress.place = None;
-                break;
+                return self.end_pass(core);
             };
             effort.spend(Effort::PAGE);
             if let Some((path, chunk)) = parse_page_key(&key) {
@@ -173,7 +222,8 @@ impl Sweep {
                         self.loading = Some((key, since));
                         break;
                     }
-                    sweep_page(core, outputs, reclaimer, (&key, path, chunk), self.cutoff, &mut effort);
+                    self.has_left_some |=
+                        sweep_page(core, outputs, reclaimer, (&key, path, chunk), self.cutoff, &mut effort);
                 }
             }
             self.pages_due -= 1;
@@ -183,6 +233,12 @@ impl Sweep {
     }
 }
 
+/// How long after an event the last of what it has left can be forgotten.
+fn longest_life(retry_window: Duration) -> Duration {
+    retry_window + 2 * life_of_outputs(retry_window)
+}
+
+/// Returns whether the page has something left that a later pass may forget.
 fn sweep_page(
     core: &mut Core,
     outputs: &mut Outputs,
@@ -190,9 +246,12 @@ fn sweep_page(
     (key, path, chunk): (&[u8], Path, Option<u64>),
     cutoff: u64,
     effort: &mut Effort,
-) {
+) -> bool {
     let was_used = core.state.was_used(&path);
-    let Some(slot) = core.state.open_unless_frozen(&path) else { return core.state.erase_if_stray(&path, key) };
+    let Some(slot) = core.state.open_unless_frozen(&path) else {
+        core.state.erase_if_stray(&path, key);
+        return true;
+    };
     if let Some(number) = chunk.filter(|&number| is_record_page(number)) {
         let was_used = core.state.was_record_page_used(&path, number);
         let page = core.state.open_record_page(slot, number);
@@ -218,12 +277,14 @@ fn sweep_page(
         // The store will not list this page again, so no later pass would let it go.
         core.state.note_vacated(slot);
     }
-    let may_settle = chunk.is_none() && core.log_limits.growth >= Growth::Events && !has_what_expires(core, slot);
+    let has_more = chunk.is_some() || has_what_expires(core, slot);
+    let may_settle = !has_more && core.log_limits.growth >= Growth::Events;
     // A context that nobody has used since the last pass leaves memory, even if there is room.
     core.state.end_look(slot, was_used, chunk.is_none());
     if may_settle && !is_empty && !core.state.is_in_memory(&path) && is_settled(&mut core.state, key) == Some(false) {
         core.state.log.write_table(key, Write::SETTLE);
     }
+    has_more
 }
 
 fn is_settled(state: &mut State, key: &[u8]) -> Option<bool> {

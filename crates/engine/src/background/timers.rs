@@ -226,7 +226,16 @@ impl TimerEntry {
         join(&[&self.due.to_be_bytes(), self.path.as_str().as_bytes(), b" ", self.name.as_bytes()])
     }
 
-    fn parse(key: &[u8]) -> Option<Self> {
+    /// Whether the page of its context has what it stands for.
+    pub(super) fn is_of(&self, cells: &Cells) -> bool {
+        if self.due == 0 {
+            return cells.scan(FOLLOW_UP).next().is_some();
+        }
+        let stored = cells.get(&self.cell()).and_then(|timer| Self::of_timer(&self.path, self.name.as_bytes(), timer));
+        stored.as_ref() == Some(self)
+    }
+
+    pub(super) fn parse(key: &[u8]) -> Option<Self> {
         let (due, rest) = key.split_first_chunk()?;
         let (path, name) = std::str::from_utf8(rest).ok()?.split_once(' ')?;
         Some(Self { due: u64::from_be_bytes(*due), path: path.parse().ok()?, name: name.into() })

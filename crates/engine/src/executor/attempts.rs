@@ -182,7 +182,7 @@ impl Executor {
 
     /// Ends this shard's part in an attempt, be that an event's, a snapshot read's or a move's.
     pub(crate) fn handle_resolution(&mut self, parts: &mut Parts, resolution: &Resolution) {
-        if parts.participant.put_off_if_batch_is_full(&parts.core, resolution)
+        if parts.participant.put_off_if_batch_is_full(&mut parts.core, &mut parts.background, resolution)
             || parts.incoming_moves.put_off_if_log_is_full(&parts.core, resolution)
         {
             return;

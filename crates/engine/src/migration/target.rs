@@ -11,13 +11,13 @@ use loom_units::{HashMap, Moment};
 
 use super::ERASE_BUDGET;
 use super::pace::Pace;
-use crate::background::{Background, index_sender};
+use crate::background::{Background, Strays, index_sender};
 use crate::core::{Core, Growth, LogLimits};
 use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Resolution, Seal};
 use crate::routes::Route;
 use crate::scheduling::time_slice::TimeSlice;
 use crate::state::layout::{
-    DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, is_record_page, page_key, parse_page_key,
+    DEAD_LETTER_TALLY, INCOMING_MOVES_PAGE, decode, encode, is_indexed, is_record_page, page_key, parse_page_key,
 };
 use crate::state::{Barrier, Damaged, Scan, Stops, Subtree, read_table};
 use crate::txn::SnapshotReads;
@@ -39,8 +39,6 @@ const QUERY_EVERY: Duration = Duration::from_millis(100);
 /// The moves to this shard.
 pub(crate) struct IncomingMoves {
     moves: BTreeMap<AttemptId, IncomingMove>,
-    /// Goes over the pages of the moves that have failed while the disks were short of space. The sweep would take minutes.
-    garbage: Vec<Scan>,
     pace: Pace,
 }
 
@@ -97,7 +95,7 @@ fn barrier(owner: AttemptId, subtree: &Subtree) -> Barrier {
 
 impl IncomingMoves {
     pub(crate) fn load(core: &mut Core) -> Result<Self, Damaged> {
-        let mut moves = Self { moves: BTreeMap::new(), garbage: Vec::new(), pace: Pace::default() };
+        let mut moves = Self { moves: BTreeMap::new(), pace: Pace::default() };
         for (key, value) in read_table(&*core.state.committed, INCOMING_MOVES_PAGE)?.scan(&[]) {
             let (attempt, (subtree, seal)): (AttemptId, (Subtree, Seal)) = (decode(key)?, decode(value)?);
             core.state.barriers.push(barrier(attempt, &subtree));
@@ -107,7 +105,7 @@ impl IncomingMoves {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.moves.is_empty() && self.garbage.is_empty()
+        self.moves.is_empty()
     }
 
     fn add(
@@ -169,7 +167,6 @@ impl IncomingMoves {
             return false;
         }
         self.pace.note_turn(core.now.moment);
-        let has_garbage = self.erase_garbage(core);
         let may_clear = self.pace.is_paid(core.now.moment);
         let has_work = |incoming: &IncomingMove| match &incoming.phase {
             Phase::Clearing(scan) => may_clear && scan.is_ready(&core.state),
@@ -177,14 +174,14 @@ impl IncomingMoves {
             Phase::Inherited => false,
         };
         if !self.moves.values().any(has_work) {
-            return has_garbage;
+            return false;
         }
         let mut pace = std::mem::take(&mut self.pace);
         let more = pace.spend(core, |core, slice| {
             (may_clear && self.accept_offers(core, slice)) | self.store_chunks(core, background, slice)
         });
         self.pace = pace;
-        more || has_garbage
+        more
     }
 
     /// When it may accept further moves, if it rests.
@@ -243,19 +240,6 @@ impl IncomingMoves {
         more
     }
 
-    /// Returns whether there is more to erase at once.
-    fn erase_garbage(&mut self, core: &mut Core) -> bool {
-        let Some(scan) = self.garbage.last_mut().filter(|scan| scan.is_ready(&core.state)) else { return false };
-        let keys: Vec<_> = std::iter::from_fn(|| scan.next(&mut core.state)).take(ERASE_BUDGET).collect();
-        for (key, (path, _)) in keys.iter().filter_map(|key| Some((key, parse_page_key(key)?))) {
-            core.state.erase_if_stray(&path, key);
-        }
-        if keys.len() < ERASE_BUDGET {
-            self.garbage.pop();
-        }
-        !self.garbage.is_empty()
-    }
-
     pub(crate) fn handle_chunk(&mut self, core: &mut Core, background: &mut Background, chunk: Chunk) {
         let attempt = chunk.attempt;
         // The move may have been called off.
@@ -280,14 +264,18 @@ impl IncomingMoves {
         let incoming = self.moves.get_mut(&attempt).expect("only a move that is open has chunks");
         let Phase::Receiving { next, early, .. } = &mut incoming.phase else { return false };
         let LogLimits { growth, event_bytes, .. } = core.log_limits;
-        let has_capacity =
-            |chunk: &Chunk| core.has_disk_capacity() && growth == Growth::Any && chunk.batch.len() <= event_bytes;
+        let has_room = !core.state.log.is_full() && core.has_disk_capacity() && growth == Growth::Any;
+        let has_capacity = |chunk: &Chunk| has_room && chunk.batch.len() <= event_bytes;
         let Some(first) = early.first_entry().filter(|first| first.key() == next && has_capacity(first.get())) else {
             return false;
         };
         *next += 1;
         let chunk = first.remove();
+        if chunk.number == 0 {
+            Strays::expect(&incoming.subtree.prefix, &mut core.state.log);
+        }
         if log_chunk(core, background, &incoming.subtree, &mut incoming.built, &chunk).is_none() {
+            background.strays.add(&mut core.state, &incoming.subtree.prefix);
             self.remove(core, attempt);
             return false;
         }
@@ -318,13 +306,12 @@ impl IncomingMoves {
         snapshot_reads: &mut SnapshotReads,
         &Resolution { attempt, stamp, ref remainder, .. }: &Resolution,
     ) {
-        let Some(IncomingMove { subtree, phase, seal, built, .. }) = self.remove(core, attempt) else { return };
+        let Some(IncomingMove { subtree, seal, built, .. }) = self.remove(core, attempt) else { return };
         core.note_activity();
-        let was_held = matches!(&phase, Phase::Receiving { next, early, .. } if early.contains_key(next));
-        if stamp.is_none() && (was_held || core.log_limits.growth < Growth::Any) {
-            self.garbage.push(Scan::new(&core.state, page_key(&subtree.prefix)));
-        }
-        let (Some(mut seal), Some(stamp)) = (seal, stamp) else { return };
+        let (Some(mut seal), Some(stamp)) = (seal, stamp) else {
+            return background.strays.add(&mut core.state, &subtree.prefix);
+        };
+        background.strays.discharge(&mut core.state, &subtree.prefix);
         let state = &mut *core.state;
         let givers = state.map.take_from(attempt.shard, &subtree, stamp.clock, &mut state.log);
         state.last_takeover = state.totals.clock;
@@ -334,7 +321,7 @@ impl IncomingMoves {
             }
         }
         if let Some(remainder) = remainder {
-            let applied = apply_remainder(core, background, remainder);
+            let applied = apply_remainder(core, background, &subtree, remainder);
             seal = core.state.checked(applied.and(remainder.seal.clone()).ok_or(Damaged));
         }
         let state = &mut *core.state;
@@ -345,7 +332,7 @@ impl IncomingMoves {
             state.change_balance(account, 0, *bytes);
         }
         background.reclaimer.note_moved_in(&subtree.prefix);
-        background.outputs.note_moved_in(core.now.moment, &subtree.prefix);
+        background.outputs.note_moved_in(core, &subtree.prefix);
         snapshot_reads.spoil_snapshots(core, &subtree.prefix);
 
         let route = Route { prefix: subtree.prefix, shard: core.shard, epoch: stamp.clock };
@@ -383,7 +370,7 @@ fn log_chunk(
         if !subtree.covers(path.as_str()) || core.state.map.owns(&path) {
             return None;
         }
-        note_cells(core, background, &path, number, run)?;
+        note_cells(core, background, subtree, &path, number, run)?;
         if number.is_none() {
             built.apply(&path, path == subtree.prefix, run)?;
         }
@@ -395,11 +382,11 @@ fn log_chunk(
 
 /// The shard owns the subtree by now, and serves it before these writes have committed. So they go through resident pages, like
 /// those of an event. None if they are malformed.
-fn apply_remainder(core: &mut Core, background: &mut Background, remainder: &Chunk) -> Option<()> {
+fn apply_remainder(core: &mut Core, background: &mut Background, subtree: &Subtree, remainder: &Chunk) -> Option<()> {
     for run in runs(&remainder.batch) {
         let (key, run) = run.ok()?;
         let (path, number) = parse_page_key(key)?;
-        note_cells(core, background, &path, number, run)?;
+        note_cells(core, background, subtree, &path, number, run)?;
         let own_page = core.state.open(&path)?;
         let slot = match number {
             None => own_page,
@@ -420,6 +407,7 @@ fn apply_remainder(core: &mut Core, background: &mut Background, remainder: &Chu
 fn note_cells(
     core: &mut Core,
     background: &mut Background,
+    subtree: &Subtree,
     path: &Path,
     number: Option<u64>,
     run: &[u8],
@@ -427,6 +415,9 @@ fn note_cells(
     for write in writes(run) {
         if let (Write::Put(cell, value), None) = (write.ok()?, number) {
             background.note_moved_in(path, cell, value, &mut core.state.log);
+            if is_indexed(cell) {
+                background.index_review.add(&subtree.prefix, &mut core.state.log);
+            }
             if cell == DEAD_LETTER_TALLY {
                 index_sender(path, &mut core.state.log);
             }

@@ -78,6 +78,11 @@ impl Intent {
         })
     }
 
+    /// The pages whose contexts it ends.
+    fn ended(&self) -> impl Iterator<Item = Slot> {
+        self.effects.iter().filter(|(_, kind, ..)| *kind == Kind::End).map(|(page, ..)| self.slots[*page])
+    }
+
     fn holder(&self) -> Holder {
         Holder::Intent { id: self.id, attempt: self.attempt }
     }
@@ -233,15 +238,22 @@ impl Participant {
     }
 
     /// Whether a resolution's writes must wait for another entry. The coordinator keeps its decision, and is asked again.
-    pub(crate) fn put_off_if_batch_is_full(&mut self, core: &Core, resolution: &Resolution) -> bool {
-        if !resolution.apply.is_empty()
-            && core.state.log.is_full()
-            && let Some(prepared) = self.attempts.get_mut(&resolution.attempt)
-        {
+    pub(crate) fn put_off_if_batch_is_full(
+        &mut self,
+        core: &mut Core,
+        background: &mut Background,
+        resolution: &Resolution,
+    ) -> bool {
+        let Some(stamp) = resolution.stamp.filter(|_| !resolution.apply.is_empty()) else { return false };
+        let Some(prepared) = self.attempts.get_mut(&resolution.attempt) else { return false };
+        let mut ended = resolution.apply.iter().filter_map(|&id| prepared.find(id)).flat_map(Intent::ended);
+        let fits =
+            !core.state.log.is_full() && ended.all(|slot| background.outputs.release_before_end(core, slot, stamp));
+        drop(ended);
+        if !fits {
             prepared.query_at = core.now.moment;
-            return true;
         }
-        false
+        !fits
     }
 
     /// Applies or drops an attempt's intents, and frees their locks. Returns the shards that their branches called.

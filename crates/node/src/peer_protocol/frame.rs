@@ -11,8 +11,11 @@ use loom_units::LaneKey;
 
 pub(crate) const HEADER_BYTES: usize = 10;
 const UNSENT_BYTES: usize = 4;
-/// The largest packet. A larger one is dropped by its sender, and ends the link at its receiver.
-pub(crate) const MAX_PACKET_BYTES: usize = 256 << 20;
+/// The largest packet, which is more than a log takes in one entry. So whatever one replica has logged can reach the others. A larger
+/// one is dropped by its sender, and ends the link at its receiver.
+pub(crate) const MAX_PACKET_BYTES: usize = (2 << 30) + (16 << 20);
+/// The longest frame that is waited for. Longer packets come in pieces.
+const MAX_BODY_BYTES: usize = UNSENT_BYTES + (256 << 20);
 
 /// The classes, each at its number.
 pub(crate) const CLASSES: [PacketClass; 3] = [PacketClass::Replication, PacketClass::Vital, PacketClass::Ordinary];
@@ -72,7 +75,7 @@ impl<'a> Frame<'a> {
     /// The frame at the start of `bytes` and its whole length, if all of it is there.
     pub(crate) fn decode(bytes: &'a [u8]) -> Result<Option<(Self, usize)>, BadFrame> {
         let Some(header) = bytes.first_chunk() else { return Ok(None) };
-        let Some(whole) = bytes.get(..HEADER_BYTES + body_length(header, UNSENT_BYTES + MAX_PACKET_BYTES)?) else {
+        let Some(whole) = bytes.get(..HEADER_BYTES + body_length(header, MAX_BODY_BYTES)?) else {
             return Ok(None);
         };
         if crc32fast::hash(&whole[8..]).to_le_bytes() != header[4..8] {

@@ -6,7 +6,7 @@
 //! repeating the request finds nothing to do.
 //!
 //! The shard's index has a page for each sender, so that it can be read a stretch at a time. Its entries are hints: one
-//! whose sender has moved away is dropped when a listing meets it.
+//! whose sender has moved away is dropped when a listing or a [review](crate::background::index_review) meets it.
 
 use std::collections::BTreeMap;
 use std::fmt;

@@ -33,7 +33,7 @@ use crate::fair_share::fair_share;
 use crate::limits;
 use crate::scheduling::time_slice::SLICE;
 use crate::state::layout::TASK_INDEX_PAGE;
-use crate::state::{Damaged, Log, Slot, State, read_table};
+use crate::state::{Damaged, Log, Slot, State, read_paths};
 use crate::task::{TaskKey, TaskRef, TaskSpec, TaskTry, TryEnding, TryId};
 
 /// Bounds each sort of work in a turn.
@@ -130,9 +130,8 @@ struct Running {
 
 impl Tasks {
     pub(crate) fn load(state: &State) -> Result<Self, Damaged> {
-        let index = read_table(&*state.committed, TASK_INDEX_PAGE)?;
-        let contexts = index.scan(&[]).filter_map(|(path, _)| std::str::from_utf8(path).ok()?.parse().ok());
-        Ok(Self { unexamined: contexts.collect(), map_version: state.map.version, ..Self::default() })
+        let unexamined = read_paths(&*state.committed, TASK_INDEX_PAGE)?;
+        Ok(Self { unexamined, map_version: state.map.version, ..Self::default() })
     }
 
     /// For a standalone world, in which nothing may depend on which contexts share a shard.

@@ -108,7 +108,7 @@ pub(super) fn branch(
     number: u64,
 ) -> crate::Returned {
     let prepare = Prepare {
-        call: CallRef { attempt, job: JobId(0), index: 0 },
+        call: CallRef { attempt, job: JobId(number), index: 0 },
         mode,
         priority: Stamp::default(),
         timeouts: 0,

@@ -1,5 +1,6 @@
 //! What gateways are fed of a context's outputs.
 
+use super::backlogs::next_settings;
 use super::bench::*;
 use super::*;
 
@@ -50,4 +51,54 @@ fn a_local_event_does_not_overtake_one_that_was_decided_here_and_whose_call_came
     hand(&mut world, Incoming::Shard(ROOT_SHARD, BetweenShards::Resolve(Box::new(resolution))));
     settle(&mut world);
     assert_eq!(Vec::from_iter(world.outputs(&Path::root(), 1).iter().map(|output| output.data.bytes[0])), [1, 2]);
+}
+
+const HELD: u64 = 60;
+
+/// The child `/kind:a` holds back [`HELD`] outputs of a MiB for an open intent. Returns the decision to commit that, and with
+/// `deletes` also the deletion of the child.
+fn hold_outputs(deletes: bool) -> (Standalone, Path, Resolution) {
+    let mut world = world_of(|scope, method, number| match method {
+        "create" => assert!(scope.create_child("kind", "a")),
+        "delete" => assert!(scope.delete_child("kind", "a")),
+        "pass on" if let Some(Reach::Here(child)) = scope.child("kind", "a") => {
+            child.emit(&vec![number as u8; 1 << 20])
+        }
+        _ => scope.emit(&vec![number as u8; 1 << 20]),
+    });
+    let (attempt, child) = (AttemptId { shard: ROOT_SHARD, term: Term(1), number: 0 }, "/kind:a".parse().unwrap());
+    commit(&mut world, "create", 0);
+    let mut apply = vec![branch(&mut world, (attempt, Mode::Locking), &child, "emit", HELD + 1).intents[0].id];
+    for number in 1..=HELD {
+        send(&mut world, "pass on", number);
+        settle(&mut world);
+    }
+    if deletes {
+        apply.push(branch(&mut world, (attempt, Mode::Locking), &Path::root(), "delete", 0).intents[0].id);
+    }
+    let stamp = Some(world.shards[0].engine.parts.core.state.tick());
+    (world, child, Resolution { attempt, stamp, remainder: None, revision: 0, decided_ms: None, apply })
+}
+
+#[test]
+fn outputs_that_have_piled_up_are_released_in_order_in_entries_of_bounded_size() {
+    for (deletes, fails_over) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut world, child, resolution) = hold_outputs(deletes);
+        for _ in 0..8 {
+            hand(&mut world, Incoming::Shard(ROOT_SHARD, BetweenShards::Resolve(Box::new(resolution.clone()))));
+            world.shards[0].engine.work(world.now, true);
+            let bytes = world.shards[0].engine.unsealed();
+            assert!(bytes < Some(20 << 20), "an entry has {bytes:?} bytes");
+            world.shards[0].turn(world.now);
+            if fails_over {
+                let pages = Box::new(world.shards[0].pages.clone());
+                world.shards[0].engine = Engine::open(world.now, next_settings(&world), pages).unwrap();
+            }
+        }
+        let chunk = crate::state::read_table(&world.shards[0].pages, &layout::chunk_key(&child, 0)).unwrap();
+        let numbers = Vec::from_iter(chunk.scan(&[]).map(|(_, output)| u64::from(*output.last().unwrap())));
+        assert_eq!(numbers, Vec::from_iter(1..=HELD + 1));
+        assert!(world.shards[0].engine.is_settled());
+        assert_eq!(world.shards[0].engine.contexts(), if deletes { 1 } else { 2 });
+    }
 }

@@ -36,6 +36,10 @@ impl ShardFloors {
         self.0.get(client).is_some_and(|floor| seq <= floor.seq)
     }
 
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub(crate) fn has(&self, client: &[u8]) -> bool {
         self.0.contains_key(client)
     }
