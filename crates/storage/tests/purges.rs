@@ -253,6 +253,23 @@ fn copies_of_large_entries_are_purged_beside_many_small_ones_that_live_on() {
     assert_eq!(node.disk.read_entries(IDLE, LogIndex(30)..LogIndex(31), 1).unwrap(), [entry(30, 1)]);
 }
 
+/// As much as the disk's whole reserve may gather before a purge is due.
+#[test]
+fn a_full_disk_gets_back_the_room_of_a_log_that_is_too_small_to_be_purged() {
+    let machine = Machine::new();
+    let node = Running::new(Options { log_files_per_lane: 16, budget_bytes: 32 << 20, ..machine.options() });
+    for last in (100..=3500).step_by(100) {
+        node.log(append(last - 99..=last, 1, last));
+    }
+    node.log(LogJob::Trim(LogIndex(3499)));
+    assert!(log_bytes(&machine) > 3 << 20);
+    eventually("the log takes over a quarter of the reserve", || {
+        node.disk.reclaim_log();
+        log_bytes(&machine) < 1 << 20
+    });
+    assert_eq!(node.disk.read_entries(SHARD, LogIndex(3500)..LogIndex(3501), 1).unwrap(), [entry(3500, 1)]);
+}
+
 fn identity(format: u32) -> String {
     let body = format!("format {format}\nnode n1\n");
     format!("{body}checksum {:08x}\n", crc32fast::hash(body.as_bytes()))

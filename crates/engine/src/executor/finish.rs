@@ -10,7 +10,7 @@ use crate::background::{awaits_report, sign};
 use crate::backup::{LAYOUT, result, snapshot_name};
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
-use crate::message::{AdminOp, Failure, Mode, PrepareResult, Response, Returned};
+use crate::message::{AdminOp, Failure, IntentRef, Mode, PrepareResult, Response, Returned};
 use crate::parts::Parts;
 use crate::scheduling::commit_latency::time_to_send;
 use crate::state::Slot;
@@ -147,7 +147,8 @@ impl Executor {
         self.meter.is_rejected = Some(result.is_err());
         if job.mode == Mode::Locking {
             let (attempt, accesses) = (branch.call.attempt, &mut footprint.accesses);
-            intents.push(parts.participant.prepare(core, attempt, job.priority, accesses, mark, job.calls.shards()));
+            let intent = parts.participant.prepare(core, attempt, job.priority, accesses, mark, job.calls.shards());
+            intents.push(IntentRef { disk_use: super::full_disks::disk_use(core, mark), ..intent });
         }
         core.state.roll_back(0);
         let returned = Returned {

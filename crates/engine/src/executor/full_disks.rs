@@ -4,13 +4,23 @@
 use loom_protocol::{CallError, ErrorCode};
 
 use super::Executor;
+use crate::background::Pending;
 use crate::core::{Core, Growth};
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
-use crate::message::{Failure, Mode, Response};
+use crate::message::{DiskUse, Failure, Mode, Response};
 use crate::parts::Parts;
+use crate::retry_records::acknowledged_bytes;
 use crate::run::Footprint;
-use crate::state::{Blocker, Slot, layout};
+use crate::state::layout::{EXISTS, ORPHANED_TASK};
+use crate::state::{Blocker, Effect, Kind, Slot, layout};
+
+/// What a deletion may add at a shard with full disks, as for an output or a note of it. Below half of the reserve, that is only
+/// about a counter. An event that frees the first amount counts as a deletion, though it deletes no context.
+const DELETION_BYTES: i64 = 4096;
+const DELETION_BYTES_IF_OVERFULL: i64 = 32;
+/// The most by which a task grows when its context is deleted.
+const ORPHANING_BYTES: usize = 64;
 
 type RunResult = Result<Vec<u8>, Failure>;
 
@@ -36,6 +46,25 @@ pub(super) fn has_capacity_for_record(parts: &mut Parts, job: &Job, home: Slot, 
     parts.background.reclaimer.has_capacity_for_outcome(&mut parts.core, home, &call.id, bytes)
 }
 
+/// What the write set's effects from `mark` on do to the pages. What Loom itself must write about a deletion adds no bytes.
+pub(super) fn disk_use(core: &Core, mark: usize) -> DiskUse {
+    let ((written, mut removed), mut contexts) = (core.state.write_set.sizes_since(mark), 0);
+    let needs_deletion = core.log_limits.growth < Growth::Events && written > removed;
+    for Effect { kind, key, value, old, .. } in core.state.write_set.since(mark) {
+        match kind {
+            Kind::End => contexts -= 1,
+            Kind::Fill if EXISTS.starts_with(key) => contexts += 1,
+            Kind::Put if key == EXISTS && old.is_none() => contexts += 1,
+            Kind::Put if key.starts_with(ORPHANED_TASK) => removed += ORPHANING_BYTES,
+            Kind::Send if Pending::decode(value).is_ok_and(|it| it.is_relisting()) => {
+                removed += key.len() + value.len()
+            }
+            _ => {}
+        }
+    }
+    DiskUse { bytes: written as i64 - removed as i64, contexts, needs_deletion }
+}
+
 impl Executor {
     /// Undoes a call's run, since its retry record has no room. Its client is told to try again.
     #[cold]
@@ -49,19 +78,55 @@ impl Executor {
 
     /// Whether the disks have space for a run that has finished, whose own effects are those of the write set from `mark` on.
     #[inline]
-    pub(super) fn fits_on_disks(&self, core: &Core, job: &Job, mark: usize, result: &RunResult) -> bool {
+    pub(super) fn fits_on_disks(
+        &self,
+        core: &mut Core,
+        job: &Job,
+        home: Slot,
+        mark: usize,
+        result: &RunResult,
+    ) -> bool {
         let (limits, recorded) = (&core.log_limits, recorded_bytes(job, &self.runner.footprint, result));
         let spent = &self.runner.footprint.spent;
         if limits.growth >= Growth::Events && spent.stored_bytes() + recorded <= limits.event_bytes {
-            return true;
+            return self.runner.footprint.used.len() == 0 || self.fits_elsewhere(core, job, mark);
         }
-        let (written, removed) = core.state.write_set.sizes_since(mark);
-        let is_admitted = match limits.growth {
-            Growth::Any | Growth::Events => true,
-            Growth::None if matches!(job.origin, Origin::Call(_)) => written < removed,
-            Growth::None | Growth::Records => written <= removed,
-        };
-        is_admitted && written + recorded <= limits.event_bytes
+        core.state.write_set.sizes_since(mark).0 + recorded <= limits.event_bytes
+            && self.fits_elsewhere(core, job, mark)
+            && self.may_grow_here(core, job, home, mark, recorded)
+    }
+
+    fn may_grow_here(&self, core: &mut Core, job: &Job, home: Slot, mark: usize, recorded: usize) -> bool {
+        let (own, is_overfull) = (disk_use(core, mark), core.log_limits.growth == Growth::None);
+        let whole = self.with_other_parts(job, own);
+        if own.needs_deletion {
+            // A branch leaves the rest to its coordinator.
+            let most = if is_overfull { DELETION_BYTES_IF_OVERFULL } else { DELETION_BYTES };
+            return own.bytes <= most && (job.is_branch() || is_deletion(whole));
+        }
+        match &job.origin {
+            // The last of the reserve is not for more retry records.
+            Origin::Call(call) if is_overfull && !self.runner.footprint.is_query => {
+                own.bytes < 0 || whole.bytes < 0 || recorded < 2 * acknowledged_bytes(&mut core.state, home, &call.id)
+            }
+            _ => true,
+        }
+    }
+
+    /// Whether the other shards' disks have room for their parts.
+    fn fits_elsewhere(&self, core: &Core, job: &Job, mark: usize) -> bool {
+        job.is_branch()
+            || !self.with_other_parts(job, DiskUse::default()).needs_deletion
+            || is_deletion(self.with_other_parts(job, disk_use(core, mark)))
+    }
+
+    fn with_other_parts(&self, job: &Job, own: DiskUse) -> DiskUse {
+        let intents = self.runner.footprint.used.intents(&job.calls);
+        intents.iter().filter(|intent| intent.applies).fold(own, |sum, intent| DiskUse {
+            bytes: sum.bytes + intent.disk_use.bytes,
+            contexts: sum.contexts + intent.disk_use.contexts,
+            needs_deletion: sum.needs_deletion || intent.disk_use.needs_deletion,
+        })
     }
 
     /// Undoes a run that does not fit. A client is told to try again, and any other job waits for space.
@@ -72,6 +137,7 @@ impl Executor {
         if bytes > core.log_limits.event_bytes {
             core.awaited_event_bytes = Some(core.awaited_event_bytes.map_or(bytes, |least| least.min(bytes)));
         }
+        let fits_elsewhere = self.fits_elsewhere(core, &job, mark);
         core.state.roll_back(0);
         if job.is_branch() {
             // Its coordinator takes this shard for a silent one, and so lets go of its locks while it waits.
@@ -85,8 +151,16 @@ impl Executor {
             job.respond_now(&mut parts.core, &Response::Done(error.into()));
             return self.retire(parts, job);
         }
+        if !fits_elsewhere {
+            // Nothing here would tell when those disks have room.
+            return self.postpone(parts, job, "the disks of another shard are too full for it".into());
+        }
         self.abandon_attempt(&mut parts.core, &mut job);
         job.mode = Mode::Locking;
         self.park(parts, job, Some(Blocker::DiskSpace));
     }
+}
+
+fn is_deletion(event: DiskUse) -> bool {
+    event.contexts < 0 || event.bytes <= -DELETION_BYTES
 }

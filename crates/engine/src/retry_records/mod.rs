@@ -19,7 +19,7 @@ use smallvec::SmallVec;
 pub use self::digest::{CallDigest, Repeat, refuse_reused_id};
 use self::import::is_restored_head;
 pub(crate) use self::import::{Imported, is_imported, read_floors, restored_client};
-pub(crate) use self::reclaim::{Effort, Reclaimer};
+pub(crate) use self::reclaim::{Effort, Reclaimer, acknowledged_bytes};
 use crate::expiry::Floor;
 use crate::state::layout::{self, CLIENT, Key};
 use crate::state::record_key::{account_of, head_of, in_role, is_record, role_of, spilled_key};

@@ -245,8 +245,7 @@ impl Reclaimer {
         let (capacity, state) = (capacity_of(core, account), &mut *core.state);
         let taken = charge_by_length(&state.pages[home].path, &call.client, Record::prefix_bytes(call.digest) + bytes);
         state.accounts.admit(account, taken, capacity) || {
-            let Ok(Some(head)) = head(state, home, &call.client) else { return false };
-            let freed = head.items().filter(|item| item.number <= call.valid_ack()).map(|item| item.bytes.len()).sum();
+            let freed = acknowledged_bytes(state, home, call);
             freed > 0 && taken <= charge_by_length(&state.pages[home].path, &call.client, freed)
         }
     }
@@ -338,6 +337,12 @@ impl Reclaimer {
             self.remove_later((client, core.state.pages[home].path.clone()), Ack::default());
         }
     }
+}
+
+/// The bytes of the records that a call's `ack` frees in the head at its home.
+pub(crate) fn acknowledged_bytes(state: &mut State, home: Slot, call: &CallId) -> usize {
+    let Ok(Some(head)) = head(state, home, &call.client) else { return 0 };
+    head.items().filter(|item| item.number <= call.valid_ack()).map(|item| item.bytes.len()).sum()
 }
 
 #[inline]

@@ -3,6 +3,7 @@
 mod backlogs;
 mod bench;
 mod capacity;
+mod full_disks;
 mod heat;
 mod large_views;
 mod limits_of_a_context;

@@ -14,7 +14,7 @@ use serde_bytes::ByteBuf;
 use super::abort_at;
 use crate::background::Background;
 use crate::core::Core;
-use crate::message::{AttemptId, BetweenShards, IntentId, IntentRef, Priority, Resolution};
+use crate::message::{AttemptId, BetweenShards, DiskUse, IntentId, IntentRef, Priority, Resolution};
 use crate::state::layout::{COUNTER_BYTES, EMIT_LOCK, FieldId, INTENTS_PAGE, Key, decode, encode, puts};
 use crate::state::{
     Access, Blocker, Committed, Damaged, Holder, Kind, OldestIntents, Pending, Slot, State, Subtree, read_table,
@@ -212,7 +212,7 @@ impl Participant {
         let applies = !intent.effects.is_empty();
         core.state.log.write_table(INTENTS_PAGE, Write::Put(&id.0.to_be_bytes(), &encode(&intent)));
         self.add(core, intent);
-        IntentRef { shard: core.shard, id, applies }
+        IntentRef { shard: core.shard, id, applies, disk_use: DiskUse::default() }
     }
 
     fn add(&mut self, core: &mut Core, intent: Intent) -> &mut Prepared {

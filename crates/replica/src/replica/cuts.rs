@@ -48,6 +48,8 @@ struct Cut {
     copied_bytes: usize,
     is_claimed: bool,
     is_read: bool,
+    /// Whether the disks were short of room from its start, so that it could keep no segment that is cleaned.
+    began_cramped: bool,
     lease_end: Moment,
     /// Since when it has kept what a later checkpoint would have freed.
     outlived_since: Option<Moment>,
@@ -56,6 +58,12 @@ struct Cut {
 impl Cuts {
     pub(super) fn need_segment(&self, id: SegmentId) -> bool {
         self.0.iter().any(|cut| cut.segments.iter().any(|file| file.id == id))
+    }
+
+    /// How many of these segments, from the oldest on, a leader should leave uncleaned. Full disks would otherwise give no backup.
+    pub(super) fn sheltered(&self, segments: &[SegmentFile]) -> usize {
+        let is_kept = |file| self.0.iter().any(|cut| cut.began_cramped && cut.segments.contains(file));
+        segments.iter().rposition(is_kept).map_or(0, |last| last + 1)
     }
 
     /// Whether one has yet to copy this entry, or an earlier one.
@@ -153,7 +161,7 @@ impl Replica {
     }
 
     pub(super) fn apply_cut(&mut self, now: Moment, entry: Position, mark: CutMark) {
-        let cuts = &mut self.cuts.0;
+        let (began_cramped, cuts) = (self.fullness() >= Fullness::Tight, &mut self.cuts.0);
         match mark {
             CutMark::Held(number) => {
                 if cuts.len() >= MAX_CUTS {
@@ -172,6 +180,7 @@ impl Replica {
                     copied_bytes: 0,
                     is_claimed: false,
                     is_read: false,
+                    began_cramped,
                     lease_end: now + CUT_LEASE,
                     outlived_since: None,
                 });

@@ -44,6 +44,8 @@ pub(crate) struct Chains {
 struct Links {
     id: PageId,
     links: SmallVec<[Link; 10]>,
+    /// The size of the page, if it has been surveyed since its last whole image.
+    page_bytes: u32,
     /// If not, the chain may have older images too.
     is_complete: bool,
     was_used: bool,
@@ -140,6 +142,12 @@ impl Chains {
         Ok(links.into_iter().map(|link| (self.places[&link.segment], link.weight.into())))
     }
 
+    /// A survey has found the page to be so large.
+    pub(super) fn note_size(&mut self, key: &[u8], bytes: u64) {
+        let slot = self.touch(id_of(key));
+        self.pages[slot].page_bytes = bytes.try_into().unwrap_or(u32::MAX);
+    }
+
     fn forget_idle(&mut self) {
         for slot in (0..self.pages.len()).rev() {
             self.pages[slot].idle_checkpoints += 1;
@@ -170,7 +178,7 @@ impl Chains {
         let slot = self.touch(id);
         let chain = &mut self.pages[slot];
         if item.kind == Kind::Whole {
-            (chain.links, chain.is_complete) = (SmallVec::new(), true);
+            (chain.links, chain.page_bytes, chain.is_complete) = (SmallVec::new(), 0, true);
         }
         chain.add(tag, item.weight());
         chain
@@ -215,7 +223,14 @@ impl Chains {
             (self.pages[slot].was_used, self.pages[slot].idle_checkpoints) = (true, 0);
             return slot;
         }
-        let chain = Links { id, links: SmallVec::new(), is_complete: false, was_used: false, idle_checkpoints: 0 };
+        let chain = Links {
+            id,
+            links: SmallVec::new(),
+            page_bytes: 0,
+            is_complete: false,
+            was_used: false,
+            idle_checkpoints: 0,
+        };
         let mut slot = self.pages.len();
         if slot < self.max_pages {
             self.pages.push(chain);
@@ -251,12 +266,12 @@ impl Links {
         self.links.iter().map(|link| link.weight.into())
     }
 
-    /// Its largest image counts as the whole one.
+    /// Its largest image counts as the whole one, unless the page is known to be larger.
     fn may_be_long(&self, delta_charge: usize) -> bool {
         let deltas = self.links.len().saturating_sub(1);
         let has_paid = || {
-            let whole = self.weights().max().unwrap_or(0);
-            self.weights().sum::<u64>() - whole + (deltas * delta_charge) as u64 >= DEBT_PER_IMAGE * whole
+            let whole = self.weights().fold(self.page_bytes.into(), u64::max);
+            self.weights().sum::<u64>().saturating_sub(whole) + (deltas * delta_charge) as u64 >= DEBT_PER_IMAGE * whole
         };
         deltas >= FEW_DELTAS && (!self.is_complete || has_paid())
     }

@@ -3,6 +3,7 @@
 //! A page that is *folded* is read from its whole chain, and its image comes after all the older segments. That is done first.
 //! Later deltas may have made a page far larger than a stale segment shows. A step of a renewal whose room is used up keeps
 //! its stale segments, and the next one goes on with the pages that still need them.
+//! Of a page that is larger than a segment, a step *carries forward* only the cells that the stale segments make, as a new delta.
 //!
 //! Neighbours that are cleaned are merged into segments that take their place in the manifest. That writes no more than was
 //! live. It is done last, when all that the checkpoint replaces is known, so no new segment has garbage.
@@ -17,8 +18,10 @@ use super::cleaning::{Fate, StepBudget};
 use super::directory::Kind;
 use super::garbage::Garbage;
 use super::ledger::Ledger;
-use super::merge::Merge;
-use super::segments::Segments;
+use super::merge::{Merge, Met};
+use super::segment::Found;
+use super::segments::{Segments, chain_bytes};
+use super::thinning::Thinning;
 use crate::saved::SegmentFile;
 use crate::{DiskError, Reader};
 
@@ -27,6 +30,8 @@ pub(super) struct Workspace<'a> {
     pub(super) reader: &'a dyn Reader,
     pub(super) ledger: &'a mut Ledger,
     pub(super) builder: &'a mut Builder,
+    pub(super) thinning: &'a Thinning,
+    pub(super) segment_bytes: u64,
 }
 
 pub(super) struct Copying {
@@ -143,12 +148,25 @@ impl Copying {
 
     /// Writes a page whole, with its runs in the tail, if its chain `is_long` or reaches a segment that is dropped.
     fn fold_page(&mut self, with: Workspace<'_>, key: &[u8], is_long: bool) -> Result<(), DiskError> {
-        let Workspace { reader, ledger, builder } = with;
+        let Workspace { reader, ledger, builder, segment_bytes, .. } = with;
         if ledger.is_replaced(key) {
             return Ok(());
         }
         let chain = ledger.segments.chain(reader, key)?;
-        if !is_long && chain.iter().all(|&(place, _)| self.fates[place] != Fate::Dropped) {
+        // The stale segments that are dropped are the oldest of all.
+        let (later, stale) = chain.split_at(chain.partition_point(|&(place, _)| self.fates[place] != Fate::Dropped));
+        if !is_long && stale.is_empty() {
+            return Ok(());
+        }
+        let was_settled = chain.first().is_some_and(|(_, newest)| newest.is_settled);
+        if !is_long && !later.is_empty() && chain_bytes(&chain) as u64 > segment_bytes {
+            let delta = carry_forward(reader, &mut ledger.segments, stale, later)?;
+            if !self.step_budget.take(delta.len()) {
+                self.keep_stale_segments(&ledger.garbage);
+            } else if !delta.is_empty() {
+                builder.add_marked(key, Kind::Delta, was_settled, &delta);
+                ledger.carried_forward.insert(key.to_vec());
+            }
             return Ok(());
         }
         let (mut run, in_tail) = (ledger.segments.read(reader, &chain)?, ledger.tail.find(key));
@@ -161,7 +179,6 @@ impl Copying {
             return Ok(());
         }
         if !page.is_empty() || ledger.segments.any_holds(reader, key, |place| self.fates[place] != Fate::Dropped)? {
-            let was_settled = chain.first().is_some_and(|(_, newest)| newest.is_settled);
             let is_settled = in_tail.and_then(|place| ledger.tail.is_settled(place)).unwrap_or(was_settled);
             ledger.replace_folded(reader, key)?;
             builder.add_marked(key, Kind::Whole, is_settled, &page);
@@ -199,7 +216,7 @@ impl Workspace<'_> {
 
     /// Writes one image in place of the live ones that `merge` has come to. The segments before it have the `older` fates.
     fn merge_page(&mut self, merge: &mut Merge, older: &[Fate]) -> Result<(), DiskError> {
-        let Self { reader, ledger, builder } = self;
+        let Self { reader, ledger, .. } = self;
         if merge.met.iter().any(|met| ledger.garbage[met.place].weight > 0) {
             if ledger.is_replaced(&merge.key) {
                 return Ok(());
@@ -209,13 +226,21 @@ impl Workspace<'_> {
         }
         let Merge { key, met: chain, .. } = &*merge;
         let Some(newest) = chain.first() else { return Ok(()) };
-        let mut run = ledger.segments.read_items(*reader, chain)?;
+        let mut run = self.read_needed(key, chain)?;
+        let Self { reader, ledger, builder, .. } = self;
         let kind = if chain.iter().any(|met| met.item.kind == Kind::Whole) { Kind::Whole } else { Kind::Delta };
         if chain.iter().any(|met| met.place != newest.place) {
             match kind {
                 Kind::Whole => run = folded(run)?,
                 _ => squash(&std::mem::take(&mut run), &mut run)?,
             }
+        }
+        // A thinned image is not its page's newest, which says whether that is settled.
+        if kind == Kind::Delta
+            && run.is_empty()
+            && self.thinning.needed(key, ledger.segments.id(newest.place)).is_some()
+        {
+            return Ok(());
         }
         // A tombstone is needed while an older segment has the page, though that image is garbage.
         let stays = |place| older.get(place) == Some(&Fate::Stays);
@@ -224,6 +249,44 @@ impl Workspace<'_> {
         }
         Ok(())
     }
+
+    /// The writes of a page's items, oldest first, but for those that thinning drops.
+    fn read_needed(&mut self, key: &[u8], chain: &[Met]) -> Result<Vec<u8>, DiskError> {
+        let (segments, mut run) = (&mut self.ledger.segments, Vec::new());
+        for image in chain.chunk_by(|one, other| one.place == other.place).rev() {
+            match self.thinning.needed(key, segments.id(image[0].place)) {
+                Some(needed) if needed.bytes == 0 => {}
+                Some(needed) => needed.pick(&segments.read_items(self.reader, image)?, &mut run)?,
+                None if run.is_empty() => run = segments.read_items(self.reader, image)?,
+                None => run.append(&mut segments.read_items(self.reader, image)?),
+            }
+        }
+        Ok(run)
+    }
+}
+
+/// As puts, the cells of a page that would be wrong without the `stale` images of its chain, which has the `later` ones too.
+fn carry_forward(
+    reader: &dyn Reader,
+    segments: &mut Segments,
+    stale: &[(usize, Found)],
+    later: &[(usize, Found)],
+) -> Result<Vec<u8>, DiskError> {
+    let (mut cells, mut delta) = (segments.build(reader, stale)?, Vec::new());
+    for &link in later.iter().rev() {
+        if cells.is_empty() {
+            break;
+        }
+        for write in writes(&segments.read(reader, &[link])?) {
+            match write? {
+                Write::Put(key, _) => cells.apply(Write::Remove(key)),
+                Write::Join(key, _) if cells.get(key).is_none() => {}
+                write => cells.apply(write),
+            }
+        }
+    }
+    cells.encode(&[], &mut delta);
+    Ok(delta)
 }
 
 /// The page that `run` builds, as sorted puts. Most runs that get here are just that already.

@@ -18,13 +18,15 @@ pub(super) struct Ledger {
     pub(super) chains: Chains,
     /// The pages that have been written whole though the tail does not supersede them.
     folded: HashSet<Vec<u8>>,
+    /// Those that have got a delta in place of stale images. A whole image would now leave garbage in a new segment.
+    pub(super) carried_forward: HashSet<Vec<u8>>,
 }
 
 impl Ledger {
     /// It knows of no garbage until it is [opened](Self::open).
     pub(super) fn new(tail: Arc<Tail>, segments: Segments, chains: Chains) -> Self {
         let garbage = segments.iter().map(|segment| Garbage { segment: segment.clone(), weight: 0 }).collect();
-        Self { tail, segments, garbage, chains, folded: HashSet::default() }
+        Self { tail, segments, garbage, chains, folded: HashSet::default(), carried_forward: HashSet::default() }
     }
 
     /// Takes the last manifest's weights of garbage, or counts them if it has none.

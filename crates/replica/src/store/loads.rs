@@ -4,7 +4,6 @@
 use std::cell::Cell;
 use std::ops::Range;
 
-use loom_pages::Cells;
 use loom_units::{LogIndex, ShardId};
 
 use super::segments::Segments;
@@ -56,9 +55,8 @@ impl Loads {
         }
         let wanted = key.to_vec();
         let side_job = self.side_jobs.submit(disk, shard, move |reader, _| {
-            let (mut run, deltas) = segments.read_page(reader, &wanted).ok()?;
-            run.extend_from_slice(&runs);
-            Some(WarmPage { cells: Cells::from_run(&run).ok()?, image_bytes: run.len(), deltas })
+            let page = segments.build_page(reader, &wanted, &runs).ok()?;
+            Some(WarmPage { image_bytes: page.image_bytes + runs.len(), ..page })
         });
         self.begun += 1;
         let (number, key) = (self.begun, key.to_vec());

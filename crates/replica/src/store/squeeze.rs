@@ -26,11 +26,13 @@ impl Squeeze {
 
     /// The pages of the next stretch whose deltas have half the size of their whole image, or that have shrunk by an eighth since
     /// that. Each comes with its size. Unless it `may_read` images, it takes a page to be as large as its chain.
+    /// A chain of more than `longest_read` is always among them, unread.
     pub(super) fn advance(
         &mut self,
         reader: &dyn Reader,
         segments: &mut Segments,
         may_read: bool,
+        longest_read: u64,
     ) -> Result<Vec<(Vec<u8>, u64)>, DiskError> {
         // A read that fails ends the pass.
         let from = std::mem::take(&mut self.from);
@@ -45,11 +47,12 @@ impl Squeeze {
                 continue;
             }
             let mut page_bytes = bytes(chain);
-            if may_read {
-                self.read_bytes += page_bytes;
+            let is_long = page_bytes > longest_read;
+            self.read_bytes += if may_read || is_long { page_bytes } else { 0 };
+            if may_read && !is_long {
                 page_bytes = folded(segments.read_items(reader, chain)?)?.len() as u64;
             }
-            if 2 * bytes(deltas) >= bytes(whole) || 8 * page_bytes <= 7 * bytes(whole) {
+            if is_long || 2 * bytes(deltas) >= bytes(whole) || 8 * page_bytes <= 7 * bytes(whole) {
                 pages.push((merge.key.clone(), merge.key.len() as u64 + page_bytes));
             }
         }

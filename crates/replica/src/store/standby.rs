@@ -8,7 +8,7 @@ use loom_units::{LogIndex, Moment};
 
 use super::segments::Segments;
 use super::tail::Tail;
-use super::warm::{WarmPage, WarmSet};
+use super::warm::WarmSet;
 use crate::Reader;
 
 /// A turn builds about so many pages, or so many bytes of them. A takeover waits for the step that is under way.
@@ -83,15 +83,13 @@ impl Standby {
             set.build_next(|key| {
                 has_capacity.then(|| built += 1)?;
                 // A page that can't be read stays cold. The engine's own read then finds out what is wrong.
-                let (mut run, deltas) = if self.tail.supersedes(key) {
-                    Default::default()
-                } else {
-                    segments.read_page(reader, key).ok()?
-                };
-                let image_bytes = run.len();
-                self.tail.find(key).into_iter().for_each(|place| self.tail.append_runs(place, &mut run));
-                (read_bytes, from_segments) = (read_bytes + run.len(), from_segments + usize::from(image_bytes > 0));
-                Some(WarmPage { cells: Cells::from_run(&run).ok()?, image_bytes, deltas })
+                let (mut runs, mut none) = (Vec::new(), Segments::default());
+                self.tail.find(key).into_iter().for_each(|place| self.tail.append_runs(place, &mut runs));
+                let segments = if self.tail.supersedes(key) { &mut none } else { &mut segments };
+                let page = segments.build_page(reader, key, &runs).ok()?;
+                read_bytes += page.image_bytes + runs.len();
+                from_segments += usize::from(page.image_bytes > 0);
+                Some(page)
             });
         }
         self.is_warm = !set.has_pages_to_build() && from_segments <= FEW_PAGES;

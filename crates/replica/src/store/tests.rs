@@ -6,19 +6,20 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use loom_pages::{Batch, Write, fold};
+use loom_pages::{Batch, Series, SeriesItem, Write, fold};
 use loom_units::{LogIndex, Random, ShardId, Term};
 
 use super::{Notes, Older, Rewriter, Segment, SegmentIds, Segments, Sizes, Spare, Tail, count_garbage};
 use crate::renewal::Renewal;
 use crate::{DiskError, Fullness, LogEntry, Reader, SegmentId};
 
-const SIZES: Sizes = Sizes { block: 64, piece: 256, segment: 8 << 10 };
+const SIZES: Sizes = Sizes { block: 64, piece: 256, segment: 8 << 10, image: 8 << 10 };
 const PERIOD: Duration = Duration::from_secs(1000);
 const ALL_AMPLE: Spare = Spare {
     chain_bytes: 1 << 20,
     cleaning: 1 << 20,
     stale_segments: 0,
+    sheltered_segments: 0,
     copying: 1 << 20,
     whole_pages: 1 << 20,
     small_pages: 1 << 20,
@@ -229,5 +230,131 @@ fn a_chunk_of_long_outputs_frees_its_room_once_the_last_has_aged() {
             shard.checkpoint(Spare { fullness: Fullness::Full, ..ALL_AMPLE });
         }
         assert_eq!(shard.segments.iter().map(|segment| segment.weight()).sum::<u64>(), 0);
+    }
+}
+
+const LARGE_PAGE: &str = "/a:1/";
+const LARGE_PAGE_BYTES: u64 = 100_000;
+/// No checkpoint has room for a fifth of that page.
+const CRAMPED: Spare =
+    Spare { cleaning: 8000, copying: 10_000, whole_pages: 10_000, largest_item: 19_000, ..ALL_AMPLE };
+
+impl Shard {
+    /// Sets these of the large page's hundred cells, four in each checkpoint. Returns the most that the segments weighed.
+    fn overwrite(&mut self, cells: impl Iterator<Item = usize>, value: &[u8], spare: Spare) -> u64 {
+        let weight_after = |some: &[usize]| {
+            some.iter().for_each(|cell| self.write(LARGE_PAGE, Write::Put(&[(cell % 100) as u8], value)));
+            assert!(self.checkpoint(spare) < 2 * spare.largest_item.max(5000));
+            self.weight()
+        };
+        Vec::from_iter(cells).chunks(4).map(weight_after).max().unwrap()
+    }
+
+    fn weight(&self) -> u64 {
+        self.segments.iter().map(|segment| segment.weight()).sum()
+    }
+}
+
+#[test]
+fn a_page_that_is_too_large_to_fold_keeps_to_a_multiple_of_its_size() {
+    let most = Shard::new().overwrite((0..100).chain((0..2000).map(|nth| nth * 7 % 90)), &[1; 1000], CRAMPED);
+    assert!(most < 5 * LARGE_PAGE_BYTES + 20_000, "its images weighed {most}");
+}
+
+#[test]
+fn a_new_leader_shrinks_a_bloated_page_that_nobody_writes() {
+    for spare in [CRAMPED, ALL_AMPLE] {
+        let mut shard = Shard::new();
+        for first in (0..1200).step_by(4) {
+            // A checkpoint that can't read only adds deltas, and leaves no notes.
+            shard.files.reads_until_failure.set(Some(0));
+            shard.overwrite(first..first + 4, &[1; 1000], spare);
+        }
+        assert!(shard.weight() > 12 * LARGE_PAGE_BYTES);
+        (0..3).for_each(|_| _ = shard.checkpoint(spare));
+        assert!(shard.weight() < 2 * LARGE_PAGE_BYTES, "its images weigh {}", shard.weight());
+    }
+}
+
+#[test]
+fn emptying_half_of_a_page_that_is_too_large_to_fold_frees_room_on_a_full_disk() {
+    let mut shard = Shard::new();
+    (0..100).for_each(|cell| shard.write(LARGE_PAGE, Write::Put(&[cell], &[1; 1000])));
+    shard.checkpoint(ALL_AMPLE);
+    shard.overwrite((0..100).step_by(2), &[], CRAMPED);
+    for _ in 0..20 {
+        assert!(shard.checkpoint(Spare { fullness: Fullness::Full, ..CRAMPED }) < CRAMPED.largest_item);
+    }
+    assert!(shard.weight() < LARGE_PAGE_BYTES * 2 / 3, "its images weigh {}", shard.weight());
+}
+
+#[test]
+fn a_renewal_erases_from_a_page_that_is_too_large_to_fold() {
+    for is_whole in [false, true] {
+        let (mut shard, secret) = (Shard::new(), b"a secret");
+        shard.write(LARGE_PAGE, Write::Put(secret, secret));
+        if is_whole {
+            (0..100).for_each(|cell| shard.write(LARGE_PAGE, Write::Put(&[cell], &[1; 1000])));
+        } else {
+            shard.overwrite(0..100, &[1; 1000], CRAMPED);
+        }
+        shard.checkpoint(ALL_AMPLE);
+        shard.write(LARGE_PAGE, Write::Remove(secret));
+        shard.checkpoint(CRAMPED);
+        let steps = shard.renew(CRAMPED);
+        assert!(steps.iter().all(|&bytes| bytes < 2 * CRAMPED.largest_item), "{steps:?}");
+        for segment in &shard.segments {
+            let images = Segments::new([segment.clone()]).read_all(&shard.files).unwrap();
+            assert!(images.values().all(|image| !image.windows(secret.len()).any(|bytes| bytes == secret)));
+        }
+    }
+}
+
+#[test]
+fn a_bloated_page_is_never_in_memory_with_all_its_images() {
+    let (mut shard, no_room) = (Shard::new(), Spare { copying: 0, whole_pages: 0, largest_item: 0, ..ALL_AMPLE });
+    for round in 0..12 {
+        shard.write(LARGE_PAGE, Write::Put(b"cell", &vec![round; 500_000]));
+        shard.checkpoint(no_room);
+    }
+    assert!(shard.weight() > 6_000_000 && shard.runs()[LARGE_PAGE.as_bytes()].capacity() < 1_000_000);
+}
+
+fn series_of(number: u64) -> Vec<u8> {
+    let mut series = Vec::new();
+    Series::new(0, 0, 0).encode(&mut series);
+    SeriesItem { number: number + 1, time: 0, bytes: b"item" }.encode(&mut series);
+    series
+}
+
+#[test]
+fn large_pages_outlast_any_writes_with_any_room() {
+    for seed in 0..60 {
+        let (mut shard, mut random) = (Shard::new(), Random(seed));
+        for _ in 0..150 {
+            for _ in 0..random.below(16) {
+                let page = ["/a:1/", "/a:2/", "!table"][random.below(3) as usize];
+                let key = [random.below(12) as u8, random.below(5) as u8];
+                let value = vec![random.below(256) as u8; [0, 40, 700, 1500][random.below(4) as usize]];
+                let (shared, series) = ([key[0], 9], series_of(random.below(20)));
+                let write = match random.below(400) {
+                    0 => Write::ERASE,
+                    1..8 => Write::Clear(&key[..1]),
+                    8..50 => Write::Remove(&key),
+                    50..55 => Write::Remove(&shared),
+                    55..70 => Write::SURVEY,
+                    70..130 => Write::Join(&shared, &series),
+                    _ => Write::Put(&key, &value),
+                };
+                shard.write(page, write);
+            }
+            shard.notes.take_if(|_| random.below(20) == 0);
+            shard.files.reads_until_failure.set((random.below(20) == 0).then(|| random.below(600)));
+            shard.now_ms += random.below(60_000);
+            let [copying, whole_pages, largest_item] =
+                [(); 3].map(|()| [3, 3000, 9000, 30_000][random.below(4) as usize]);
+            let fullness = [Fullness::Ample, Fullness::Full][random.below(2) as usize];
+            shard.checkpoint(Spare { copying, whole_pages, largest_item, fullness, ..CRAMPED });
+        }
     }
 }

@@ -232,11 +232,17 @@ impl Log {
     }
 
     /// Gives back what purges leave, for a disk that is short of room: the spare files, and the copies of trimmed entries.
-    /// The engine counts those and does not weigh them, so beside many small copies that live on it keeps large ones for good.
+    /// It also purges a log that is too small for that to be due, since that may be as large as the disk's reserve.
+    /// The engine counts copies and does not weigh them, so beside many small ones that live on it keeps large ones for good.
     pub(crate) fn shrink(&self) -> Result<(), DiskError> {
         self.yield_to_writes();
         self.change(|Opened { engine, files }| {
             let remove_purged = || files.remove_purged(0).map_err(|error| classify(&error));
+            remove_purged()?;
+            if files.live_bytes().map_err(|error| classify(&error))?[APPEND] > self.purge_bytes / 8 {
+                let _copying = self.lock_copying();
+                engine.purge_expired_files().map_err(convert)?;
+            }
             remove_purged()?;
             if files.live_bytes().map_err(|error| classify(&error))?[REWRITE] > self.purge_bytes / 4 {
                 let _copying = self.lock_copying();

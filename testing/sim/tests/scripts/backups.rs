@@ -212,7 +212,6 @@ fn fill(leaves: usize) -> Result<(Simulation<Grove>, usize), Violation> {
 }
 
 #[test]
-#[should_panic(expected = "the snapshot was lost")]
 fn disks_that_are_full_give_a_backup() {
     let (mut grove, _) = fill(usize::MAX).unwrap();
     grove.cut_backup().unwrap();

@@ -518,8 +518,17 @@ fn disks_that_shrink_while_deltas_are_owed_serve_reads_and_deletions() -> Verdic
 /// With little memory the store keeps the writes, and its checkpoint of deltas is only about a hundredth of the pages.
 #[test]
 fn disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions() -> Verdict {
-    for (resident_bytes, begun_share) in [(1 << 30, 20), (16 << 10, 400)] {
-        let mut orchard = orchard_that_owes(SETTLED_LEAVES, LEAF_BYTES / 2, resident_bytes)?;
+    let keeping = |resident_bytes| orchard_that_owes(SETTLED_LEAVES, LEAF_BYTES / 2, resident_bytes);
+    // With the usual settings, a page is kept once it has been written twice over.
+    let rewritten = |resident_bytes| -> Result<Orchard, Violation> {
+        let mut orchard = touched_orchard(Shape::of(NODES), SETTLED_LEAVES, LEAF_BYTES / 2, resident_bytes)?;
+        let thrice = |leaf: usize| (1..=3).map(|round| Step::Noise(LEAF_BYTES / 2 + 32 * round + leaf)).collect();
+        orchard.run((0..30).map(|leaf| Step::Call(leaf.to_string(), thrice(leaf))).collect())?;
+        Ok(orchard)
+    };
+    let (ample, scant) = (1 << 30, 16 << 10);
+    let cases = [(keeping(ample)?, 20), (keeping(scant)?, 400), (rewritten(ample)?, 20), (rewritten(scant)?, 20)];
+    for (case, (mut orchard, begun_share)) in cases.into_iter().enumerate() {
         let held = orchard.most_held();
         (0..NODES).for_each(|node| orchard.grove.cluster.slow_disk(node, Some(ms(20))));
         let has_begun = (0..10_000).find_map(|_| match orchard.grove.run_for(ms(10)) {
@@ -528,7 +537,7 @@ fn disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions() -> Verdict 
         });
         has_begun.expect("a checkpoint begins")?;
         assert!(orchard.most_held() < held + held / 2, "most of the checkpoint is still to come");
-        assert!(serves_with_only(orchard, held)?, "nothing is served with {resident_bytes} bytes of memory");
+        assert!(serves_with_only(orchard, held)?, "nothing is served in case {case}");
     }
     Ok(())
 }
@@ -536,8 +545,12 @@ fn disks_that_shrink_during_a_checkpoint_serve_reads_and_deletions() -> Verdict 
 /// The log holds 64 KB of new data, which no delta makes smaller.
 #[test]
 fn disks_that_another_program_fills_just_after_new_data_serve_reads_and_deletions() -> Verdict {
-    for free in [160 << 10, 0] {
-        let mut orchard = orchard_that_owes(1, LEAF_BYTES, 1 << 30)?;
+    for (free, keeps_pages) in [(160 << 10, true), (0, true), (160 << 10, false), (0, false)] {
+        let mut orchard = if keeps_pages {
+            orchard_that_owes(1, LEAF_BYTES, 1 << 30)?
+        } else {
+            touched_orchard(Shape::of(NODES), 1, LEAF_BYTES, 1 << 30)?
+        };
         orchard.run(vec![Step::Noise(64 << 10)])?;
         // The last two followers get the entry a little later.
         orchard.grove.run_for(ms(100))?;
@@ -564,7 +577,14 @@ fn disks_that_shrink_below_what_new_data_needs_serve_reads_and_deletions() {
 #[test]
 fn the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks() -> Verdict {
     let mut shape = Shape { tolerate: 0, ..Shape::of(1) };
+    assert!(leaders_after_the_only_disk_shrinks(shape.clone())?.len() <= 3);
     keep_every_page(&mut shape);
+    assert_eq!(leaders_after_the_only_disk_shrinks(shape)?, [Some(0), None, Some(0)]);
+    Ok(())
+}
+
+/// A deletion must be served afterwards.
+fn leaders_after_the_only_disk_shrinks(mut shape: Shape) -> Result<Vec<Option<usize>>, Violation> {
     shape.tuning.resident_bytes = 1 << 30;
     shape.tuning.replicas.checkpoint_log_bytes = 256 << 10;
     shape.tuning.replicas.message_bytes = 4 << 10;
@@ -585,9 +605,8 @@ fn the_only_replica_of_a_shard_ends_one_term_when_its_disk_shrinks() -> Verdict 
         leaders.push(orchard.grove.cluster.leader(shard));
     }
     leaders.dedup();
-    assert_eq!(leaders, [Some(0), None, Some(0)]);
     orchard.run(vec![Step::Delete("1".into())])?;
-    orchard.grove.finish()
+    orchard.grove.finish().map(|()| leaders)
 }
 
 /// All that the leaves hold is in deltas, so the segment with their first images weighs next to nothing.
@@ -607,5 +626,38 @@ fn a_renewal_fits_the_disks_when_contexts_have_grown_after_their_first_checkpoin
         orchard.assert_within_budget();
     }
     orchard.run(touch(0..1))?;
+    orchard.grove.finish()
+}
+
+#[test]
+fn a_context_that_is_too_large_for_the_engine_to_keep_takes_a_few_times_its_size() -> Verdict {
+    const BYTES: usize = 40 << 10;
+    let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), 0)?;
+    for round in 0..60 {
+        orchard.run(vec![Step::Noise(BYTES + round)])?;
+        orchard.grove.run_for(ms(500))?;
+        assert!(orchard.most_held() < 6 * BYTES as u64, "{} bytes after {round} rounds", orchard.most_held());
+    }
+    orchard.grove.finish()
+}
+
+#[test]
+fn full_disks_judge_a_deletion_across_shards_as_a_whole() -> Verdict {
+    let mut orchard = Orchard::plant(1 << 30, Some(DISK_BYTES), 300)?;
+    let at_c = |steps| Step::Call("c".into(), steps);
+    orchard.run(vec![at_c(grow(0))])?;
+    orchard.grove.run_for(ms(9000))?;
+    orchard.grove.place(&path("/branch:a/branch:c"), SECOND)?;
+    orchard.shrink_disks()?;
+    // Each adds a little at the shard where it does not delete.
+    orchard.run(vec![Step::Mix(1), at_c(vec![Step::Delete("0".into())])])?;
+    orchard.run(vec![at_c(vec![Step::Mix(2)]), Step::Delete("0".into())])?;
+    // This one says more about an empty context than it frees.
+    orchard.run(vec![at_c(vec![Step::Delete("a".into()), Step::Emit(3), Step::Send(4, 1)])])?;
+    let growing = orchard.grove.submit(orchard.client, GroveEvent::Run(orchard.branch.clone(), vec![at_c(grow(1))]));
+    orchard.grove.run_for(ms(2000))?;
+    assert!(orchard.grove.outcome(growing).is_none());
+    orchard.lift_limits();
+    assert!(committed(&orchard.grove.reply(growing)?));
     orchard.grove.finish()
 }

@@ -86,6 +86,11 @@ pub(super) fn hand(world: &mut Standalone, message: Incoming) {
 pub(super) fn send(world: &mut Standalone, method: &str, number: u64) {
     let (client, at) = (format!("{method}{number}").into(), world.now.unix_ms);
     let call = Call { client, seq: 1, at, ack: 0, to: Path::root(), event: method.into(), args: args(&number) };
+    send_call(world, number, call);
+}
+
+pub(super) fn send_call(world: &mut Standalone, number: u64, call: Call) {
+    let at = call.at;
     let request = Request {
         id: RequestId(number),
         purpose: Purpose::Event,

@@ -61,18 +61,20 @@ impl Replica {
             }
             // On a full disk a checkpoint trims the log that a snapshot needs, and the follower would have to start over.
             None if self.is_snapshot_advancing(now) => None,
-            None if is_disk_full => Some(step.min((self.idle_cleaning_due(checkpoints), CheckpointReason::Disk))),
+            None if is_disk_full || checkpoints.has_pages_to_thin() => {
+                Some(step.min((self.idle_cleaning_due(checkpoints), CheckpointReason::Disk)))
+            }
             None => Some(step),
         }
     }
 
-    /// Only checkpoints clean, so on a full disk even an idle shard makes them for as long as they free something. If they
-    /// have left garbage, they lacked the room or could not read. No write need come when that ends, so it tries ever more seldom.
+    /// Only checkpoints clean, so on a full disk, or to thin a page, even an idle shard makes them while they free something.
+    /// If they have left garbage, they lacked the room or could not read. No write need come when that ends, so it tries ever more seldom.
     fn idle_cleaning_due(&self, checkpoints: &Checkpoints) -> Moment {
         let (latest, settings) = (self.store.latest(), &self.host.settings);
         let pause = match checkpoints.fruitless.checked_sub(FRUITLESS_PASSES) {
             None => settings.heartbeat,
-            Some(_) if latest.garbage_weight() == Some(0) => return Moment::NEVER,
+            Some(_) if latest.garbage_weight() == Some(0) && !checkpoints.has_pages_to_thin() => return Moment::NEVER,
             Some(tries) => settings.heartbeat * (2 << tries.min(MAX_DOUBLINGS - 1)),
         };
         checkpoints.last_begun + pause
