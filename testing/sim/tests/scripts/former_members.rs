@@ -9,7 +9,11 @@ use crate::stage::*;
 #[test]
 fn a_zone_may_be_lost_at_each_step_of_a_move_within_it() -> Verdict {
     let mut sizes = Vec::new();
-    for step in 0..20 {
+    for step in 0..60 {
+        // The replacement begins only once the lead has been handed over, however long that takes.
+        if step >= 20 && sizes.contains(&6) {
+            break;
+        }
         let mut stage = stage_in(&Shape::of(9))?;
         for node in 0..9 {
             stage.cluster.kill(node);
