@@ -11,7 +11,7 @@ A full disk cleans all the time, and a replica that is short of room lets go of 
 ## Fix
 While a leader has a cut that began on disks short of room, it cleans none of that cut's segments. That ends below half of the reserve, and a renewal takes them all the same.
 
-A cut that began with ample room is still given up if rewriting then uses that up. Events would otherwise be refused for a backup, and `a_cut_keeps_segments_that_have_been_cleaned_until_events_need_the_room` forbids that.
+A cut that a backup has claimed now lasts until the disk is full, even if it is unread. A script lost one at 69%, in a moment when the log was long. A cut that began with ample room is still given up if rewriting fills the disk. Events would otherwise be refused for a backup, and `a_cut_keeps_segments_that_have_been_cleaned_until_events_need_the_room` forbids that.
 
 ## Test
 `backups::disks_that_are_full_give_a_backup`, which is no longer expected to fail.

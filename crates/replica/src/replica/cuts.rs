@@ -47,7 +47,6 @@ struct Cut {
     copied: Option<Arc<[Bytes]>>,
     copied_bytes: usize,
     is_claimed: bool,
-    is_read: bool,
     /// Whether the disks were short of room from its start, so that it could keep no segment that is cleaned.
     began_cramped: bool,
     lease_end: Moment,
@@ -147,7 +146,7 @@ impl Replica {
         let place = self.cuts.place_of(name)?;
         self.copy_tail(place);
         let cut = &mut self.cuts.0[place];
-        cut.is_read = true;
+        cut.is_claimed = true;
         let tail = cut.copied.clone().filter(|_| self.store.saved().entry >= cut.manifest)?;
         Some(CutPages { shard: self.shard, segments: cut.segments.clone(), tail, pages: None })
     }
@@ -179,7 +178,6 @@ impl Replica {
                     copied: None,
                     copied_bytes: 0,
                     is_claimed: false,
-                    is_read: false,
                     began_cramped,
                     lease_end: now + CUT_LEASE,
                     outlived_since: None,
@@ -228,7 +226,8 @@ impl Replica {
     fn end_of_cut(&self, cut: &Cut) -> Moment {
         let Some(since) = cut.outlived_since else { return cut.lease_end };
         // Events need the room more than a backup does, which has other replicas to read from.
-        let lacks_capacity = self.host.budget.fullness() >= if cut.is_read { Fullness::Full } else { Fullness::Tight };
+        let lacks_capacity =
+            self.host.budget.fullness() >= if cut.is_claimed { Fullness::Full } else { Fullness::Tight };
         if lacks_capacity && cut.segments.iter().any(|file| !self.store.saved().segments.contains(file)) {
             return since;
         }
