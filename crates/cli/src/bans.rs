@@ -24,15 +24,20 @@ pub(crate) struct BanArgs {
 pub(crate) async fn ban(BanArgs { subject, duration }: BanArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let seconds = duration.map(|duration| duration.as_secs());
     ensure!(seconds != Some(0), "--for must be a second or more. `loom unban` lifts a ban");
-    let answer = cluster.operator()?.post("bans", &json!({"subject": subject, "seconds": seconds})).await?;
+    let answer = change("bans", &subject, seconds, cluster).await?;
     screen.show(&answer, |ban| format!("{subject} is banned until {}. Its connections end within 2 s.", end_of(ban)))
 }
 
 pub(crate) async fn unban(subject: &str, cluster: &Connection, screen: Screen) -> Result<()> {
-    let known: Value = cluster.operator()?.get("bans", &[("subject", subject)]).await?;
-    let answer =
-        cluster.operator()?.post("bans/lift", &json!({"subject": subject, "version": known["version"]})).await?;
+    let answer = change("bans/lift", subject, None, cluster).await?;
     screen.show(&answer, |_| format!("{subject} is not banned."))
+}
+
+/// Names the version that it replaces, so that a request which is held up on its way can't undo a later one.
+async fn change(endpoint: &str, subject: &str, seconds: Option<u64>, cluster: &Connection) -> Result<Value> {
+    let operator = cluster.operator()?;
+    let known: Value = operator.get("bans", &[("subject", subject)]).await?;
+    Ok(operator.post(endpoint, &json!({"subject": subject, "seconds": seconds, "version": known["version"]})).await?)
 }
 
 pub(crate) async fn list(cluster: &Connection, screen: Screen) -> Result<()> {

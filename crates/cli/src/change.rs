@@ -177,10 +177,11 @@ enum Place {
 
 pub(crate) async fn rules(args: RulesArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let operator = cluster.operator()?;
-    let answer = match args.place.and_then(|place| place.to_possible_value()) {
-        Some(place) => {
+    let answer = match args.target.zip(args.place.and_then(|place| place.to_possible_value())) {
+        Some((target, place)) => {
+            let known: Value = operator.get("rules", &[("target", &target)]).await?;
             operator
-                .post("rules", &json!({"target": args.target, "place": place.get_name(), "node": args.node}))
+                .post("rules", &json!({"target": target, "place": place.get_name(), "node": args.node, "version": known["version"]}))
                 .await?
         }
         None => operator.get("rules", &[]).await?,

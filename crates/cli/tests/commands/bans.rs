@@ -110,3 +110,17 @@ pub(crate) fn a_command_that_would_leave_them_out_gets_no_backup() {
     assert!(format!("{:?}", ask()).contains("would leave out"), "{:?}", ask());
     game.back_up("/");
 }
+
+pub(crate) fn a_ban_or_a_rule_that_was_held_up_replaces_no_later_one() {
+    let game = Game::with_farms("first", &[]);
+    for (held_up, later, list, listed) in [
+        ("ban mallory --for 1h", "ban mallory", "bans", "it is lifted"),
+        ("ban mallory", "unban mallory", "bans", "Nobody is banned"),
+        ("rules farm apart", "rules farm with_owner", "rules", "with_owner"),
+    ] {
+        let paused = Paused::start(&game.loom, held_up, |sent| sent.contains("POST "));
+        game.loom.says(later, "");
+        assert_eq!(paused.finish().0, 1, "{held_up}");
+        game.loom.says(list, listed);
+    }
+}

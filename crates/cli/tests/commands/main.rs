@@ -118,6 +118,7 @@ fn main() -> ExitCode {
         bans::as_many_as_a_cluster_keeps_go_through_a_series_and_a_rescue,
         bans::a_subtree_brings_them_along_but_none_that_was_lifted_here,
         bans::an_operator_whom_the_backup_bans_is_refused_before_anything_changes,
+        bans::a_ban_or_a_rule_that_was_held_up_replaces_no_later_one,
         bans::an_unban_that_was_held_up_lifts_no_later_ban,
         cut_off::commands_go_past_a_node_that_is_cut_off,
         cut_off::commands_go_past_a_node_that_has_met_nobody,

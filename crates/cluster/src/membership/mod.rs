@@ -297,8 +297,8 @@ impl Membership {
     }
 
     /// Call this now and then, with the cluster's time.
-    pub fn forget_old_bans(&mut self, unix_ms: u64) {
-        self.state.directory.forget_old_bans(unix_ms);
+    pub fn forget_old_directives(&mut self, unix_ms: u64) {
+        self.state.directory.forget_old_directives(unix_ms);
     }
 
     /// Whether every rule, ban and kind in the directory, and its gate, has been in an [`Action::Save`].

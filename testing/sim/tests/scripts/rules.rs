@@ -78,3 +78,17 @@ fn rules_that_change_while_all_their_keepers_are_replaced_outlast_those() -> Ver
     assert_eq!(ask(&mut stage, 7, json!({}))?.1, json!({"rules": [pin(room)]}));
     Ok(())
 }
+
+#[test]
+fn only_rules_that_are_in_force_count_against_their_limit() -> Verdict {
+    let mut stage = Stage::found(&loom_sim::Shape { tolerate: 0, ..loom_sim::Shape::of(1) }, 1)?;
+    let mut set = |number: usize, place: &str| {
+        let request = stage.ask(0, "rules", json!({"target": format!("kind{number}"), "place": place}));
+        stage.run_until("an answer", |stage| stage.answer(request).is_some()).unwrap();
+        stage.answer(request).unwrap().status
+    };
+    for number in 0..=4096 {
+        assert_eq!([set(number, "apart"), set(number, "default")], [200; 2], "after {number} rules");
+    }
+    Ok(())
+}

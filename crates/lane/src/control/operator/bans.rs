@@ -57,18 +57,6 @@ pub(super) fn directive(
     Ok(Directive::Ban { subject, until_ms })
 }
 
-/// A request that was held up on its way must not lift a ban that has been made since.
-pub(super) fn lift(subject: &str, version: u64, directory: &Directory) -> Result<Directive, ApiError> {
-    if directory.ban(subject).is_some_and(|ban| ban.version > version && ban.until_ms > 0) {
-        return Err(ApiError::new(
-            409,
-            "banned_again",
-            "the subject has been banned again meanwhile, and stays banned",
-        ));
-    }
-    directive(subject.into(), 0, 0, directory)
-}
-
 /// A backup's ban. Whatever is decided about its subject in this cluster outranks it, whether earlier or later.
 pub(super) fn restored(Ban { subject: text, until }: Ban) -> Result<BanRecord, ApiError> {
     Ok(BanRecord { subject: subject(&text)?.into(), version: 1, until_ms: until.unwrap_or(u64::MAX) })

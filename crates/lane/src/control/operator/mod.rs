@@ -15,7 +15,9 @@ mod status;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_cluster::{Directive, Directory, InitError, Membership, NodeRecord, Overview, Place, ShardState, Why};
+use loom_cluster::{
+    Directive, Directory, InitError, MAX_RULES, Membership, NodeRecord, Overview, Place, ShardState, Why,
+};
 use loom_engine::{AdminOp, ExportError, PackedStretch};
 use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
@@ -40,7 +42,8 @@ use status::Survey;
 /// More open requests than this are answered `overloaded`.
 const MAX_TASKS: usize = 256;
 /// Rules are gossiped to every node and never forgotten, so there can't be one for each context.
-const MAX_RULES: usize = 4096;
+/// The removal of a rule is remembered for a week, since a node that was away may bring the rule back.
+const MAX_RULES_WITH_REMOVED: usize = 8 * MAX_RULES;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 const QUERY_LIMIT: Duration = Duration::from_secs(1);
 /// `status` must be quick in a sick cluster too, so it waits only this long for the names of nearly full contexts.
@@ -335,9 +338,11 @@ impl OperatorApi {
                 (Work::Query(ClusterQuery::begin(task_id, question, asked, directory, effects)), QUERY_LIMIT)
             }
             Request::Consult(wish) => consult(wish),
-            Request::SetRule { target, place } => consult(Wish::Direct(rule_change(target, place, directory)?)),
-            Request::Ban { subject, seconds } => {
-                consult(Wish::Direct(bans::directive(subject, seconds, unix_ms, directory)?))
+            Request::SetRule { target, place, version } => {
+                consult(Wish::Direct(rule_change(target, place, directory)?, version))
+            }
+            Request::Ban { subject, seconds, version } => {
+                consult(Wish::Direct(bans::directive(subject, seconds, unix_ms, directory)?, version))
             }
             Request::ConsultAt(topic, shards) => (Work::Consult(Consultation::at(topic, shards)), LOOKUP_LIMIT),
             Request::ReadBackup(read) => (Work::Backup(BackupRead::new(read)), LOOKUP_LIMIT),
@@ -544,7 +549,12 @@ fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> R
     if let Some(Place::Pinned(name)) = &place {
         known_node(directory, name)?;
     }
-    if directory.rule(&target).is_none() && directory.rules().count() >= MAX_RULES {
+    if directory.rule(&target).is_none() && directory.rules().count() >= MAX_RULES_WITH_REMOVED {
+        let why = format!("{MAX_RULES_WITH_REMOVED} targets have had a rule in the last week. Give rules to kinds");
+        return Err(ApiError::bad_request(why));
+    } else if place.is_some()
+        && directory.rules().filter(|it| it.place.is_some() && it.target != target).count() >= MAX_RULES
+    {
         return Err(ApiError::bad_request(format!("there can be rules for {MAX_RULES} targets at most")));
     }
     Ok(Directive::Rule { target, place })

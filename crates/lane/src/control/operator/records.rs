@@ -15,12 +15,10 @@ use crate::network::control_message::TaskId;
 #[derive(Debug, PartialEq)]
 pub(super) enum Wish {
     Read(Topic),
-    Direct(Directive),
-    /// Lifts the subject's ban, unless that no longer has this version.
-    Lift {
-        subject: String,
-        version: u64,
-    },
+    /// That of one target.
+    ReadRule(String),
+    /// With the latest version that it may replace. A request that was held up on its way must not undo a later one.
+    Direct(Directive, u64),
     RestoreBans(Vec<BanRecord>),
     RememberKinds(Vec<Kind>),
     SetRestoring(bool),
@@ -36,8 +34,8 @@ impl Consultation {
     pub(super) fn new(wish: Wish) -> Self {
         let topic = match &wish {
             Wish::Read(topic) => topic.clone(),
-            Wish::Direct(directive) => directive.topic(),
-            Wish::Lift { subject, .. } => Topic::Ban(subject.clone()),
+            Wish::Direct(directive, _) => directive.topic(),
+            Wish::ReadRule(_) => Topic::Rules,
             Wish::RestoreBans(_) => Topic::Bans,
             Wish::RememberKinds(_) => Topic::Schemas,
             Wish::SetRestoring(_) => Topic::Gate,
@@ -69,12 +67,22 @@ impl Consultation {
     /// Makes the change here, now that the directory has all that it must outrank.
     fn publish(&self, now: Now, membership: &mut Membership) -> Result<Option<Errand>, ApiError> {
         let records = match &self.wish {
-            Wish::Read(_) => return Ok(None),
-            Wish::Direct(directive) => vec![membership.direct(now, directive)],
-            Wish::Lift { subject, version } => {
-                let lift = bans::lift(subject, *version, membership.directory())?;
-                vec![membership.direct(now, &lift)]
+            Wish::Read(_) | Wish::ReadRule(_) => return Ok(None),
+            Wish::Direct(directive, version) if directive.is_overtaken(*version, membership.directory()) => {
+                return Err(match directive {
+                    Directive::Ban { until_ms: 0, .. } => ApiError::new(
+                        409,
+                        "banned_again",
+                        "the subject has been banned again meanwhile, and stays banned",
+                    ),
+                    _ => ApiError::new(
+                        409,
+                        "changed_meanwhile",
+                        "another change has come first, and stays. List it before you try again",
+                    ),
+                });
             }
+            Wish::Direct(directive, _) => vec![membership.direct(now, directive)],
             Wish::RestoreBans(restored) => {
                 bans::check_room(restored, membership.directory())?;
                 // Word that the world is open reaches the nodes ahead of gossip.
@@ -106,9 +114,13 @@ impl Consultation {
                 listed["version"] = directory.ban(subject).map_or(0, |ban| ban.version).into();
                 listed
             }
-            Wish::Read(Topic::Rules) | Wish::Direct(Directive::Rule { .. }) => status::rules(directory),
-            Wish::Direct(Directive::Ban { subject, until_ms }) => bans::describe(subject, *until_ms),
-            Wish::Lift { subject, .. } => bans::describe(subject, 0),
+            Wish::Read(Topic::Rules) | Wish::Direct(Directive::Rule { .. }, _) => status::rules(directory.rules()),
+            Wish::ReadRule(target) => {
+                let mut listed = status::rules(directory.rule(target));
+                listed["version"] = directory.rule(target).map_or(0, |rule| rule.version).into();
+                listed
+            }
+            Wish::Direct(Directive::Ban { subject, until_ms }, _) => bans::describe(subject, *until_ms),
             Wish::Read(Topic::Gate) | Wish::RestoreBans(_) | Wish::RememberKinds(_) | Wish::SetRestoring(_) => {
                 json!({})
             }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use loom_cluster::{Advice, Directory, Health, InitError, NodeRecord, Overview, Place, ShardState, ShardSummary};
+use loom_cluster::{
+    Advice, Directory, Health, InitError, NodeRecord, Overview, Place, RuleRecord, ShardState, ShardSummary,
+};
 use loom_protocol::Path;
 use loom_protocol::operator::{NodeStatus, Placement};
 use loom_protocol::schema::{Build, Remembered};
@@ -331,8 +333,8 @@ pub(super) fn placement(directory: &Directory, context: &Path, shard: ShardId) -
     Some(answer)
 }
 
-pub(super) fn rules(directory: &Directory) -> Value {
-    let rules = directory.rules().filter_map(|rule| {
+pub(super) fn rules<'a>(rules: impl IntoIterator<Item = &'a RuleRecord>) -> Value {
+    let rules = rules.into_iter().filter_map(|rule| {
         Some(match rule.place.as_ref()? {
             Place::Free => json!({ "target": rule.target, "place": "free" }),
             Place::WithOwner => json!({ "target": rule.target, "place": "with_owner" }),
