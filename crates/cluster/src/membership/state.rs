@@ -10,6 +10,10 @@ use super::message::{Body, Message};
 use super::{Action, FormerCluster, Identity};
 use crate::{ClusterId, Directory, Health, NodeRecord, Record};
 
+/// A node that returns skips to the next multiple of this. So it also outranks the last versions of its earlier run, which only a
+/// node that is cut off may know, and may have called lost.
+const VERSIONS_PER_RUN: u64 = 1 << 10;
+
 #[derive(Debug)]
 pub(super) struct State {
     pub(super) id: NodeId,
@@ -134,13 +138,15 @@ impl State {
     }
 
     fn refute(&mut self, now: Moment, heard: &NodeRecord) {
-        if heard.rank() <= self.own.rank() {
+        let is_of_another_run = heard.generation != self.own.generation;
+        let version = if is_of_another_run { heard.version | (VERSIONS_PER_RUN - 1) } else { heard.version };
+        if (version, heard.generation, heard.health) <= self.own.rank() {
             return;
         }
         if self.own.schema != Some(self.schema) {
             self.own.schema = heard.schema.or(self.own.schema);
         }
-        self.own.version = heard.version;
+        self.own.version = version;
         self.publish_own(now);
     }
 }

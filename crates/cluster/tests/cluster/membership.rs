@@ -227,6 +227,25 @@ fn a_node_that_was_declared_lost_and_came_back_is_only_down_when_it_next_fails()
     }
 }
 
+#[test]
+fn so_it_is_if_only_a_node_that_was_cut_off_knew_its_last_versions_and_the_declaration() {
+    let mut network = Network::founded(5, 1);
+    network.parted = [3, 4].into();
+    for _ in 0..3 {
+        network.nodes[3].lanes[0].handle_refused(network.now, id(4));
+        network.run(1.0);
+    }
+    network.nodes[4].lanes.clear();
+    network.nodes[3].lanes[0].declare_lost(network.now, id(4));
+    network.parted = [3].into();
+    network.wipe(4);
+    network.run(1.0);
+    network.nodes[4].lanes.clear();
+    network.parted.clear();
+    network.run(10.0);
+    assert_eq!(network.directory(0).node(id(4)).unwrap().health, Health::Down);
+}
+
 /// Stops all of 40 nodes but these, the seeds among them, and sees that those left find each other.
 fn survivors_meet(survivors: &[usize], are_restarted: bool) {
     let mut network = Network::founded(40, 1);

@@ -90,3 +90,31 @@ fn a_declaration_is_not_held_against_a_return_that_all_have_forgotten_whatever_t
     }
     Ok(())
 }
+
+/// One or two restart and die, the others reboot, and the dead return once they have been declared lost.
+#[test]
+fn a_cluster_is_soon_whole_when_nodes_return_that_were_declared_lost_just_after_restarts() -> Verdict {
+    for seed in 0..2 {
+        let (mut stage, mut random) = (Stage::found(&Shape::of(5), seed)?, loom_units::Random(seed));
+        for round in 0..12 {
+            let (left, gone) = [0, 1, 2, 3, 4].split_at(4 - round / 2 % 2);
+            gone.iter().for_each(|&node| stage.cluster.kill(node));
+            gone.iter().for_each(|&node| stage.cluster.start(node));
+            stage.run_for(ms(random.below([10, 100, 600][round / 4])))?;
+            gone.iter().for_each(|&node| stage.cluster.kill(node));
+            reboot(&mut stage, left);
+            while declare(&mut stage, round % left.len(), gone)?.body["serving"] != true {
+                stage.run_for(ms(10))?;
+            }
+            for &node in gone {
+                stage.cluster.harm(node, if round % 2 == 1 { Harm::Wipe } else { Harm::None });
+                stage.cluster.start(node);
+            }
+            stage.run_for(ms(5000))?;
+            let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+            let are_up = status["nodes"].as_array().unwrap().iter().all(|node| node["state"] == "up");
+            assert!(status["tolerates"] == 2 && are_up, "seed {seed}, round {round}: {status}");
+        }
+    }
+    Ok(())
+}
