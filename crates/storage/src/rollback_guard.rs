@@ -6,7 +6,7 @@
 //! A replica's mark may be missing, which proves nothing. It must never be *behind*, or it would vouch for an old disk.
 //! So it is removed when it can't be written, and it names the boot that wrote it, in case its directory outlives a
 //! reboot. It is filed by shard (and thus cluster) and node, whichever data directory the node is given: a node that
-//! returns to a directory it used before has an old disk too.
+//! returns to a directory it used before has an old disk too. A fork has its original's shards and names, so a mark also names its cluster.
 //!
 //! Anyone may make a directory in shared memory. Whoever owned this one could remove or forge marks, or have the node
 //! write through a link. So nothing in it is touched unless it belongs to the node's user or to root.
@@ -30,6 +30,8 @@ pub(crate) struct RollbackGuard {
     directory: PathBuf,
     node: NodeId,
     boot: Option<u64>,
+    /// Zero until it is known, and in the marks of earlier releases.
+    cluster: u64,
     files: HashMap<ShardId, (File, FlushMark)>,
 }
 
@@ -42,14 +44,19 @@ impl RollbackGuard {
         {
             return Err(error);
         }
-        Ok(Self { directory, node, boot: present_boot(), files: HashMap::new() })
+        Ok(Self { directory, node, boot: present_boot(), cluster: 0, files: HashMap::new() })
+    }
+
+    /// From the cluster's id as the data directory stores it.
+    pub(crate) fn set_cluster(&mut self, id: &[u8]) {
+        self.cluster = id.try_into().map_or(0, u64::from_le_bytes);
     }
 
     /// The guarded mark of a replica whose recovered and flushed log stands at `found`.
     pub(crate) fn recall(&mut self, shard: ShardId, found: Option<FlushMark>) -> io::Result<Option<FlushMark>> {
         let Some([boot, lineage, serial]) = read(&self.path(shard))? else { return Ok(None) };
         match found {
-            _ if Some(boot) != self.boot => Ok(None),
+            _ if !is_own(boot, self.boot, self.cluster) => Ok(None),
             // The last process died between a write and its record here. The replica may acknowledge that write now.
             Some(found) if found.lineage == lineage && found.serial > serial => {
                 self.record(shard, found).map(|()| Some(found))
@@ -61,7 +68,7 @@ impl RollbackGuard {
     /// After this succeeds, the replica's guarded mark is `mark` or missing.
     pub(crate) fn record(&mut self, shard: ShardId, mark: FlushMark) -> io::Result<()> {
         let Some(boot) = self.boot else { return Ok(()) };
-        let words = [boot, mark.lineage, mark.serial];
+        let words = [boot ^ self.cluster, mark.lineage, mark.serial];
         let bytes = seal(FORMAT, words.iter().flat_map(|word| word.to_le_bytes()).collect());
         self.file(shard, mark).and_then(|file| file.write_all_at(&bytes, 0)).or_else(|_| self.forget(shard))
     }
@@ -100,9 +107,14 @@ impl RollbackGuard {
 }
 
 /// The guarded mark that a node on this machine has left in `directory`, if any. It changes nothing.
-pub(crate) fn peek(directory: &Path, node: NodeId, shard: ShardId) -> Option<FlushMark> {
+pub(crate) fn peek(directory: &Path, cluster: u64, node: NodeId, shard: ShardId) -> Option<FlushMark> {
     let [boot, lineage, serial] = read(&path(directory, node, shard)).ok()??;
-    (Some(boot) == present_boot()).then_some(FlushMark { lineage, serial })
+    is_own(boot, present_boot(), cluster).then_some(FlushMark { lineage, serial })
+}
+
+/// Whether a mark's first word names this boot, and no other cluster.
+fn is_own(word: u64, boot: Option<u64>, cluster: u64) -> bool {
+    boot.is_some_and(|boot| [0, cluster].contains(&(word ^ boot)))
 }
 
 fn present_boot() -> Option<u64> {

@@ -111,7 +111,7 @@ impl StoppedDirectory {
         for (store, shard) in stores {
             let log = if store == store_path(path, shard) { logged.remove(&shard) } else { None };
             let (log, entries) = log.unzip();
-            match saved_replica(&node, shard, &store, &guard, log) {
+            match saved_replica(cluster, &node, shard, &store, &guard, log) {
                 Ok(saved) => {
                     let reader = Files { store, spool: spool.clone(), entries: entries.unwrap_or_default() };
                     replicas.push((saved, Rc::new(reader) as Rc<dyn Reader>));
@@ -141,6 +141,7 @@ fn list_stores(directory: &Path) -> io::Result<Vec<(PathBuf, ShardId)>> {
 }
 
 fn saved_replica(
+    cluster: Option<u64>,
     node: &str,
     shard: ShardId,
     store: &Path,
@@ -149,7 +150,7 @@ fn saved_replica(
 ) -> io::Result<SavedReplica> {
     let (state, entries) = log.map_or((Bytes::new(), None), |log| (log.state, log.entries));
     let (record, segments) = (store::read_record(store, shard)?, store::list_segments(store)?);
-    let guarded_mark = rollback_guard::peek(guard, NodeId::of(node), shard);
+    let guarded_mark = rollback_guard::peek(guard, cluster.unwrap_or(0), NodeId::of(node), shard);
     Ok(SavedReplica { shard, state, entries, record, segments, guarded_mark })
 }
 

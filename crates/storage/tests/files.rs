@@ -114,6 +114,20 @@ fn the_rollback_guard_exposes_an_old_disk_until_a_reboot() {
 }
 
 #[test]
+fn a_namesake_in_another_cluster_does_not_make_an_intact_disk_look_old() {
+    let [original, fork] = [(); 2].map(|()| Machine::new());
+    for (machine, cluster) in [(&original, 1_u64), (&fork, 2)] {
+        let node =
+            support::Running::new(Options { rollback_guard_directory: original.path("guard"), ..machine.options() });
+        node.disk.write_metadata(loom_replica::CLUSTER_ID_METADATA, cluster.to_le_bytes().to_vec());
+        node.outcome();
+        node.log(append(1..=1, 1, cluster));
+        drop(node);
+        assert_eq!(saved(&original).guarded_mark.is_some(), cluster == 1);
+    }
+}
+
+#[test]
 fn a_rollback_guard_that_is_swept_away_under_a_running_node_is_put_back() {
     let machine = Machine::new();
     let running = machine.start();

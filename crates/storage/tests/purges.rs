@@ -98,6 +98,27 @@ fn check_trim(overwritten: RangeInclusive<u64>, trimmed: u64, left: Option<u64>)
 }
 
 #[test]
+fn a_log_that_rots_under_a_running_node_is_damage_to_its_readers_and_takes_further_writes() {
+    let (machine, mut last) = (Machine::new(), 0);
+    let node = machine.start();
+    log_idle(&node, append(1..=9, 1, 1));
+    let file = fs::File::options().write(true).open(&log_files(&machine, "raftlog")[0]).unwrap();
+    file.write_all_at(&[0xa5; 4000], 100).unwrap();
+    assert!(matches!(
+        node.disk.read_entries(IDLE, LogIndex(1)..LogIndex(2), 1),
+        Err(loom_replica::DiskError::Damaged(_))
+    ));
+    // Enough for many purges, each of which tries to copy the rotten entries.
+    for _ in 0..100 {
+        assert!(matches!(node.log(append(last + 1..=last + 100, 1, last)), loom_replica::Outcome::Done));
+        node.log(LogJob::Trim(LogIndex(last + 99)));
+        last += 100;
+    }
+    log_idle(&node, LogJob::Clear);
+    churn(&machine, &node, &mut last);
+}
+
+#[test]
 fn a_log_that_has_lost_any_file_is_set_aside() {
     let (machine, mut last) = (Machine::new(), 0);
     let node = machine.start();

@@ -161,6 +161,7 @@ impl LogWriter {
                     .directory
                     .write_cluster_id(value)
                     .map_err(|error| DiskError::Unavailable(error.to_string()))?;
+                self.rollback_guard.set_cluster(value);
             }
         }
         jobs.iter()
