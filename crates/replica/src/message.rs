@@ -75,6 +75,7 @@ impl Message {
             Body::AskRecoveryVote { .. } => "ask-recovery-vote",
             Body::RecoveryVote => "recovery-vote",
             Body::Pledge => "pledge",
+            Body::Assent => "assent",
             Body::TimeoutNow { .. } => "timeout-now",
             Body::Chunk(_) => "chunk",
             Body::WantChunk { .. } => "want-chunk",
@@ -131,6 +132,8 @@ pub(crate) enum Body {
     },
     /// The sender's disk has the position of this term's first entry, and it votes as if its log ended there.
     Pledge,
+    /// Stands in for a recovery vote, from a replica that can't write: the candidate's log has all that its own has.
+    Assent,
 }
 
 impl Body {
@@ -254,6 +257,17 @@ pub(crate) struct Status {
     /// The memory of the pages that it keeps built, at a leader's recent request.
     pub(crate) warm_bytes: usize,
     pub(crate) sightings: Sightings,
+    pub(crate) voice: Voice,
+}
+
+/// What a replica's disk lets it do in an election.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Voice {
+    Ready,
+    /// A vote or a candidacy of its own waits for a flush.
+    Flushing,
+    /// It has been able to write no promise since its machine booted, and can only [assent](Body::Assent).
+    Mute,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use loom_units::{GenerationId, Liveness, Moment, NodeId, Silence, Term};
 
 use crate::history::Tip;
 use crate::log::Position;
-use crate::message::{Body, Message, NO_GENERATION};
+use crate::message::{Body, Message, NO_GENERATION, Voice};
 use crate::{FlushMark, Members, RecoveryStatus};
 
 /// Beyond this many contacts, the longest silent one that is not a member is forgotten.
@@ -48,6 +48,7 @@ pub(crate) struct LastStatus {
     pub(crate) floor: Position,
     pub(crate) has_leader: bool,
     pub(crate) probed: Position,
+    pub(crate) voice: Voice,
 }
 
 struct Envelope {

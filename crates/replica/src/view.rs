@@ -16,6 +16,9 @@ pub struct View {
     pub members: Members,
     /// Whether a change of membership is under way, so that another would be refused.
     pub changing: bool,
+    /// At a leader, whether some healthy voter has yet to flush that the last change is committed. After a loss of power, that
+    /// voter would count on the replica that has left.
+    pub is_change_unflushed: bool,
     /// Each voter and learner, this replica too.
     pub replicas: Vec<ReplicaView>,
     /// Set while too few replicas may vote for an ordinary election.

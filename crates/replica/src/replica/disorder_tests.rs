@@ -201,6 +201,7 @@ impl Disorder {
                 Body::Status(Box::new(Status {
                     warm_bytes: usize::from(self.one_in(8)),
                     sightings: Default::default(),
+                    voice: crate::message::Voice::Ready,
                     asks,
                     is_voter: true,
 

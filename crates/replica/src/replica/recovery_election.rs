@@ -5,6 +5,7 @@
 //! asks every replica and needs every answer, and commits nothing until all hold its first entry, or have
 //! [pledged](self::pledge) it.
 
+mod assent;
 pub(super) mod declarations;
 mod pledge;
 
@@ -12,7 +13,7 @@ use loom_units::{LogIndex, Moment, NodeId, Silence, Term};
 
 use super::Replica;
 use crate::log::{FOUNDING, Position};
-use crate::message::{Body, Status, Succession};
+use crate::message::{Body, Status, Succession, Voice};
 use crate::outbox::LastStatus;
 use crate::{RecoveryElectionView, RecoveryStatus, payload};
 
@@ -20,7 +21,7 @@ use crate::{RecoveryElectionView, RecoveryStatus, payload};
 pub(super) struct RecoveryElection {
     /// The other replicas that it names.
     named: Vec<NodeId>,
-    /// Those of them that have not voted.
+    /// Those of them that have not voted, and the mute ones that have not [assented](self::assent).
     awaited: Vec<NodeId>,
     /// The voters that it leaves out, since they have been declared lost.
     omitted: Vec<NodeId>,
@@ -48,6 +49,7 @@ struct Tally {
     present: Vec<NodeId>,
     absent: Vec<NodeId>,
     stale: Vec<NodeId>,
+    mute: Vec<NodeId>,
     voting: Vec<NodeId>,
     floor: Position,
     someone_has_leader: bool,
@@ -111,6 +113,7 @@ impl Replica {
             is_founded: self.founding == Founding::Over,
             warm_bytes: self.warming.ends(self.heard).map_or(0, |_| self.warm_bytes()),
             sightings: self.sightings.clone(),
+            voice: self.voice(),
         };
         self.send(to, Body::Status(Box::new(status)));
     }
@@ -149,8 +152,8 @@ impl Replica {
             self.lose_leader(now);
         }
         if let Some(contact) = self.outbox.contact_mut(from) {
-            let Status { floor, has_leader, probed, warm_bytes, .. } = *status;
-            contact.last_status = Some(LastStatus { at: now, floor, has_leader, probed, warm_bytes });
+            let Status { floor, has_leader, probed, warm_bytes, voice, .. } = *status;
+            contact.last_status = Some(LastStatus { at: now, floor, has_leader, probed, warm_bytes, voice });
         }
         self.fence_if_recovering(from);
         self.note_reached(from);
@@ -173,7 +176,14 @@ impl Replica {
 
     fn tally(&self, now: Moment) -> Tally {
         let (floor, probed) = (self.recovery_floor(), self.following.probed);
-        let own = LastStatus { at: now, floor, has_leader: self.leader().is_some(), probed, warm_bytes: 0 };
+        let own = LastStatus {
+            at: now,
+            floor,
+            has_leader: self.leader().is_some(),
+            probed,
+            warm_bytes: 0,
+            voice: self.voice(),
+        };
         let mut tally = Tally::default();
         for &node in &self.members.voters {
             let known = match self.outbox.contact(node) {
@@ -186,6 +196,7 @@ impl Replica {
             };
             tally.present.push(node);
             tally.stale.extend((recovery_status == RecoveryStatus::Stale).then_some(node));
+            tally.mute.extend((last_status.voice == Voice::Mute).then_some(node));
             tally.voting.extend((recovery_status == RecoveryStatus::Trusted).then_some(node));
             tally.floor = tally.floor.max(last_status.floor);
             tally.someone_has_leader |= last_status.has_leader;
@@ -218,12 +229,18 @@ impl Replica {
     fn plan_recovery_election(&self, now: Moment) -> Option<RecoveryElection> {
         let mut tally = self.tally(now);
         let is_allowed = self.holds_lost(&tally.absent) && self.is_within_tolerance(&tally);
+        let is_left_out = |node| tally.absent.contains(&node) || tally.mute.contains(&node);
+        let can_spare_mute = tally.mute.is_empty()
+            || self.founding == Founding::Over
+                && self.members.tolerates(|node| is_left_out(node) || tally.stale.contains(&node));
         let has_best_log = self.log().last() >= tally.floor.max(self.recovery_floor());
         tally.present.retain(|node| *node != self.host.node);
-        (self.needs_recovery_election(&tally) && is_allowed && has_best_log).then(|| RecoveryElection {
-            awaited: tally.present.clone(),
-            named: tally.present,
-            omitted: tally.absent,
+        (self.needs_recovery_election(&tally) && is_allowed && can_spare_mute && has_best_log).then(|| {
+            RecoveryElection {
+                awaited: tally.present.clone(),
+                named: tally.present.into_iter().filter(|node| !tally.mute.contains(node)).collect(),
+                omitted: tally.absent,
+            }
         })
     }
 
@@ -238,6 +255,14 @@ impl Replica {
         awaited.retain(|&node| !is_within_tolerance || !self.holds_lost(&[node]));
         let could_declare_lost = if is_within_tolerance { awaited.clone() } else { Vec::new() };
         Some(RecoveryElectionView { awaited, stale: tally.stale, could_declare_lost, has_lost_too_much })
+    }
+
+    /// Whether no election can end before some voter's flush does. A new one would only give that voter another vote to flush.
+    pub(super) fn awaits_slow_vote(&self, now: Moment) -> bool {
+        let is_flushing = |node| self.recent_status(now, node).is_some_and(|status| status.voice == Voice::Flushing);
+        let voting = self.tally(now).voting;
+        self.members.voters.iter().copied().any(is_flushing)
+            && !self.members.is_quorum(|node| voting.contains(&node) && !is_flushing(node))
     }
 
     /// Starts a recovery election, if one is needed and allowed.
@@ -312,12 +337,18 @@ impl Replica {
                 return self.send_status(from, false);
             }
             self.become_follower(now, term);
-            self.writer.claim_guard();
+            if self.voice() != Voice::Mute {
+                self.writer.claim_guard();
+            }
             self.consensus.cast_recovery_vote(from);
             self.following.recovery_vote_for = candidate;
             self.postpone_election(now);
         }
-        self.outbox.send_after_flush(from, term, Body::RecoveryVote);
+        if self.writer.is_guarded {
+            self.outbox.send_after_flush(from, term, Body::RecoveryVote);
+        } else {
+            self.send(from, Body::Assent);
+        }
     }
 
     pub(super) fn handle_recovery_vote(&mut self, now: Moment, from: NodeId) {

@@ -18,6 +18,7 @@ impl Replica {
             leader: self.leader(),
             members: self.members.clone(),
             changing: self.is_changing(),
+            is_change_unflushed: self.is_change_unflushed(now),
             replicas: self.members.all().map(|node| self.replica_view(now, node)).collect(),
             recovery_election: self.recovery_election_view(now),
             recovery_status: self.durable_recovery_status(),
@@ -28,6 +29,12 @@ impl Replica {
             fullness: self.fullness(),
             counters: self.counters,
         }
+    }
+
+    fn is_change_unflushed(&self, now: Moment) -> bool {
+        let Some(lead) = &self.lead else { return false };
+        let flushed = |node| lead.peer(node).map_or(self.writer.flushed_members_version, |peer| peer.members_version);
+        self.members.voters.iter().any(|&node| flushed(node) < self.members.version && self.is_healthy(now, node))
     }
 
     /// A replica counts as a lost disk until its disk too says that it has caught up.

@@ -159,11 +159,25 @@ fn a_log_with_writes_that_a_salvage_gave_up_is_rebuilt_though_its_replica_has_pl
 }
 
 #[test]
-#[should_panic(expected = "raft-5")]
 fn a_disk_that_fails_every_write_holds_up_no_recovery_election() {
     let mut world = World::five();
     world.nodes[4].is_full = true;
-    assert!(writes_after_a_reboot(world), "raft-5: four sound replicas confirm nothing");
+    assert!(writes_after_a_reboot(world), "four sound replicas confirm nothing");
+}
+
+#[test]
+fn an_election_ends_although_a_voter_that_it_needs_takes_nine_seconds_for_each_flush() {
+    for reboots in [false, true] {
+        let mut world = World::five();
+        if reboots {
+            reboot(&mut world, &ALL);
+        } else {
+            [0, 1].into_iter().for_each(|node| world.kill(node));
+        }
+        world.nodes[4].flush_delay = 36_000;
+        world.run(90_000);
+        assert!(world.leader().is_some(), "after reboots: {reboots}");
+    }
 }
 
 #[test]
@@ -277,4 +291,17 @@ fn a_leaders_recovery_election_on_slow_disks_outlives_a_fault_of_any_voter() {
             world.settle();
         }
     }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "three replicas with room")]
+fn replicas_rejoin_past_a_full_follower_while_another_voter_is_down() {
+    let mut world = World::five();
+    world.use_up_disk(4, true);
+    world.write(100);
+    world.kill(3);
+    reboot(&mut world, &[2]);
+    world.run(30_000);
+    assert_eq!(world.recovery_status(2), Some(RecoveryStatus::Trusted), "three replicas with room confirm nothing");
 }
