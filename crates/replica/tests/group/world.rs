@@ -110,12 +110,16 @@ pub(crate) fn small_settings() -> Settings {
     }
 }
 
-/// These batches leave every page to the store.
-struct NoPages;
+/// The only page that is not left to the store. Its image is always wrong.
+pub(crate) const SPOILT_PAGE: &[u8] = b"spoilt";
 
-impl KeptPages for NoPages {
-    fn image(&self, page: &[u8], _: &[u8], _: usize, _: &mut Vec<u8>) -> Option<Vec<u8>> {
-        panic!("nobody has kept {page:?}")
+struct SpoiltPage;
+
+impl KeptPages for SpoiltPage {
+    fn image(&self, page: &[u8], _: &[u8], _: usize, run: &mut Vec<u8>) -> Option<Vec<u8>> {
+        assert_eq!(page, SPOILT_PAGE, "nobody has kept it");
+        Write::Put(b"never", b"written").encode(run);
+        None
     }
 }
 
@@ -128,7 +132,7 @@ fn make_checkpoints(now: Moment, replica: &mut Replica) -> Moment {
         replica.propose(&[]).unwrap();
         replica.begin_checkpoint(now);
     }
-    replica.advance_checkpoint(now, &NoPages).min(replica.checkpoint_due(now, false))
+    replica.advance_checkpoint(now, &SpoiltPage).min(replica.checkpoint_due(now, false))
 }
 
 impl World {
