@@ -4,9 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BanRecord, Directory, Place, Record, RuleRecord, Topic};
 
-/// So many targets may have a rule at once.
-pub const MAX_RULES: usize = 4096;
-
 /// A change that an operator has asked for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Directive {
