@@ -2,8 +2,9 @@
 
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { chmodSync, mkdtempSync, readdirSync, rmSync } from "node:fs";
+import { chmodSync, closeSync, mkdtempSync, openSync, readdirSync, readFileSync, rmSync } from "node:fs";
 import { type AddressInfo, createServer } from "node:net";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, onTestFinished, test } from "vitest";
@@ -34,7 +35,17 @@ async function startRealm() {
     process.kill(pid, signal);
     return pid;
   };
-  return { addresses, connect, loom, signalHost };
+  /** Only what goes to a file is acknowledged. */
+  const consume = (feed: string, consumer: string) => {
+    const folder = mkdtempSync(join(tmpdir(), "loom-feed-"));
+    onTestFinished(() => rmSync(folder, { recursive: true }));
+    const output = openSync(join(folder, feed), "a");
+    const words = ["feed", feed, "--consumer", consumer, "--address", addresses.join()];
+    execFileSync(build("loom"), words, { stdio: ["ignore", output, "inherit"] });
+    closeSync(output);
+    return readFileSync(join(folder, feed), "utf8");
+  };
+  return { addresses, connect, consume, loom, signalHost };
 }
 
 function launch(program: string, words: string[], options = {}): ChildProcess {
@@ -101,7 +112,8 @@ async function startDatabase() {
 }
 
 test("the warehouse gets each trade once, though it, its database and two nodes are killed", SLOW, async () => {
-  const [{ addresses, connect, loom, signalHost }, database] = await Promise.all([startRealm(), startDatabase()]);
+  const [realm, database] = await Promise.all([startRealm(), startDatabase()]);
+  const { addresses, connect, consume, loom, signalHost } = realm;
   execFileSync("node_modules/.bin/tsc", ["--project", EXAMPLE]);
   const startExporter = () => launch("node", [`${EXAMPLE}/dist/warehouse.js`, addresses.join()], { env: database.env });
   await tune(await connect());
@@ -137,7 +149,8 @@ test("the warehouse gets each trade once, though it, its database and two nodes 
   expect(stamps.length).toBeGreaterThan(20);
   const stored = () => database.ask('select stamp from trades order by stamp collate "C"').split("\n");
   await expect.poll(stored, PATIENT).toEqual(stamps);
-  const printed = loom("feed", "trades").trim().split("\n");
+  const printed = consume("trades", "audit").trim().split("\n");
   expect(printed.map((line) => JSON.parse(line).stamp).sort()).toEqual(stamps);
+  expect(consume("trades", "audit")).toBe("");
   expect(JSON.parse(loom("call", "hero:ada", "hunt", '{"monster": "wolf"}', "--json")).ok).toBeGreaterThan(0);
 });

@@ -23,7 +23,7 @@ pub(crate) struct FeedArgs {
 }
 
 const NEEDS_FILE: &str = "nothing is acknowledged, since the output is not a file, and a program behind a pipe may lose \
-    what it has read. Add `>> FILE` to this command, load that file, and then remove it";
+    what it has read. Add `>> FILE` to this command. Once it has ended, load that file, and then remove it";
 
 pub(crate) async fn feed(args: FeedArgs, cluster: &Connection) -> Result<()> {
     let name = args.consumer.as_deref().unwrap_or("loom.nobody");

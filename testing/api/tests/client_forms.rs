@@ -7,7 +7,7 @@ use std::marker::PhantomData;
 use std::net::IpAddr;
 use std::num::NonZero;
 use std::ops::Bound;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use loom::generated::{decode_arguments, encode, public_json};
 use loom::{Data, Name, Raw};
@@ -172,4 +172,49 @@ fn a_binary_client_that_sends_json_back_keeps_none_apart_from_its_name() {
         let args = Payload::from_arguments(Encoding::Binary, &public_json(&value)).unwrap();
         assert_eq!(decode_arguments(&args), Ok(value));
     }
+}
+
+/// An access rule decodes only the arguments that it names.
+#[test]
+fn a_binary_argument_means_the_same_whatever_others_are_decoded() {
+    type Gift = (BTreeMap<Option<String>, u8>, f64);
+
+    #[loom::data]
+    struct All {
+        it: Gift,
+        items: BTreeMap<u32, u8>,
+    }
+
+    #[loom::data]
+    struct Sent {
+        it: (BTreeMap<String, u8>, f32),
+        items: BTreeMap<String, u8>,
+    }
+
+    let sent = Sent { it: ([("null".into(), 9)].into(), 0.1), items: [("5".into(), 1)].into() };
+    let args = Payload::from_value(Encoding::Binary, &sent).unwrap();
+    let Member::<Gift> { it } = decode_arguments(&args).unwrap();
+    assert_eq!(decode_arguments(&args), Ok(All { it, items: [(5, 1)].into() }));
+}
+
+#[test]
+fn a_long_call_keeps_its_forms_within_many_tags() {
+    let leaf = || (BTreeMap::from([(None::<String>, 1)]), "x".repeat(10_000));
+    comes_back((0..20).fold(in_tags(leaf()), |next, _| Internal::Named { it: leaf(), next: Some(Box::new(next)) }));
+}
+
+#[test]
+fn tags_within_tags_do_not_multiply_the_work() {
+    let fastest = |tags: usize| {
+        let (open, close) = (r#"{"is":"Named","it":1,"next":"#.repeat(tags), "}".repeat(tags));
+        let text = format!(r#"{{"it":{open}{{"is":"Held","it":1,"unknown":{:?}}}{close}}}"#, vec![0; 20_000]);
+        let args = Payload { encoding: Encoding::Json, bytes: text.into_bytes() };
+        let time = |_| {
+            let start = Instant::now();
+            decode_arguments::<Member<Internal<u8>>>(&args).unwrap();
+            start.elapsed()
+        };
+        (0..30).map(time).min().unwrap()
+    };
+    assert!(fastest(60) < 15 * fastest(1));
 }

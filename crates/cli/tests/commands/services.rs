@@ -84,4 +84,23 @@ pub(crate) fn a_command_whose_reader_stops_early_fails_and_acknowledges_nothing(
     }
     assert_eq!(consume(&loom), records);
     assert_eq!(consume(&loom), "");
+
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let mut follower =
+        command(&loom, "feed sales --consumer audit --follow").stdout(file.reopen().unwrap()).spawn().unwrap();
+    loom.says(r#"call /tent:a sell {"id":4}"#, "");
+    let has_written = is_soon(|| file.as_file().metadata().unwrap().len() > 0);
+    file.close().unwrap();
+    loom.says(r#"call /tent:a sell {"id":5}"#, "");
+    let has_ended = is_soon(|| follower.try_wait().unwrap().is_some());
+    follower.kill().unwrap();
+    assert_eq!((has_written, has_ended, follower.wait().unwrap().code()), (true, true, Some(1)));
+    assert!(consume(&loom).contains(r#""id":5"#), "a removed file got the record");
+}
+
+fn is_soon(mut is_so: impl FnMut() -> bool) -> bool {
+    (0..1200).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        is_so()
+    })
 }

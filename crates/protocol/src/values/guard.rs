@@ -5,6 +5,7 @@
 //!
 //! Around a parser of JSON, a guard also reads the [forms](crate::json_forms) that a plain parser does not know.
 
+mod buffer;
 mod json;
 
 use std::cell::Cell;
@@ -12,7 +13,7 @@ use std::fmt;
 
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Visitor};
 
-pub use self::json::{read_buffered, read_json};
+pub use self::json::{read_buffered, read_json, read_json_with};
 use super::READ_DEPTH;
 use super::depth::{Depth, TooDeep};
 use crate::json_forms::RAW_JSON;
@@ -150,7 +151,9 @@ impl<'de, D: Deserializer<'de>, const JSON: bool> Deserializer<'de> for Guard<D,
     #[inline]
     fn deserialize_newtype_struct<V: Visitor<'de>>(self, name: &'static str, visitor: V) -> Result<V::Value, D::Error> {
         // A `RawValue` is the rightful user of the reserved key, and only keeps the text.
-        if name == RAW_JSON {
+        if JSON && name == RAW_JSON {
+            json::raw_value(self.inner, visitor)
+        } else if name == RAW_JSON {
             self.inner.deserialize_newtype_struct(name, visitor)
         } else {
             self.inner.deserialize_newtype_struct(name, self.place.guard(visitor))
@@ -216,6 +219,10 @@ impl<'de, S: DeserializeSeed<'de>, const JSON: bool> DeserializeSeed<'de> for Gu
 
     #[inline]
     fn deserialize<D: Deserializer<'de>>(self, deserializer: D) -> Result<S::Value, D::Error> {
+        // One buffer hands another its part whole. Through a guard, that would be copied for each tag around it.
+        if JSON && buffer::is_of_buffer::<S>() && buffer::is_of_buffer::<D>() {
+            return self.inner.deserialize(deserializer);
+        }
         self.inner.deserialize(self.place.guard(deserializer))
     }
 }

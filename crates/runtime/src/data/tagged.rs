@@ -8,7 +8,7 @@ pub use ::serde::*;
 /// Decodes a field of a variant.
 #[inline]
 pub fn read_part<'de, D: Deserializer<'de>, T: Deserialize<'de>>(part: D) -> Result<T, D::Error> {
-    loom_protocol::values::read_buffered::<super::Raw, D, T>(part)
+    loom_protocol::values::read_buffered(part)
 }
 
 struct Part<T>(T);

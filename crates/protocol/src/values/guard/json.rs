@@ -3,19 +3,18 @@
 use std::any::type_name;
 use std::cell::Cell;
 use std::fmt;
+use std::marker::PhantomData;
 
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Error as _, IntoDeserializer, Unexpected, Visitor};
-use serde::{Serialize, forward_to_deserialize_any};
+use serde::forward_to_deserialize_any;
 use serde_json::de::{IoRead, Read};
 use serde_json::value::RawValue;
 
+use super::buffer::{by_way_of_buffer, is_of_buffer};
 use super::{Depth, Guard, Names, Place, Sender};
-use crate::json_forms::{KEY_DEPTH, float_named, resembles_none};
+use crate::json::Tree;
+use crate::json_forms::{KEY_DEPTH, RAW_JSON, float_named, resembles_none};
 
-/// What lies within tagged enums is parsed once more for each of them. That stops at about this many bytes in all.
-const MAX_REREAD_BYTES: usize = 4 << 20;
-/// So many tags within one another are read again however long the text is, and no more than the second number.
-const REREAD_TAGS: (usize, usize) = (4, 128);
 /// No scan of the whole text sees how deeply a key nests within its string.
 const LEVELS_IN_KEY: u16 = 128;
 
@@ -23,7 +22,6 @@ const LEVELS_IN_KEY: u16 = 128;
 #[derive(Clone, Copy)]
 struct Reading {
     sender: Sender,
-    tags_left: usize,
     keys_left: u8,
 }
 
@@ -62,33 +60,43 @@ impl Reading {
 /// Decodes one value, in the form that Serde or a node gives it.
 #[inline]
 pub fn read_json<'de, T: Deserialize<'de>>(text: &'de str, sender: Sender) -> Parsed<T> {
-    let tags_left = (MAX_REREAD_BYTES / text.len().max(1)).clamp(REREAD_TAGS.0, REREAD_TAGS.1);
-    let reading = Reading { sender, tags_left, keys_left: KEY_DEPTH };
-    reading.parse(serde_json::de::StrRead::new(text), Place::top(sender), |parser| T::deserialize(parser))
+    read_json_with(PhantomData, text, sender)
 }
 
-/// Decodes a part of a tagged enum. If Serde has buffered it from JSON, it becomes text again, by way of an `Any`.
+/// The same, by a decoder that has state of its own.
 #[inline]
-pub fn read_buffered<'de, Any, D, T>(part: D) -> Result<T, D::Error>
-where
-    Any: Serialize + Deserialize<'de>,
-    D: Deserializer<'de>,
-    T: Deserialize<'de>,
-{
-    let outermost = |name: &'static str| name.split('<').next();
-    let is_buffered = || outermost(type_name::<D>()) != outermost(type_name::<Guard<()>>());
-    match READING.get() {
-        Some(reading) if reading.tags_left > 0 && is_buffered() => {
-            let text = serde_json::to_vec(&Any::deserialize(part)?).map_err(D::Error::custom)?;
-            reread(&text, reading).map_err(without_position)
-        }
-        _ => T::deserialize(part),
-    }
+pub fn read_json_with<'de, S: DeserializeSeed<'de>>(seed: S, text: &'de str, sender: Sender) -> Parsed<S::Value> {
+    let reading = Reading { sender, keys_left: KEY_DEPTH };
+    reading.parse(serde_json::de::StrRead::new(text), Place::top(sender), |parser| seed.deserialize(parser))
 }
 
-fn reread<'de, T: Deserialize<'de>>(text: &[u8], outer: Reading) -> Parsed<T> {
-    let reading = Reading { tags_left: outer.tags_left - 1, ..outer };
-    reading.parse(IoRead::new(text), Place::top(outer.sender), |parser| T::deserialize(parser))
+/// Decodes a part of a tagged enum. If Serde has buffered it from JSON, the buffer is guarded as the parser was.
+#[inline]
+pub fn read_buffered<'de, D: Deserializer<'de>, T: Deserialize<'de>>(part: D) -> Result<T, D::Error> {
+    struct Guarded<T>(T);
+
+    impl<'de, T: Deserialize<'de>> Deserialize<'de> for Guarded<T> {
+        fn deserialize<D: Deserializer<'de>>(buffer: D) -> Result<Self, D::Error> {
+            let sender = READING.get().map_or(Sender::Client, |reading| reading.sender);
+            T::deserialize(Place::<true>::top(sender).guard(buffer)).map(Self)
+        }
+    }
+
+    if is_of_buffer::<D>() && READING.get().is_some() {
+        return by_way_of_buffer(part).map(|Guarded(value)| value);
+    }
+    T::deserialize(part)
+}
+
+/// Reads a `RawValue`. A buffer has not kept its text, which is then written again.
+pub(super) fn raw_value<'de, D: Deserializer<'de>, V: Visitor<'de>>(
+    parser: D,
+    visitor: V,
+) -> Result<V::Value, D::Error> {
+    if !is_of_buffer::<D>() {
+        return parser.deserialize_newtype_struct(RAW_JSON, visitor);
+    }
+    Tree::deserialize(parser)?.0.deserialize_newtype_struct(RAW_JSON, visitor).map_err(D::Error::custom)
 }
 
 /// A position within a part would pass for one in the whole text.
@@ -145,7 +153,7 @@ pub(super) fn wide_integer<'de, const IS_SIGNED: bool, D: Deserializer<'de>, V: 
     parser: D,
     visitor: V,
 ) -> Result<V::Value, D::Error> {
-    let bits = match Box::<RawValue>::deserialize(parser)?.get() {
+    let bits = match Box::<RawValue>::deserialize(Place::<true>::top(Sender::Node).guard(parser))?.get() {
         bytes if bytes.starts_with('[') => serde_json::from_str(bytes).map(u128::from_be_bytes),
         digits if IS_SIGNED => serde_json::from_str(digits).map(i128::cast_unsigned),
         digits => serde_json::from_str(digits),
