@@ -69,7 +69,7 @@ impl World {
     #[event(allow = true)]
     fn keep(&self, text: Box<serde_json::value::RawValue>) -> String {
         self.calls.add(1);
-        text.get().into()
+        Box::<str>::from(text).into()
     }
 
     #[event]

@@ -105,3 +105,16 @@ def forms_nested_tags_hold_a_node(control):
     with lab.Cluster("forms_world", 1, 0, FLAGS) as cluster:
         flat, deep = cost(1), cost(1 if control else 60)
     return deep < 3 * flat + 0.1, f"they took {deep:.2f} s of CPU, and with one tag {flat:.2f} s"
+
+
+@check
+def forms_retry_in_the_other_encoding(control):
+    """forms-5. A call in JSON has the key `Some("null")`, and is repeated in binary. That must get the first outcome.
+    In the control the key is `Some("ada")`."""
+    text, in_json = ("ada", "ada") if control else ("null", '"null"')
+    first, again = ({"rule": {"is": "Grants", "to": {key: 1}}} for key in (in_json, text))
+    with lab.Cluster("forms_world", 1, 0, FLAGS) as cluster:
+        at = lab.now_ms()
+        result = cluster.do("/", "rule", first, token=cluster.token("eve"), client="phone", at=at)
+        reply = reply_in_binary(cluster, "rule", message_pack(again), "phone", at)
+    return result.encode() in reply, f"the retry got {reply[:80]}"
