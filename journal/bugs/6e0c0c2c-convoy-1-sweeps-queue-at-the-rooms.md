@@ -2,7 +2,7 @@
 
 2027-01-09 · nodes, moves and balancing · current
 
-**The rooms no longer collapse.** Sweeps beyond what can commit are declined, so the scenario's own sweeps can still wait over 10 s.
+**This bug is only partly fixed.** The rooms no longer collapse, but the scenario still breaks `waits`: sweeps beyond what can commit are declined, and the region's move overloads a lane.
 
 ## How it showed
 A model that tested a region on 14 nodes found it. `scenarios/convoy-spread.toml` shows it on seven pinned nodes, with data in memory. Sweeps and audits rise from 4 a second to 19.
@@ -52,8 +52,9 @@ The turns were not enough: the region's move had [a fault of its own](6e0c0c2c-t
 | `time-queue-and-pace` | 132,000 | 112 ms until the move, then 6.3 s |
 | 9a5f1701, on a quiet machine | 90,000 | collapsed three times of three, with over 220,000 events failed |
 | the branch `time-evening`, which has both fixes, in turn with that | 90,000 | 34, 38 and 33 ms until the move, then 1,638, 262 and 1,393 ms |
+| **9e5e874f, which was merged,** on a shared machine | 90,000 | 1.2 s until the move, then 6.7 s. No event failed. 472 waited over 10 s, a player's among them |
 
-Both branches also have [changes to the balancer](6e0c0c2c-K73-K74-K76-a-busy-evening.md) that were not merged.
+Both branches also have [changes to the balancer](6e0c0c2c-K73-K74-K76-a-busy-evening.md) that were not merged, and that may have helped here.
 
 ## Test
 `more_sweeps_than_can_commit_do_not_hold_up_the_contexts_that_they_lock`, which was expected to fail, and `sweeps_that_do_not_conflict_share_their_turns`.

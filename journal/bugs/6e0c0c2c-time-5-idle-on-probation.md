@@ -13,7 +13,7 @@ A node that has lost its lead twice, or has given it up, waits up to 24 s for it
 The wait is 2 s while the lane that leads in its place has a load over 0.78, or the mean is over 0.55. The first is the bound beneath which an heir takes a starved lane's shard at all.
 
 ## Test
-`no_lane_stays_idle_on_probation_while_others_are_short_of_time`. The gain on real nodes was not measured by itself.
+`no_lane_stays_idle_on_probation_while_others_are_short_of_time`, which fails with the fix switched off. The gain on real nodes was not measured by itself.
 
 ## Cost
 In a busy cluster, a node that keeps failing causes a failover each time that it has been well for 2 s.
