@@ -132,11 +132,13 @@ impl Payload {
     #[doc(hidden)]
     pub fn is_packed_json(&self) -> bool {
         let is_foreign = |token| {
-            matches!(token, Token::Bytes(_) | Token::Some)
+            matches!(token, Token::Bytes(_) | Token::Some | Token::Extension)
                 || is_not_finite(token)
                 || token == Token::Text(RAW_JSON.as_bytes())
         };
-        self.encoding == Encoding::Binary && !has_token(&self.bytes, is_foreign) && self.to_value::<Tree>().is_ok()
+        self.encoding == Encoding::Binary
+            && !has_token(&self.bytes, is_foreign)
+            && skip_with_text_keys(&mut Tokens::new(&self.bytes), VALUE_DEPTH).is_some()
     }
 
     /// Appends the value in `encoding`, converting it only if it is in the other. On failure `out` is unchanged.
@@ -172,6 +174,15 @@ fn write_json<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) -> Result<(),
     }
     out.clear();
     packed.write_as(Encoding::Json, out)
+}
+
+/// Passes over a value of so many `levels` at most, if all its keys are strings.
+fn skip_with_text_keys(tokens: &mut Tokens<'_>, levels: u16) -> Option<()> {
+    let first = tokens.read()?;
+    (0..first.items()).try_for_each(|place| match first {
+        Token::Map(_) if place % 2 == 0 => tokens.text().map(drop),
+        _ => skip_with_text_keys(tokens, levels.checked_sub(1)?),
+    })
 }
 
 fn has_token<'a>(bytes: &'a [u8], is_sought: impl FnMut(Token<'a>) -> bool) -> bool {

@@ -4,6 +4,8 @@
 //! `serde_json` would have written for the original value: bytes become an array of numbers, and keys become strings.
 //! But a float that is not finite becomes its name in a string, since `null` would pass for `None`. There is no recursion, so no input can overflow the stack.
 
+use std::io;
+
 use rmp::Marker;
 use smallvec::SmallVec;
 
@@ -30,30 +32,65 @@ struct Container {
 /// Appends `input`, which must be exactly one value. After `None`, `out` ends in garbage.
 pub(crate) fn write_as_json(input: &[u8], out: &mut Vec<u8>) -> Option<()> {
     let mut input = Tokens::new(input);
-    let mut open = SmallVec::<[Container; 8]>::new();
+    let mut open = SmallVec::new();
     loop {
-        if let Some(container) = write_head(&mut input, out)? {
-            open.push(container);
+        write_token(&mut input, &mut open, out)?;
+        if open.is_empty() {
+            return (input.bytes_left() == 0).then_some(());
+        }
+    }
+}
+
+#[inline(always)]
+fn write_token(input: &mut Tokens<'_>, open: &mut SmallVec<[Container; 8]>, out: &mut Vec<u8>) -> Option<()> {
+    if let Some(container) = write_head(input, out)? {
+        open.push(container);
+        return Some(());
+    }
+    // A value is complete, which may complete its containers too.
+    while let Some(container) = open.last_mut() {
+        container.items_left -= 1;
+        if container.items_left == 0 {
+            out.push(if container.is_map { b'}' } else { b']' });
+            open.pop();
             continue;
         }
-        // A value is complete, which may complete its containers too.
-        loop {
-            let Some(container) = open.last_mut() else { return (input.bytes_left() == 0).then_some(()) };
-            container.items_left -= 1;
-            if container.items_left == 0 {
-                out.push(if container.is_map { b'}' } else { b']' });
-                open.pop();
-                continue;
-            }
-            if container.is_map && container.items_left % 2 == 1 {
-                quote_key(container.item_start, container.input_left - input.bytes_left(), out)?;
-                out.push(b':');
-            } else {
-                out.push(b',');
-            }
-            (container.item_start, container.input_left) = (out.len(), input.bytes_left());
-            break;
+        if container.is_map && container.items_left % 2 == 1 {
+            quote_key(container.item_start, container.input_left - input.bytes_left(), out)?;
+            out.push(b':');
+        } else {
+            out.push(b',');
         }
+        (container.item_start, container.input_left) = (out.len(), input.bytes_left());
+        break;
+    }
+    Some(())
+}
+
+/// The JSON of a value whose keys are all strings. It is written only as it is read, since it may be six times as long.
+pub(crate) struct JsonStream<'a> {
+    input: Tokens<'a>,
+    open: SmallVec<[Container; 8]>,
+    text: io::Cursor<Vec<u8>>,
+}
+
+impl<'a> JsonStream<'a> {
+    pub(crate) fn new(input: &'a [u8]) -> Self {
+        Self { input: Tokens::new(input), open: SmallVec::new(), text: io::Cursor::default() }
+    }
+}
+
+impl io::Read for JsonStream<'_> {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        if self.text.position() == self.text.get_ref().len() as u64 && self.input.bytes_left() > 0 {
+            self.text.get_mut().clear();
+            self.text.set_position(0);
+            if let Some(container) = self.open.last_mut() {
+                container.item_start = 0;
+            }
+            write_token(&mut self.input, &mut self.open, self.text.get_mut()).ok_or(io::ErrorKind::InvalidData)?;
+        }
+        self.text.read(out)
     }
 }
 

@@ -13,7 +13,7 @@ use std::fmt;
 
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Visitor};
 
-pub use self::json::{read_buffered, read_json, read_json_with};
+pub use self::json::{read_buffered, read_json, read_packed_json};
 use super::READ_DEPTH;
 use super::depth::{Depth, TooDeep};
 use crate::json_forms::RAW_JSON;

@@ -7,7 +7,7 @@ mod sink;
 mod write;
 
 pub use self::depth::TooDeep;
-pub use self::guard::{Guard, Sender, decode_boxed, read_buffered, read_json, read_json_with};
+pub use self::guard::{Guard, Sender, decode_boxed, read_buffered, read_json, read_packed_json};
 pub use self::sink::{Buffer, Sink, Tally};
 pub use self::write::{Form, WriteError, write, write_map_header};
 pub use crate::json_forms::RAW_JSON;

@@ -3,9 +3,11 @@
 //! Some bytes mean one value as MessagePack and another as JSON. An access rule decodes only the arguments that it names, and must
 //! see what the handler will. So how one argument is read never depends on whether another fits.
 
+use std::marker::PhantomData;
+
+use loom_protocol::Payload;
 use loom_protocol::message_pack::Tokens;
-use loom_protocol::values::{Guard, Sender, read_json, read_json_with};
-use loom_protocol::{Encoding, Payload};
+use loom_protocol::values::{Guard, read_packed_json};
 use serde::de::{DeserializeOwned, DeserializeSeed, Deserializer, Error as _, MapAccess, Visitor};
 use serde::forward_to_deserialize_any;
 
@@ -13,42 +15,41 @@ use super::read::{Decoder, ReadError};
 
 #[cold]
 pub(super) fn decode_packed_json<T: DeserializeOwned>(args: &Payload) -> Option<T> {
-    let (_, items) = Tokens::new(&Some(args).filter(|args| args.is_packed_json())?.bytes).split()?;
-    let is_json = args.has_keys_of_json();
-    let member =
-        |&[name, packed]: &[_; 2]| Some(Member { name, packed, json: json_of(packed)?, is_json, has_failed: false });
-    let mut members: Vec<_> = items.as_chunks().0.iter().map(member).collect::<Option<_>>()?;
+    let mut tokens = Tokens::new(&Some(args).filter(|args| args.is_packed_json())?.bytes);
+    let count = tokens.read()?.items() / 2;
+    let rest = &args.bytes[args.bytes.len() - tokens.bytes_left()..];
+    let (is_json_first, mut misfits) = (args.has_keys_of_json(), Vec::new());
     loop {
-        let mut reading = Members { all: &members, next: 0, misfit: None };
-        if let Ok(value) = T::deserialize(&mut reading) {
+        let mut members = Members { rest, left: count, is_json_first, misfits: &misfits, misfit: None };
+        if let Ok(value) = T::deserialize(&mut members) {
             return Some(value);
         }
-        // What is no struct is one argument.
-        let Some(misfit) = reading.misfit else { return read_json(&json_of(&args.bytes)?, Sender::Client).ok() };
-        if std::mem::replace(&mut members[misfit].has_failed, true) {
-            return None;
+        match members.misfit {
+            // What is no struct is one argument.
+            None => return read_packed_json(PhantomData, &args.bytes).ok(),
+            Some(misfit) if misfits.contains(&misfit) => return None,
+            Some(misfit) => misfits.push(misfit),
         }
-        members[misfit].is_json = !is_json;
     }
 }
 
-fn json_of(packed: &[u8]) -> Option<String> {
-    String::from_utf8(Payload { encoding: Encoding::Binary, bytes: packed.to_vec() }.in_json().ok()?.bytes).ok()
-}
-
-struct Member<'a> {
-    name: &'a [u8],
-    packed: &'a [u8],
-    json: String,
-    is_json: bool,
-    has_failed: bool,
-}
-
+/// A member is known by how many are left after it.
 struct Members<'de> {
-    all: &'de [Member<'de>],
-    next: usize,
-    /// The one whose value did not fit.
-    misfit: Option<usize>,
+    rest: &'de [u8],
+    left: u64,
+    is_json_first: bool,
+    /// Those that did not fit before, and are read the other way.
+    misfits: &'de [u64],
+    /// The one that has not fitted this time.
+    misfit: Option<u64>,
+}
+
+impl<'de> Members<'de> {
+    fn take(&mut self) -> Result<&'de [u8], ReadError> {
+        let mut tokens = Tokens::new(self.rest);
+        let value = tokens.skip().and_then(|()| self.rest.split_off(..self.rest.len() - tokens.bytes_left()));
+        value.ok_or_else(|| ReadError::custom("the value is cut short"))
+    }
 }
 
 impl<'de> Deserializer<'de> for &mut Members<'de> {
@@ -72,17 +73,18 @@ impl<'de> MapAccess<'de> for Members<'de> {
     type Error = ReadError;
 
     fn next_key_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<Option<S::Value>, ReadError> {
-        self.all.get(self.next).map(|member| seed.deserialize(Guard::new(&mut Decoder::new(member.name)))).transpose()
+        let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
+        self.left = left;
+        seed.deserialize(Guard::new(&mut Decoder::new(self.take()?))).map(Some)
     }
 
     fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, ReadError> {
-        let (place, member) = (self.next, &self.all[self.next]);
-        self.next += 1;
-        let value = if member.is_json {
-            read_json_with(seed, &member.json, Sender::Client).map_err(ReadError::custom)
+        let packed = self.take()?;
+        let value = if self.is_json_first == self.misfits.contains(&self.left) {
+            seed.deserialize(Guard::new(&mut Decoder::new(packed)))
         } else {
-            seed.deserialize(Guard::new(&mut Decoder::new(member.packed)))
+            read_packed_json(seed, packed).map_err(ReadError::custom)
         };
-        value.inspect_err(|_| self.misfit = Some(place))
+        value.inspect_err(|_| self.misfit = Some(self.left))
     }
 }

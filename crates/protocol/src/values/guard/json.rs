@@ -3,7 +3,6 @@
 use std::any::type_name;
 use std::cell::Cell;
 use std::fmt;
-use std::marker::PhantomData;
 
 use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, Error as _, IntoDeserializer, Unexpected, Visitor};
 use serde::forward_to_deserialize_any;
@@ -14,6 +13,7 @@ use super::buffer::{by_way_of_buffer, is_of_buffer};
 use super::{Depth, Guard, Names, Place, Sender};
 use crate::json::Tree;
 use crate::json_forms::{KEY_DEPTH, RAW_JSON, float_named, resembles_none};
+use crate::transcode::JsonStream;
 
 /// No scan of the whole text sees how deeply a key nests within its string.
 const LEVELS_IN_KEY: u16 = 128;
@@ -60,14 +60,14 @@ impl Reading {
 /// Decodes one value, in the form that Serde or a node gives it.
 #[inline]
 pub fn read_json<'de, T: Deserialize<'de>>(text: &'de str, sender: Sender) -> Parsed<T> {
-    read_json_with(PhantomData, text, sender)
+    let reading = Reading { sender, keys_left: KEY_DEPTH };
+    reading.parse(serde_json::de::StrRead::new(text), Place::top(sender), |parser| T::deserialize(parser))
 }
 
-/// The same, by a decoder that has state of its own.
-#[inline]
-pub fn read_json_with<'de, S: DeserializeSeed<'de>>(seed: S, text: &'de str, sender: Sender) -> Parsed<S::Value> {
-    let reading = Reading { sender, keys_left: KEY_DEPTH };
-    reading.parse(serde_json::de::StrRead::new(text), Place::top(sender), |parser| seed.deserialize(parser))
+/// Decodes a client's MessagePack, whose keys are all strings, as the JSON from which it was made.
+pub fn read_packed_json<'de, S: DeserializeSeed<'de>>(seed: S, packed: &[u8]) -> Parsed<S::Value> {
+    let reading = Reading { sender: Sender::Client, keys_left: KEY_DEPTH };
+    reading.parse(IoRead::new(JsonStream::new(packed)), Place::top(reading.sender), |parser| seed.deserialize(parser))
 }
 
 /// Decodes a part of a tagged enum. If Serde has buffered it from JSON, the buffer is guarded as the parser was.
