@@ -168,6 +168,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Restores in place: run again within, hold at the border](decisions/restores-in-place.md)
 - [The balancer's rule](decisions/the-balancers-rule.md)
 - [The order of backups: eras and stamps](decisions/the-order-of-backups.md)
+- [One reader of JSON for nodes and the Rust client](decisions/one-reader-of-json.md)
+- [Large pages are cleaned a segment at a time](decisions/thinning-large-pages.md)
 
 ## Bugs
 
@@ -563,6 +565,110 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [link-7: younger tasks were tried first](bugs/6e0c0c2c-link-7-younger-tasks-first.md)
 - [link-8: `loom feed` acknowledged records that lay unread in a socket](bugs/6e0c0c2c-link-8-a-feed-into-a-socket.md)
 - [link-9: a large result never crossed a slow link](bugs/6e0c0c2c-link-9-a-result-on-a-slow-link.md)
+- [K112: a large page put its shard's renewal off](bugs/6e0c0c2c-K112-a-large-page-puts-erasure-off.md)
+- [K127: most scripts for shrinking disks ran only with an unusual setting](bugs/6e0c0c2c-K127-shrinking-disks-with-usual-settings.md)
+- [K14: a retry under another role was applied again](bugs/6e0c0c2c-K14-a-retry-under-another-role.md)
+- [K16: a reused id could get another call's outcome](bugs/6e0c0c2c-K16-a-reused-id-got-anothers-outcome.md)
+- [K17: a retry that left out a `null` got `expired`](bugs/6e0c0c2c-K17-a-retry-without-its-null.md)
+- [K18: deeply nested keys turned a view into `null`](bugs/6e0c0c2c-K18-deep-keys.md)
+- [K20: a retry with a 128-bit integer in its other form got `expired`](bugs/6e0c0c2c-K20-a-wide-integers-other-form.md)
+- [K37: one player stopped node after node](bugs/6e0c0c2c-K37-one-player-stopped-node-after-node.md)
+- [K40: calls to kinds that don't exist swelled the metrics](bugs/6e0c0c2c-K40-unknown-kinds-in-metrics.md)
+- [K46: a web page could read an insecure node after DNS rebinding](bugs/6e0c0c2c-K46-dns-rebinding.md)
+- [K47: `loom` printed a player's line breaks](bugs/6e0c0c2c-K47-line-breaks-in-errors.md)
+- [K53: a client that repeats a refused call gets `unavailable` for good](bugs/6e0c0c2c-K53-a-repeated-refusal.md)
+- [K54: full disks gave no backup](bugs/6e0c0c2c-K54-no-backup-of-full-disks.md)
+- [K55: good calls expire after most clocks were ahead](bugs/6e0c0c2c-K55-dates-that-were-forgotten-early.md)
+- [K57: a root whose upgrade has created children is not empty](bugs/6e0c0c2c-K57-root-with-children-from-its-upgrade.md)
+- [K72: a whole world's restore could not be resumed](bugs/6e0c0c2c-K72-whole-restore-not-resumed.md)
+- [K73, K74, K76: a busy evening breaks the promises about time](bugs/6e0c0c2c-K73-K74-K76-a-busy-evening.md)
+- [A detour was probed through a replica that was cut off too](bugs/6e0c0c2c-a-relay-that-is-cut-off-too.md)
+- [backup-13: many backups of one shard failed](bugs/6e0c0c2c-backup-13-many-backups-at-once.md)
+- [backup-2: a world that was larger than one disk could not be restored](bugs/6e0c0c2c-backup-2-world-larger-than-a-disk.md)
+- [bans-left-out: the command of 6e0c0c2c left the bans out of a backup](bugs/6e0c0c2c-bans-left-out-by-an-old-command.md)
+- [dashboard-3: the list of failovers hid outages](bugs/6e0c0c2c-dashboard-3-hidden-outages.md)
+- [dashboard-4: a node that leads nothing showed 0% CPU](bugs/6e0c0c2c-dashboard-4-no-cpu-without-a-lead.md)
+- [dashboard-5: a drain that could not finish began without a warning](bugs/6e0c0c2c-dashboard-5-a-drain-that-can-not-finish.md)
+- [dashboard-6: smaller untruths of the dashboard](bugs/6e0c0c2c-dashboard-6-smaller-untruths.md)
+- [deploy-10: a refused build had converted the data directory](bugs/6e0c0c2c-deploy-10-refused-build-converts.md)
+- [disk-8: a small disk on which one large value was replaced stopped serving again](bugs/6e0c0c2c-disk-8-a-large-value-replaced.md)
+- [field-11: a new key's token was refused for good](bugs/6e0c0c2c-field-11-a-new-key.md)
+- [field-12: a file beside the log kept a node from starting](bugs/6e0c0c2c-field-12-files-beside-the-log.md)
+- [field-14: a key with a short coordinate checked no token](bugs/6e0c0c2c-field-14-a-short-coordinate.md)
+- [field-8: a reload just after a start ended the node](bugs/6e0c0c2c-field-8-reload-just-after-a-start.md)
+- [forms-1: an access rule saw another value than its handler](bugs/6e0c0c2c-forms-1-a-rule-saw-another-value.md)
+- [forms-2: `loom feed` acknowledged records that went into a removed file](bugs/6e0c0c2c-forms-2-a-feed-into-a-removed-file.md)
+- [forms-3: a value's meaning depended on the length of its call](bugs/6e0c0c2c-forms-3-deep-tags-in-a-long-call.md)
+- [forms-4: small calls with nested tags held a node](bugs/6e0c0c2c-forms-4-nested-tags-held-a-node.md)
+- [forms-5: two rare values are not recognized in a retry in the other encoding](bugs/6e0c0c2c-forms-5-a-retry-in-the-other-encoding.md)
+- [forms-6: a malformed binary call took fifty times its size](bugs/6e0c0c2c-forms-6-a-malformed-call-took-memory.md)
+- [gate-1: a process of CI escaped the cores that it was given](bugs/6e0c0c2c-gate-1-a-fork-escaped-its-cores.md)
+- [group-4: a wiped former member voted for its old group](bugs/6e0c0c2c-group-4-a-missing-tombstone.md)
+- [guard-2: long event names were kept in memory](bugs/6e0c0c2c-guard-2-long-names-were-kept.md)
+- [guard-3: one deep value made `loom dead-letters` and `loom inspect` fail](bugs/6e0c0c2c-guard-3-a-deep-value-stopped-commands.md)
+- [guard-6: a player wrote lines of the log](bugs/6e0c0c2c-guard-6-forged-log-lines.md)
+- [image-1: an image with the machine's memory passed for an intact disk](bugs/6e0c0c2c-image-1-an-image-with-memory.md)
+- [K10: a wrong page image would reach every replica](bugs/6e0c0c2c-k10-comparing-images.md)
+- [K117: gossip still called a node lost after it had returned](bugs/6e0c0c2c-k117-lost-outlives-a-return.md)
+- [K29: a fork's wiped node made its namesake's disk look old](bugs/6e0c0c2c-k29-a-forks-wiped-node.md)
+- [K3: a log of format 4 that had lost a file is taken for whole](bugs/6e0c0c2c-k3-a-file-lost-in-format-4.md)
+- [K51: one replica that could not write kept its shard down after a loss of power](bugs/6e0c0c2c-k51-a-replica-that-cannot-write.md)
+- [K63: a node was said to abort when its log rots](bugs/6e0c0c2c-k63-rot-under-a-running-node.md)
+- [K64: no election ended if a needed voter took over 6 s to flush](bugs/6e0c0c2c-k64-a-slow-vote.md)
+- [K70: a cluster was once not whole a minute after two nodes had returned](bugs/6e0c0c2c-k70-not-whole-after-a-return.md)
+- [known-2: a flood starved callers over HTTP again](bugs/6e0c0c2c-known-2-a-flood-starved-http-again.md)
+- [late-1: a ban or a rule that was held up replaced a later one](bugs/6e0c0c2c-late-1-a-late-ban-or-rule.md)
+- [libs-3: generated C# read a new variant as the only old one](bugs/6e0c0c2c-libs-3-the-only-variant.md)
+- [libs-4: after a restore, `reflect` returned too soon](bugs/6e0c0c2c-libs-4-reflect-after-a-restore.md)
+- [libs-5: a `hello` that had waited set the clock back](bugs/6e0c0c2c-libs-5-a-stale-hello.md)
+- [libs-6: calls failed though the source had a good token](bugs/6e0c0c2c-libs-6-calls-that-outlive-their-token.md)
+- [libs-7: a TypeScript call never got an outcome](bugs/6e0c0c2c-libs-7-a-call-without-an-outcome.md)
+- [libs-8: an infinite float stopped a typed C# mirror or consumer](bugs/6e0c0c2c-libs-8-infinity-in-csharp.md)
+- [libs-9: a visit left its player with a second connection](bugs/6e0c0c2c-libs-9-a-visits-second-connection.md)
+- [live-14: a visit with a short grace lapsed at a cut-off node](bugs/6e0c0c2c-live-14-a-short-grace-at-a-cut-off-node.md)
+- [live-9: withheld outputs got a player closed as `overloaded`](bugs/6e0c0c2c-live-9-withheld-outputs-were-charged.md)
+- [place-1: a restore in place doubles what clients have paid out](bugs/6e0c0c2c-place-1-clients-payments-across-the-border.md)
+- [place-2: a restore in place recorded facts again](bugs/6e0c0c2c-place-2-facts-recorded-again.md)
+- [place-3: a restore into a fork paid the outside again](bugs/6e0c0c2c-place-3-a-fork-pays-again.md)
+- [place-4: a restored visit's end paid again through another shard](bugs/6e0c0c2c-place-4-on-leave-across-shards.md)
+- [record-5: after a failover, a query saw its client's later writes](bugs/6e0c0c2c-record-5-a-query-saw-later-writes.md)
+- [record-6: a retry got `expired` beside a call that reused its id](bugs/6e0c0c2c-record-6-a-retry-beside-a-reused-id.md)
+- [record-7: a JSON client could not send back a 128-bit integer](bugs/6e0c0c2c-record-7-wide-integers-in-json.md)
+- [rerun-1: an event claimed ranges of pages that had left memory](bugs/6e0c0c2c-rerun-1-ranges-of-pages-that-had-left.md)
+- [rerun-2: a poisoned player was forbidden to subscribe](bugs/6e0c0c2c-rerun-2-a-poisoned-player-was-forbidden.md)
+- [rerun-3: an upgrade made a context too large to restore](bugs/6e0c0c2c-rerun-3-an-upgrade-outgrew-a-restore.md)
+- [second-1: the real cluster stopped, and the revived one served](bugs/6e0c0c2c-second-1-the-real-cluster-stopped.md)
+- [second-2: a reused id got the outcome of another variant](bugs/6e0c0c2c-second-2-two-variants-that-hold-null.md)
+- [second-3: writes between queries commit one at a time](bugs/6e0c0c2c-second-3-writes-between-queries.md)
+- [second-4: a follower could not expose another follower's image](bugs/6e0c0c2c-second-4-followers-did-not-see-each-other.md)
+- [sibling-6: the index of dead letters kept the name of a sender that had moved](bugs/6e0c0c2c-sibling-6-a-senders-name-after-a-move.md)
+- [store-1: one context that was overwritten filled the disks](bugs/6e0c0c2c-store-1-a-chain-without-end.md)
+- [store-2: disks that Loom alone had filled refused reads](bugs/6e0c0c2c-store-2-full-disks-refuse-reads.md)
+- [store-3: on full disks, a findable context or its owner could not be deleted](bugs/6e0c0c2c-store-3-full-disks-refuse-a-deletion.md)
+- [store-4: a timer's name stayed on the shard that it had moved from](bugs/6e0c0c2c-store-4-a-timers-name-after-a-move.md)
+- [store-5: a source that crashed kept the pages that had moved away](bugs/6e0c0c2c-store-5-pages-that-a-move-left.md)
+- [store-6: an idle shard forgot nothing while its leader kept changing](bugs/6e0c0c2c-store-6-idle-amid-elections.md)
+- [store-7: on full disks, emptying half of each context freed nothing](bugs/6e0c0c2c-store-7-emptying-frees-nothing.md)
+- [stress-1: outputs that had piled up made an entry that no link carried](bugs/6e0c0c2c-stress-1-held-outputs-in-one-entry.md)
+- [stress-2: a large context could not be upgraded](bugs/6e0c0c2c-stress-2-upgrade-of-a-large-context.md)
+- [stress-4: a world with many `Apart` contexts could not be backed up](bugs/6e0c0c2c-stress-4-backup-of-many-apart.md)
+- [stress-5: inspecting a large context restarted its node](bugs/6e0c0c2c-stress-5-inspecting-a-large-context.md)
+- [stress-6: a large deletion restarted its node](bugs/6e0c0c2c-stress-6-a-large-deletion.md)
+- [stress-9: removed rules counted against the limit for ever](bugs/6e0c0c2c-stress-9-removed-rules-count.md)
+- [tables-2: publishing rows that a child had read undid a publishing](bugs/6e0c0c2c-tables-2-rows-through-a-child.md)
+- [tables-3: a subtree was restored before its shared tables](bugs/6e0c0c2c-tables-3-region-before-its-tables.md)
+- [tables-4: a cursor into expired records of format 8 is believed](bugs/6e0c0c2c-tables-4-old-cursor-into-expired-records.md)
+- [time-5: a node on probation stayed idle beside overloaded ones](bugs/6e0c0c2c-time-5-idle-on-probation.md)
+- [time-6: the move of a region that had spread overloaded its lane](bugs/6e0c0c2c-time-6-a-move-with-many-holes.md)
+- [tolerates-1: `tolerates` rose before a removal was flushed](bugs/6e0c0c2c-tolerates-1-rises-too-early.md)
+- [types-11: items that depend on each other took quadratic time](bugs/6e0c0c2c-types-11-dependent-items.md)
+- [types-13: draining a queue ended its node](bugs/6e0c0c2c-types-13-draining-a-queue.md)
+- [types-6: a JSON client could not send a tagged enum that holds integer keys](bugs/6e0c0c2c-types-6-keys-within-a-tag.md)
+- [types-8: a JSON client got Serde's marker around a `RawValue`](bugs/6e0c0c2c-types-8-a-marker-around-raw-json.md)
+- [user-4: `dev` ended, and removed its world, at a refused build](bugs/6e0c0c2c-user-4-dev-ended-at-a-refused-build.md)
+- [user-6: a `Sandbox` committed a typed query's writes](bugs/6e0c0c2c-user-6-a-sandbox-committed-a-query.md)
+- [user-7: a `Sandbox` dropped old outputs](bugs/6e0c0c2c-user-7-a-sandbox-dropped-outputs.md)
+- [user-8: a `Sandbox` panicked at a call by name](bugs/6e0c0c2c-user-8-a-sandbox-and-a-name.md)
 
 ## Runs
 
@@ -588,3 +694,5 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The evening again](runs/2027-01-09-the-evening-again.md)
 - [After the balancer's rule](runs/2027-01-09-after-the-balancers-rule.md)
 - [What the fixes for lost data cost](runs/2027-01-09-what-the-first-fixes-cost.md)
+- [What the second batch of fixes cost](runs/2027-01-09-what-the-second-fixes-cost.md)
+- [Where the documents narrow a promise](runs/2027-01-09-where-the-documents-narrow-a-promise.md)

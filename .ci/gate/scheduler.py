@@ -73,7 +73,7 @@ class Scheduler:
         self.logs = logs
         self.is_chosen = is_chosen
         self.cores = sorted(os.sched_getaffinity(0))
-        self.confined: tuple[set[int], list[int]] = set(), self.cores
+        self.confined: tuple[set[int], list[int], int] = set(), self.cores, 0
         self.known: dict[str, Step] = {}
         self.waiting: dict[str, Step] = {}
         self.running: dict[str, Running] = {}
@@ -140,10 +140,12 @@ class Scheduler:
         return [core for core in self.cores if core not in taken]
 
     def confine_sharing_steps(self) -> None:
-        """Moves them off the cores that other steps have taken, and onto those that have been given back."""
+        """Moves them off the cores that other steps have taken, and onto those that have been given back.
+
+        A fork that is under way escapes that, so it is done again every second."""
         groups = {running.process.pid for running in self.running.values() if not running.step.cores}
-        if (groups, free := self.free_cores()) != self.confined:
-            self.confined = groups, free
+        if (due := (groups, free := self.free_cores(), int(time.monotonic()))) != self.confined:
+            self.confined = due
             set_affinity(groups, set(free))
 
     def start(self, step: Step, cores: list[int]) -> None:
