@@ -17,7 +17,8 @@ By [the rule](../decisions/the-balancers-rule.md) they are filled to 0.92, if th
 `survivors_that_can_only_just_carry_a_failed_nodes_work_share_it`, which failed first, passes in the balancer's model.
 
 `no_wait_passes_10_s_when_a_busy_node_is_killed` passed too, and lost its mark, but that was one lucky seed. Another model tried 16 seeds on two builds, and 2 and 5 of them still passed 10 s. In one, the lane stayed at a load of 1.7, and shed one leaf every 2 to 4 s.
-The test now plays up to 48 seeds, and is expected to fail. The guess is that calls of 70 ms are too few to weigh by: a leaf seems several times its size, and a destination's load jumps, so it declines.
+The test then played up to 48 seeds, and was expected to fail. At c3523e1c all 48 pass, though no change was aimed at this, so it is a plain test again.
+Of 240 seeds, one still waits 10.1 s, and `no_wait_passes_10_s_with_any_seed_when_a_busy_node_is_killed` is expected to fail. The guess is that calls of 70 ms are too few to weigh by: a leaf seems several times its size, and a destination's load jumps, so it declines.
 
 ## Cost
 Those survivors have little slack until the node is back.

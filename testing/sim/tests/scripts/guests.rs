@@ -159,11 +159,19 @@ fn no_wait_passes_10_s_when_a_node_with_time_to_spare_is_killed() {
 }
 
 /// No client gives up, and the four that are left have cores enough for all the work only if they share it.
-/// With some seeds they do that too slowly.
 #[test]
-#[should_panic(expected = "promises-8")]
 fn no_wait_passes_10_s_when_a_busy_node_is_killed() {
     for seed in 1..=48 {
+        let wait = longest_wait_after_a_kill(70, 14, seed).unwrap();
+        assert!(wait <= 10_000, "a call has waited for {wait} ms, with seed {seed}");
+    }
+}
+
+/// With about one seed in two hundred they still share it too slowly.
+#[test]
+#[should_panic(expected = "promises-8")]
+fn no_wait_passes_10_s_with_any_seed_when_a_busy_node_is_killed() {
+    for seed in 200..1200 {
         let wait = longest_wait_after_a_kill(70, 14, seed).unwrap();
         assert!(wait <= 10_000, "promises-8: a call has waited for {wait} ms, with seed {seed}");
     }
