@@ -1,0 +1,15 @@
+# border-3: held facts make a restored timer fail
+
+2027-01-09 · backups · current
+
+**Who found it.** A model that wrote none of the code, on real nodes.
+
+**How it showed.** After a restore in place, a timer of `every_without_skipping` never ran some of its periods. It had 50 MB of facts to record again.
+
+**Cause.** It came with the fix of place-2. A held fact is sent as a follow-up and kept as a dead letter, so past `DEAD_LETTER_BYTES` the event that records it is rejected.
+
+**Fix.** None has been tried. The bug is open.
+
+**Tests.** `border_held_facts_fail_a_timer`, expected to fail.
+
+**Cost.** None yet.
