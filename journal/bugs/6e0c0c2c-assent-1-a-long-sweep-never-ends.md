@@ -8,8 +8,8 @@
 
 **Cause.** A turn that others wait for ends after five timeouts, or half a second. Every round of calls asked for the turn again, so the attempt then started over, and outlasted its next turn too.
 
-**Fix.** None yet.
+**Fix.** An attempt asks for a turn once: when it begins, or when it turns out to be a sweep.
 
-**Tests.** `assent_long_sweeps_never_end` and `assent_short_sweeps_starve_a_long_one`. Their first versions repeated one read, which was too quick to show it.
+**Tests.** `sweeps_that_outlast_their_turns_end`, and the checks `assent_long_sweeps_never_end` and `assent_short_sweeps_starve_a_long_one`. Their first versions repeated one read, which was too quick to show it.
 
-**Cost.** None yet.
+**Cost.** Sweeps that outlast their turns overlap the next ones, and meet them at the locks as they did before.

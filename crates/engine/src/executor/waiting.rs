@@ -29,8 +29,9 @@ impl Executor {
                 return self.queue(parts, job);
             }
             Some(round) => {
-                job.note_whether_it_sweeps();
-                if !self.jobs.take_turn(parts.core.now.moment, &job) {
+                // An attempt that outlasts its turn goes on. If it started over, it would outlast the next one too.
+                let needs_turn = job.turns_out_to_sweep() || job.attempt.is_none();
+                if needs_turn && !self.jobs.take_turn(parts.core.now.moment, &job) {
                     return self.await_turn(parts, job);
                 }
                 self.send_round(&mut parts.core, &mut job, &round);

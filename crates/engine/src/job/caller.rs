@@ -51,11 +51,14 @@ impl Job {
         }
     }
 
-    /// Looks at the calls that its last run has added.
-    pub(crate) fn note_whether_it_sweeps(&mut self) {
-        if !self.is_branch() && self.history.sweeps_from.is_none() && self.calls.unsent().len() >= CALLS_OF_A_SWEEP {
+    /// Looks at the calls that its last run has added. Returns whether they are the first to make it a sweep.
+    pub(crate) fn turns_out_to_sweep(&mut self) -> bool {
+        let is_news =
+            !self.is_branch() && self.history.sweeps_from.is_none() && self.calls.unsent().len() >= CALLS_OF_A_SWEEP;
+        if is_news {
             self.history.sweeps_from = Some(self.calls.unsent()[0].key.to.clone());
         }
+        is_news
     }
 
     /// How long the job waits for an answer, in its present mode.

@@ -124,3 +124,17 @@ fn sweeps_that_do_not_conflict_share_their_turns() -> Verdict {
     assert_eq!(calls.iter().filter(|&&call| grove.outcome(call).is_some_and(committed)).count(), calls.len());
     grove.finish()
 }
+
+#[test]
+fn sweeps_that_outlast_their_turns_end() -> Verdict {
+    let mut grove = spread_grove(&Shape { latency: ms(5), ..Shape::of(7) })?;
+    let mut steps = vec![Step::Each(vec![Step::Add(1)])];
+    steps.extend(vec![Step::Call("1".into(), vec![Step::Add(1)]); 100]);
+    let calls = [(); 3].map(|()| {
+        let client = grove.add_client(Some(GATEWAY));
+        grove.submit(client, GroveEvent::Run(path(OWNER), steps.clone()))
+    });
+    grove.run_for(ms(8000))?;
+    assert_eq!(calls.map(|call| grove.outcome(call).is_some_and(committed)), [true; 3]);
+    grove.finish()
+}
