@@ -18,7 +18,7 @@ pub(super) const CALLS_OF_A_SWEEP: usize = 8;
 const TURN_PART: u32 = 2;
 /// It is over after so many timeouts, since a long event may be waiting for something else.
 const LONGEST_TURN: u32 = 5;
-/// Locks outlast their turn by a commit, for which a rest allows this part of a timeout.
+/// Locks outlast their turn by a commit, for which a rest allows this part of a timeout, or as long as the turn if that is less.
 const COMMIT_PART: u32 = 6;
 const FIRST_WIDTH: usize = 2;
 /// Sweeps that have gained nothing by sharing a turn go singly for so many timeouts.
@@ -119,7 +119,7 @@ impl Rota {
         }
         let fitting = admitted as f32 * (timeout / TURN_PART).div_duration_f32(took);
         self.width = if now < self.singly_until { 1 } else { (fitting.ceil() as usize).clamp(1, 2 * admitted) };
-        self.begins = now + took.min(timeout) + timeout / COMMIT_PART;
+        self.begins = now + took.min(timeout) + took.min(timeout / COMMIT_PART);
         self.running.clear();
     }
 }

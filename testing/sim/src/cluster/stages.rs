@@ -50,7 +50,7 @@ impl StageCheck {
             self.arrivals.get(&(connection, reply.client.as_str().into(), reply.seq)).map_or(&[][..], Vec::as_slice);
         let latencies: Vec<u64> = arrivals.iter().map(|arrived| now.0 / 1000 - arrived.0 / 1000).collect();
         while self.slow_replies.pop_front_if(|then| now - *then > Duration::from_secs(1)).is_some() {}
-        let is_slow = latencies.first().is_some_and(|&micros| micros >= self.slow_micros);
+        let is_slow = latencies.last().is_some_and(|&micros| micros >= self.slow_micros);
         self.slow_replies.extend(is_slow.then_some(now));
         let adds_up = match reply.stages.as_deref().map(Stages::micros) {
             Some(micros) => latencies.contains(&micros),

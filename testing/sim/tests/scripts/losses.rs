@@ -110,9 +110,10 @@ fn a_cluster_is_soon_whole_when_nodes_return_that_were_declared_lost_just_after_
                 stage.cluster.harm(node, if round % 2 == 1 { Harm::Wipe } else { Harm::None });
                 stage.cluster.start(node);
             }
-            let began = stage.cluster.time();
-            stage.insist("status", json!({}), |answer| answer.body["tolerates"] == 2)?;
-            assert!(stage.cluster.time() - began < ms(10_000), "seed {seed}, round {round}");
+            stage.run_for(ms(5000))?;
+            let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+            let are_up = status["nodes"].as_array().unwrap().iter().all(|node| node["state"] == "up");
+            assert!(status["tolerates"] == 2 && are_up, "seed {seed}, round {round}: {status}");
         }
     }
     Ok(())
