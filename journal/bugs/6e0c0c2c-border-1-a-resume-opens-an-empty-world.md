@@ -8,8 +8,8 @@
 
 **Cause.** It came with the fix of K72. A closed cluster that has the backup's source and no note is taken for loaded. But resuming a restore that was still checking removes its note, and left its source.
 
-**Fix.** Not fixed yet.
+**Fix.** A world's source is removed before such a note is.
 
-**Tests.** The check `border_resume_opens_an_empty_world`.
+**Tests.** `reach::a_world_that_was_never_loaded_does_not_pass_for_restored`, and the check `border_resume_opens_an_empty_world`.
 
-**Cost.** None yet.
+**Cost.** One more request in that case.

@@ -230,6 +230,10 @@ async fn where_to_begin(
     if resumed.stage > Stage::Checking {
         return Ok(resumed);
     }
+    // A world that has a source and no note would pass for one that is loaded.
+    if anew.restore.extent.has_every_context() {
+        mixing::release(session, root, None).await?;
+    }
     // Its addresses and names may be those of a restore that overlaps it, so it has no right to touch them.
     call::<IgnoredAny>(session, root, backup::NOTE, &Step::Of { by: resumed.restore, args: None::<Progress> }).await?;
     Ok(anew)

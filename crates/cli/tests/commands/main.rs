@@ -155,6 +155,7 @@ fn main() -> ExitCode {
         repeats::a_subtree_comes_before_the_shared_tables_only_if_the_operator_agrees,
         reach::many_backups_of_one_shard_are_read_at_once,
         reach::the_restore_of_a_whole_world_is_resumed,
+        reach::a_world_that_was_never_loaded_does_not_pass_for_restored,
         bans::an_older_backup_brings_back_none_that_the_predecessor_has_lifted,
         bans::a_command_that_would_leave_them_out_gets_no_backup,
         in_place::what_a_timer_has_set_off_outside_is_not_done_again,

@@ -1,7 +1,7 @@
 //! Backups and restores come to an end, whatever is beside them.
 
 use loom_local::{LocalCluster, Options};
-use loom_protocol::backup::{IMPORT, WAKE};
+use loom_protocol::backup::{CLAIM, IMPORT, NOTE, VET, WAKE};
 
 use crate::paused::Paused;
 use crate::shire::Game;
@@ -49,6 +49,25 @@ pub(crate) fn the_restore_of_a_whole_world_is_resumed() {
         assert_eq!(new.call("/farm:b coins"), 8, "{steps:?}");
         assert_eq!(new.call(r#"/farm:a/sheep:299 grow {"wool":1}"#), 1);
     }
+}
+
+pub(crate) fn a_world_that_was_never_loaded_does_not_pass_for_restored() {
+    let old = Game::with_farms("first", &["a"]);
+    old.call(r#"/farm:a earn {"coins":7}"#);
+    let restore = format!("restore {} --tolerate 0", old.back_up("/"));
+    let resume = format!("{restore} --resume");
+    let new = Game::of(LocalCluster::start_unfounded(Game::options("first", 1)).unwrap());
+    let mut has_claimed = false;
+    let first = Paused::start(&new.loom, &restore, move |sent| {
+        has_claimed |= sent.contains(CLAIM);
+        has_claimed && sent.contains(NOTE)
+    });
+    let second = Paused::start(&new.loom, &resume, |sent| sent.contains(VET));
+    new.loom.ends_with(1, &resume, "without --resume");
+    new.loom.says(&restore, "Restored");
+    assert_ne!(first.finish().0, 0);
+    assert_ne!(second.finish().0, 0);
+    assert_eq!(new.call("/farm:a coins"), 7);
 }
 
 pub(crate) fn a_world_that_would_crowd_one_disk_is_spread_before_it_is_loaded() {
