@@ -8,8 +8,8 @@
 
 **Cause.** By reading, sweeps that conflict go singly, and each rest lasts at least a sixth of a timeout, or 17 ms. So under 60 end in a second once there is a backlog, however short they are, and although the children have no events of their own.
 
-**Fix.** None has been tried. The bug is open. The rest could allow for the measured commit, and not for the least timeout.
+**Fix.** A rest allows for a commit no more than the turn has taken, since that had one too. In one run of a debug build on a busy machine, all 600 ended, and the slowest took 5.9 s. Conflicting sweeps still get only a third of the time.
 
-**Tests.** `assent_burst_of_sweeps`, expected to fail.
+**Tests.** `assent_burst_of_sweeps`. CI has none.
 
-**Cost.** None yet.
+**Cost.** None measured.

@@ -54,7 +54,7 @@ def restore_old_cursor_is_believed(control):
             walk(old, 0, 100)
             old.must("backup", f"{folder}/world")
             walk(old, 100, 500)
-            consumer.catch_up(old)
+            require(len(consumer.catch_up(old)[0]) == 600, "the consumer lacks records")
         with World(founded=False) as new:
             new.must("restore", f"{folder}/world", "--tolerate", "0")
             walk(new, 1000, 500)

@@ -119,6 +119,8 @@ impl Visitor {
             NodeMessage::Ended { context, .. } => {
                 self.was_told_of_end |= visit::ticket_at(&context) == self.ticket.as_deref()
             }
+            // The node can't serve yet, and a client then asks another.
+            NodeMessage::Error { context: Some(_), error } if error.code.is_retryable() => self.uplink.hang_up(cluster),
             _ if hearing.has_lapsed => {}
             NodeMessage::Output(output) => {
                 demand("receivers", output.n == hearing.next, || format!("{hearing:?} went on with {output:?}"))?;
