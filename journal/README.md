@@ -669,6 +669,19 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [user-6: a `Sandbox` committed a typed query's writes](bugs/6e0c0c2c-user-6-a-sandbox-committed-a-query.md)
 - [user-7: a `Sandbox` dropped old outputs](bugs/6e0c0c2c-user-7-a-sandbox-dropped-outputs.md)
 - [user-8: a `Sandbox` panicked at a call by name](bugs/6e0c0c2c-user-8-a-sandbox-and-a-name.md)
+- [assent-1: a long sweep never ends beside other sweeps](bugs/6e0c0c2c-assent-1-a-long-sweep-never-ends.md)
+- [assent-2: a sweep waits behind sweeps that need a dead shard](bugs/6e0c0c2c-assent-2-a-sweep-waits-for-a-shard-of-others.md)
+- [assent-3: sweeps rest although nothing else waits](bugs/6e0c0c2c-assent-3-sweeps-rest-on-an-idle-cluster.md)
+- [away-1: a context's id tells what its guard hides](bugs/6e0c0c2c-away-1-an-id-leads-past-a-guard.md)
+- [away-2: a call whose token was refused outlasts its deadline](bugs/6e0c0c2c-away-2-a-deadline-after-a-refused-token.md)
+- [away-3: calls stay at a cut-off node once all nodes are avoided](bugs/6e0c0c2c-away-3-calls-stay-at-a-cut-off-node.md)
+- [border-1: a resumed restore opens an empty world](bugs/6e0c0c2c-border-1-a-resume-opens-an-empty-world.md)
+- [border-2: a flat world's restore is very slow](bugs/6e0c0c2c-border-2-a-flat-world-is-moved-piece-by-piece.md)
+- [border-3: held facts make a restored timer fail](bugs/6e0c0c2c-border-3-held-facts-fail-a-timer.md)
+- [border-4: a rescue parks tasks that never ran](bugs/6e0c0c2c-border-4-a-rescue-parks-new-tasks.md)
+- [gate-2: the simulator's check of stages asked for more than the manual](bugs/6e0c0c2c-gate-2-a-check-of-stages-asked-too-much.md)
+- [seeds-1: fresh seeds left a visitor silent, and a replica unrepaired](bugs/6e0c0c2c-seeds-1-two-fresh-failures.md)
+- [thin-1: a release of held outputs fills the disks, and its shard hangs](bugs/6e0c0c2c-thin-1-a-release-fills-the-disks.md)
 
 ## Runs
 
