@@ -8,6 +8,8 @@
 
 **Cause.** The fix of link-6. `check_sought` answers before the guard is asked. That takes the id for a secret, but everybody who once had access knows it.
 
-**Fix.** Not tried yet. For a guarded event, the answer should depend on the guard at the end of the trail, as in `guard_absence`.
+**Fix.** For a player's guarded event, the id only rules namesakes out. If it names the context that has the address, or was the last to leave it, the guard decides as without an id. Otherwise the call gets the guard's refusal.
 
-**Tests.** `away_known_id_tells_what_a_guard_hides`, expected to fail.
+**Tests.** `strangers::a_contexts_id_leads_nobody_past_its_guard`, and `away_known_id_tells_what_a_guard_hides` on real nodes.
+
+**Cost.** A rightful player's guarded call can't follow its context past a namesake. It gets `forbidden`.

@@ -129,7 +129,11 @@ impl Standalone {
     pub fn call(&mut self, caller: &Caller, to: &Path, event: &str, args: Payload) -> Outcome {
         let admitted = match crate::backup::admit_backup_event(caller, event) {
             Some(purpose) => purpose.map(|purpose| (purpose, None)),
-            None => self.application.admit(caller, to, event, &args).map(|home| (Purpose::Event, home)),
+            None => {
+                let followed = loom_protocol::following::split(to).map(|(path, _)| path);
+                let admission = self.application.admit(caller, followed.as_ref().unwrap_or(to), event, &args);
+                admission.map(|home| (Purpose::Event, home.or(followed)))
+            }
         };
         match admitted {
             Ok(admitted) => self.request(admitted, caller, to, event, args),

@@ -17,6 +17,11 @@ pub fn rejection(from: &Path, to: Option<Path>, id: Option<u64>) -> Rejection {
     Rejection { moved_to: to, fields, ..Rejection::new("no_such_context", format!("there is no context {from}")) }
 }
 
+/// What a guard answers a player whom it does not let in, wherever its context is.
+pub fn refusal_by_guard(event: &str) -> Rejection {
+    Rejection::new("forbidden", format!("this token may not send `{event}`"))
+}
+
 /// Where to send the call that follows a context which has changed owner.
 pub fn next_target(rejection: &Rejection) -> Option<Path> {
     let (path, fields) = (rejection.moved_to.as_ref()?, rejection.fields.as_ref());

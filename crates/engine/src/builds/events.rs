@@ -85,6 +85,11 @@ impl Events {
 }
 
 impl Builds {
+    /// Whether some build gives the event a guard.
+    pub(crate) fn guard(&self, to: &Path, event: &str) -> bool {
+        self.events.homes.get(event).and_then(|kinds| kinds.get(kind_of(to))).is_some_and(|homes| homes.is_guarded)
+    }
+
     /// Whether this build's event [ignores a call's form](Kind::ignores_form).
     pub fn ignores_form(&self, to: &Path, event: &str) -> bool {
         self.events.formless.contains(&(kind_of(to).into(), event.into()))

@@ -1,12 +1,14 @@
 //! How a run tells a context from the others that have had its address, and notes what later runs need for that.
 
 use loom_protocol::backup::{DIRECTORY_PREFIX, RELIST};
-use loom_protocol::{Path, Rejection, following};
+use loom_protocol::{Path, Rejection, Role, following};
 use loom_units::stable_hash;
 
 use super::{Run, Scope};
 use crate::addressee::{Addressee, DOUBT_MS, Journey, Place, Postmark};
-use crate::background::{Backlog, RETURNED, Receiver, Succession, Ties, earlier_key, is_behind_a_return, last_end};
+use crate::background::{
+    Backlog, RETURNED, Receiver, Succession, Ties, earlier_key, holder, is_behind_a_return, last_end,
+};
 use crate::departure::Departure;
 use crate::job::Origin;
 use crate::state::layout::{EXISTS, FOLLOW_UP_COUNT, SUCCESSION};
@@ -60,11 +62,24 @@ impl Scope {
         if sought == Some(stable_hash(self.path().as_str().as_bytes())) {
             return Ok(());
         }
-        match self.whereabouts(sought) {
+        let whereabouts = self.whereabouts(sought);
+        if let Some(verdict) = self.leave_to_guard(sought) {
+            return verdict;
+        }
+        match whereabouts {
             Whereabouts::Here => Ok(()),
             Whereabouts::MovedTo(to) => Err(following::rejection(&self.path(), Some(to), sought)),
             Whereabouts::Gone => Err(following::rejection(&self.path(), None, None)),
         }
+    }
+
+    /// An id is no secret from a player who once had access. So if the event has a guard, only that may tell where the `sought`
+    /// context went, and it follows only the last one to have left.
+    fn leave_to_guard(&self, sought: Option<u64>) -> Option<Result<(), Rejection>> {
+        let (run, slot) = self.own_page();
+        let (job, is_last) = (&run.job, holder(run.cells(slot), &run.job.to) == sought);
+        let is_guarded = job.facts.caller.role == Role::Player && run.builds.guard(&job.to, &job.method);
+        is_guarded.then(|| if is_last { Ok(()) } else { Err(following::refusal_by_guard(&job.method)) })
     }
 
     /// Ends a follow-up before its handler starts, if its receiver is no longer at this address.

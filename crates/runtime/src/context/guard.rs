@@ -4,7 +4,7 @@
 //! player who passes is told of that.
 
 use loom_engine::Scope;
-use loom_protocol::{Encoding, Payload, Rejection, Role};
+use loom_protocol::{Encoding, Payload, Role, following};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
@@ -54,5 +54,5 @@ pub(crate) fn answer<C: Context>(scope: &Scope, question: &Payload) -> Invocatio
 }
 
 fn forbid(scope: &Scope, event: &str) -> ! {
-    scope.abort(Rejection::new("forbidden", format!("this token may not send `{event}`")))
+    scope.abort(following::refusal_by_guard(event))
 }

@@ -150,6 +150,23 @@ fn a_guard_tells_where_its_context_went_only_to_those_whom_it_lets_in() {
 }
 
 #[test]
+fn a_contexts_id_leads_nobody_past_its_guard() {
+    // A deploy gives a sandbox's engine the schema, which a node's always has.
+    for world in worlds().map(Sandbox::upgrade::<World>) {
+        drive_away(&world);
+        let look =
+            |player, to: &str| world.call_as(player, to, "look", json!({})).map_err(|why| (why.code, why.moved_to));
+        let fields = json!(world.call_as("ada", GONE, "look", json!({})).unwrap_err().fields);
+        let next = fields["follow"].as_str().unwrap();
+        for town in ["town:a", "town:b", "town:hideout", "town:never"] {
+            assert_eq!(look("eve", &next.replace("town:b", town)), Err(("forbidden".into(), None)), "{town}");
+        }
+        assert_eq!(look("ada", next).unwrap_err().1, "/town:hideout/wagon:gone".parse().ok());
+        assert!(look("ada", &next.replace("town:b", "town:hideout")).is_ok());
+    }
+}
+
+#[test]
 fn a_ticket_of_a_strangers_making_tells_him_nothing_whatever_the_rule_of_joining_is() {
     let ticket = visit::new_ticket(0, 0, 0, &Caller::new("eve", Role::Player), Duration::ZERO);
     for world in worlds() {
