@@ -20,7 +20,7 @@ const MAX_LOOK_BACK: &str = "300";
 #[derive(Args)]
 pub(crate) struct WhyArgs {
     /// The client of one recent slow call, to explain that call and those that it waited for
-    #[arg(requires = "seq")]
+    #[arg(requires = "seq", allow_hyphen_values = true)]
     client: Option<String>,
     /// That call's number
     seq: Option<u64>,

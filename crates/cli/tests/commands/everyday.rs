@@ -59,6 +59,7 @@ fn explains_slow_calls(cluster: &mut LocalCluster, loom: &Shell) {
     loom.says(&one, "`audit` at /region:7");
     loom.says(&one, "network");
     loom.ends_with(1, "why nobody 1", "no node has a record");
+    loom.ends_with(1, "why -CK72wGxpOcBiVGU0 1", "no node has a record");
 
     // A grant from another shard locks the player's gold for a few round trips, and a look at the player waits for it.
     let elsewhere = cluster.name((cluster.host_of("/region:7").unwrap() + 1) % 3);
