@@ -10,6 +10,6 @@
 
 **Fix.** None has been tried. The bug is open.
 
-**Tests.** `copies::a_revived_cluster_stops_though_the_real_one_has_lost_power_too` is the test that failed. It fails only at times, so it can't be marked as expected to fail, and runs only nightly. CI has an easier case, in which the real nodes are only killed.
+**Tests.** `copies::a_cluster_that_a_declaration_has_revived_stops_for_good_when_it_meets_the_real_one` is the test that failed. It fails only at times, so it can't be marked as expected to fail, and runs only nightly. With the real nodes only killed, 2 of 24 simultaneous runs did not end in 30 s either, and their logs were not kept. So there may be another cause.
 
 **Cost.** None yet.

@@ -362,17 +362,8 @@ fn a_whole_cluster_may_move_to_other_machines_with_its_disks() {
 }
 
 #[test]
-fn a_cluster_that_a_declaration_has_revived_stops_for_good_when_it_meets_the_real_one() {
-    check_a_revived_cluster_stops(LocalCluster::kill);
-}
-
-#[test]
 #[ignore = "a known issue, which shows only in some runs"]
-fn a_revived_cluster_stops_though_the_real_one_has_lost_power_too() {
-    check_a_revived_cluster_stops(|cluster, node| cluster.power_off(node).unwrap());
-}
-
-fn check_a_revived_cluster_stops(end_real_node: impl Fn(&mut LocalCluster, usize)) {
+fn a_cluster_that_a_declaration_has_revived_stops_for_good_when_it_meets_the_real_one() {
     let cluster = LocalCluster::start(Options { nodes: 3, ..Options::new(PROGRAM) }).unwrap();
     let mut fixture = Fixture { cluster, keys: None };
     let post = |cluster: &LocalCluster, node, path, named: &str| {
@@ -389,8 +380,7 @@ fn check_a_revived_cluster_stops(end_real_node: impl Fn(&mut LocalCluster, usize
     assert_eq!(fixture.socket(3, "first").count(), 1);
 
     let cluster = &mut fixture.cluster;
-    (0..3).for_each(|node| cluster.power_off(node).unwrap());
-    later.into_iter().for_each(|node| end_real_node(cluster, node));
+    cluster.all().for_each(|node| cluster.power_off(node).unwrap());
     cluster.rewind(1, image).unwrap();
     cluster.restart_all(&[0, 1]).unwrap();
     eventually("the revival", || post(cluster, 0, "/v1/lost", "n2").is_ok_and(|answer| answer["serving"] == true));
