@@ -88,7 +88,7 @@ fn has_hung_up(socket: &TcpStream) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncWriteExt, Interest};
     use tokio::net::TcpListener;
 
     use super::*;
@@ -103,6 +103,10 @@ mod tests {
         };
         let (client, left) = dial(b"hello").await;
         drop(client);
+        // The end can come late, as when another test's new process shares the socket for a moment.
+        while !left.ready(Interest::READABLE).await.unwrap().is_read_closed() {
+            tokio::task::yield_now().await;
+        }
         assert_eq!(handshakes.run(left, address(1), async |_| ()).await, None);
 
         let ((_a, silent), (_b, slow), (_c, prompt)) = (dial(b"").await, dial(b"he").await, dial(b"hello").await);
