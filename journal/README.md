@@ -686,6 +686,14 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [copies-1: a new node refused neither a restarting cluster nor its copy](bugs/6e0c0c2c-copies-1-a-new-node-between-a-cluster-and-its-copy.md)
 - [group-5: a revived cluster did not stop beside the real one](bugs/6e0c0c2c-group-5-a-revival-that-does-not-stop.md)
 - [flaky-1: a test took a dropped socket for closed](bugs/6e0c0c2c-flaky-1-a-closed-socket-that-was-still-open.md)
+- [shift-1: a restore asks about its owners only at its start](bugs/6e0c0c2c-shift-1-owners-change-during-a-restore.md)
+- [shift-6: the dashboard gives a deleted context's task to a namesake](bugs/6e0c0c2c-shift-6-the-dashboard-pays-a-stranger.md)
+- [shift-2: a refreshed copy runs a backup's overdue tasks](bugs/6e0c0c2c-shift-2-a-refreshed-copy-charges-again.md)
+- [shift-4: a rescue does not say that there were shared tables](bugs/6e0c0c2c-shift-4-a-rescue-forgets-its-tables.md)
+- [shift-7: the dashboard calls a task dealt with that is still parked](bugs/6e0c0c2c-shift-7-the-dashboard-misses-a-traveller.md)
+- [shift-3: a fork takes no bans from its original's later backup](bugs/6e0c0c2c-shift-3-a-fork-lacks-later-bans.md)
+- [shift-5: Ctrl-C at a restore's question leaves the restore begun](bugs/6e0c0c2c-shift-5-ctrl-c-at-the-question.md)
+- [shift-8: `loom keys` takes malformed hosts, and overwrites a secret](bugs/6e0c0c2c-shift-8-keys-as-typed.md)
 
 ## Runs
 
