@@ -505,6 +505,9 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [sibling-5: a deposed leader listed dead letters from old state](bugs/6e0c0c2c-sibling-5-lists-of-a-deposed-leader.md)
 - [sibling-7: `where` gave no answer for a flooded context](bugs/6e0c0c2c-sibling-7-where-in-overload.md)
 - [stress-3: a repeating timer stopped for good in a full context](bugs/6e0c0c2c-stress-3-a-full-context-stops-its-timer.md)
+- [audit-1: a slow clock ends records, tasks and bans early](bugs/6e0c0c2c-audit-1-a-slow-clock-shortens-lives.md)
+- [audit-2: thousands of timers that write on other shards hardly advance](bugs/6e0c0c2c-audit-2-timers-collide-across-shards.md)
+- [audit-3: timers that sweep keep out clients and other contexts' timers](bugs/6e0c0c2c-audit-3-sweeping-timers-keep-others-out.md)
 - [surge-1: a lane with short stalls took a festival for catching up](bugs/6e0c0c2c-surge-1-hiccups.md)
 - [tables-1: every other draft had no schema](bugs/6e0c0c2c-tables-1-draft-on-the-second-side.md)
 - [tally-1: a follow-up reached a namesake that came long after its sending](bugs/6e0c0c2c-tally-1-clocks-of-two-shards.md)

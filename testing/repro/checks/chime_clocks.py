@@ -1,0 +1,86 @@
+"""P35: one wrong clock may get calls refused, and does no other harm.
+
+Of three nodes one is down, and another restarts with a clock that is behind. It leads for a moment, and the third node
+then returns. In each control the clock is right.
+"""
+
+import contextlib
+import time
+
+from checks.tally_clients import deed
+from checks.wrong_clock import environment, shift_clock
+from lab import Cluster, check, outcome, poll, require
+
+DAY_S = 86_400
+HALL, FEED = "/hall:a", "/loom.feed:lines"
+
+
+def variables(cluster, node):
+    return environment(cluster, node) | {"TRIES": cluster.folder / "tries"}
+
+
+def read_feed(cluster):
+    return cluster.do(FEED, "loom.feed.read", {"consumer": "reader"})
+
+
+@contextlib.contextmanager
+def world():
+    with Cluster("tally_world", 3, 1, environment=variables) as cluster:
+        cluster.do("/", "open", {"id": "a", "name": "a"})
+        cluster.pin(HALL, 0)
+        yield cluster
+
+
+@contextlib.contextmanager
+def clock_behind(cluster, seconds):
+    cluster.stop(2)
+    cluster.stop(0)
+    shift_clock(cluster, 0, -seconds)
+    cluster.start(0)
+    require(poll(lambda: cluster.where("/") == 0, 20), "n0 does not lead again")
+    yield
+    shift_clock(cluster, 0, 0)
+    cluster.start(2)
+    cluster.await_health()
+
+
+@check
+def chime_slow_clock_drops_facts(control):
+    """Twenty events record a feed's first facts while the clock is four days behind. The feed must keep them."""
+    with Cluster("tally_world", 3, 1, environment=variables) as cluster:
+        code, answer = cluster.http(0, "/v1/rules", {"target": FEED, "place": "pin", "node": "n0"})
+        require(code == 200, f"the rule was refused: {answer}")
+        with clock_behind(cluster, 0 if control else 4 * DAY_S):
+            for number in range(20):
+                cluster.do("/", "open", {"id": "", "name": f"h{number}"})
+            require(poll(lambda: len(read_feed(cluster)["records"]) == 20, 10), "the facts did not arrive")
+        time.sleep(3)
+        batch = read_feed(cluster)
+    return len(
+        batch["records"]
+    ) == 20, f"the feed has {len(batch['records'])} of 20 records, and missed {batch['missed']}"
+
+
+@check
+def chime_slow_clock_parks_a_task(control):
+    """A task with a deadline of an hour asks for another try every second. It is started while the clock is two hours
+    behind, and must not be parked seconds later."""
+    with world() as cluster:
+        with clock_behind(cluster, 0 if control else 7200):
+            cluster.do(HALL, "act", {"deed": deed("errand", "task", b=1000, to="later")})
+        time.sleep(4)
+        parked = cluster.http(1, "/v1/tasks")[1]["tasks"]
+    return not parked, f"parked: {[task['why'] for task in parked]}"
+
+
+@check
+def chime_slow_clock_voids_a_ban(control):
+    """A ban of an hour is answered by the node whose clock is two hours behind. It must hold at every node."""
+    with world() as cluster:
+        with clock_behind(cluster, 0 if control else 7200):
+            code, answer = cluster.http(0, "/v1/bans", {"subject": "mallory", "seconds": 3600})
+            require(code == 200, f"the ban was refused: {answer}")
+            time.sleep(3)
+        token = cluster.token("mallory", "server")
+        answers = [outcome(cluster.call(HALL, "count", token=token, node=node)) for node in cluster.nodes]
+    return all(answer == "unauthorized" for answer in answers), f"the banned subject got {answers}"
