@@ -683,6 +683,10 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [border-3: held facts make a restored timer fail](bugs/6e0c0c2c-border-3-held-facts-fail-a-timer.md)
 - [border-4: a rescue parks tasks that never ran](bugs/6e0c0c2c-border-4-a-rescue-parks-new-tasks.md)
 - [gate-2: the simulator's check of stages asked for more than the manual](bugs/6e0c0c2c-gate-2-a-check-of-stages-asked-too-much.md)
+- [pipe-1: a call by name is applied twice in Rust](bugs/6e0c0c2c-pipe-1-a-call-by-name-is-applied-twice.md)
+- [pipe-2: `loom feed` appends a record to half a line](bugs/6e0c0c2c-pipe-2-a-feed-is-ended-within-a-line.md)
+- [pipe-3: closed subscriptions count against the limit](bugs/6e0c0c2c-pipe-3-closed-subscriptions-still-count.md)
+- [pipe-4: a large mirror stalls its player again and again](bugs/6e0c0c2c-pipe-4-a-large-mirror-stalls-calls.md)
 - [seeds-1: fresh seeds left a visitor silent, and a replica unrepaired](bugs/6e0c0c2c-seeds-1-two-fresh-failures.md)
 - [thin-1: a release of held outputs fills the disks, and its shard hangs](bugs/6e0c0c2c-thin-1-a-release-fills-the-disks.md)
 - [why-1: `loom why` took a client's name for a flag](bugs/6e0c0c2c-why-1-a-client-with-a-hyphen.md)
