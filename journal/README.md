@@ -691,6 +691,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [thin-1: a release of held outputs fills the disks, and its shard hangs](bugs/6e0c0c2c-thin-1-a-release-fills-the-disks.md)
 - [why-1: `loom why` took a client's name for a flag](bugs/6e0c0c2c-why-1-a-client-with-a-hyphen.md)
 - [copies-1: a new node refused neither a restarting cluster nor its copy](bugs/6e0c0c2c-copies-1-a-new-node-between-a-cluster-and-its-copy.md)
+- [health-3: `/readyz` and `/healthz` asked too little](bugs/6e0c0c2c-health-3-checks-that-asked-too-little.md)
 - [group-5: a revived cluster did not stop beside the real one](bugs/6e0c0c2c-group-5-a-revival-that-does-not-stop.md)
 - [flaky-1: a test took a dropped socket for closed](bugs/6e0c0c2c-flaky-1-a-closed-socket-that-was-still-open.md)
 - [shift-1: a restore asks about its owners only at its start](bugs/6e0c0c2c-shift-1-owners-change-during-a-restore.md)

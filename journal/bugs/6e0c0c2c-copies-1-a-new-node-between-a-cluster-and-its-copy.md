@@ -6,10 +6,11 @@
 
 **How it showed.** The test passed in one run, and in the next the new node never refused either side.
 
-**Cause.** Unknown. Until its lanes have told that they serve again, an original that was idle looks like an old state of its unforked copy. An earlier fix was thought to have ended that.
+**Cause.** The logs of 5 failures in 24 runs showed that nothing had mixed, as was first feared. The node refused each of the copy's nodes once, as *contested*. Such a refusal may pass, so it is told only if it is repeated after 3 s.
+But a node that has joined greets its seeds no more, so the operator never heard of the copy.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A greeting that leaves the matter open is repeated after 3 s, and once more if need be.
 
-**Tests.** `copies::a_new_node_that_meets_a_restarting_cluster_and_its_copy_joins_only_one` has no wait. It fails only at times, so it can't be marked as expected to fail, and runs only nightly. CI has the test with its wait again, which hides this bug.
+**Tests.** `copies::a_new_node_that_meets_a_restarting_cluster_and_its_copy_joins_only_one` is in CI again, unchanged. Its variant with a wait (H25) is gone.
 
-**Cost.** None yet.
+**Cost.** Up to two more handshakes for each such greeting.

@@ -6,10 +6,15 @@
 
 **How it showed.** All nodes had lost power. The two sides refused each other, but the revived one ran on.
 
-**Cause.** Inferred, not shown. Since the fix of second-1, the real side must prove that it had committed past the revival before its own recovery election. After a loss of power it may know too few of its entries to be committed.
+**Cause.** The first guess, that the real side knew too few of its entries to be committed, was wrong. The logs of 7 failures in 120 runs all showed a race. A lane told its node of its histories only at its next tick, and a follower hears of a commit only with the next message.
+So just after the revival had committed, its nodes still looked merely old, and admitted the real ones. Gossip then crossed. The revived side now knew the real nodes' names, and so took them for a copy, for which it must not stop.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.**
 
-**Tests.** `copies::a_cluster_that_a_declaration_has_revived_stops_for_good_when_it_meets_the_real_one` is the test that failed. It fails only at times, so it can't be marked as expected to fail, and runs only nightly. With the real nodes only killed, 2 of 24 simultaneous runs did not end in 30 s either, and their logs were not kept. So there may be another cause.
+- A node's standing also has the branch that its leader is about to commit. A history that this branch would part from is contested. That passes if the leader is lost.
+- A lane publishes that in the turn in which it logs the branch.
+- A node remembers what each stranger first showed it. So it still stops if the two met even earlier, during the vote.
 
-**Cost.** None yet.
+**Tests.** `copies::a_cluster_that_a_declaration_has_revived_stops_for_good_when_it_meets_the_real_one` is in CI again, unchanged. `a_follower_that_has_yet_to_hear_of_a_branchs_commit_knows_what_it_parts_from` has no race.
+
+**Cost.** A byte for each shard in a handshake. In each turn, one comparison for each replica.

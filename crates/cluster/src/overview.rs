@@ -17,8 +17,7 @@ pub struct Overview<'a> {
     pub tolerates: usize,
     /// Whether any one zone may be lost with every context still served. `None` if no node has a zone.
     pub tolerates_zone: Option<bool>,
-    /// Whether every context is served, and would be with any one node stopped. A cluster that was founded to tolerate
-    /// no loss need only be ready.
+    /// Whether every context is served, and the cluster tolerates as many losses as it was founded to.
     pub may_restart_a_node: bool,
     /// Whether some shard has most of its replicas on nodes that are up. If none has, no call can be served.
     pub has_any_quorum: bool,
@@ -129,7 +128,7 @@ impl<'a> Overview<'a> {
         let nodes = summarize_nodes(directory, &shards);
         let capacity = Capacity::of(directory, &nodes, wanted);
         let tolerates = spare.filter(|_| ready).unwrap_or(0);
-        let may_restart_a_node = ready && (tolerates > 0 || wanted == 1);
+        let may_restart_a_node = ready && tolerates >= wanted / 2;
         let has_any_quorum = shards
             .iter()
             .map(|shard| &shard.record.members)

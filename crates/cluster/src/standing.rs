@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_replica::{History, Kinship};
+use loom_replica::{Branch, History, Kinship};
 use loom_units::{ShardId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +32,8 @@ pub struct ShardStanding {
     pub history: History,
     /// The term of its leader, if the node knows of one that is at work.
     pub served_term: Option<Term>,
+    /// The branch that this leader is about to commit, or has committed without the node's having heard.
+    pub open_branch: Option<Branch>,
 }
 
 /// Why two nodes must not work together.
@@ -53,7 +55,8 @@ impl Standing {
             (directory.healthy_replicas(record).count() * 2 > record.members.len()).then_some(record.term)
         };
         let shards = directory.histories().map(|record| {
-            (record.shard, ShardStanding { history: record.history.clone(), served_term: served_term(record.shard) })
+            let (history, served_term) = (record.history.clone(), served_term(record.shard));
+            (record.shard, ShardStanding { history, served_term, open_branch: None })
         });
         Self { cluster, shards: shards.collect() }
     }
@@ -89,11 +92,11 @@ impl Standing {
         }
     }
 
-    /// A shard that serves by another node's excerpt, and of which this node's `own` is a [revival](History::is_revival_of).
-    pub fn revived_among<'a>(&self, own: impl Fn(ShardId) -> Option<&'a ShardStanding>) -> Option<ShardId> {
+    /// The shards of another node's excerpt of which this node's `own` are [revivals](History::is_revival_of).
+    pub fn revived_among<'a>(&self, own: impl Fn(ShardId) -> Option<&'a ShardStanding>) -> Vec<ShardId> {
         let is_revived = |shard, theirs| own(shard).is_some_and(|own| own.history.is_revival_of(theirs));
-        let mut served = self.shards.iter().filter(|(_, theirs)| theirs.served_term.is_some());
-        served.find(|&(&shard, theirs)| is_revived(shard, &theirs.history)).map(|(&shard, _)| shard)
+        let revived = self.shards.iter().filter(|&(&shard, theirs)| is_revived(shard, &theirs.history));
+        revived.map(|(&shard, _)| shard).collect()
     }
 
     /// Whether another node's excerpt tells of a recovery election that this node's `own` shards have missed.
@@ -110,7 +113,11 @@ impl Standing {
 
 impl ShardStanding {
     fn kinship(&self, other: &Self) -> Kinship {
-        let judge = |judge: &Self, judged: &Self| judge.history.judge(judge.served_term, &judged.history);
-        judge(self, other).max(judge(other, self))
+        self.judge(&other.history).max(other.judge(&self.history))
+    }
+
+    fn judge(&self, other: &History) -> Kinship {
+        let is_parting = self.open_branch.is_some_and(|branch| self.history.would_part_from(branch, other));
+        self.history.judge(self.served_term, other).max(if is_parting { Kinship::Contested } else { Kinship::Shared })
     }
 }

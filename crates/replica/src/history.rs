@@ -17,7 +17,7 @@ const UNANIMOUS: [u8; 3] = *b"all";
 
 /// The first entry of a recovery election. The default stands for the shard's founding.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Branch {
+pub struct Branch {
     pub(crate) at: Position,
     pub(crate) id: u64,
 }
@@ -87,6 +87,12 @@ impl History {
             let is_overtaken = other.branches.get(shared).is_none_or(|theirs| theirs.follows_commit_of(ours.at.index));
             ours.id.to_be_bytes().starts_with(&DECLARED) && is_overtaken && other.committed.index >= ours.at.index
         })
+    }
+
+    /// Whether it will have diverged from `other` once it has committed this branch.
+    pub fn would_part_from(&self, branch: Branch, other: &Self) -> bool {
+        let branches = self.branches.iter().copied().chain([branch]).collect();
+        Self { branches, committed: branch.at }.judge(None, other) == Kinship::Diverged
     }
 
     /// Names the timeline on which it ends.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use loom_cluster::{ClusterId, ShardStanding, Standing};
+use loom_replica::{Branch, Replica};
 use loom_units::{LogIndex, Moment, ShardId};
 
 use crate::Lane;
@@ -21,9 +22,17 @@ impl Lane {
     /// What this lane's replicas have committed, unless that is nothing.
     pub fn replica_standings(&self, now: Moment) -> BTreeMap<ShardId, ShardStanding> {
         let standings = self.replicas().map(|replica| {
-            (replica.shard(), ShardStanding { history: replica.history(), served_term: replica.served_term(now) })
+            let served_term = replica.served_term(now);
+            let open_branch = served_term.and(replica.open_branch());
+            (replica.shard(), ShardStanding { history: replica.history(), served_term, open_branch })
         });
         standings.filter(|(_, standing)| standing.history.index() > LogIndex::NONE).collect()
+    }
+
+    /// The recovery elections that are about to commit here. When these change, other nodes must at once be judged by new
+    /// [standings](Self::replica_standings).
+    pub fn open_branches(&self) -> Vec<Branch> {
+        self.replicas().filter_map(Replica::open_branch).collect()
     }
 
     /// The node's settings have come to name its cluster.

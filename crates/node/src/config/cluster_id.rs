@@ -109,9 +109,13 @@ impl ClusterSetting {
         self.lacks_id.load(Relaxed)
     }
 
+    pub(crate) fn keeps_players_out(&self) -> bool {
+        self.advice.lock().as_ref().is_some_and(|&(_, is_needed)| is_needed)
+    }
+
     pub(crate) fn complete_status(&self, status: &mut Value) {
         let advice = self.advice.lock().clone();
-        status["operators_only"] = advice.as_ref().is_some_and(|&(_, is_needed)| is_needed).into();
+        status["operators_only"] = self.keeps_players_out().into();
         if let Some(all) = status["advice"].as_array_mut() {
             all.extend(
                 advice.map(|(advice, _)| advice).into_iter().chain(self.contradiction.lock().clone()).map(Value::from),

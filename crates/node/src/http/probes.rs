@@ -28,8 +28,17 @@ pub(super) fn alive(node: &Node) -> Verdict {
     if node.metrics().iter().any(|lane| now - lane.at > STUCK_AFTER) { Err("a lane is stuck") } else { Ok(()) }
 }
 
-/// `/healthz` says whether the node takes calls.
+/// `/healthz` says whether the node takes players' calls.
 pub(super) fn serving(node: &Node) -> Verdict {
+    serving_operators(node)?;
+    if node.config.cluster.keeps_players_out() {
+        Err("serving only operators: this node has not been given its cluster's id")
+    } else {
+        Ok(())
+    }
+}
+
+fn serving_operators(node: &Node) -> Verdict {
     if node.is_stopping() {
         Err("stopping")
     } else if node.vanished_files().is_some() {
@@ -50,8 +59,9 @@ fn is_cut_off(node: &Node) -> bool {
 }
 
 /// `/caughtupz` says whether the node has its part in the cluster again. It is for a probe that both steers calls and paces a rollout.
+/// It does not ask for the cluster's id, since that may come with a rollout.
 pub(super) fn caught_up(node: &Node) -> Verdict {
-    serving(node)?;
+    serving_operators(node)?;
     let gauges = node.lanes[0].metrics.lock().gauges.clone();
     if gauges.draining {
         Err("draining")
@@ -68,6 +78,6 @@ pub(super) fn ready(node: &Node) -> Verdict {
     if node.lanes[0].metrics.lock().gauges.may_restart_a_node {
         Ok(())
     } else {
-        Err("the cluster has no machine to spare: see `loom status`")
+        Err("the cluster tolerates fewer losses than it was founded to: see `loom status`")
     }
 }

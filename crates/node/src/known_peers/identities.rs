@@ -37,6 +37,8 @@ struct Known {
     /// Stands in for gossip at a node that has had none. So one that meets a cluster and its copy does not join the two.
     first_met: Option<(Moment, Standing)>,
     holders: HashMap<NodeId, Holder>,
+    /// What each node said when this one had yet to hear of its name.
+    introductions: HashMap<NodeId, Standing>,
 }
 
 impl PeerIdentities {
@@ -82,9 +84,19 @@ impl PeerIdentities {
         other.is_ahead_of(|shard| known.shard(shard))
     }
 
-    pub(crate) fn revived_shard(&self, other: &Standing) -> Option<ShardId> {
+    pub(crate) fn note_stranger(&self, hello: &Hello) {
+        self.known.lock().introductions.insert(NodeId::of(&hello.name), hello.standing.clone());
+    }
+
+    /// A shard that the other serves, and of which this node's is a revival.
+    ///
+    /// A copy must not stop its original, whose names it has. So the other must have shown that history as a stranger. That may
+    /// have been before the revival's first commit, when nothing kept the two from learning each other's names.
+    pub(crate) fn revived_shard(&self, other: &Hello) -> Option<ShardId> {
         let known = self.known.lock();
-        other.revived_among(|shard| known.shard(shard))
+        let [at_first, now] = [known.introductions.get(&NodeId::of(&other.name))?, &other.standing]
+            .map(|standing| standing.revived_among(|shard| known.shard(shard)));
+        now.into_iter().find(|shard| at_first.contains(shard) && other.standing.shards[shard].served_term.is_some())
     }
 
     pub(crate) fn holder(&self, claimant: &Hello) -> Option<Holder> {

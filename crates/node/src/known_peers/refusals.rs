@@ -12,7 +12,7 @@ use crate::os::clock;
 use crate::peer_protocol::handshake::{Hello, Refusal};
 
 /// After a recovery election, a node that has yet to hear of it contests those that have, for a moment.
-const CONTEST_TOLD_AFTER: Duration = Duration::from_secs(3);
+pub(crate) const CONTEST_TOLD_AFTER: Duration = Duration::from_secs(3);
 const TOLD_AGAIN_AFTER: Duration = Duration::from_secs(300);
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
 /// `advice` is for reading, and `refused` has the rest.
@@ -39,8 +39,7 @@ impl Refusals {
         let fresh = || Refused { why: String::new(), since: now, latest: now, told: None };
         let refused = all.entry(key(other)).or_insert_with(fresh);
         (refused.why, refused.latest) = (why.clone(), now);
-        let may_pass = matches!(refusal, Refusal::Mismatched(ClusterMismatch::Contested(_)) | Refusal::Unvouched);
-        let is_lasting = !may_pass || now - refused.since >= CONTEST_TOLD_AFTER;
+        let is_lasting = !refusal.may_pass() || now - refused.since >= CONTEST_TOLD_AFTER;
         if refused.told.map_or(is_lasting, |told| now - told >= TOLD_AGAIN_AFTER) {
             refused.told = Some(now);
             tracing::warn!(node = other.name, address = other.peer_address, "refusing to work with a node: {why}");

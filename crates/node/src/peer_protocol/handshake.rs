@@ -54,6 +54,13 @@ pub(crate) enum Refusal {
     Unvouched,
 }
 
+impl Refusal {
+    /// Whether two nodes of one cluster may meet with it, for a moment.
+    pub(crate) fn may_pass(&self) -> bool {
+        matches!(self, Self::Mismatched(ClusterMismatch::Contested(_)) | Self::Unvouched)
+    }
+}
+
 /// Why a connection was dialled. The answer repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Purpose {
@@ -89,11 +96,19 @@ pub(crate) enum BadHandshake {
     #[error("{why}")]
     Refused {
         why: String,
+        may_pass: bool,
         /// If it is of another cluster: whether it is in company, and its uptime.
         other_cluster: Option<(bool, Duration)>,
     },
     #[error("another node has just been admitted, against which it must be judged")]
     Overtaken,
+}
+
+impl BadHandshake {
+    /// Whether it leaves open if the two nodes are of one cluster.
+    pub(crate) fn is_undecided(&self) -> bool {
+        matches!(self, Self::Refused { may_pass: true, .. } | Self::Overtaken)
+    }
 }
 
 impl Hello {

@@ -31,6 +31,7 @@ pub(super) async fn introduce(
 ) -> Result<Hello, BadHandshake> {
     own_hello(node, purpose).await.write(stream).await?;
     let hello = Hello::read(stream).await?;
+    note_if_stranger(node, &hello);
     if let Some(refusal) = &hello.refusal {
         give_way_if_claimant(node, refusal);
         return Err(part(node, &hello, refusal, false));
@@ -51,6 +52,7 @@ pub(super) async fn receive(node: &Node, stream: &mut Stream, hello: &Hello) -> 
         own.write(stream).await?;
         return Ok(false);
     }
+    note_if_stranger(node, hello);
     let holder = node.peer_identities.holder(hello);
     let refusal = match is_unvouched(node, hello) {
         true => Some(Refusal::Unvouched),
@@ -73,6 +75,13 @@ pub(super) async fn receive(node: &Node, stream: &mut Stream, hello: &Hello) -> 
 pub(crate) async fn is_name_held_at(config: &Config, cluster: ClusterId, address: &str) -> bool {
     let found = probe(config, &config.settings.identity.name, address).await;
     found.is_some_and(|holder| holder.standing.cluster == Some(cluster))
+}
+
+fn note_if_stranger(node: &Node, hello: &Hello) {
+    let peer = NodeId::of(&hello.name);
+    if peer != node.id && node.address_of(peer).is_none() {
+        node.peer_identities.note_stranger(hello);
+    }
 }
 
 /// The history of a node that was away is a prefix of its own cluster's and of a copy's alike. But its seeds and its saved
@@ -135,17 +144,15 @@ fn part(node: &Node, hello: &Hello, refusal: &Refusal, is_ours: bool) -> BadHand
     if is_final && node.peer_identities.dismiss(hello) {
         node.tell_lanes(|| Input::Unlink(NodeId::of(&hello.name), hello.generation));
     }
-    // A copy has names that this node knows, and must not stop its original.
     if matches!(refusal, Refusal::Mismatched(ClusterMismatch::Diverged(_)))
-        && node.address_of(NodeId::of(&hello.name)).is_none()
-        && hello.name != node.config.settings.identity.name
-        && let Some(shard) = node.peer_identities.revived_shard(&hello.standing)
+        && let Some(shard) = node.peer_identities.revived_shard(hello)
     {
         tracing::error!(node = hello.name, address = hello.peer_address, "met the cluster that has replaced this node");
         node.notify(Notice::Revived(shard));
     }
     let other_cluster = matches!(refusal, Refusal::Mismatched(ClusterMismatch::OtherCluster));
-    BadHandshake::Refused { why, other_cluster: other_cluster.then_some((hello.in_company, hello.uptime)) }
+    let other_cluster = other_cluster.then_some((hello.in_company, hello.uptime));
+    BadHandshake::Refused { why, may_pass: refusal.may_pass(), other_cluster }
 }
 
 /// A node that this one has dialled knows another by its name. A node that any other has admitted never gives way, nor does

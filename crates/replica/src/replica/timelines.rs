@@ -22,6 +22,12 @@ impl Replica {
         self.has_living_leader(now).then(|| self.term())
     }
 
+    /// The branch that its log has beyond what it knows to be committed. Its leader may have committed that already.
+    pub fn open_branch(&self) -> Option<Branch> {
+        let (logged, committed) = (self.consensus.lineages(), self.committed());
+        logged.has_any_after(committed).then(|| logged.branches_within(committed, self.log().last().index).next())?
+    }
+
     pub(super) fn tip(&self) -> Tip {
         Tip { branch: self.branches().last().unwrap_or_default(), committed: self.log().position(self.committed()) }
     }

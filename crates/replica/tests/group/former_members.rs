@@ -243,3 +243,16 @@ fn an_uncommitted_entry_on_a_lost_disk_makes_no_revival_of_the_real_shard() {
     });
     assert!(!real.is_revival_of(&copy));
 }
+
+#[test]
+fn a_follower_that_has_yet_to_hear_of_a_branchs_commit_knows_what_it_parts_from() {
+    let mut real = World::five();
+    let (mut copy, earlier) = (real.copy(2), real.replica(0).history());
+    real.write(5);
+    copy.run_until("a branch is committed", |copy| (0..5).any(|node| copy.replica(node).history().branch_count() == 1));
+    let follower = (copy.leader().unwrap() + 1) % 5;
+    let (history, branch) = (copy.replica(follower).history(), copy.replica(follower).open_branch().unwrap());
+    let leaders = copy.replica(copy.leader().unwrap()).history();
+    let others = [real.replica(0).history(), earlier, leaders];
+    assert_eq!(others.map(|other| history.would_part_from(branch, &other)), [true, false, false]);
+}

@@ -85,7 +85,7 @@ spec:
             periodSeconds: 10
             timeoutSeconds: 5
             failureThreshold: 6
-          # Not /readyz, which fails at every node once the cluster has no machine to spare.
+          # Not /readyz, which fails at every node while any replica is missing.
           readinessProbe:
             httpGet: { path: /caughtupz, port: clients, scheme: HTTPS }
             periodSeconds: 2

@@ -188,26 +188,9 @@ fn a_copy_that_is_ahead_is_refused_even_under_the_name_of_a_node_that_is_down() 
 }
 
 #[test]
-fn a_new_node_that_meets_a_cluster_and_its_copy_joins_only_one() {
-    check_a_new_node_joins_only_one(|original| {
-        for address in original.cluster.addresses() {
-            eventually("it to catch up", || {
-                original.cluster.operator().request(&address, "/caughtupz", None).unwrap().0 == 200
-            });
-        }
-    });
-}
-
-#[test]
-#[ignore = "a known issue, which shows only in some runs"]
 fn a_new_node_that_meets_a_restarting_cluster_and_its_copy_joins_only_one() {
-    check_a_new_node_joins_only_one(|_| ());
-}
-
-fn check_a_new_node_joins_only_one(before_it_starts: impl FnOnce(&Fixture)) {
     let mut original = original();
     let (_folder, mut copy) = with_a_copy(&mut original, |_| ());
-    before_it_starts(&original);
     original.cluster.options_mut().flags = vec![seeds_of(&copy.cluster)];
     let new = original.cluster.join().unwrap();
     eventually("it to join one side", || status(&original, new)["ready"] == true);
@@ -362,7 +345,6 @@ fn a_whole_cluster_may_move_to_other_machines_with_its_disks() {
 }
 
 #[test]
-#[ignore = "a known issue, which shows only in some runs"]
 fn a_cluster_that_a_declaration_has_revived_stops_for_good_when_it_meets_the_real_one() {
     let cluster = LocalCluster::start(Options { nodes: 3, ..Options::new(PROGRAM) }).unwrap();
     let mut fixture = Fixture { cluster, keys: None };

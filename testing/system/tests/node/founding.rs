@@ -17,7 +17,16 @@ fn with_read_only_keys() -> Fixture {
     let access = Some(Access { authority, token: keys.token("admin", Role::Operator) });
     let flags = vec![format!("--keys={}", keys.folder.path().display())];
     let options = Options { nodes: 1, cores: 2, flags, access, allow_faults: false, ..Options::new(PROGRAM) };
-    Fixture { cluster: LocalCluster::start(options).unwrap(), keys: Some(keys) }
+    let cluster = LocalCluster::start_unfounded(options).unwrap();
+    let init = || cluster.operator().request(&cluster.address(0), "/v1/init", Some(&json!({"tolerate": 0})));
+    eventually("the founding", || init().is_ok_and(|(status, _)| matches!(status, 200 | 409)));
+    let fixture = Fixture { cluster, keys: Some(keys) };
+    eventually("it to catch up", || passes(&fixture, "/caughtupz"));
+    fixture
+}
+
+fn passes(fixture: &Fixture, check: &str) -> bool {
+    fixture.cluster.operator().request(&fixture.cluster.address(0), check, None).unwrap().0 == 200
 }
 
 fn status(fixture: &Fixture) -> Value {
@@ -51,10 +60,12 @@ fn a_node_without_an_id_serves_only_operators_until_it_is_given_one() {
     assert_eq!(code(&server.next().unwrap()), "unavailable");
     let operator = fixture.keys().token("admin", Role::Operator);
     assert_eq!(fixture.try_socket(0, Some(&operator)).unwrap().count(), 1);
+    assert!(!passes(&fixture, "/healthz"));
 
     fs::write(fixture.keys().folder.path().join("cluster.id"), format!("\u{feff}{id}\r\n")).unwrap();
     assert_eq!(server.settle(&call).unwrap()["ok"], 2);
     eventually("the advice to end", || status(&fixture)["operators_only"] == false);
+    eventually("it to be healthy", || passes(&fixture, "/healthz"));
     assert_that_it_founds_nothing_once_wiped(&mut fixture, &id);
 }
 

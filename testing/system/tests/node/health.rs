@@ -18,10 +18,10 @@ fn await_passing(cluster: &LocalCluster, node: usize, count: usize) {
 fn nodes_that_are_cut_off_leave_the_service_and_the_others_stay_but_may_not_be_restarted() {
     let mut cluster = Fixture::insecure(5).cluster;
     cluster.all().for_each(|node| await_passing(&cluster, node, 4));
-    for (side, passed_by_others) in [(&[4][..], 4), (&[3, 4], 3)] {
+    for side in [&[4][..], &[3, 4]] {
         cluster.cut(side).unwrap();
         side.iter().for_each(|&node| await_passing(&cluster, node, 1));
-        (0..3).for_each(|node| await_passing(&cluster, node, passed_by_others));
+        (0..3).for_each(|node| await_passing(&cluster, node, 3));
         cluster.reconnect(side).unwrap();
         cluster.all().for_each(|node| await_passing(&cluster, node, 4));
     }
