@@ -6,7 +6,7 @@ import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
-from gate import rust_tests
+from gate import reproductions, rust_tests
 from gate.rust_tests import Share
 from gate.scheduler import Step
 
@@ -21,6 +21,8 @@ ENVIRONMENT = {
     "PYTHONDONTWRITEBYTECODE": "1",
     # With this, no later step builds a program again.
     "LOOM_BINS": str(TARGET / "debug"),
+    "LOOM_PYTHON": str(TARGET / "python/bin/python"),
+    "LOOM_WEED": str(TARGET / "s3/bin/weed"),
 }
 TOOLS = f"{os.pathsep}{TARGET}/conda/bin"
 
@@ -29,7 +31,15 @@ FIRST, COMPILING, BRIEF, SIMULATING, LAST = 0, 5, 10, 16, 19
 
 
 def all_steps() -> list[Step]:
-    return [*installing(), *building(), *linting(), *planted_bugs(), *libraries(), *on_real_nodes(), *guards()]
+    return [
+        *installing(),
+        *building(),
+        *linting(),
+        *planted_bugs(),
+        *libraries(),
+        *on_real_nodes(),
+        *reproductions.steps(),
+    ]
 
 
 def installing() -> Iterator[Step]:
@@ -40,7 +50,7 @@ def installing() -> Iterator[Step]:
 
 def building() -> Iterator[Step]:
     metadata = json.loads(subprocess.check_output(["cargo", "metadata", "--no-deps", "--format-version=1"]))
-    programs = {program for needed in programs_of_guards().values() for program in needed}
+    programs = {program for needed in reproductions.programs_of("--guards").values() for program in needed}
     for package in metadata["packages"]:
         if package["name"] != "loom-repro-apps":
             programs.update(target["name"] for target in package["targets"] if "bin" in target["kind"])
@@ -144,15 +154,3 @@ def on_real_nodes() -> Iterator[Step]:
     # All four clients play the same scripts, and then together on real nodes that fail.
     suite = "target/python/bin/python -m testing.clients"
     yield Step("clients", suite, ("build", "typescript", "install-python"), 130, cores=6, judges_time=True)
-
-
-def programs_of_guards() -> dict[str, list[str]]:
-    listed = subprocess.check_output(["testing/repro/run", "--guards", "--list"], text=True)
-    return {guard: programs for guard, *programs in map(str.split, listed.splitlines())}
-
-
-def guards() -> Iterator[Step]:
-    """Power is cut under the real log, and random programs run on real nodes (testing/repro/README.md)."""
-    for guard in programs_of_guards():
-        command = f"testing/repro/run --programs target/debug {guard}"
-        yield Step(f"guard-{guard}", command, ("build",), 70, cores=4, judges_time=True)
