@@ -674,6 +674,12 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [user-8: a `Sandbox` panicked at a call by name](bugs/6e0c0c2c-user-8-a-sandbox-and-a-name.md)
 - [assent-1: a long sweep never ends beside other sweeps](bugs/6e0c0c2c-assent-1-a-long-sweep-never-ends.md)
 - [assent-2: a sweep waits behind sweeps that need a dead shard](bugs/6e0c0c2c-assent-2-a-sweep-waits-for-a-shard-of-others.md)
+- [core-5: an audit starved while large contexts were written](bugs/6e0c0c2c-core-5-an-audit-starved.md)
+- [types-7: a query starved while a ranking that it did not read was written](bugs/6e0c0c2c-types-7-a-query-starved.md)
+- [types-10: a query waited for a failed node that had none of its contexts](bugs/6e0c0c2c-types-10-a-query-waited-for-a-stranger.md)
+- [core-6: overlapping snapshot reads kept a context from moving](bugs/6e0c0c2c-core-6-reads-blocked-a-move.md)
+- [core-7: a slow callee with a long result was run again and again](bugs/6e0c0c2c-core-7-a-long-result-ran-again.md)
+- [core-8: events that called one slow method took many times as long across shards](bugs/6e0c0c2c-core-8-slow-callees-collided.md)
 - [assent-3: sweeps rest although nothing else waits](bugs/6e0c0c2c-assent-3-sweeps-rest-on-an-idle-cluster.md)
 - [away-1: a context's id tells what its guard hides](bugs/6e0c0c2c-away-1-an-id-leads-past-a-guard.md)
 - [away-2: a call whose token was refused outlasts its deadline](bugs/6e0c0c2c-away-2-a-deadline-after-a-refused-token.md)

@@ -8,8 +8,10 @@
 
 **Cause.** Each new sweep that needs the dead shard holds a turn until it times out, and a rest as long follows. They come faster than that, and older ones go first.
 
-**Fix.** None has been tried. The bug is open. A sweep could begin with a dry run while others of its rota wait for a silent shard.
+**Fix.** An engine [remembers silent shards](6e0c0c2c-types-10-a-query-waited-for-a-stranger.md). A young sweep that is about to call one gives up its turn, and begins a dry run. So does a branch, since it may be a sweep's. The other events take 0.04 s.
 
-**Tests.** `assent_sweep_waits_for_a_shard_of_others`, expected to fail.
+A first version did that only in an event's first attempt. A sweep that had once timed out behind another's locks then took a whole turn again, and others waited 7 s.
 
-**Cost.** None yet.
+**Tests.** `a_sweep_does_not_wait_behind_those_that_need_a_failed_node`, and the check `assent_sweep_waits_for_a_shard_of_others`.
+
+**Cost.** A shard at which a call only waits for a lock may be taken for silent. Another event then makes a dry run in vain, up to four times.

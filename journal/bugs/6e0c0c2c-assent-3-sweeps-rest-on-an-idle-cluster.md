@@ -8,8 +8,10 @@
 
 **Cause.** By reading, sweeps that conflict go singly, and each rest lasts at least a sixth of a timeout, or 17 ms. So under 60 end in a second once there is a backlog, however short they are, and although the children have no events of their own.
 
-**Fix.** A rest allows for a commit no more than the turn has taken, since that had one too. In one run of a debug build on a busy machine, all 600 ended, and the slowest took 5.9 s. Conflicting sweeps still get only a third of the time.
+**Fix.** A rest allows for a commit no more than the turn has taken, since that had one too. In one run of a debug build on a busy machine, all 600 ended, and the slowest took 5.9 s. Conflicting sweeps still got only a third of the time, and a later run left 139 without an outcome.
 
-**Tests.** `assent_burst_of_sweeps`. CI has none.
+So a shard now tells a coordinator, once a second at most, that other events wait for its locks or barriers. Its sweeps rest only for 3 s after such word. The next turn also begins at once, and not at the next tick. The slowest of the 600 took 1.1 s.
 
-**Cost.** None measured.
+**Tests.** `sweeps_do_not_rest_while_they_hold_nobody_up`, and the check `assent_burst_of_sweeps`.
+
+**Cost.** One more kind of message between shards.

@@ -8,7 +8,11 @@
 
 **Cause.** A write waits for the answer to the query before it, and that waits for the commit of the write before.
 
-**Fix.** None has been tried. The bug is open. A leader could hand the gateway a query's result at once, and confirm it after the commit.
+**Fix.** The bug is open. Three designs were worked out, and none was built.
+
+- Logging the result of a query that a write follows keeps the pairs pipelined. But the manual promises that a query's result is written to no disk.
+- Sending the write at once, and answering the query `unavailable` if its answer is lost, brings record-5 back, since clients retry.
+- A leader could hand the gateway the result at once, and confirm it after the commit. After a failover, the gateway must then learn whether what the query read has committed. The write's record does not prove that, since a copy through another gateway may have made it. It takes the term of a log entry that may have been trimmed.
 
 **Tests.** `second_writes_between_queries`, expected to fail.
 

@@ -1,5 +1,6 @@
 //! The jobs' side of events across shards: beginning, deciding and aborting attempts, and the messages about them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_protocol::Stamp;
@@ -11,13 +12,15 @@ use crate::job::{BranchOrigin, Breadth, DRY_RUN_PERIOD, Job, Origin, Round, RunT
 use crate::lent::Lent;
 use crate::message::{
     AdminOp, Answer, AttemptId, BarrierRaised, BetweenShards, JobId, Mode, Prepare, PrepareResult, RaiseBarrier,
-    Resolution, Response, Step,
+    Resolution, Response, Setback, Step,
 };
 use crate::parts::Parts;
 use crate::txn::{Cut, CutProgress, abort_at, barrier_limit};
 
 /// Branches run as they come, since their callers hold locks, until they have taken this much of a turn.
 const BRANCH_TIME_PER_TURN: Duration = Duration::from_millis(20);
+/// Callers may take a shard for silent if its branches take this much of a turn.
+const LONG_TURN: Duration = Duration::from_millis(100);
 
 impl Executor {
     /// Sends the calls that the job's last run added, as its attempt's first if it has none.
@@ -74,19 +77,42 @@ impl Executor {
         self.jobs.wake(parts.core.now.moment, id);
     }
 
-    /// The job has run out of time, or relies on a snapshot or on intents that are gone.
+    /// The job needs a silent shard, or relies on a snapshot or on intents that are gone.
     ///
     /// The event lets go of everything, and locks nothing again until a dry run has got through. So waiting for a
     /// silent shard holds nobody else up.
-    pub(super) fn lose(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+    pub(super) fn lose(&mut self, parts: &mut Parts, mut job: Lent<Job>, setback: Setback) {
         if let Some(branch) = job.branch() {
-            branch.answer(&mut parts.core, PrepareResult::Lost);
+            branch.answer(&mut parts.core, PrepareResult::Lost(setback));
             self.retire(parts, job);
         } else {
-            job.history.timeouts = job.history.timeouts.saturating_add(1);
-            let callees = job.awaited_callees();
-            job.history.obstacles.extend(callees);
+            job.note_setback(setback);
+            self.jobs.end_turn(&parts.core, &job);
             self.restart(parts, job, Mode::DryRun);
+        }
+    }
+
+    /// Whether the ready jobs are to wait. After a slow branch they do until its answer has left, which they might hold up as long again.
+    pub(super) fn is_pausing(&self) -> bool {
+        self.pause.is_some() || self.spent_on_branches >= LONG_TURN
+    }
+
+    /// Begins or ends such a pause, and tells the callers of the branches that wait.
+    pub(crate) fn end_turn(&mut self, core: &mut Core) {
+        let is_over = |&mut (batch, until): &mut _| batch <= core.state.log.committed || core.now.moment >= until;
+        if std::mem::take(&mut self.spent_on_branches) >= LONG_TURN {
+            core.outbox.is_commit_wanted = true;
+            self.pause = Some((core.state.log.open(), core.present() + core.commit_latency.attempt_timeout(0)));
+        } else if self.pause.take_if(is_over).is_none() {
+            return;
+        }
+        let mut callers = BTreeSet::new();
+        for job in self.jobs.iter_mut().filter(|job| job.mode == Mode::Locking) {
+            match job.branch().map(|branch| callers.insert((branch.from, branch.call.job))) {
+                Some(true) => job.note_delay(core),
+                Some(false) => job.renew_branch(core),
+                None => {}
+            }
         }
     }
 
@@ -113,9 +139,7 @@ impl Executor {
             return job.renew_branch(core);
         }
         if let Some(kept) = self.answers.find(core.now.moment, call) {
-            // A repeat that comes before the answer has left says nothing about its loss.
-            if kept.batch <= core.state.log.committed {
-                kept.batch = core.state.log.open();
+            if kept.send_again(core) {
                 let answer = Answer { call, result: PrepareResult::Returned(kept.returned.clone(), kept.took) };
                 core.outbox.to_shard_after_commit(from, BetweenShards::Answer(Box::new(answer)));
             }
@@ -137,7 +161,7 @@ impl Executor {
             deadline = core.now.moment + DRY_RUN_PERIOD;
         }
         self.jobs.join_attempt(core.now.moment, &mut job, call.attempt, deadline);
-        if self.spent_on_branches >= BRANCH_TIME_PER_TURN {
+        if self.spent_on_branches >= BRANCH_TIME_PER_TURN || self.pause.is_some() {
             if is_picked {
                 parts.heat.note_untimed_call(job.home().clone(), job.method.clone());
             }
@@ -165,10 +189,11 @@ impl Executor {
                 should_run = job.handle_result(core, call.index, returned, took, false)
             }
             PrepareResult::Working => job.note_progress(core),
+            PrepareResult::Delayed => job.note_delay(core),
             PrepareResult::NotOwner(hint) => job.handle_redirect(core, call.index, from, hint),
-            PrepareResult::Lost => {
+            PrepareResult::Lost(setback) => {
                 let job = self.jobs.take(call.job);
-                self.lose(parts, job);
+                self.lose(parts, job, setback);
             }
             PrepareResult::CrowdedOut => {
                 let job = self.jobs.take(call.job);
@@ -258,7 +283,7 @@ impl Executor {
             let step = if job.mode == Mode::DryRun { Step::DryRun } else { Step::Drain };
             let (prefix, is_backup) = (job.to.clone(), job.admin_op() == Some(&AdminOp::Backup));
             let request = RaiseBarrier { attempt, priority: job.priority, timeouts, prefix, step, is_backup };
-            let cut = Cut::begin(core, request, job.home().clone());
+            let cut = Cut::begin(core, request, job.home().clone(), &job.history.needed);
             job.attempt.as_mut().expect("the job has just joined one").cut = Some(Box::new(cut));
         }
         self.park(parts, job, None);
@@ -281,7 +306,7 @@ impl Executor {
             }
             CutProgress::Incomplete => {
                 let job = self.jobs.take(id);
-                self.lose(parts, job);
+                self.lose(parts, job, Setback::Passing);
             }
             CutProgress::Cut(stamp) => {
                 let mut job = self.jobs.take(id);

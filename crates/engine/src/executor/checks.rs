@@ -7,7 +7,7 @@ use crate::background::{Receiver, Redirect, StoredTask, TaskStep, awaits_report}
 use crate::backup::is_restore_event;
 use crate::core::Core;
 use crate::job::{Breadth, CallOrigin, Job, Jobs, Origin};
-use crate::message::{Mode, PrepareResult, Response};
+use crate::message::{Mode, PrepareResult, Response, Setback};
 use crate::parts::Parts;
 use crate::retry_records::{self, Known, Repeat};
 use crate::state::layout::is_closed;
@@ -22,14 +22,14 @@ pub(super) enum Stop {
     /// Its client's previous call has not taken effect, and is not here.
     OutOfOrder,
     /// Its attempt can't go on.
-    Lost,
+    Lost(Setback),
 }
 
 /// The page of the job's home, if the job may run now.
 #[inline]
 pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Result<Slot, Stop> {
     if job.facts.revision != parts.core.state.shared.floor() && !super::revisions::align(&mut parts.core, job) {
-        return Err(Stop::Lost);
+        return Err(Stop::Lost(Setback::Passing));
     }
     let earliest_ms = parts.core.earliest_ms();
     let has_disk_capacity = parts.core.has_disk_capacity();
@@ -88,7 +88,8 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
         match parts.snapshot_reads.status(attempt) {
             SnapshotStatus::Readable => {}
             SnapshotStatus::AwaitingCut => return Err(Stop::Wait(Blocker::Barrier(attempt))),
-            SnapshotStatus::Missing => return Err(Stop::Lost),
+            SnapshotStatus::Outgrown => return Err(Stop::Lost(Setback::Outgrown)),
+            SnapshotStatus::Missing => return Err(Stop::Lost(Setback::Passing)),
         }
     }
     Ok(slot)

@@ -11,7 +11,7 @@ use super::Executor;
 use crate::core::Core;
 use crate::job::Job;
 use crate::lent::Lent;
-use crate::message::{Mode, Priority};
+use crate::message::{BetweenShards, Mode, Priority, Setback};
 use crate::parts::Parts;
 use crate::state::{Access, Blocker, Slot};
 use crate::wait_log::WaitedFor;
@@ -31,6 +31,10 @@ impl Executor {
             Some(round) => {
                 // An attempt that outlasts its turn goes on. If it started over, it would outlast the next one too.
                 let needs_turn = job.turns_out_to_sweep() || job.attempt.is_none();
+                if job.would_call_in_vain(&parts.core) {
+                    self.note_obstacles(&parts.core, &mut job, None);
+                    return self.lose(parts, job, Setback::Passing);
+                }
                 if needs_turn && !self.jobs.take_turn(parts.core.now.moment, &job) {
                     return self.await_turn(parts, job);
                 }
@@ -38,6 +42,25 @@ impl Executor {
             }
             None => assert!(blocker.is_some() || job.calls.open().next().is_some(), "nothing would wake this job"),
         }
+        self.wait_for(parts, job, blocker);
+    }
+
+    /// Has a slow job wait for the next holder of the lock that it has met, without running it up to there.
+    pub(super) fn wait_again(&mut self, parts: &mut Parts, mut job: Lent<Job>, blocker: Blocker) {
+        let (slot, _, access) = *job.history.slowly_reached.take().expect("that is where the blocker was found");
+        self.runner.footprint.accesses = job.claimed(&parts.core).chain([(slot, access.clone())]).collect();
+        self.runner.footprint.blocked_at = Some((slot, access));
+        self.wait_for(parts, job, Some(blocker));
+    }
+
+    fn wait_for(&mut self, parts: &mut Parts, mut job: Lent<Job>, blocker: Option<Blocker>) {
+        let reached = self.runner.footprint.blocked_at.as_ref().filter(|_| {
+            // An answer may take the next run elsewhere.
+            job.history.run_times.is_slow() && job.calls.open().next().is_none()
+        });
+        let pages = &parts.core.state.pages;
+        job.history.slowly_reached =
+            reached.map(|(slot, access)| Box::new((*slot, pages[*slot].path.clone(), access.clone())));
         let blocker = self.line_up(&mut parts.core, &mut job, blocker, self.runner.footprint.blocked_at.clone());
         job.stake_claims(&mut parts.core, &parts.participant, blocker, &mut self.runner.footprint.accesses);
         self.park(parts, job, blocker);
@@ -77,6 +100,16 @@ impl Executor {
             if let Some(blocker) = blocker {
                 wound(parts, blocker, job.priority);
             }
+        } else if job.is_branch() && matches!(job.mode, Mode::Snapshot(_)) {
+            self.note_obstacles(&parts.core, &mut job, None);
+        }
+        if let Some(Blocker::Intent(holder) | Blocker::Barrier(holder)) = blocker
+            && job.attempt_id().is_none_or(|own| own.shard != holder.shard)
+            && !self.told_of_waits.contains(holder.shard)
+            && (parts.participant.has_intents_of(holder) || parts.snapshot_reads.contains(holder))
+        {
+            self.told_of_waits.insert(parts.core.now.moment, holder.shard);
+            parts.core.outbox.to_shard(holder.shard, BetweenShards::HeldUp);
         }
         let waited_for = self.waited_for(parts, &job, blocker);
         job.waits.begin(parts.core.now.moment, waited_for);
@@ -103,6 +136,8 @@ impl Executor {
     pub(crate) fn time_out_jobs(&mut self, parts: &mut Parts, can_run: bool) {
         let now = parts.core.now.moment;
         self.answers.forget_idle(now);
+        self.told_of_waits.forget_old(now);
+        parts.core.silent.forget_old(now);
         self.jobs.begin_turns(&parts.core);
         let quarantines = self.quarantines.len();
         self.quarantines.retain(|_, &mut (_, until)| now < until);
@@ -141,13 +176,22 @@ impl Executor {
             } else if !is_late(&job) {
                 press_holder(parts, &mut job);
                 self.jobs.put_back(job);
-            } else if job.wait_on(&mut parts.core) {
-                self.jobs.stop_counting_attempt(&mut job);
-                self.jobs.put_back(job);
             } else {
-                self.lose(parts, job);
+                self.pass_deadline(parts, job);
             }
             self.end_step(&mut parts.core);
+        }
+    }
+
+    fn pass_deadline(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+        job.note_silence(&mut parts.core);
+        if job.mode == Mode::DryRun && job.cut().is_some_and(|cut| cut.waits_in_vain(&parts.core)) {
+            self.restart(parts, job, Mode::DryRun);
+        } else if job.wait_on(&mut parts.core) {
+            self.jobs.stop_counting_attempt(&mut job);
+            self.jobs.put_back(job);
+        } else {
+            self.lose(parts, job, Setback::Passing);
         }
     }
 

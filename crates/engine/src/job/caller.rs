@@ -12,10 +12,10 @@ use super::calls::Round;
 use super::turns::CALLS_OF_A_SWEEP;
 use super::{Attempt, Breadth, Job};
 use crate::core::Core;
-use crate::message::{BetweenShards, CallRef, EventFacts, Mode, Prepare, PrepareResult, Returned};
+use crate::message::{BetweenShards, CallRef, EventFacts, Mode, Prepare, PrepareResult, Returned, Setback};
 use crate::routes::Route;
 use crate::scheduling::commit_latency::time_to_send;
-use crate::txn::IDLE_PATIENCE;
+use crate::txn::{Cut, IDLE_PATIENCE};
 
 /// How long an attempt that holds nothing waits for its first answer, unless commits are slow.
 const MAX_SILENCE: Duration = loom_units::Silence::Unreachable.after();
@@ -27,6 +27,10 @@ const WIDE_HEAD_START_NS: u64 = 100_000_000;
 const MAX_REDIRECTS: u32 = 16;
 /// Calls and answers that come to this much may have overfilled a link's queue, or have kept others waiting in it.
 const BURST_BYTES: usize = 256 << 10;
+/// A read that has lost so many snapshots for want of memory takes locks like any other event.
+const MAX_LOST_SNAPSHOTS: u8 = 2;
+/// See [`Job::would_call_in_vain`].
+const MAX_SETBACKS_BY_HEARSAY: u32 = 4;
 
 impl Job {
     fn attempt_mut(&mut self) -> &mut Attempt {
@@ -76,6 +80,64 @@ impl Job {
     pub(crate) fn begin_reading(&mut self, core: &Core, stamp: Stamp) {
         self.mode = Mode::Snapshot(stamp);
         self.attempt_mut().deadline = core.now.moment + self.attempt_timeout(core);
+    }
+
+    pub(crate) fn cut(&self) -> Option<&Cut> {
+        self.attempt.as_ref()?.cut.as_deref()
+    }
+
+    /// Whether it should start over with a snapshot, if it turns out to read widely.
+    pub(crate) fn wants_snapshot(&self) -> bool {
+        self.mode == Mode::Locking && !self.is_branch() && self.history.lost_snapshots < MAX_LOST_SNAPSHOTS
+    }
+
+    /// Learns what it can from an attempt that is to be given up.
+    pub(crate) fn note_setback(&mut self, setback: Setback) {
+        self.history.timeouts = self.history.timeouts.saturating_add(1);
+        let callees = self.awaited_callees();
+        self.history.obstacles.extend(callees);
+        if matches!(self.mode, Mode::Snapshot(_)) {
+            self.history.needed.extend(self.calls.awaited().cloned());
+            self.history.lost_snapshots += u8::from(setback == Setback::Outgrown);
+            if self.history.lost_snapshots == MAX_LOST_SNAPSHOTS {
+                self.widen(Breadth::Wide);
+            }
+        }
+    }
+
+    /// Whether the calls that its last run has added should wait for a dry run, since one would go to a silent shard.
+    ///
+    /// A sweep would use up a turn on that, and any branch may be a sweep's. The silence may mean nothing, so it sets back
+    /// only an event that has little to lose, and only a few times.
+    pub(crate) fn would_call_in_vain(&self, core: &Core) -> bool {
+        if core.silent.is_empty() {
+            return false;
+        }
+        let may_sweep = self.branch().map_or(self.history.sweeps_from.is_some(), |branch| !branch.wants_provisional);
+        let is_young = |attempt: &Attempt| core.now.moment - attempt.began < core.commit_latency.attempt_timeout(0);
+        let may_start_over =
+            self.history.timeouts < MAX_SETBACKS_BY_HEARSAY && self.attempt.as_ref().is_none_or(is_young);
+        let is_in_vain = |shard| {
+            self.cut().map_or(self.mode == Mode::Locking && may_sweep && may_start_over, |cut| !cut.has_asked(shard))
+        };
+        let mut shards = self.calls.unsent().iter().map(|call| core.likely_owner(&call.key.to));
+        shards.any(|shard| core.silent.contains(shard) && is_in_vain(shard))
+    }
+
+    /// Notes the shards that have let the attempt's deadline pass.
+    pub(crate) fn note_silence(&self, core: &mut Core) {
+        for shard in self.awaited_shards().filter(|&shard| shard != core.shard) {
+            core.silent.insert(core.now.moment, shard);
+        }
+    }
+
+    /// Slow handlers have kept it waiting, here or at a callee. If it holds nothing, it gains nothing by starting over.
+    pub(crate) fn note_delay(&mut self, core: &mut Core) {
+        self.attempt_mut().silent_since = core.present();
+        if let Some(branch) = self.branch() {
+            branch.answer(core, PrepareResult::Delayed);
+            self.renew_branch(core);
+        }
     }
 
     /// Keeps a branch for a while longer, since it is getting on or its caller has been heard from.
@@ -216,7 +278,7 @@ impl Job {
     /// Sends again what has no final answer. That is safe: if a call makes two intents, only the one that the job
     /// hears of is applied.
     pub(crate) fn resend(&mut self, core: &mut Core, only_to: Option<ShardId>) {
-        if let Some(cut) = self.attempt.as_ref().and_then(|attempt| attempt.cut.as_ref()) {
+        if let Some(cut) = self.cut() {
             cut.resend(core, only_to);
         }
         let lost = self.calls.open().filter(|(_, call)| only_to.is_none_or(|shard| call.sent_to == Some(shard)));
@@ -249,14 +311,14 @@ impl Job {
         }
         let usual = core.commit_latency.attempt_timeout(0) + self.history.run_times.attempt_timeout();
         let max_silence = MAX_SILENCE.max(3 * usual);
-        let began = self.attempt_mut().began;
+        let Attempt { began, silent_since, .. } = *self.attempt_mut();
         let waited = now - began;
         let holds_nothing =
             self.calls.is_none_answered() && !self.has_claims() && self.history.breadth != Breadth::SnapshotRead;
-        if self.mode != Mode::Locking || !holds_nothing || waited >= max_silence {
+        if self.mode != Mode::Locking || !holds_nothing || now - silent_since >= max_silence {
             return false;
         }
-        self.attempt_mut().deadline = (now + waited).min(began + max_silence);
+        self.attempt_mut().deadline = (now + waited).min(silent_since + max_silence);
         if waited >= 2 * usual {
             self.resend(core, None);
         }
@@ -266,7 +328,7 @@ impl Job {
     /// The shards that may hold intents, waiting branches or barriers because of the job's attempt.
     pub(crate) fn involved_shards(&self) -> Vec<ShardId> {
         let mut shards = self.calls.shards();
-        if let Some(cut) = self.attempt.as_ref().and_then(|attempt| attempt.cut.as_ref()) {
+        if let Some(cut) = self.cut() {
             shards.extend(cut.shards());
         }
         shards
@@ -274,7 +336,10 @@ impl Job {
 
     /// A shard whose answer it is waiting for.
     pub(crate) fn awaited_shard(&self) -> Option<ShardId> {
-        let called = self.calls.open().find_map(|(_, call)| call.sent_to);
-        called.or_else(|| self.attempt.as_ref()?.cut.as_ref()?.awaited().next())
+        self.awaited_shards().next()
+    }
+
+    fn awaited_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.calls.open().filter_map(|(_, call)| call.sent_to).chain(self.cut().into_iter().flat_map(Cut::awaited))
     }
 }

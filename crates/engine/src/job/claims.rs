@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::Job;
 use crate::core::Core;
 use crate::message::{AttemptId, Mode};
-use crate::state::{Access, Blocker, Holder, Slot};
+use crate::state::{Access, Blocker, Holder, Locks, Slot, Usage};
 use crate::txn::Participant;
 
 /// See [`Job::holder_is_slow`].
@@ -16,6 +16,32 @@ const MAX_DOUBLINGS: u32 = 4;
 impl Job {
     pub(crate) fn has_claims(&self) -> bool {
         !self.claims.is_empty()
+    }
+
+    /// What an access of its run must wait for, among a page's locks.
+    #[inline]
+    pub(crate) fn lock_in_the_way(&self, locks: &Locks, key: &[u8], usage: Usage) -> Option<Blocker> {
+        // The newest lock is likely to be the last to go, so waiting for it saves runs.
+        locks.conflicting(key, usage).find_map(|holder| match holder {
+            Holder::Intent { attempt, .. } => (Some(attempt) != self.attempt_id()).then_some(Blocker::Intent(attempt)),
+            Holder::Claim { job: other, priority, protects_reads, .. } => {
+                let would_spoil = protects_reads && !usage.is_read();
+                (priority < self.priority && (self.is_branch() || would_spoil)).then_some(Blocker::Claim(other))
+            }
+        })
+    }
+
+    /// What its next run would wait for where its last did, if it is a slow one. Of many that wait for a cell, only one gets it.
+    #[inline]
+    pub(crate) fn lock_still_in_the_way(&self, core: &Core) -> Option<Blocker> {
+        let (slot, path, access) = self.history.slowly_reached.as_deref()?;
+        let page = core.state.pages.get(*slot).filter(|page| page.address() == Some(path))?;
+        self.lock_in_the_way(&page.locks, &access.key, access.usage)
+    }
+
+    pub(crate) fn claimed(&self, core: &Core) -> impl Iterator<Item = (Slot, Access)> {
+        let resident = self.claims.iter().filter(|(slot, ..)| core.state.pages.get(*slot).is_some());
+        resident.map(|(slot, access, _)| (*slot, access.clone()))
     }
 
     /// Claims the `accesses` of the job's last run, if it needs that to get anywhere.

@@ -66,6 +66,11 @@ impl Traces {
 }
 
 impl Job {
+    /// Whether its dry run knows what to wait for. If not, that of a snapshot read asks the shards of its cut.
+    pub(crate) fn has_obstacles(&self) -> bool {
+        self.cut().is_none() && !(self.history.obstacles.is_empty() && self.calls.is_empty())
+    }
+
     /// An obstacle for each call that has no final answer.
     pub(crate) fn awaited_callees(&self) -> Vec<Obstacle> {
         self.calls.awaited().cloned().map(Obstacle::Callee).collect()

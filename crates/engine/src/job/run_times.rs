@@ -29,6 +29,11 @@ impl RunTimes {
         self.longest_step = self.longest_step.max(self.step);
     }
 
+    /// Whether the latest step is worth some trouble to spare.
+    pub(crate) fn is_slow(&self) -> bool {
+        self.step >= Duration::from_millis(5)
+    }
+
     /// In any of the event's attempts so far.
     pub(crate) fn longest_step(&self) -> Duration {
         self.longest_step

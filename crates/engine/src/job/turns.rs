@@ -1,7 +1,8 @@
 //! Events that call the same many contexts take turns at their coordinator, where they hold nothing while they wait.
 //!
 //! Such a *sweep* stops the writers of all those contexts. If sweeps waited at the locks, each would take them as the last let go,
-//! and the contexts' own events would wait for the whole backlog. So a turn that others have waited for is followed by a rest.
+//! and the contexts' own events would wait for the whole backlog. So a turn that others have waited for is followed by a rest,
+//! unless no shard has lately said that its events wait for this one's.
 //! Sweeps that don't conflict end as soon together as one does alone, so a turn takes as many as keep it short.
 
 use std::collections::BTreeMap;
@@ -11,6 +12,7 @@ use loom_protocol::Path;
 use loom_units::Moment;
 
 use crate::message::{JobId, Priority};
+use crate::scheduling::lately::Lately;
 
 /// An event that sends so many calls together is a sweep. So is a snapshot read.
 pub(super) const CALLS_OF_A_SWEEP: usize = 8;
@@ -24,9 +26,12 @@ const FIRST_WIDTH: usize = 2;
 /// Sweeps that have gained nothing by sharing a turn go singly for so many timeouts.
 const SINGLY_FOR: u32 = 20;
 
-/// By the first context on another shard that the sweeps call. Only those that are in use.
 #[derive(Default)]
-pub(super) struct Turns(BTreeMap<Path, Rota>);
+pub(super) struct Turns {
+    /// By the first context on another shard that the sweeps call. Only those that are in use.
+    rotas: BTreeMap<Path, Rota>,
+    rests_until: Moment,
+}
 
 #[derive(Default)]
 struct Rota {
@@ -44,10 +49,15 @@ struct Rota {
 }
 
 impl Turns {
+    /// A shard whose events keep having to wait says so again well before this has lapsed.
+    pub(super) fn note_held_up(&mut self, now: Moment) {
+        self.rests_until = now + 3 * Lately::KEPT_FOR;
+    }
+
     /// Returns whether it is the job's turn. If not, [`Self::advance`] will name it when it is.
     pub(super) fn take(&mut self, now: Moment, first_callee: &Path, priority: Priority, job: JobId) -> bool {
         let new = || Rota { begins: now, width: FIRST_WIDTH, ..Rota::default() };
-        let rota = self.0.entry(first_callee.clone()).or_insert_with(new);
+        let rota = self.rotas.entry(first_callee.clone()).or_insert_with(new);
         if rota.running.contains(&job) {
             return true;
         }
@@ -62,25 +72,25 @@ impl Turns {
 
     /// Ends the job's turn, or its wait for one. Attempts have this `timeout`.
     pub(super) fn leave(&mut self, now: Moment, timeout: Duration, first_callee: &Path, job: JobId) {
-        let Some(rota) = self.0.get_mut(first_callee) else { return };
+        let Some(rota) = self.rotas.get_mut(first_callee) else { return };
         rota.waiting.remove(&job);
         let had_turn = rota.running.extract_if(.., |other| *other == job).count() > 0;
         if had_turn {
             rota.quickest.get_or_insert(now - rota.begins);
         }
         if rota.running.is_empty() && rota.waiting.is_empty() {
-            self.0.remove(first_callee);
+            self.rotas.remove(first_callee);
         } else if had_turn && rota.running.is_empty() {
-            rota.end_turn(now, timeout);
+            rota.end_turn(now, timeout, now < self.rests_until);
         }
     }
 
     /// Begins the turns that are due, and returns their jobs.
     pub(super) fn advance(&mut self, now: Moment, timeout: Duration) -> Vec<JobId> {
         let mut admitted = Vec::new();
-        for rota in self.0.values_mut().filter(|rota| !rota.waiting.is_empty()) {
+        for rota in self.rotas.values_mut().filter(|rota| !rota.waiting.is_empty()) {
             if !rota.running.is_empty() && now - rota.begins > timeout * LONGEST_TURN {
-                rota.end_turn(now, timeout);
+                rota.end_turn(now, timeout, now < self.rests_until);
             }
             while rota.has_room(now)
                 && let Some((&job, _)) = rota.waiting.iter().min_by_key(|&(_, priority)| priority)
@@ -94,7 +104,7 @@ impl Turns {
     }
 
     pub(super) fn waiting(&self) -> impl Iterator<Item = JobId> {
-        self.0.values().flat_map(|rota| rota.waiting.keys().copied())
+        self.rotas.values().flat_map(|rota| rota.waiting.keys().copied())
     }
 }
 
@@ -111,7 +121,7 @@ impl Rota {
         self.running.push(job);
     }
 
-    fn end_turn(&mut self, now: Moment, timeout: Duration) {
+    fn end_turn(&mut self, now: Moment, timeout: Duration, rests: bool) {
         let (took, admitted) = (now - self.begins, std::mem::take(&mut self.admitted));
         let one_by_one = self.quickest.take().unwrap_or_default().mul_f32(admitted as f32);
         if admitted > 1 && took > one_by_one.mul_f32(0.75) {
@@ -119,7 +129,7 @@ impl Rota {
         }
         let fitting = admitted as f32 * (timeout / TURN_PART).div_duration_f32(took);
         self.width = if now < self.singly_until { 1 } else { (fitting.ceil() as usize).clamp(1, 2 * admitted) };
-        self.begins = now + took.min(timeout) + took.min(timeout / COMMIT_PART);
+        self.begins = if rests { now + took.min(timeout) + took.min(timeout / COMMIT_PART) } else { now };
         self.running.clear();
     }
 }

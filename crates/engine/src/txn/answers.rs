@@ -11,6 +11,7 @@ use loom_units::{HashMap, Moment};
 use super::IDLE_PATIENCE;
 use crate::core::Core;
 use crate::message::{AttemptId, CallRef, IntentRef, JobId, Returned};
+use crate::scheduling::commit_latency::time_to_send;
 
 #[derive(Default)]
 pub(crate) struct Answers {
@@ -29,22 +30,39 @@ pub(crate) struct KeptAnswer {
     pub(crate) returned: Returned,
     pub(crate) took: Duration,
     /// It was last sent with the commit of this batch.
-    pub(crate) batch: u64,
+    batch: u64,
+    /// Until then it may well be on its way.
+    arrives: Moment,
+}
+
+impl KeptAnswer {
+    /// Whether a repeat of its call is to be answered. One that comes before the answer can have arrived says nothing about its loss.
+    pub(crate) fn send_again(&mut self, core: &Core) -> bool {
+        let may_be_lost = self.batch <= core.state.log.committed && self.arrives <= core.present();
+        if may_be_lost {
+            (self.batch, self.arrives) = (core.state.log.open(), arrival(core, &self.returned));
+        }
+        may_be_lost
+    }
+}
+
+fn arrival(core: &Core, returned: &Returned) -> Moment {
+    core.present() + time_to_send(returned.result_bytes(), 0)
 }
 
 impl Answers {
-    /// Keeps an answer that waits for the open batch, unless that would take more memory than queued calls may.
+    /// Keeps an answer that waits for the open batch, unless those that are kept take more memory than queued calls may.
     pub(crate) fn keep(&mut self, core: &Core, call: CallRef, returned: &Returned, took: Duration) {
         let bytes = size_of::<KeptAnswer>() + returned.result_bytes() + size_of::<IntentRef>() * returned.intents.len();
-        if self.bytes + bytes > core.memory.queued_bytes {
+        if self.bytes > core.memory.queued_bytes {
             return;
         }
-        let kept = self.attempts.entry(call.attempt).or_default();
+        let (kept, arrives) = (self.attempts.entry(call.attempt).or_default(), arrival(core, returned));
         kept.calls.insert(
             (call.job, call.index),
-            KeptAnswer { returned: returned.clone(), took, batch: core.state.log.open() },
+            KeptAnswer { returned: returned.clone(), took, batch: core.state.log.open(), arrives },
         );
-        kept.until = core.present() + IDLE_PATIENCE;
+        kept.until = arrives + IDLE_PATIENCE;
         kept.bytes += bytes;
         self.bytes += bytes;
     }

@@ -7,7 +7,7 @@
 //!
 //! Finding the shards is only a guess. What makes the read right is that a branch is refused by any shard that did
 //! not cut, whose barrier lapsed first, or whose share of the subtree has changed since; and that its answer waits for
-//! a commit, like any other.
+//! a commit, like any other. So a read leaves out the shards that have fallen silent, until it turns out to need them.
 //!
 //! A backup's shards copy nothing. Each marks its log where it stopped writes, and answers only once that mark has its place. So
 //! no shard's mark comes after any shard's cut. A second mark confirms that the barrier held until the cut. A backup asks
@@ -43,6 +43,8 @@ pub(crate) struct Cut {
     /// What each shard is asked, in the present step.
     request: RaiseBarrier,
     shards: BTreeMap<ShardId, Asked>,
+    /// The subtrees that the read is known to call, each with the shard at which the search for it has begun.
+    needed: BTreeMap<Path, ShardId>,
 }
 
 #[derive(Default)]
@@ -66,12 +68,30 @@ pub(crate) enum CutProgress {
 }
 
 impl Cut {
-    pub(crate) fn begin(core: &mut Core, request: RaiseBarrier, home: Path) -> Self {
+    pub(crate) fn begin(core: &mut Core, request: RaiseBarrier, home: Path, needed: &BTreeSet<Path>) -> Self {
         // The target may be above the home, and so on another shard.
-        let leads = vec![(core.likely_owner(&request.prefix), request.prefix.clone()), (core.shard, home)];
-        let mut cut = Self { request, shards: BTreeMap::new() };
+        let mut leads = vec![(core.likely_owner(&request.prefix), request.prefix.clone()), (core.shard, home)];
+        let needed = BTreeMap::from_iter(needed.iter().map(|callee| (callee.clone(), core.likely_owner(callee))));
+        leads.extend(needed.iter().map(|(callee, &shard)| (shard, callee.clone())));
+        let mut cut = Self { request, shards: BTreeMap::new(), needed };
         cut.seek(core, leads);
         cut
+    }
+
+    pub(crate) fn has_asked(&self, shard: ShardId) -> bool {
+        self.shards.contains_key(&shard)
+    }
+
+    fn needs(&self, prefix: &Path) -> bool {
+        self.request.is_backup || prefix.lineage().any(|owner| self.needed.contains_key(owner))
+    }
+
+    /// Whether it waits for a shard that a new cut would not ask.
+    pub(crate) fn waits_in_vain(&self, core: &Core) -> bool {
+        self.awaited().filter(|&shard| core.silent.contains(shard)).any(|shard| {
+            let is_misrouted = |prefix| self.needed.get(prefix) == Some(&shard) && core.likely_owner(prefix) != shard;
+            self.shards[&shard].sought.iter().all(|prefix| !self.needs(prefix) || is_misrouted(prefix))
+        })
     }
 
     /// Every shard that has been asked.
@@ -97,6 +117,9 @@ impl Cut {
     /// answer. Shards that merely once had a part are left out: a read must not wait for a machine that it does not need.
     fn seek(&mut self, core: &mut Core, mut leads: Vec<(ShardId, Path)>) {
         while let Some((shard, prefix)) = leads.pop() {
+            if core.silent.contains(shard) && !self.has_asked(shard) && !self.needs(&prefix) {
+                continue;
+            }
             let asked = self.shards.entry(shard).or_default();
             if asked.sought.contains(&prefix) {
                 continue;
@@ -207,6 +230,10 @@ enum Phase {
     Cut {
         query_at: Moment,
     },
+    /// Its snapshot has been dropped for want of memory.
+    Outgrown {
+        query_at: Moment,
+    },
 }
 
 /// Whether a job can read its attempt's snapshot here.
@@ -215,6 +242,7 @@ pub(crate) enum SnapshotStatus {
     Readable,
     AwaitingCut,
     Missing,
+    Outgrown,
 }
 
 impl Read {
@@ -236,6 +264,7 @@ impl SnapshotReads {
         match self.reads.get(&attempt).map(|read| read.phase) {
             Some(Phase::Cut { .. }) => SnapshotStatus::Readable,
             Some(Phase::Stopped(_)) => SnapshotStatus::AwaitingCut,
+            Some(Phase::Outgrown { .. }) => SnapshotStatus::Outgrown,
             Some(Phase::Waiting(_) | Phase::Drained) | None => SnapshotStatus::Missing,
         }
     }
@@ -341,8 +370,7 @@ impl SnapshotReads {
             if let Some(hold) = read.hold {
                 core.outbox.mark_cut(CutMark::Dropped(hold));
             }
-            core.state.snapshots.retain(|snapshot| snapshot.attempt != attempt);
-            core.lift_barrier(attempt);
+            let_go(core, attempt);
         }
     }
 
@@ -361,15 +389,17 @@ impl SnapshotReads {
 
     pub(crate) fn time_out(&mut self, core: &mut Core) {
         let now = core.now.moment;
-        let mut lapsed = Vec::new();
-        if core.state.snapshots.iter().map(|snapshot| snapshot.bytes).sum::<usize>() > core.memory.snapshot_bytes {
-            lapsed.extend(core.state.snapshots.iter().max_by_key(|snapshot| snapshot.bytes).map(|it| it.attempt));
+        if let Some(attempt) = core.state.snapshot_beyond(core.memory.snapshot_bytes) {
+            self.reads.get_mut(&attempt).expect("a snapshot ends with its read").phase =
+                Phase::Outgrown { query_at: now };
+            let_go(core, attempt);
         }
+        let mut lapsed = Vec::new();
         for (&attempt, read) in &mut self.reads {
             let limit = match &mut read.phase {
                 Phase::Waiting(Step::DryRun) => IDLE_PATIENCE,
                 Phase::Waiting(Step::Drain | Step::Stop) | Phase::Drained | Phase::Stopped(_) => read.limit,
-                Phase::Cut { query_at } => {
+                Phase::Cut { query_at } | Phase::Outgrown { query_at } => {
                     if now >= *query_at {
                         *query_at = now + QUERY_AFTER;
                         core.outbox.to_shard(attempt.shard, BetweenShards::QueryStatus { attempt, wound: false });
@@ -385,6 +415,11 @@ impl SnapshotReads {
             self.end(core, attempt);
         }
     }
+}
+
+fn let_go(core: &mut Core, attempt: AttemptId) {
+    core.state.snapshots.retain(|snapshot| snapshot.attempt != attempt);
+    core.lift_barrier(attempt);
 }
 
 /// Whether nothing is in the way of a read's step. The younger writers that are in its way are wounded.

@@ -37,6 +37,12 @@ impl Guild {
     }
 
     #[event]
+    fn sell_to_all(&self, price: u64) {
+        self.members.at_once(|member| member.pay(price));
+        COUNT.set(COUNT.get() + price);
+    }
+
+    #[event]
     fn share_out(&self, pool: u64) -> u64 {
         self.pool.set(pool);
         self.members.at_once(|member| self.pool.set(self.pool.get() - member.take(self.pool.get())));
@@ -72,6 +78,15 @@ fn work_for_unpaid(prices: &[u64]) -> u64 {
 fn a_caller_does_not_go_on_past_a_call_that_fails() {
     assert_eq!(work_for_unpaid(&[5000]), 0);
     assert_eq!(work_for_unpaid(&[0, 0, 0, 0, 0, 0, 0, 5000]), 0);
+}
+
+#[test]
+fn a_caller_does_not_go_on_past_an_at_once_in_which_a_call_fails() {
+    let world = Sandbox::<Guild>::new();
+    world.root().found(20);
+    let declined = world.call("/", "sell_to_all", json!({"price": 5000})).unwrap_err();
+    assert!(declined.to_string().contains("too little gold"), "{declined}");
+    assert_eq!(COUNT.take(), 0);
 }
 
 #[test]

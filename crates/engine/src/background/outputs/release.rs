@@ -1,4 +1,4 @@
-//! Publishes delayed outputs. Any amount may have piled up behind one intent, so that can take many batches.
+//! Publishes delayed outputs. Much may have piled up behind one intent, so that can take many batches.
 //!
 //! Meanwhile the log counts as full. Nothing else happens at the shard, just as if one batch had them all.
 
@@ -14,6 +14,13 @@ use crate::state::{FULL_BATCH_BYTES, Slot};
 const MIN_BATCH_BYTES: usize = 256 << 10;
 
 impl Outputs {
+    /// Whether delayed outputs have taken all that they may of the memory or of the disks.
+    #[inline]
+    pub(crate) fn can_hold_no_more(&self, core: &Core) -> bool {
+        self.held_bytes > MIN_BATCH_BYTES
+            && self.held_bytes > core.log_limits.held_output_bytes.min(core.memory.resident_bytes / 2)
+    }
+
     /// Publishes the delayed outputs that no open intent can come before any more.
     pub(crate) fn release_delayed(&mut self, core: &mut Core, slot: Slot) {
         if !self.release_some(core, slot) {
@@ -67,6 +74,7 @@ impl Outputs {
             core.state.write(slot, Write::Remove(&key));
             self.publish(core, slot, &mut counter, stamp, &data);
             counter.delayed -= 1;
+            self.held_bytes = self.held_bytes.saturating_sub(key.len() + data.len());
             free = next(core);
         }
         if counter.delayed < delayed {

@@ -53,6 +53,25 @@ fn a_local_event_does_not_overtake_one_that_was_decided_here_and_whose_call_came
     assert_eq!(Vec::from_iter(world.outputs(&Path::root(), 1).iter().map(|output| output.data.bytes[0])), [1, 2]);
 }
 
+#[test]
+fn events_wait_once_held_outputs_have_taken_their_part_of_the_disk() {
+    let mut world = world_of(|scope, _, number| scope.emit(&vec![number as u8; 1 << 20]));
+    world.shards[0].engine.handle_log_limits(crate::LogLimits { held_output_bytes: 5 << 20, ..crate::LogLimits::NONE });
+    let attempt = AttemptId { shard: ROOT_SHARD, term: Term(1), number: 0 };
+    let apply = vec![branch(&mut world, (attempt, Mode::Locking), &Path::root(), "emit", 21).intents[0].id];
+    for number in 1..=20 {
+        send(&mut world, "emit", number);
+        settle(&mut world);
+    }
+    assert_eq!(world.shards[0].engine.take_counts().events, 5);
+    let stamp = Some(world.shards[0].engine.parts.core.state.tick());
+    let resolution = Resolution { attempt, stamp, remainder: None, revision: 0, decided_ms: None, apply };
+    hand(&mut world, Incoming::Shard(ROOT_SHARD, BetweenShards::Resolve(Box::new(resolution))));
+    (0..10).for_each(|_| drop(settle(&mut world)));
+    let numbers = Vec::from_iter(world.outputs(&Path::root(), 1).iter().map(|output| output.data.bytes[0]));
+    assert_eq!(numbers, Vec::from_iter((1..=5).chain([21]).chain(6..=20)));
+}
+
 const HELD: u64 = 60;
 
 /// The child `/kind:a` holds back [`HELD`] outputs of a MiB for an open intent. Returns the decision to commit that, and with
