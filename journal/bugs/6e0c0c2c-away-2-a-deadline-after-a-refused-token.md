@@ -8,6 +8,8 @@
 
 **Cause.** The fix of link-3. The link ends at the reply, which the session never sees. So its only copy counts as in doubt, and it can't be given up.
 
-**Fix.** Not tried yet. The session could count that copy as declined.
+**Fix.** The link passes that reply on as a declined copy, so the call is sent again or given up. That alone would leave the calls behind it in doubt. So the link takes no more calls, and ends only when all are answered, or after the allowed silence. A call that had no answer before its connection ended, as at a ban, is still never given up.
 
-**Tests.** `away_deadline_is_ignored_after_a_refused_token`, expected to fail.
+**Cost.** After a refusal, a slow earlier call can delay the next connection by the allowed silence.
+
+**Tests.** `away_deadline_is_ignored_after_a_refused_token`. In the clients' suite, "calls whose only copies were refused for their token keep their deadlines" failed for all four. The script after it has a call with another copy.

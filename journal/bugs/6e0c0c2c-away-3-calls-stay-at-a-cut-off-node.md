@@ -8,6 +8,6 @@
 
 **Cause.** The fix of wire-9. Each node has turned the mirror away and is avoided for 30 s, so the client uses the one whose time ends first. A call's errors ask for 5 s, which does not change that order. The Python client has the same rule, though only Rust showed it.
 
-**Fix.** Not tried yet. A node that has just failed should come last.
+**Fix.** Among nodes that are all avoided, a client takes the one that failed longest ago, for however long each is avoided.
 
-**Tests.** `away_calls_stay_at_a_cut_off_node`, expected to fail.
+**Tests.** `away_calls_stay_at_a_cut_off_node`. In the clients' suite, "a call leaves a failing node though all nodes have turned a mirror away" failed for all four.

@@ -8,6 +8,6 @@
 
 **Cause.** `call_named` looks the name up again after any `forbidden`, and sends a new event. That error says nothing about an earlier copy. The other three clients do so only if there was none.
 
-**Fix.** Not tried yet. The Rust outbox counts copies too, and could tell `call_named`.
+**Fix.** The hub marks a `forbidden` as declined if it answers the call's only copy. `call_named` sends a new event only then, or after a rejection. Otherwise it forgets the path, and returns the error. The same mistake could tell `given_up` or `no_such_context` for an applied call, if the second search failed.
 
-**Tests.** `pipe_call_by_name_is_applied_twice`, expected to fail.
+**Tests.** `pipe_call_by_name_is_applied_twice`. In the clients' suite, "a name is looked up again if a rule refuses its old path" had left Rust out, and now has it. "A call by name that may have been applied is not told `given_up`" is new. Both failed for Rust.

@@ -8,6 +8,6 @@
 
 **Cause.** Closing only marks the reader. The node is told at the client's next tick, but a new request goes at once.
 
-**Fix.** Not tried yet. Closing could tell the node at once.
+**Fix.** In all four clients, closing tells the node at once. A subscription that is closed before its confirmation is withdrawn when that comes.
 
-**Tests.** `pipe_closed_subscriptions_still_count` and `pipe_closed_mirrors_still_count`, expected to fail.
+**Tests.** `pipe_closed_subscriptions_still_count` and `pipe_closed_mirrors_still_count`. In the clients' suite, "a closed subscription is withdrawn before the next is asked for" failed for all four, and its twin for mirrors for Rust.

@@ -93,7 +93,7 @@ namespace Loom
 
         /// <summary>Begins a visit to a context. The arguments are those of its <c>#[on_join]</c> method, which may refuse.</summary>
         public async Task<Visit> Attend(string context, Json args = null) =>
-            new Visit(this, await Session().Call(context, "loom.attend", args));
+            new Visit(this, await Session().CallFollowing(context, "loom.attend", args));
 
         /// <summary>Reads a feed from where <paramref name="consumer"/> last acknowledged. That takes a server's or an operator's token.</summary>
         public Consumer<Json> Feed(string name, string consumer) => Feed(name, consumer, data => data);

@@ -23,6 +23,8 @@ namespace Loom
         Outbox resumed;
         Wire wire;
         string presented;
+        /// <summary>When the node stopped taking its token. It then takes no more calls, and waits for its replies.</summary>
+        double? revokedAt;
         long owedReplies;
         long window = long.MaxValue;
         double calledAt;
@@ -63,11 +65,13 @@ namespace Loom
         public bool HasSettled => hasCaughtUp && !hasFeeds;
         /// <summary>Until then it is avoided, since its node may be cut off from the others.</summary>
         public double SuspectUntil { get; set; }
+        public double SuspectedAt { get; set; }
         /// <summary>The subject and role of the token that was presented last.</summary>
         public string Caller { get; private set; } = "";
 
         /// <summary>False while the node would refuse a request for want of a fresh token.</summary>
-        public bool MayAsk => IsOpen && (pool.Tokens == null || (!pool.Tokens.IsPending && presented == pool.Tokens.Current));
+        public bool MayAsk =>
+            IsOpen && revokedAt == null && (pool.Tokens == null || (!pool.Tokens.IsPending && presented == pool.Tokens.Current));
 
         public void Send(Json message)
         {
@@ -125,6 +129,8 @@ namespace Loom
             Arrival arrival;
             for (var left = wire.Unread; left > 0 && !IsClosed && wire.TryTake(out arrival); left--) Receive(arrival);
             if (!IsOpen && Clock.Now - wire.AttemptedAt > OpeningTimeout) Close("no `hello` came");
+            // A call whose refusal is not read would stay in doubt, and could never be given up.
+            if (revokedAt != null && (owedReplies == 0 || Clock.Now - revokedAt > pool.Silence)) Close("the node has refused the token");
             if (IsOpen && Clock.Now >= nextBeat) Beat();
             while (turns.Count > 0 && owedReplies < window && MayAsk)
             {
@@ -179,18 +185,29 @@ namespace Loom
         {
             var op = message["op"].TextOrNull;
             if (op == "reply" && owedReplies > 0) owedReplies--;
-            if (!message["error"].IsNull) HandleError(message["error"]);
+            if (!message["error"].IsNull && HandleError(message["error"]))
+            {
+                if (op != "reply") return;
+                // This copy counts as declined, so the call is sent again or given up.
+                var declined = new JsonObject { { "retry", true }, { "taken", false } };
+                message = new JsonObject { { "op", op }, { "client", message["client"] }, { "seq", message["seq"] }, { "error", declined } };
+            }
             if (op == "window") window = Math.Max(message["calls"].IntegerOrZero, 1);
             else if (op == "hello") HandleHello(message["time"].IntegerOrZero, heardAt);
             else if (IsOpen) pool.HandleMessage(this, message);
         }
 
-        /// <summary>Ends the link at a refusal of its token. Calls and feeds then resume with the source's next.</summary>
-        void HandleError(Json error)
+        /// <summary>True for a refusal of the token, after which calls and feeds resume elsewhere with the source's next.</summary>
+        bool HandleError(Json error)
         {
             var mayGetAnother = error["code"].TextOrNull == "unauthorized" && pool.Tokens?.IsFixed == false;
-            if (mayGetAnother) pool.Tokens.HandleRefusal(presented);
-            if (mayGetAnother || !IsOpen) Close(error["message"].TextOrNull ?? "refused");
+            if (mayGetAnother && revokedAt == null)
+            {
+                pool.Tokens.HandleRefusal(presented);
+                revokedAt = Clock.Now;
+            }
+            if (!IsOpen) Close(error["message"].TextOrNull ?? "refused");
+            return mayGetAnother;
         }
 
         void HandleHello(long clusterMs, double heardAt)

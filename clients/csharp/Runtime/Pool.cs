@@ -16,6 +16,7 @@ namespace Loom
         /// <summary>Only a given address has more than one.</summary>
         public readonly List<Link> Links = new List<Link>();
         public double SuspectUntil;
+        public double SuspectedAt;
         public double RedialAt;
         /// <summary>Connections in a row that failed or soon ended.</summary>
         public int Failures;
@@ -248,6 +249,7 @@ namespace Loom
         public void Suspect(Link link, double seconds = Suspicion)
         {
             link.SuspectUntil = link.Node.SuspectUntil = Math.Max(link.SuspectUntil, Clock.Now + seconds);
+            link.SuspectedAt = link.Node.SuspectedAt = Clock.Now;
             ChoosePrimary();
         }
 
@@ -430,6 +432,7 @@ namespace Loom
         {
             // A further link may lead to another node.
             var link = new Link(node, this, isCandidate) { SuspectUntil = node.Links.Count == 0 ? node.SuspectUntil : 0 };
+            if (node.Links.Count == 0) link.SuspectedAt = node.SuspectedAt;
             node.Links.Add(link);
             links.Add(link);
             return link;
@@ -443,12 +446,13 @@ namespace Loom
             foreach (var link in links)
             {
                 if (!link.IsOpen) continue;
-                var isAlike = Primary != null && IsResponsive(link) == IsResponsive(Primary);
-                var isBetter = isAlike ? link.SuspectUntil < Primary.SuspectUntil : IsResponsive(link);
-                if (Primary == null || isBetter) Primary = link;
+                var lead = Primary == null ? 1 : Fitness(link) - Fitness(Primary);
+                if (lead > 0 || (lead == 0 && link.SuspectedAt < Primary.SuspectedAt)) Primary = link;
             }
             if (Primary != null) Primary.HasBeenPrimary = true;
         }
+
+        int Fitness(Link link) => (IsResponsive(link) ? 1 : 0) + (IfSound(link) != null ? 1 : 0);
 
         void NoteStrain() => strainedUntil = Clock.Now + StrainLasts;
     }

@@ -34,7 +34,7 @@ namespace Loom
         const int MaxHops = 8;
         /// <summary>How often <see cref="Find"/> asks the directory, while its hints lead to a context that keeps moving.</summary>
         const int MaxSearches = 4;
-        static readonly Encoding StrictUtf8 = new UTF8Encoding(false, true);
+        static readonly UTF8Encoding StrictUtf8 = new UTF8Encoding(false, true);
         static readonly Json NoArguments = new JsonObject();
 
         readonly Client client;

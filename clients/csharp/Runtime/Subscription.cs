@@ -54,6 +54,7 @@ namespace Loom
         /// <summary>Known once confirmed. It keeps a resumption from passing to another cluster, as after a restore.</summary>
         internal long Cluster { get; private set; }
         internal bool IsClosed { get; private set; }
+        internal Action OnEnd { get; set; }
 
         public void Dispose()
         {
@@ -89,6 +90,7 @@ namespace Loom
         {
             if (IsClosed) return;
             IsClosed = true;
+            OnEnd();
             callbacks.Add(() => confirmed.TrySetException(error));
             Tell(() => Ended?.Invoke(error));
         }
@@ -128,6 +130,7 @@ namespace Loom
         public void Serve(Subscription subscription)
         {
             Subscription = subscription;
+            subscription.OnEnd = WithdrawIfClosed;
             if (state == State.Asked) state = State.Superseded;
             if (state == State.Flowing) Withdraw();
         }
@@ -174,6 +177,7 @@ namespace Loom
                 state = State.Flowing;
                 wasPutOff = false;
                 Subscription.Confirm(message["next"].IntegerOrZero, message["incarnation"].IntegerOrZero, message["cluster"].IntegerOrZero);
+                WithdrawIfClosed();
             }
             else if (op == "gap" && state == State.Flowing)
             {
@@ -195,6 +199,12 @@ namespace Loom
             if (Subscription.Wanted != null) request.Add("from", Subscription.Wanted.Value);
             if (Subscription.Incarnation != null) request.Add("incarnation", Subscription.Incarnation.Value);
             link.Send(request);
+        }
+
+        /// <summary>Tells the node at once, since a subscription counts against its limit until then.</summary>
+        void WithdrawIfClosed()
+        {
+            if (Subscription.IsClosed && state == State.Flowing) Withdraw();
         }
 
         void Withdraw()

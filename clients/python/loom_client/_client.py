@@ -144,7 +144,7 @@ class Client:
     async def attend(self, context: str, args: object = None) -> Visit:
         """Begins a visit to a context. `args` are those of its `#[on_join]` method, which may refuse."""
         session = self.session()
-        joined = await session.call(context, "loom.attend", args)
+        joined = await session.call_following(context, "loom.attend", args)
         return Visit(joined.value["visit"], joined.path, session, self.subscribe)
 
     def feed(self, name: str, consumer: str) -> Batches[Any]:

@@ -5,9 +5,9 @@ import contextlib
 import json
 import logging
 import math
+import socket as sockets
 from collections import OrderedDict, deque
 from collections.abc import Callable
-from socket import socket as Socket
 from ssl import SSLContext
 from time import monotonic
 from typing import Any, Protocol
@@ -34,6 +34,7 @@ TOKEN_CHECK_INTERVAL = 0.25
 FULL_FRAME_LENGTH = 64 << 10
 # A result of 64 MiB may be many times as long in JSON.
 MAX_FRAME_BYTES = 1 << 30
+REVOKED = "the node has refused the token"
 
 log = logging.getLogger("loom_client")
 
@@ -65,12 +66,14 @@ class Link:
         # The node would not open it with its token.
         self.was_refused = False
         # Until then it is avoided, since its node may be cut off from the others.
-        self.suspect_until = -math.inf
+        self.suspect_until = self.suspected_at = -math.inf
         # The subject and role of the token that was presented last.
         self.caller = ""
         self._dialler = dialler
         self._owner = owner
         self._presented = ""
+        # The node has stopped taking its token. It takes no more calls, and waits for its replies.
+        self._is_revoked = False
         self._unwritten: deque[str] = deque()
         self._has_unwritten = asyncio.Event()
         # When each `hello` that is still to come was asked for.
@@ -142,7 +145,7 @@ class Link:
             token = self._presented = await owner.tokens.get() if owner.tokens else ""
             self.caller = caller_of(token)
 
-            async def shake_hands(opened: Socket) -> ClientConnection:
+            async def shake_hands(opened: sockets.socket) -> ClientConnection:
                 began_at = monotonic()
                 connection = await connect(
                     self._dialler.url,
@@ -197,25 +200,34 @@ class Link:
             op = message.get("op")
             if op == "reply" and self._owed_replies > 0:
                 self._owed_replies -= 1
-            if message.get("error"):
-                self._handle_error(message["error"])
+            if (error := message.get("error")) and self._handle_error(error):
+                if op != "reply":
+                    continue
+                # This copy counts as declined, so the call is sent again or given up.
+                error.update(retry=True, taken=False)
             if op == "window":
-                self._window = max(message["calls"], 1)
+                self._window = 0 if self._is_revoked else max(message["calls"], 1)
             elif op == "hello":
                 self._handle_hello(message["time"])
             elif self.is_open:
                 self._owner.handle_message(self, message)
         self._has_caught_up |= not self._owed_replies and monotonic() - self.opened_at >= self._owner.silence
+        if self._is_revoked and not self._owed_replies:
+            self.close(REVOKED)
         self._resume_waiting()
 
-    def _handle_error(self, error: Message) -> None:
-        """Ends the link at a refusal of its token. Calls and feeds then resume with the source's next."""
+    def _handle_error(self, error: Message) -> bool:
+        """True for a refusal of the token, after which calls and feeds resume elsewhere with the source's next."""
         tokens = self._owner.tokens
-        if tokens and not tokens.is_fixed and error["code"] == "unauthorized":
+        is_revocation = bool(tokens and not tokens.is_fixed and error["code"] == "unauthorized")
+        if tokens and is_revocation and not self._is_revoked:
             tokens.handle_refusal(self._presented)
+            self._is_revoked, self._window = True, 0
+            # A call whose refusal is not read would stay in doubt, and could never be given up.
+            asyncio.get_running_loop().call_later(self._owner.silence, self.close, REVOKED)
+        if not self.is_open:
             self.close(error["message"])
-        elif not self.is_open:
-            self.close(error["message"])
+        return is_revocation
 
     def _handle_hello(self, cluster_ms: int) -> None:
         # The `hello` may have waited through the sleep.

@@ -119,7 +119,7 @@ class Outbox:
             self._unsent.popleft().settle(error)
 
     def _is_misdated(self, call: Call) -> bool:
-        # A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
+        # A call's `at` never changes, so one that a wrong clock has dated would hold up its session until then.
         # It goes only once it is the oldest, so that the next `ack` covers it.
         return call is next(iter(self._numbered.values())) and call.at / 1000 > self._pool.clock.now() + CLOCK_SLACK
 

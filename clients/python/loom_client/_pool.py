@@ -79,6 +79,7 @@ class _Node:
     # Whether any link to it has opened.
     has_worked: bool = False
     suspect_until: float = -math.inf
+    suspected_at: float = -math.inf
     # At first a random time in the past, so that clients spread over the nodes.
     redial_at: float = field(default_factory=lambda: -random.random())
     # Connections in a row that failed or soon ended.
@@ -208,6 +209,7 @@ class Pool:
 
     def suspect(self, link: Link, seconds: float = SUSPICION) -> None:
         link.suspect_until = self._nodes[link.address].suspect_until = max(link.suspect_until, monotonic() + seconds)
+        link.suspected_at = self._nodes[link.address].suspected_at = monotonic()
         self._choose_primary()
 
     def shun(self, link: Link) -> None:
@@ -345,8 +347,9 @@ class Pool:
         self._review()
 
     def _count_stall(self, link: Link) -> None:
-        # A message that takes longer to cross than the allowed silence stalls every connection, soon after it has opened.
-        # It comes to the primary next, and a node that flaps does not. Connections that fall silent together count once.
+        # A message that takes longer to cross than the allowed silence stalls every connection soon after it opens.
+        # It comes to the primary next, and a node that flaps does not.
+        # Connections that fall silent together count once.
         if not link.has_been_primary or link.opened_at < self._fell_silent_at:
             return
         self._fell_silent_at = monotonic() - link.silences * self.silence
@@ -414,7 +417,7 @@ class Pool:
         link = Link(node.address, node.dialler, self)
         # A further link may lead to another node.
         if not node.links:
-            link.suspect_until = node.suspect_until
+            link.suspect_until, link.suspected_at = node.suspect_until, node.suspected_at
         node.links.append(link)
         return link
 
@@ -438,7 +441,7 @@ class Pool:
         if not self.if_sound(self.primary):
             self.primary = min(
                 (link for link in self._links() if link.is_open),
-                key=lambda link: (not self.is_responsive(link), link.suspect_until),
+                key=lambda link: (not self.is_responsive(link), not self.if_sound(link), link.suspected_at),
                 default=None,
             )
             if self.primary:

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any, Generic, Literal, Self, TypeVar
@@ -46,12 +47,14 @@ class Reader:
         self.unread: deque[Output[Any] | Gap] = deque()
         self.is_closed = False
         self.error: LoomError | None = None
+        self.on_end: Callable[[], None] = lambda: None
         self._news = asyncio.Event()
 
     def end(self, error: LoomError | None) -> None:
         if not self.is_closed:
             self.is_closed = True
             self.error = error
+            self.on_end()
             self.wake()
 
     def wake(self) -> None:
@@ -107,6 +110,7 @@ class Watch:
 
     def __init__(self, context: str, reader: Reader, pool: Pool) -> None:
         self.reader = reader
+        reader.on_end = self._withdraw_if_closed
         self._context = context
         self._pool = pool
         # `superseded` means asked, for a reader that has since been replaced.
@@ -118,6 +122,7 @@ class Watch:
 
     def replace_reader(self, reader: Reader) -> None:
         self.reader = reader
+        reader.on_end = self._withdraw_if_closed
         if self._state == "asked":
             self._state = "superseded"
         elif self._state == "flowing":
@@ -162,6 +167,7 @@ class Watch:
             reader.first = reader.first or reader.wanted
             reader.wake()
             self._skip_to(message["next"])
+            self._withdraw_if_closed()
         elif op == "gap" and self._state == "flowing" and message.get("withheld"):
             reader.wanted = max(reader.wanted or 0, message["next"])
         elif op == "gap" and self._state == "flowing":
@@ -193,6 +199,11 @@ class Watch:
         self.reader.unread.append(update)
         self.reader.wanted = wanted
         self.reader.wake()
+
+    def _withdraw_if_closed(self) -> None:
+        """Tells the node at once, since a subscription counts against its limit until then."""
+        if self.reader.is_closed and self._state == "flowing":
+            self._withdraw()
 
     def _withdraw(self) -> None:
         if self._link:

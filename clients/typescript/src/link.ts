@@ -46,12 +46,15 @@ export class Link {
   wasPutOff = false;
   /** Until then it is avoided, since its node may be cut off from the others. */
   suspectUntil = 0;
+  suspectedAt = 0;
   /** The subject and role of the token that was presented last. */
   caller = "";
   private socket?: Socket;
   private stopDialling?: () => void;
   private frame = "";
   private presented?: string;
+  /** When the node stopped taking its token. It then takes no more calls, and waits for its replies. */
+  private revokedAt?: number;
   private greetedAt?: number;
   /** When each `hello` that is still to come was asked for. */
   private readonly pingedAt = [this.dialledAt];
@@ -123,6 +126,7 @@ export class Link {
   reviewToken(): void {
     const { tokens, clock } = this.owner;
     if (!tokens || this.state !== "open") return;
+    if (this.revokedAt !== undefined) return this.closeIfRevoked();
     if (tokens.isLapsing()) return this.close("the token is about to expire, and no other has come");
     const renew = (token: string) => {
       if (token === this.presented) return;
@@ -174,13 +178,20 @@ export class Link {
     }
     for (const message of messages) {
       const error = message.op === "error" || message.op === "reply" ? message.error : undefined;
-      if (error && this.state !== "closed") this.handleError(error);
+      if (error && this.state === "opening") this.handleFailedOpening(error);
+      if (error && this.state === "open" && this.mayGetAnotherToken(error)) {
+        this.handleRevocation();
+        if (message.op !== "reply") continue;
+        // This copy counts as declined, so the call is sent again or given up.
+        message.error = { ...error, retry: true, taken: false };
+      }
       if (message.op === "reply" && this.owedReplies > 0) this.owedReplies--;
-      if (message.op === "window") this.window = Math.max(message.calls, 1);
+      if (message.op === "window" && this.revokedAt === undefined) this.window = Math.max(message.calls, 1);
       if (message.op === "hello") this.handleHello(message.time);
       else if (this.state === "open") this.owner.handleMessage(this, message);
     }
     this.hasCaughtUp ||= this.owedReplies === 0 && performance.now() - this.openedAt >= this.silenceMs;
+    this.closeIfRevoked();
     this.resumeWaiting();
   }
 
@@ -195,13 +206,29 @@ export class Link {
     }
   }
 
-  /** Ends the link at a refusal of its token. Calls and feeds then resume with the source's next. */
-  private handleError({ code, message }: CallError): void {
-    const mayGetAnother = code === "unauthorized" && typeof this.owner.options.token === "function";
-    this.wasRefused = code === "unauthorized" && this.state === "opening";
-    this.wasPutOff = code === "unavailable" && this.state === "opening";
-    if (mayGetAnother) this.owner.tokens?.handleRefusal(this.presented);
-    if (mayGetAnother || this.state === "opening") this.close(message);
+  private mayGetAnotherToken({ code }: CallError): boolean {
+    return code === "unauthorized" && typeof this.owner.options.token === "function";
+  }
+
+  private handleFailedOpening(error: CallError): void {
+    this.wasRefused = error.code === "unauthorized";
+    this.wasPutOff = error.code === "unavailable";
+    if (this.mayGetAnotherToken(error)) this.owner.tokens?.handleRefusal(this.presented);
+    this.close(error.message);
+  }
+
+  /** Calls and feeds resume on another link, with the source's next token. */
+  private handleRevocation(): void {
+    if (this.revokedAt === undefined) this.owner.tokens?.handleRefusal(this.presented);
+    this.revokedAt ??= performance.now();
+    this.window = 0;
+  }
+
+  /** A call whose refusal is not read would stay in doubt, and could never be given up. */
+  private closeIfRevoked(): void {
+    if (this.revokedAt === undefined) return;
+    const isOver = this.owedReplies === 0 || performance.now() - this.revokedAt > this.silenceMs;
+    if (isOver) this.close("the node has refused the token");
   }
 
   private handleHello(time: number): void {

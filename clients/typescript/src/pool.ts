@@ -69,6 +69,7 @@ class KnownNode {
   /** Whether any link to it has opened. */
   hasWorked = false;
   suspectUntil = 0;
+  suspectedAt = 0;
   /** At first a random time in the past, so that clients spread over the nodes. */
   redialAt = -Math.random();
   /** Connections in a row that failed or soon ended. */
@@ -109,8 +110,7 @@ export class Pool implements LinkOwner {
   /** The links that were dialled to be the home, and are not open yet. */
   private readonly candidates = new Set<Link>();
   /** When the next given address may be dialled to be the home, and when the next hint. */
-  private nextHedge = 0;
-  private nextHintHedge = 0;
+  private nextHedge = { given: 0, hint: 0 };
   /** When the latest spell of haste began. There is one in every `STRAIN_LASTS_MS` at most, for the allowed silence. */
   private hastyFrom = -Infinity;
   private strainedUntil = 0;
@@ -214,7 +214,7 @@ export class Pool implements LinkOwner {
     const links = this.links();
     // Each closing has the sessions look for another link, and they must find none.
     for (const link of links) link.state = "closing";
-    [this.home, this.nextHedge, this.strainedUntil] = [undefined, 0, 0];
+    [this.home, this.nextHedge.given, this.strainedUntil] = [undefined, 0, 0];
     for (const node of this.nodes.values()) [node.failures, node.redialAt] = [0, -Math.random()];
     for (const link of links) link.close("this machine has slept");
   }
@@ -226,6 +226,7 @@ export class Pool implements LinkOwner {
 
   suspect(link: Link, ms: number = SUSPICION_MS): void {
     link.suspectUntil = this.nodeOf(link).suspectUntil = Math.max(link.suspectUntil, performance.now() + ms);
+    link.suspectedAt = this.nodeOf(link).suspectedAt = performance.now();
     this.chooseHome();
   }
 
@@ -296,7 +297,7 @@ export class Pool implements LinkOwner {
     if (link.openedAt === Infinity) this.noteFailedDial(node, link);
     // A lost home or a refused dial is followed by another dial at once. A dial that ran out of time is not.
     const wasRefused = this.candidates.delete(link) && performance.now() - link.dialledAt < MAX_HEDGE_MS;
-    if (wasRefused || link === this.home) this.nextHedge = this.nextHintHedge = 0;
+    if (wasRefused || link === this.home) this.nextHedge = { given: 0, hint: 0 };
     this.seekHome();
     this.user.review();
   }
@@ -337,8 +338,8 @@ export class Pool implements LinkOwner {
 
   /** Dials a given address or a hint, if one is due. */
   private dialCandidate(isGiven: boolean): void {
-    const [now, next] = [performance.now(), isGiven ? "nextHedge" : "nextHintHedge"] as const;
-    if (now < this[next]) return;
+    const [now, next] = [performance.now(), isGiven ? "given" : "hint"] as const;
+    if (now < this.nextHedge[next]) return;
     const underWay = [...this.candidates].filter((link) => this.nodeOf(link).isGiven === isGiven).length;
     const due = [...this.nodes.values()].filter((node) => node.isGiven === isGiven && this.isDue(node));
     due.sort((a, b) => a.links.length - b.links.length || a.redialAt - b.redialAt);
@@ -349,9 +350,9 @@ export class Pool implements LinkOwner {
     if (!node) return;
     this.candidates.add(this.dial(node));
     const firstWait = FIRST_HEDGE_MS * this.patience();
-    this[next] = now + Math.min(firstWait * 2 ** underWay, MAX_HEDGE_MS);
+    this.nextHedge[next] = now + Math.min(firstWait * 2 ** underWay, MAX_HEDGE_MS);
     // A given address has a head start, unless it has just failed.
-    if (isGiven && !node.lastDial) this.nextHintHedge = Math.max(this.nextHintHedge, now + firstWait);
+    if (isGiven && !node.lastDial) this.nextHedge.hint = Math.max(this.nextHedge.hint, now + firstWait);
   }
 
   /** Whether it may be dialled to be the home. Two links that answer but can't serve point to the cluster. */
@@ -365,7 +366,7 @@ export class Pool implements LinkOwner {
   private dial(node: KnownNode): Link {
     const link = new Link(node.address, node.dialler, this);
     // A further link may lead to another node.
-    if (node.links.length === 0) link.suspectUntil = node.suspectUntil;
+    if (node.links.length === 0) [link.suspectUntil, link.suspectedAt] = [node.suspectUntil, node.suspectedAt];
     node.links.push(link);
     return link;
   }
@@ -444,8 +445,8 @@ export class Pool implements LinkOwner {
   private chooseHome(): void {
     if (!this.ifSound(this.home)) {
       const open = this.links().filter((link) => link.state === "open");
-      open.sort((a, b) => a.suspectUntil - b.suspectUntil);
-      this.home = open.find((link) => this.isResponsive(link)) ?? open[0];
+      open.sort((a, b) => a.suspectedAt - b.suspectedAt);
+      this.home = open.find((link) => this.ifSound(link)) ?? open.find((link) => this.isResponsive(link)) ?? open[0];
       if (this.home) this.home.hasBeenHome = true;
     }
     const isConnected = this.home !== undefined && this.isResponsive(this.home);

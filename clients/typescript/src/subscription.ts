@@ -32,6 +32,8 @@ export class Reader<Data> implements Subscription<Data> {
   /** Known once confirmed. It keeps a resumption from passing to another cluster, as after a restore. */
   cluster = 0;
   isClosed = false;
+  /** Tells the node at once, since a subscription counts against its limit until then. */
+  onClose?: () => void;
   readonly unread: Update<Data>[] = [];
   /** Settles when a node first answers. */
   readonly confirmed: Promise<void>;
@@ -64,6 +66,7 @@ export class Reader<Data> implements Subscription<Data> {
   close(): void {
     this.isClosed = true;
     this.unread.length = 0;
+    this.onClose?.();
     this.wake();
   }
 
@@ -100,6 +103,9 @@ export class Watch {
 
   replaceReader(reader: Reader<unknown>): void {
     this.reader = reader;
+    reader.onClose = (): void => {
+      if (this.reader.isClosed && this.state === "flowing") this.withdraw();
+    };
     if (this.state === "asked") this.state = "superseded";
     if (this.state === "flowing") this.withdraw();
   }

@@ -37,7 +37,7 @@ impl Session {
             let nobody = || CallError::new(ErrorCode::NoSuchContext, format!("no {kind} has the name {name}"));
             let mut path = found.ok_or_else(|| Error::Refused(nobody()))?;
             let outcome = later.call_following(&mut path, event, args).await;
-            // A guard does not tell whether its context is still there.
+            // Neither a guard nor a rule tells whether its context is still there.
             if is_fresh
                 || !outcome.as_ref().is_err_and(|error| matches!(error.code(), Some("no_such_context" | "forbidden")))
             {
@@ -46,6 +46,11 @@ impl Session {
                     paths.clear();
                 }
                 paths.insert(target, path);
+                return outcome;
+            }
+            self.whereabouts().remove(&target);
+            // An earlier copy may have been applied, so no new event may stand in for it.
+            if matches!(&outcome, Err(Error::Refused(error)) if !error.is_declined) {
                 return outcome;
             }
         }

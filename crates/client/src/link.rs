@@ -70,7 +70,16 @@ pub(crate) enum News {
     Settled,
     /// The node would not open it with its token.
     Refused,
+    /// The node no longer takes its token. Calls and feeds resume on another link, with the source's next.
+    Revoked,
     Closed(String),
+}
+
+/// Has a call that was refused for its token count as declined: it is sent again, or given up. False for any other message.
+fn decline(message: &mut NodeMessage) -> bool {
+    let NodeMessage::Reply(Reply { outcome: Outcome::Error(error), .. }) = message else { return false };
+    (error.code, error.is_declined) = (ErrorCode::Unavailable, true);
+    true
 }
 
 pub(crate) struct Link {
@@ -197,6 +206,7 @@ impl Link {
 
     async fn read(&self, mut stream: SplitStream<Socket>, urgent: &mpsc::Sender<Message>) -> Result<Infallible, Fault> {
         let (beat, mut unsettled_since) = (self.beat(), Some(Instant::now()));
+        let mut is_revoked = false;
         loop {
             let Ok(message) = timeout(beat, stream.next()).await else {
                 let Transport { patience, is_hasty, .. } = &*self.transport;
@@ -217,11 +227,10 @@ impl Link {
                     self.correct_clock(*time, awaited.unwrap_or_default())?;
                 }
             }
-            if let Some(position) = messages.iter().position(|message| self.refuses_token(message)) {
-                self.note_refusal();
-                messages.truncate(position);
-                self.tell(News::Messages(messages)).await?;
-                return Err("the node has refused the token".into());
+            let was_revoked = is_revoked;
+            if messages.iter().any(|message| self.refuses_token(message)) {
+                is_revoked = true;
+                messages.retain_mut(|message| !self.refuses_token(message) || decline(message));
             }
             let replies = messages.iter().filter(|message| matches!(message, NodeMessage::Reply(_))).count();
             if self.vigil().handle_frame(replies as u32) {
@@ -234,6 +243,10 @@ impl Link {
             }
             if !messages.is_empty() {
                 self.tell(News::Messages(messages)).await?;
+            }
+            if is_revoked && !was_revoked {
+                self.note_refusal();
+                self.tell(News::Revoked).await?;
             }
         }
     }
@@ -258,7 +271,7 @@ impl Link {
         }
     }
 
-    /// Whether the link is to end at this message. Calls and feeds then resume with the source's next token.
+    /// Whether the message refuses a token that the source may replace.
     fn refuses_token(&self, message: &NodeMessage) -> bool {
         let may_get_another = self.transport.tokens.is_some() && !self.transport.settings.is_token_fixed;
         let error = match message {

@@ -44,6 +44,13 @@ pub struct Mirror {
     listeners: Vec<Listener>,
 }
 
+impl Drop for Mirror {
+    /// Tells the node at once, since a mirror counts against its limit until then.
+    fn drop(&mut self) {
+        self.hub.send(Command::Unmirror(self.name));
+    }
+}
+
 struct Listener {
     pattern: Vec<String>,
     call: Box<Callback>,

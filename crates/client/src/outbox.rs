@@ -204,6 +204,11 @@ impl<T> Outbox<T> {
         self.window = window.get().min(WIDEST_WINDOW.into()) as u16;
     }
 
+    /// Whether just one copy of the call was sent and not declined. An error for that copy then speaks for the event.
+    pub(crate) fn has_one_copy(&self, seq: u64) -> bool {
+        self.index_of_sent(seq).is_some_and(|index| self.open[index].copies == 1)
+    }
+
     /// Takes a reply that is `ok`, `rejected` or a final error. Returns the call, unless it was answered before.
     pub fn handle_outcome(&mut self, seq: u64) -> Option<T> {
         let index = self.index_of_sent(seq)?;

@@ -26,7 +26,16 @@ const UNREAD_UPDATES: usize = 8192;
 pub struct Subscription {
     first: u64,
     updates: mpsc::Receiver<Result<Update, Error>>,
-    _keeps_running: Handle,
+    context: Path,
+    hub: Handle,
+}
+
+impl Drop for Subscription {
+    /// Tells the node at once, since a subscription counts against its limit until then.
+    fn drop(&mut self) {
+        self.updates.close();
+        self.hub.send(Command::Unsubscribe(self.context.clone()));
+    }
 }
 
 impl Subscription {
@@ -36,7 +45,7 @@ impl Subscription {
         let subscriber = Subscriber { next: from.map(|n| n.max(1)), confirmed: Some(confirmed), updates: sender };
         hub.send(Command::Subscribe(context.clone(), subscriber));
         match confirmation.await {
-            Ok(first) => Ok(Self { first, updates, _keeps_running: hub }),
+            Ok(first) => Ok(Self { first, updates, context: context.clone(), hub }),
             Err(_) => Err(updates.recv().await.and_then(Result::err).unwrap_or(Error::Stopped)),
         }
     }

@@ -54,8 +54,9 @@ struct State {
 impl Client {
     /// Begins a visit to a context. `args` are those of its `#[on_join]` method, which may refuse.
     pub async fn attend(&self, context: &Path, args: &(impl Serialize + ?Sized)) -> Result<Visit, Error> {
-        let ticket: Ticket = self.session().call(context, visit::ATTEND, args).await?.value;
-        let (client, mut context, id) = (self.clone(), context.clone(), ticket.visit.clone());
+        let mut context = context.clone();
+        let ticket: Ticket = self.session().call_following(&mut context, visit::ATTEND, args).await?.value;
+        let (client, id) = (self.clone(), ticket.visit.clone());
         let ((tell, end), (stay, is_left)) = (watch::channel(None), oneshot::channel());
         tokio::spawn(async move {
             let why = tokio::select! {

@@ -218,6 +218,11 @@ impl Calls {
                 return;
             }
         }
+        if let Outcome::Error(error) = &mut reply.outcome
+            && error.code == ErrorCode::Forbidden
+        {
+            error.is_declined = session.outbox.has_one_copy(reply.seq);
+        }
         let Some(OpenCall { call, waiter, permit }) = session.outbox.handle_outcome(reply.seq) else { return };
         session.progress_at = now;
         if !session.outbox.is_empty() {

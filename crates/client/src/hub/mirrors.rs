@@ -81,6 +81,11 @@ impl Mirrors {
         self.ask_if_due(now, name, nodes);
     }
 
+    pub(super) fn remove(&mut self, name: u64, nodes: &mut Nodes) {
+        self.withdraw(name, nodes);
+        self.mirrors.remove(&name);
+    }
+
     pub(super) fn sync(&mut self, name: u64, n: u64, nodes: &mut Nodes) {
         let Some(mirror) = self.mirrors.get_mut(&name) else { return };
         mirror.sync = Some(n);

@@ -39,9 +39,12 @@ pub(crate) enum Command {
     Call(SessionId, Request),
     EndSession(SessionId),
     Subscribe(Path, Subscriber),
+    /// Its reader is gone.
+    Unsubscribe(Path),
     /// Each has the name by which the mirror's handle knows it.
     Mirror(u64, MirrorEnd),
     Sync(u64, u64),
+    Unmirror(u64),
     /// Answers once a connection is open, or every address has failed.
     AwaitConnection(oneshot::Sender<Result<(), Error>>),
 }
@@ -114,6 +117,8 @@ impl Hub {
             Command::Call(session, request) => self.calls.handle_request(now, session, request, &mut self.nodes),
             Command::EndSession(session) => self.calls.handle_end(session),
             Command::Subscribe(context, subscriber) => self.watches.add(now, context, subscriber, &mut self.nodes),
+            Command::Unsubscribe(context) => self.watches.handle_end(&context, &mut self.nodes),
+            Command::Unmirror(name) => self.mirrors.remove(name, &mut self.nodes),
             Command::Mirror(name, end) => self.mirrors.add(now, name, end, &mut self.nodes),
             Command::Sync(name, n) => self.mirrors.sync(name, n, &mut self.nodes),
             Command::AwaitConnection(answer) => self.awaiting_connection = Some(answer),
@@ -129,6 +134,7 @@ impl Hub {
             News::HeardAgain => self.nodes.handle_late_answer(now, node),
             News::Settled => self.nodes.handle_settled(node),
             News::Refused => self.nodes.handle_refused(node),
+            News::Revoked => self.nodes.handle_revoked(now, node),
             News::Closed(why) => {
                 self.nodes.handle_closed(now, node, why);
                 self.calls.handle_closed(node);

@@ -131,6 +131,7 @@ struct Node {
     used_at: Moment,
     /// When its present connection last carried a subscription or a mirror.
     fed_at: Option<Moment>,
+    suspected_at: Moment,
     suspect_until: Moment,
     redial_at: Moment,
     /// Connections in a row that failed or soon ended.
@@ -140,6 +141,8 @@ struct Node {
     has_opened: bool,
     /// Whether its present connection has been refused for its token.
     is_refused: bool,
+    /// When the node stopped taking the token of its open connection. That takes no more calls, and waits for its replies.
+    revoked_at: Option<Moment>,
     /// How its latest dial ended, if no connection has opened since.
     last_dial: Option<FailedDial>,
 }
@@ -378,6 +381,7 @@ impl Nodes {
     fn avoid(&mut self, now: Moment, node: NodeIndex, time: Duration) {
         for index in [node, self.whole_node(node)] {
             self.nodes[index].suspect_until = self.nodes[index].suspect_until.max(now + time);
+            self.nodes[index].suspected_at = now;
         }
         self.choose_primary(now);
     }
@@ -396,6 +400,19 @@ impl Nodes {
 
     pub(super) fn handle_refused(&mut self, node: NodeIndex) {
         self.nodes[node].is_refused = true;
+    }
+
+    pub(super) fn handle_revoked(&mut self, now: Moment, node: NodeIndex) {
+        self.nodes[node].revoked_at = Some(now);
+    }
+
+    /// A call whose refusal is not read would stay in doubt, and could never be given up.
+    fn leave_revoked_nodes(&mut self, now: Moment) {
+        for node in self.nodes.iter_mut().filter(|node| node.is_open()) {
+            if node.revoked_at.is_some_and(|at| node.in_flight == 0 || now - at > self.transport.settings.silence) {
+                node.state = State::Changing;
+            }
+        }
     }
 
     pub(super) fn handle_opened(&mut self, now: Moment, node: NodeIndex, link: Handle) {
@@ -476,7 +493,7 @@ impl Nodes {
         node.calls_in_frame = 0;
         node.in_flight = 0;
         node.window = None;
-        node.fed_at = None;
+        (node.fed_at, node.revoked_at) = (None, None);
         node.has_been_primary = false;
         self.unflushed.retain(|other| *other != index);
         self.choose_primary(now);
@@ -501,6 +518,7 @@ impl Nodes {
         self.transport.patience.store(self.patience(now), Ordering::Relaxed);
         self.transport.is_hasty.store(self.is_hasty(now), Ordering::Relaxed);
         self.leave_silent_nodes(now);
+        self.leave_revoked_nodes(now);
         self.choose_primary(now);
         if !self.has_sound_primary(now) {
             self.dial_candidate(now, true);
@@ -569,7 +587,8 @@ impl Nodes {
 
     /// Whether the node wants no further call on its connection until it has answered one.
     pub(super) fn is_window_full(&self, node: NodeIndex) -> bool {
-        self.nodes[node].window.is_some_and(|window| self.nodes[node].in_flight >= window.get())
+        let Node { window, in_flight, revoked_at, .. } = &self.nodes[node];
+        revoked_at.is_some() || window.is_some_and(|window| *in_flight >= window.get())
     }
 
     /// Whether the node's connection can take another call now.
@@ -631,7 +650,9 @@ impl Nodes {
     fn choose_primary(&mut self, now: Moment) {
         if !self.has_sound_primary(now) {
             let open = self.whole_nodes().filter(|&node| self.nodes[node].is_open());
-            self.primary = open.min_by_key(|&node| (!self.is_responsive(now, node), self.nodes[node].suspect_until));
+            self.primary = open.min_by_key(|&node| {
+                (!self.is_responsive(now, node), !self.is_sound(now, node), self.nodes[node].suspected_at)
+            });
             if let Some(primary) = self.primary {
                 self.nodes[primary].has_been_primary = true;
             }

@@ -107,6 +107,15 @@ impl Watches {
         self.0.insert(context, watch);
     }
 
+    pub(super) fn handle_end(&mut self, context: &Path, nodes: &mut Nodes) {
+        if let Some(watch) = self.0.get_mut(context)
+            && watch.subscriber.updates.is_closed()
+            && matches!(watch.state, State::Flowing { .. })
+        {
+            watch.withdraw(context, nodes);
+        }
+    }
+
     pub(super) fn handle_message(&mut self, now: Moment, node: NodeIndex, message: NodeMessage, nodes: &mut Nodes) {
         let context = match &message {
             NodeMessage::Output(output) => &output.context,
@@ -143,6 +152,7 @@ impl Watches {
                 let first = *watch.subscriber.next.get_or_insert(next);
                 watch.skip_to(next, context, nodes);
                 watch.subscriber.confirmed.take().map(|confirmed| confirmed.send(first));
+                self.handle_end(context, nodes);
             }
             (&NodeMessage::Gap { next, .. }, State::Flowing { .. }) => watch.skip_to(next, context, nodes),
             (&NodeMessage::Withheld { next, .. }, State::Flowing { .. }) => {
