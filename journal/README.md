@@ -459,6 +459,15 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [libs-2: `callFollowing` sent what its arguments had become](bugs/6e0c0c2c-libs-2-arguments-that-changed.md)
 - [live-10: a cursor from before a restore passed over records](bugs/6e0c0c2c-live-10-cursor-after-a-restore.md)
 - [live-11: an owner's mirror hid a field from its target](bugs/6e0c0c2c-live-11-target-in-an-owners-mirror.md)
+- [X65: a rule that was only slow forbade a subscription or a mirror](bugs/6e0c0c2c-x65-a-slow-rule-forbade.md)
+- [narrow-35: after a restore, a mirror started below a stamp that its client had seen](bugs/6e0c0c2c-narrow-35-stamps-fell-at-a-restore.md)
+- [In a rollout, an old node's mirror showed a value without its new member](bugs/6e0c0c2c-a-mirror-without-a-new-member.md)
+- [live-2: a view of many parts stopped its lane](bugs/6e0c0c2c-live-2-a-view-of-many-parts.md)
+- [live-12: a large mirror stood still amid moves](bugs/6e0c0c2c-live-12-a-mirror-amid-moves.md)
+- [K90: a first copy went no faster than the disks](bugs/6e0c0c2c-k90-a-first-copy-waited-for-commits.md)
+- [live-1, live-8 and live-13: each viewer who joined or changed groups cost the whole view](bugs/6e0c0c2c-live-1-regrouping.md)
+- [live-8: a `clear` had its whole context rendered again](bugs/6e0c0c2c-live-8-a-clear-rendered-all.md)
+- [live-15: one name with many seats stopped a lane](bugs/6e0c0c2c-live-15-one-name-with-many-seats.md)
 - [live-4: a visit could not be left if its rule named an `Option`](bugs/6e0c0c2c-live-4-optional-argument.md)
 - [live-5: a seated viewer was `forbidden` after changes of owner](bugs/6e0c0c2c-live-5-a-viewer-after-changes-of-owner.md)
 - [live-6: one feed's outage dropped the records of another](bugs/6e0c0c2c-live-6-one-feed-crowds-out-another.md)

@@ -134,7 +134,7 @@ impl<R: Root> Sandbox<R> {
     /// Whether the player `subject` may subscribe to `context`.
     #[track_caller]
     pub fn may_subscribe(&self, subject: &str, context: &str) -> bool {
-        self.code.may_subscribe(&player(subject), &parse(context))
+        self.code.may_subscribe(&player(subject), &parse(context)).expect("a sandbox runs every rule")
     }
 
     /// What `context` has emitted, oldest first.
@@ -403,11 +403,11 @@ impl Application for Build {
         }
     }
 
-    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
         self.current().may_subscribe(caller, context)
     }
 
-    fn may_mirror(&self, caller: &Caller, context: &Path) -> bool {
+    fn may_mirror(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
         self.current().may_mirror(caller, context)
     }
 

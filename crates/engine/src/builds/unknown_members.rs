@@ -12,12 +12,15 @@ use loom_protocol::schema::MemberOf;
 use loom_protocol::{Encoding, Payload};
 use serde_json::Value;
 
+use super::members::PassedOver;
+
 /// Counts as the name of a number that needs 64 bits. An `f32` reads such a number without complaint.
 const WIDE_FLOAT: &str = "an f64";
 /// Counts as the name of a member that is written under a name which no schema has.
 const UNDESCRIBED: &str = "a renamed member";
 
 /// What other builds may have put in one place, of which this build does not know all.
+#[derive(Clone, PartialEq)]
 pub struct UnknownMembers {
     /// The names of their members, each with its default if they agree on one.
     members: BTreeMap<String, Option<Value>>,
@@ -115,6 +118,20 @@ impl UnknownMembers {
     /// The name of something that the value which `came` has, and that is missing from what this build `knows` of it.
     pub fn lost(&self, came: &[u8], knows: &[u8]) -> Option<&str> {
         self.surplus(came, knows).into_keys().next()
+    }
+
+    /// Whether a reader that has passed over these members lacks something of its value.
+    pub(crate) fn are_lacked(&self, passed_over: &PassedOver) -> bool {
+        passed_over.names.iter().any(|&start| {
+            let entry = &passed_over.bytes[start..];
+            let mut tokens = Tokens::new(entry);
+            let name = take(entry, &mut tokens).and_then(text_of).expect("a name begins there");
+            match self.members.get(name) {
+                Some(Some(default)) => !take(entry, &mut tokens).is_some_and(|value| is(value, default)),
+                Some(None) => true,
+                None => !self.described.contains(name),
+            }
+        })
     }
 
     /// The names that this build can [misread](Self::misread) here, if there are any.

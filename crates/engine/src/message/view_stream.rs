@@ -1,7 +1,7 @@
 //! What a gateway and a shard say to each other about one part of a view.
 //!
 //! A *part* is a context with all that can be reached from it without leaving its shard. A *stream* is one gateway's
-//! numbered feeds of one part. It lasts while the shard keeps its leader and the part keeps its shape. When anything is
+//! numbered feeds of one part. It lasts while the shard keeps its leader and owns the top. When anything is
 //! amiss the gateway starts another, so a stream is never repaired.
 
 use compact_str::CompactString;
@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use crate::routes::Route;
+
+/// How many slices of a copy may be on their way, until the gateway says that it has them.
+pub(crate) const SLICES_IN_FLIGHT: usize = 8;
 
 /// Which cells belong to views.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +74,8 @@ pub(crate) enum Wish {
         question: u64,
         /// The watermark is to pass this clock, which another shard has reached.
         raise: u64,
+        /// How many slices the gateway has taken in.
+        received: u64,
         /// Contexts whose state is older than the gateway's build, and which are to be upgraded.
         outdated: Vec<Path>,
         /// The gateway has lately missed a slice, and wants them straight from the shard.
@@ -97,7 +102,7 @@ pub struct ViewFeed {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum News {
-    /// It is sent after commit.
+    /// It is sent after commit, unless the first copy is still incomplete with it. Nothing of such a copy is shown.
     Slice(Slice),
     /// The shard has no such stream, or no longer.
     Over,
@@ -128,8 +133,8 @@ pub(crate) struct Slice {
     pub(crate) number: u64,
     /// [`Record`]s, in the order of the log.
     pub(crate) records: ByteBuf,
-    /// On the slice that completes the first copy. The copy then holds no effect with a later clock than this. With it
-    /// come the tops of the parts beneath this one.
+    /// On the slice that completes a copy, or follows a change of the part's shape. The copy then holds no effect with a later
+    /// clock than this. With it come the sorted tops of the parts that are beneath this one from that clock on.
     pub(crate) copied: Option<(u64, Vec<Path>)>,
     /// Every effect that is still to come has a later clock.
     pub(crate) watermark: u64,
@@ -157,6 +162,8 @@ pub(crate) enum Step<'a> {
     End(#[serde(with = "serde_bytes")] &'a [u8]),
     /// Begins a first copy with the number of an incarnation at the part's top. The ends since then follow.
     Incarnation(u64),
+    /// Begins a copy of a subtree beneath the top, which has come to the part. Earlier answers and watermarks don't cover that.
+    CopyAnew,
 }
 
 impl<'a> Record<'a> {

@@ -30,8 +30,8 @@ impl Application for Obliging {
         Ok(None)
     }
 
-    fn may_subscribe(&self, _: &Caller, _: &Path) -> bool {
-        false
+    fn may_subscribe(&self, _: &Caller, _: &Path) -> Result<bool, CallError> {
+        Ok(false)
     }
 
     fn invoke(&self, _: Scope, _: &str, args: &Payload) -> Result<Vec<u8>, Failure> {

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use loom_protocol::Path;
 
 use crate::departure::{Departure, MAX_IN_VIEW};
+use crate::message::view_stream::Step;
 
 #[derive(Clone, Default)]
 pub(super) struct Departures {
@@ -15,15 +16,20 @@ pub(super) struct Departures {
 }
 
 impl Departures {
-    pub(super) fn starting_at(current: u64) -> Self {
-        Self { current, latest: VecDeque::new() }
+    /// Takes a step at the path. Most say nothing about this.
+    pub(super) fn apply(&mut self, step: &Step<'_>) {
+        match *step {
+            Step::Incarnation(current) => *self = Self { current, latest: VecDeque::new() },
+            Step::End(departure) => self.push(Departure::decode(departure)),
+            _ => {}
+        }
     }
 
     pub(super) fn current(&self) -> u64 {
         self.current
     }
 
-    pub(super) fn push(&mut self, departure: Departure) {
+    fn push(&mut self, departure: Departure) {
         if self.latest.len() == MAX_IN_VIEW {
             self.latest.pop_front();
         }

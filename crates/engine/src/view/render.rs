@@ -1,30 +1,24 @@
 //! Brings a cache in line with the cells that have changed. This is the only place where the application's code runs for a
 //! view. A cell at which it panics is hidden. One that it can't read is reported, and the view is then not shown at all.
 //!
-//! A rendering is a stack of [`Chore`]s, so that it can stop after a slice. The parts stay as they are until it ends.
+//! A rendering is a stack of [`Chore`]s, so that it can stop after a slice. The pages stay as they are until it ends.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, btree_map};
-use std::ops::Bound;
+use std::collections::btree_map;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use compact_str::{CompactString, ToCompactString};
 use loom_pages::Cells;
 use loom_protocol::{Path, schema};
 
-use super::cache::{Audience, ViewCache};
-use super::part::{Changed, Dirty, Part};
+use super::cache::{Audience, Gate, ViewCache};
+use super::contents::{Changed, ChangedCells, Dirty};
+use super::effort::Effort;
+use super::pages::Pages;
 use super::spec::{Group, GroupsOfCell, KindView, Show, Shown, ViewField, ViewShape, Views};
 use crate::builds::PassedOver;
 use crate::state::FieldId;
-use crate::state::layout::{EXISTS, Key, is_closed, read_counter};
-
-/// About how many entries one slice renders or removes.
-const SLICE_ENTRIES: usize = 2048;
-/// A value counts as one more entry for each so many bytes.
-const ENTRY_BYTES: usize = 256;
-/// How many children become chores at once.
-const CHILDREN_AT_ONCE: usize = 64;
+use crate::state::layout::{Key, read_counter};
 
 /// What is left of a rendering. The last chore is next.
 pub(super) struct Rendering(Vec<Chore>);
@@ -39,18 +33,17 @@ enum Chore {
     Seats(Path, Vec<CompactString>, Key),
     /// The members of a context's map or ring, from this cell on.
     Members(Path, Vec<CompactString>, Key),
-    /// Those of a context's children of this kind that are in its own part, after this one.
+    /// Removes the members that a context's changed cells have held, from this cell on. Some come back in other cells.
+    Dropped(Path, Vec<CompactString>, ChangedCells, Key),
+    /// Then renders what those cells hold now.
+    Cells(Path, Vec<CompactString>, ChangedCells),
+    /// A context's children of this kind, after this one.
     Children(Path, Vec<CompactString>, &'static str, Option<Path>),
 }
 
 impl Rendering {
-    pub(super) fn of(context: &Path, dirty: Dirty) -> Self {
-        let is_whole = dirty.get(context).is_some_and(|changed| changed.is_whole);
-        Self(vec![if is_whole {
-            Chore::Context(context.clone(), Vec::new())
-        } else {
-            Chore::Changes(dirty.into_iter())
-        }])
+    pub(super) fn of(dirty: Dirty) -> Self {
+        Self(vec![Chore::Changes(dirty.into_iter())])
     }
 }
 
@@ -58,53 +51,28 @@ pub(super) struct Renderer<'a> {
     pub(super) views: &'a Views,
     /// The mirrored context.
     pub(super) context: &'a Path,
-    /// By their tops.
-    pub(super) parts: &'a BTreeMap<Path, Part>,
+    pub(super) pages: &'a Pages,
     pub(super) cache: &'a mut ViewCache,
     pub(super) has_met_unreadable: &'a Cell<bool>,
     pub(super) rendering: &'a mut Rendering,
-    /// How many entries this slice has dealt with.
-    pub(super) spent: usize,
-}
-
-/// The marked cells of a context, if it exists and is not being restored.
-pub(super) fn cells_of<'a>(parts: &'a BTreeMap<Path, Part>, path: &Path) -> Option<&'a Cells> {
-    static NONE: std::sync::LazyLock<Cells> = std::sync::LazyLock::new(Cells::default);
-    let cells = path.lineage().find_map(|top| parts.get(top))?.pages().get(path);
-    if path.is_root() {
-        cells.or(Some(&NONE))
-    } else {
-        cells.filter(|cells| cells.get(EXISTS).is_some() && !is_closed(cells))
-    }
-}
-
-/// The keys of `tree` that are the paths of `owner`'s children of this kind.
-fn children_in<'a, T>(
-    tree: &'a BTreeMap<Path, T>,
-    owner: &Path,
-    kind: &str,
-    after: Option<&Path>,
-) -> impl Iterator<Item = &'a Path> + use<'a, T> {
-    let stem = format!("{}/{kind}:", if owner.is_root() { "" } else { owner.as_str() });
-    let start = after.map_or(Bound::Included(&*stem), |after| Bound::Excluded(after.as_str()));
-    let (length, onward) = (stem.len(), tree.range::<str, _>((start, Bound::Unbounded)));
-    let beneath = onward.map(|(path, _)| path).take_while(move |path| path.as_str().starts_with(&stem));
-    beneath.filter(move |path| !path.as_str()[length..].contains('/'))
+    pub(super) effort: &'a mut Effort,
 }
 
 impl<'a> Renderer<'a> {
     /// Renders a slice, and returns whether that was the last.
     pub(super) fn render_some(&mut self) -> bool {
-        while self.spent < SLICE_ENTRIES
+        while !self.effort.is_spent()
             && let Some(chore) = self.rendering.0.pop()
         {
-            self.spent += 1;
+            self.effort.spend(1);
             match chore {
                 Chore::Changes(dirty) => self.render_next_change(dirty),
                 Chore::Context(path, keys) => self.render_context(path, keys),
                 Chore::Seats(path, keys, from) => self.render_seats(path, keys, &from),
                 Chore::Members(path, keys, from) => self.render_members(path, keys, &from),
-                Chore::Children(path, keys, kind, after) => self.list_children(path, keys, kind, after),
+                Chore::Dropped(path, keys, changed, from) => self.remove_dropped(path, keys, changed, from),
+                Chore::Cells(path, keys, changed) => self.render_cells(path, keys, changed),
+                Chore::Children(path, keys, kind, after) => self.render_next_child(path, keys, kind, after),
             }
         }
         self.rendering.0.is_empty()
@@ -119,15 +87,12 @@ impl<'a> Renderer<'a> {
         if dirty.len() > 0 {
             self.put_off(Chore::Changes(dirty));
         }
-        let Some(mut keys) = self.keys_of(&path) else { return };
-        let audience = self.audience(&path, &keys);
-        match (audience, self.views.at(&path).zip(cells_of(self.parts, &path))) {
-            (Some(audience), Some((view, cells)))
-                if !changed.is_whole && self.cache.audience_of(&keys).as_ref() == Some(&audience) =>
-            {
-                self.render_cells(&path, view, cells, &changed, &mut keys);
-            }
-            _ => self.render_context(path, keys),
+        let Some(keys) = self.keys_of(&path) else { return };
+        let audience = self.audience(&path, &keys).filter(|_| !changed.is_whole && self.views.at(&path).is_some());
+        if audience.is_some() && self.cache.audience_of(&keys) == audience {
+            self.remove_dropped(path, keys, changed.cells, Key::new());
+        } else {
+            self.render_context(path, keys);
         }
     }
 
@@ -143,19 +108,20 @@ impl<'a> Renderer<'a> {
 
     /// Who sees a context. None if it or its owner is missing.
     fn audience(&self, path: &Path, keys: &[CompactString]) -> Option<Audience> {
-        let cells = cells_of(self.parts, path)?;
+        let cells = self.pages.of_context(path)?;
         let Some((_, field)) = keys.split_last() else { return Some(Audience::default()) };
         let rule = self.views.at(path).and_then(|view| view.groups.as_ref());
         let groups = rule.map(|rule| self.groups_of(path, rule, cells.get(&rule.0.prefix())).unwrap_or_default());
-        Some(self.narrowed(&self.cache.audience_of(field)?, groups, &path.parent()?, &keys[..keys.len() - 2]))
+        Some(self.narrowed(&self.cache.audience_of(field)?, groups, Gate::Member, &path.parent()?, keys))
     }
 
     /// Those of `audience` who are in one of the `groups` that a rule of the context at `path` has given. Their seats in the nearest
-    /// context that has viewers decide that, as they do in that context's own mirror. `keys` starts with the context's place.
+    /// context that has viewers decide that, as they do in that context's own mirror. `keys` lead to the entry that the rule is for.
     fn narrowed(
         &self,
         audience: &Audience,
         groups: Option<Vec<Group>>,
+        gate: Gate,
         path: &Path,
         keys: &[CompactString],
     ) -> Audience {
@@ -165,19 +131,20 @@ impl<'a> Renderer<'a> {
         let nearest = kinds.zip(1..).filter(|(kind, _)| has_viewers(kind)).last();
         let place = &keys[..nearest.map_or(0, |(_, depth)| 2 * depth)];
         if place.is_empty() {
-            return audience.narrowed(Some(groups));
+            return audience.narrowed(Some(groups), gate, keys);
         }
         let placed = groups.into_iter().flat_map(|group| [group.in_person(), Some(group.at(place))]);
-        audience.narrowed(Some(placed.flatten().collect()))
+        audience.narrowed(Some(placed.flatten().collect()), gate, keys)
     }
 
     fn render_context(&mut self, path: Path, mut keys: Vec<CompactString>) {
-        let removed = self.cache.remove(&keys, SLICE_ENTRIES) + self.cache.clear_seats(&keys, SLICE_ENTRIES);
-        self.spent += removed;
-        if removed >= SLICE_ENTRIES {
+        let most = self.effort.left();
+        let removed = self.cache.remove(&keys, most) + self.cache.seats.clear(&keys, most);
+        self.effort.spend(removed);
+        if removed >= most {
             return self.put_off(Chore::Context(path, keys));
         }
-        let (Some(audience), Some(cells)) = (self.audience(&path, &keys), cells_of(self.parts, &path)) else { return };
+        let (Some(audience), Some(cells)) = (self.audience(&path, &keys), self.pages.of_context(&path)) else { return };
         self.put(&keys, None, audience.clone());
         let Some(view) = self.views.at(&path) else { return };
         if let Some((id, _)) = &view.viewers {
@@ -191,23 +158,24 @@ impl<'a> Renderer<'a> {
     }
 
     fn put(&mut self, keys: &[CompactString], value: Option<Vec<u8>>, audience: Audience) {
-        self.spent += 1 + value.as_ref().map_or(0, Vec::len) / ENTRY_BYTES;
+        self.effort.spend_on_value(value.as_ref().map_or(0, Vec::len));
+        self.effort.spend(audience.groups_at(keys).count());
         self.cache.put(keys, value, audience);
     }
 
     /// The view and the cells of a context whose rendering has been begun.
     fn begun(&self, path: &Path) -> (&'a KindView, &'a Cells) {
-        self.views.at(path).zip(cells_of(self.parts, path)).expect("the parts stay as they are during a rendering")
+        self.views.at(path).zip(self.pages.of_context(path)).expect("the pages stay as they are during a rendering")
     }
 
     fn render_seats(&mut self, path: Path, keys: Vec<CompactString>, from: &[u8]) {
         let (view, cells) = self.begun(&path);
         let rule @ (id, _) = view.viewers.as_ref().expect("only a viewers' map has seats");
         for (key, value) in cells.scan_from(from).take_while(|(key, _)| key.starts_with(&id.prefix())) {
-            if self.spent > SLICE_ENTRIES {
+            if self.effort.is_spent() {
                 return self.put_off(Chore::Seats(path, keys, key.into()));
             }
-            self.spent += 1;
+            self.effort.spend(1);
             self.render_seat(&path, &keys, rule, &key[size_of::<FieldId>()..], Some(value));
         }
     }
@@ -218,7 +186,7 @@ impl<'a> Renderer<'a> {
         let (field, audience) = field.zip(self.cache.audience_of(&keys)).expect("the collection has been put");
         let prefix = FieldId::of(field.name).prefix();
         for (key, value) in cells.scan_from(from).take_while(|(key, _)| key.starts_with(&prefix)) {
-            if self.spent > SLICE_ENTRIES {
+            if self.effort.is_spent() {
                 return self.put_off(Chore::Members(path, keys, key.into()));
             }
             self.put_member(
@@ -230,19 +198,11 @@ impl<'a> Renderer<'a> {
         }
     }
 
-    fn list_children(&mut self, path: Path, keys: Vec<CompactString>, kind: &'static str, after: Option<Path>) {
-        let parts = self.parts;
-        let own = path.lineage().find_map(|top| parts.get(top)).expect("the context's cells are in a part");
-        let mut children: Vec<_> =
-            children_in(own.pages(), &path, kind, after.as_ref()).take(CHILDREN_AT_ONCE).collect();
-        match children.get(CHILDREN_AT_ONCE - 1) {
-            Some(&last) => self.put_off(Chore::Children(path, keys.clone(), kind, Some(last.clone()))),
-            None => children.extend(children_in(parts, &path, kind, None)),
-        }
-        for child in children {
-            let name = child.last().map_or("", |(_, name)| name).into();
-            self.put_off(Chore::Context(child.clone(), [&keys[..], &[name]].concat()));
-        }
+    fn render_next_child(&mut self, path: Path, keys: Vec<CompactString>, kind: &'static str, after: Option<Path>) {
+        let Some(child) = self.pages.next_child(&path, kind, after.as_ref()) else { return };
+        let place = [&keys[..], &[child.last().map_or("", |(_, name)| name).into()]].concat();
+        self.put_off(Chore::Children(path, keys, kind, Some(child.clone())));
+        self.render_context(child.clone(), place);
     }
 
     fn render_field(
@@ -257,13 +217,21 @@ impl<'a> Renderer<'a> {
         // The mirrored context's own viewers are checked as a mirror opens, and its rule may admit others.
         let place = &keys[..keys.len() - 1];
         let is_kept = !place.is_empty() && field.audience != schema::Audience::All && self.views.has_viewers(path);
-        let audience = context.narrowed(is_kept.then(|| vec![Group::seated_at(place)]));
-        let audience = self.narrowed(&audience, (field.audience == schema::Audience::Target).then(target), path, keys);
+        let audience = context.narrowed(is_kept.then(|| vec![Group::seated_at(place)]), Gate::Field, keys);
+        let audience = self.narrowed(
+            &audience,
+            (field.audience == schema::Audience::Target).then(target),
+            Gate::Field,
+            path,
+            keys,
+        );
         let id = FieldId::of(field.name);
         if let ViewShape::Value(_) = field.shape {
             return match self.show(path, field, cells, &[], cells.get(&id.prefix())) {
-                Some(shown) => self.put(keys, Some(shown.value), self.narrowed(&audience, shown.groups, path, keys)),
-                None => self.spent += self.cache.remove(keys, 1),
+                Some(shown) => {
+                    self.put(keys, Some(shown.value), self.narrowed(&audience, shown.groups, Gate::Field, path, keys))
+                }
+                None => self.effort.spend(self.cache.remove(keys, 1)),
             };
         }
         self.put(keys, None, audience);
@@ -274,57 +242,61 @@ impl<'a> Renderer<'a> {
     }
 
     fn put_member(&mut self, path: &Path, shown: Option<Shown>, audience: &Audience, keys: &mut Vec<CompactString>) {
-        let Some(Shown { member, value, groups }) = shown else { return self.spent += 1 };
+        let Some(Shown { member, value, groups }) = shown else { return self.effort.spend(1) };
         keys.push(member);
-        self.put(keys, Some(value), self.narrowed(audience, groups, path, keys));
+        self.put(keys, Some(value), self.narrowed(audience, groups, Gate::Member, path, keys));
         keys.pop();
     }
 
     fn remove_member(&mut self, member: CompactString, keys: &mut Vec<CompactString>) {
         keys.push(member);
-        self.spent += self.cache.remove(keys, 1);
+        self.effort.spend(self.cache.remove(keys, 1));
         keys.pop();
     }
 
-    /// Renders single cells of a context whose audience is as it was.
-    fn render_cells(
-        &mut self,
-        path: &Path,
-        view: &KindView,
-        cells: &Cells,
-        changed: &Changed,
-        keys: &mut Vec<CompactString>,
-    ) {
-        let context = self.cache.audience_of(keys).expect("the context is in the cache");
-        let of_field = |id: FieldId| {
-            let all = changed.cells.iter().filter_map(|(key, old)| Some((FieldId::split(key)?, key, old.as_deref())));
-            all.filter(move |((its, _), ..)| *its == id).map(|((_, member), key, old)| (member, old, cells.get(key)))
-        };
-        if let Some(rule @ (id, _)) = &view.viewers {
-            for (name, _, value) in of_field(*id) {
-                self.render_seat(path, keys, rule, name, value);
-            }
-        }
-        for field in &view.fields {
-            let changes = of_field(FieldId::of(field.name));
-            if changes.clone().next().is_none() {
-                continue;
-            }
+    /// Begins to render single cells of a context whose audience is as it was.
+    fn remove_dropped(&mut self, path: Path, mut keys: Vec<CompactString>, changed: ChangedCells, from: Key) {
+        let (view, cells) = self.begun(&path);
+        let mut rest = changed.range::<Key, _>(from..).peekable();
+        while let Some((key, old)) = rest.next_if(|_| !self.effort.is_spent()) {
+            self.effort.spend_on_value(old.as_ref().map_or(0, Vec::len));
+            let (id, member) = FieldId::split(key).expect("only the cells of fields are noted");
+            let Some(field) = view.field(id).filter(|field| is_collection(field)) else { continue };
             keys.push(field.name.into());
-            if let ViewShape::Map(_) | ViewShape::Recent(..) = field.shape {
-                for (key, old, new) in changes.clone() {
-                    for member in self.dropped(field, key, old, new) {
-                        self.remove_member(member, keys);
-                    }
-                }
-                let audience = self.cache.audience_of(keys).expect("a collection is in the cache with its context");
-                for (key, _, new) in changes {
-                    self.put_member(path, self.show(path, field, cells, key, new), &audience, keys);
-                }
-            } else {
-                self.render_field(path, field, cells, &context, keys);
+            for member in self.dropped(field, member, old.as_deref(), cells.get(key)) {
+                self.remove_member(member, &mut keys);
             }
             keys.pop();
+        }
+        match rest.next().map(|(key, _)| key.clone()) {
+            Some(next) => self.put_off(Chore::Dropped(path, keys, changed, next)),
+            None => self.render_cells(path, keys, changed),
+        }
+    }
+
+    fn render_cells(&mut self, path: Path, mut keys: Vec<CompactString>, mut changed: ChangedCells) {
+        let (view, cells) = self.begun(&path);
+        let context = self.cache.audience_of(&keys).expect("the context is in the cache");
+        while !self.effort.is_spent()
+            && let Some((key, _)) = changed.pop_first()
+        {
+            self.effort.spend(1);
+            let (id, member) = FieldId::split(&key).expect("only the cells of fields are noted");
+            if let Some(rule) = view.viewers.as_ref().filter(|(its, _)| *its == id) {
+                self.render_seat(&path, &keys, rule, member, cells.get(&key));
+            }
+            let Some(field) = view.field(id) else { continue };
+            keys.push(field.name.into());
+            if is_collection(field) {
+                let audience = self.cache.audience_of(&keys).expect("a collection is in the cache with its context");
+                self.put_member(&path, self.show(&path, field, cells, member, cells.get(&key)), &audience, &mut keys);
+            } else {
+                self.render_field(&path, field, cells, &context, &keys);
+            }
+            keys.pop();
+        }
+        if !changed.is_empty() {
+            self.put_off(Chore::Cells(path, keys, changed));
         }
     }
 
@@ -353,7 +325,8 @@ impl<'a> Renderer<'a> {
         value: Option<&[u8]>,
     ) {
         let groups = value.and_then(|value| self.groups_of(path, rule, Some(value)));
-        self.cache.set_seat(place, &String::from_utf8_lossy(name), groups);
+        self.effort.spend(groups.as_ref().map_or(0, Vec::len));
+        self.cache.seats.set(place, &String::from_utf8_lossy(name), groups);
     }
 
     /// Runs the application's code on a cell that has something to show.
@@ -378,8 +351,11 @@ impl<'a> Renderer<'a> {
 
     fn show(&self, path: &Path, field: &ViewField, cells: &Cells, key: &[u8], value: Option<&[u8]>) -> Option<Shown> {
         let show = code_for(field, key, value)?;
-        let shown =
-            self.read(|| show(key, value, &|members| self.is_declared(path, FieldId::of(field.name), members)))?;
+        let may_pass_over = |members: &PassedOver| {
+            let id = FieldId::of(field.name);
+            self.is_declared(path, id, members) && self.views.may_show_without(path, id, members)
+        };
+        let shown = self.read(|| show(key, value, &may_pass_over))?;
         // A build that kept more entries may have left some.
         if let ViewShape::Recent(kept, _) = field.shape {
             let count = count_of(cells.get(&FieldId::of(field.name).prefix()));
@@ -387,6 +363,10 @@ impl<'a> Renderer<'a> {
         }
         Some(shown)
     }
+}
+
+fn is_collection(field: &ViewField) -> bool {
+    matches!(field.shape, ViewShape::Map(_) | ViewShape::Recent(..))
 }
 
 fn count_of(cell: Option<&[u8]>) -> u64 {

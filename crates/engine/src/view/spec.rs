@@ -9,7 +9,7 @@ use loom_protocol::{Encoding, Path, Payload};
 use serde::Serialize;
 use smallvec::SmallVec;
 
-use crate::builds::{Builds, PassedOver, StoredMembers, has_key_among};
+use crate::builds::{Builds, PassedOver, StoredMembers, UnknownMembers, has_key_among};
 use crate::message::view_stream::{KindPlan, Plan};
 use crate::state::FieldId;
 use crate::state::layout::Key;
@@ -55,12 +55,6 @@ impl Group {
         }
         self
     }
-
-    /// Whether only a seat at the place that `seated` stands for gives this group.
-    pub(super) fn is_given_by(&self, seated: &Self) -> bool {
-        let has_place = self.0.starts_with(&[UNUSED_MARKER, NO_TEXT]);
-        if has_place { self.0.starts_with(&seated.0) } else { *seated == Self::seated_at(&[]) }
-    }
 }
 
 /// No MessagePack value starts with this.
@@ -83,7 +77,7 @@ pub struct Shown {
     pub member: CompactString,
     /// MessagePack.
     pub value: Vec<u8>,
-    /// Who sees it, if not everybody who sees the field.
+    /// Who sees it, if not everybody who sees the field. All cells of a collection have groups, or none has.
     pub groups: Option<Vec<Group>>,
 }
 
@@ -173,6 +167,10 @@ impl KindView {
         stored.map(|field| FieldId::of(field.name)).chain(rules)
     }
 
+    pub(super) fn field(&self, id: FieldId) -> Option<&ViewField> {
+        self.fields.iter().find(|field| FieldId::of(field.name) == id)
+    }
+
     pub(super) fn children(&self) -> impl Iterator<Item = (&ViewField, &'static str)> {
         self.fields.iter().filter_map(|field| match field.shape {
             ViewShape::Children(kind) => Some((field, kind)),
@@ -189,6 +187,8 @@ pub struct Views {
     /// The keys with which values are [not shown](Self::minding).
     shunned: Vec<(&'static str, FieldId, BTreeSet<String>)>,
     pub(super) members: Arc<StoredMembers>,
+    /// The members that a running build would show, and this one can't.
+    pub(super) shown_elsewhere: Vec<(&'static str, FieldId, UnknownMembers)>,
     /// The kinds whose rule for mirrors a later build has changed.
     outdated: Vec<&'static str>,
 }
@@ -232,6 +232,7 @@ impl Views {
             if builds.outdated.cover_groups(name) {
                 view.version = KindView::NO_VERSION;
             }
+            self.shown_elsewhere.extend(builds.ahead_elsewhere(name).map(|(id, members)| (*kind, id, members.clone())));
             for (id, keys) in builds.respelled(name) {
                 view.shun(id, keys);
                 self.shunned.push((kind, id, keys.clone()));
@@ -249,6 +250,12 @@ impl Views {
                 .iter()
                 .zip(&other.kinds)
                 .all(|((_, a), (_, b))| a.version == b.version && marks(a) == marks(b))
+    }
+
+    /// Whether a value that has been read without these members may be shown. It may not while another node would show more of it.
+    pub(super) fn may_show_without(&self, context: &Path, field: FieldId, passed_over: &PassedOver) -> bool {
+        let place = (context.last().map_or("", |(kind, _)| kind), field);
+        !self.shown_elsewhere.iter().any(|(kind, id, members)| (*kind, *id) == place && members.are_lacked(passed_over))
     }
 
     pub(super) fn has_outdated_rule(&self, context: &Path) -> bool {

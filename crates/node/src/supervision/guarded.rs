@@ -4,6 +4,7 @@
 //! unreadable, so its view is not shown: to hide the cell would be a wrong answer if it was blamed wrongly.
 //!
 //! So is code that never returns. But such a rule may only be slow, and may have admitted an earlier copy of the call, so the call is `unavailable`.
+//! So is a subscription or a mirror, whose client would take `forbidden` for final.
 
 use std::cell::LazyCell;
 use std::sync::Arc;
@@ -22,10 +23,21 @@ pub(crate) struct Guarded {
 }
 
 /// Why a rule is poisoned.
-#[derive(PartialEq)]
 enum Fault {
     Aborted,
     NeverReturned,
+}
+
+impl Fault {
+    /// What stands in for the rule of a subscription or a mirror.
+    fn verdict(self) -> Result<bool, CallError> {
+        match self {
+            Self::Aborted => Ok(false),
+            Self::NeverReturned => {
+                Err(CallError::new(ErrorCode::Unavailable, "the access rule never returned for this caller"))
+            }
+        }
+    }
 }
 
 /// What is poisoned if the rule with this fingerprint never returns. A quarantine has no other way to tell its reason.
@@ -126,12 +138,14 @@ impl Application for Guarded {
         self.inner.check_caller(caller)
     }
 
-    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
-        self.ask("a subscription", caller, context, &[], || self.inner.may_subscribe(caller, context)) == Ok(true)
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
+        self.ask("a subscription", caller, context, &[], || self.inner.may_subscribe(caller, context))
+            .unwrap_or_else(Fault::verdict)
     }
 
-    fn may_mirror(&self, caller: &Caller, context: &Path) -> bool {
-        self.ask("a mirror", caller, context, &[], || self.inner.may_mirror(caller, context)) == Ok(true)
+    fn may_mirror(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
+        self.ask("a mirror", caller, context, &[], || self.inner.may_mirror(caller, context))
+            .unwrap_or_else(Fault::verdict)
     }
 
     fn views(&self) -> Arc<Views> {
@@ -172,5 +186,67 @@ impl Application for Guarded {
 
     fn inspect_entry(&self, scope: Scope, field: &str, key: &str) -> Result<String, Failure> {
         self.inner.inspect_entry(scope, field, key)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use loom_units::Moment;
+
+    use super::*;
+
+    struct OpenToAll;
+
+    impl Application for OpenToAll {
+        fn admit(&self, _: &Caller, _: &Path, _: &str, _: &Payload) -> Result<Option<Path>, CallError> {
+            Ok(None)
+        }
+
+        fn may_subscribe(&self, _: &Caller, _: &Path) -> Result<bool, CallError> {
+            Ok(true)
+        }
+
+        fn may_mirror(&self, _: &Caller, _: &Path) -> Result<bool, CallError> {
+            Ok(true)
+        }
+
+        fn invoke(&self, _: Scope, _: &str, _: &Payload) -> Result<Vec<u8>, Failure> {
+            unreachable!("no event is run")
+        }
+
+        fn report(&self, _: Scope, _: &Undelivered) -> Result<(), Failure> {
+            unreachable!("no event is run")
+        }
+
+        fn placement(&self, _: &str) -> Placement {
+            Placement::Free
+        }
+
+        fn schema(&self) -> String {
+            String::new()
+        }
+
+        fn inspect(&self, _: Scope) -> String {
+            String::new()
+        }
+    }
+
+    /// What a subscription and a mirror get, if this is what is poisoned of their rules.
+    fn verdicts(poisoned: fn(u64) -> Option<u64>) -> [Result<bool, ErrorCode>; 2] {
+        let (caller, quarantines) = (Caller::new("ada", Role::Player), Arc::new(Quarantines::default()));
+        for name in ["a subscription", "a mirror"] {
+            let code = Code { is_view: false, name, input: [&[Role::Player as u8], b"ada", b"/", &[]], player: None };
+            poisoned(code.fingerprint()).into_iter().for_each(|it| quarantines.poison(it, Moment::NEVER));
+        }
+        let guarded = Guarded::new(Arc::new(OpenToAll), quarantines);
+        [guarded.may_subscribe(&caller, &Path::root()), guarded.may_mirror(&caller, &Path::root())]
+            .map(|verdict| verdict.map_err(|error| error.code))
+    }
+
+    #[test]
+    fn a_rule_that_was_only_slow_forbids_no_subscription_and_no_mirror() {
+        assert_eq!(verdicts(|_| None), [Ok(true); 2]);
+        assert_eq!(verdicts(Some), [Ok(false); 2]);
+        assert_eq!(verdicts(|rule| Some(of_endless_rule(rule))), [Err(ErrorCode::Unavailable); 2]);
     }
 }

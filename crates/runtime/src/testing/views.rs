@@ -22,7 +22,7 @@ impl<R: Root> Sandbox<R> {
     #[track_caller]
     fn view_for(&self, caller: &Caller, context: &str) -> Result<Value, Declined> {
         let context = parse(context);
-        let is_admitted = self.code.may_mirror(caller, &context);
+        let is_admitted = self.code.may_mirror(caller, &context).expect("a sandbox runs every rule");
         self.engine.borrow_mut().view(caller, &context, is_admitted).map_err(|error| Declined {
             code: error.code.as_str().to_owned(),
             message: error.message,

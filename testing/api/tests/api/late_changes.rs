@@ -127,7 +127,7 @@ impl Application for Delayed {
         self.0.admit(caller, to, event, args)
     }
 
-    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
         self.0.may_subscribe(caller, context)
     }
 

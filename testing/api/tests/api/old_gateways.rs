@@ -58,7 +58,7 @@ impl Application for Rollout {
         self.gateway.admit(caller, to, event, args)
     }
 
-    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
         self.gateway.may_subscribe(caller, context)
     }
 

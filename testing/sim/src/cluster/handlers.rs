@@ -146,11 +146,11 @@ impl Application for Governed {
         self.application.check_arguments(to, event, args)
     }
 
-    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
         self.application.may_subscribe(caller, context)
     }
 
-    fn may_mirror(&self, caller: &Caller, context: &Path) -> bool {
+    fn may_mirror(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
         self.application.may_mirror(caller, context)
     }
 

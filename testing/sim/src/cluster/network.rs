@@ -43,6 +43,11 @@ pub struct Packet {
 }
 
 impl Packet {
+    /// How many bytes it has.
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Its messages.
     pub fn messages(&self) -> impl Iterator<Item = PeerMessage> {
         loom_lane::read_packet(&self.bytes)

@@ -44,7 +44,7 @@ impl Application for TwoBuilds {
         self.new.admit(caller, to, event, args)
     }
 
-    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
         self.new.may_subscribe(caller, context)
     }
 

@@ -4,7 +4,7 @@ use loom::Root;
 use loom_engine::Rescue;
 use loom_lane::ConnectionId;
 use loom_protocol::backup::{self, Import, Restore};
-use loom_protocol::{Call, ClientMessage, Encoding, NodeMessage, Outcome, Payload};
+use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload};
 use loom_sim::workloads::Workload;
 use loom_sim::{Rescued, Shape, Simulation, Violation};
 use serde_json::Value;
@@ -80,4 +80,22 @@ pub(crate) fn restore(stage: &mut Simulation<impl Workload>, world: &Rescued) ->
         assert_eq!(result(&send(stage, 0, &Call { args: args.unwrap(), ..step })?), Value::Array(Vec::new()));
     }
     Ok(())
+}
+
+/// Mirrors the root through a node.
+pub(crate) fn mirror(stage: &mut Simulation<impl Workload>, node: usize) -> ConnectionId {
+    stage.send_once(node, ClientMessage::Mirror { id: 0, context: "/".into(), from: None, identity: None })
+}
+
+/// The copy that such a mirror has, or what has ended it.
+pub(crate) fn view(stage: &Simulation<impl Workload>, connection: ConnectionId) -> Result<Value, ErrorCode> {
+    let mut view = Value::Null;
+    for message in stage.received(connection) {
+        match message {
+            NodeMessage::Update(update) => update.changes.iter().for_each(|change| change.apply(&mut view).unwrap()),
+            NodeMessage::MirrorError { error, .. } => return Err(error.code),
+            _ => {}
+        }
+    }
+    Ok(view)
 }

@@ -8,7 +8,7 @@ use loom_units::ShardId;
 use serde_json::{Value, json};
 
 use crate::belfry::{BELL, Belfry, NORTH};
-use crate::rolling::{call, reply_on, restart, result, roll, send, three_nodes};
+use crate::rolling::{call, mirror, reply_on, restart, result, roll, send, three_nodes, view};
 use crate::stage::{Verdict, committed, ms, path, stamp};
 
 /// Declares what all builds have: a town of towers, whose root is the `Town` in scope. Given a description, it adds the events that
@@ -505,30 +505,38 @@ fn good_calls_behind_a_thousand_with_bad_arguments_need_only_a_few_retries() -> 
 }
 
 #[test]
-fn an_old_node_stops_showing_a_field_that_has_lost_its_mark() -> Verdict {
-    let mirror = |stage: &mut Stage| {
-        stage.send_once(2, ClientMessage::Mirror { id: 0, context: "/".into(), from: None, identity: None })
-    };
-    let view = |stage: &Stage, connection| {
-        let mut view = Value::Null;
-        for message in stage.received(connection) {
-            match message {
-                NodeMessage::Update(update) => {
-                    update.changes.iter().for_each(|change| change.apply(&mut view).unwrap())
-                }
-                NodeMessage::MirrorError { error, .. } => return Err(error.code),
-                _ => {}
-            }
-        }
-        Ok(view)
-    };
+fn an_old_node_shows_no_value_without_its_new_member_while_a_new_node_is_up() -> Verdict {
     let mut stage = stage(1)?;
-    let before = mirror(&mut stage);
+    roll::<second::Town>(&mut stage, &[0, 1])?;
+    let early = mirror(&mut stage, 2);
+    stage.run_for(ms(500))?;
+    assert_eq!(view(&stage, early), Ok(json!({"purse": {"coins": 0}})), "a member at its default may be left out");
+
+    roll::<first::Town>(&mut stage, &[2])?;
+    let before = mirror(&mut stage, 2);
+    stage.run_for(ms(500))?;
+    serve_gems(&mut stage, &[0], "in the rollout")?;
+    let (at_old, at_new) = (mirror(&mut stage, 2), mirror(&mut stage, 1));
+    stage.run_for(ms(500))?;
+    assert_eq!(view(&stage, at_new), Ok(json!({"purse": {"coins": 0, "gems": 1}})));
+    assert_eq!([before, at_old].map(|it| view(&stage, it)), [Err(ErrorCode::Unavailable), Err(ErrorCode::Unavailable)]);
+
+    roll::<first::Town>(&mut stage, &[0, 1])?;
+    let turned_back = mirror(&mut stage, 2);
+    stage.run_for(ms(500))?;
+    assert_eq!(view(&stage, turned_back), Ok(json!({"purse": {"coins": 0}, "plan": 2})));
+    Ok(())
+}
+
+#[test]
+fn an_old_node_stops_showing_a_field_that_has_lost_its_mark() -> Verdict {
+    let mut stage = stage(1)?;
+    let before = mirror(&mut stage, 2);
     stage.run_for(ms(500))?;
     assert_eq!(view(&stage, before), Ok(json!({"purse": {"coins": 0}, "plan": 2})));
 
     roll::<second::Town>(&mut stage, &[1])?;
-    let after = mirror(&mut stage);
+    let after = mirror(&mut stage, 2);
     stage.run_for(ms(500))?;
     assert_eq!(view(&stage, before), Err(ErrorCode::Unavailable));
     assert_eq!(view(&stage, after), Ok(json!({"purse": {"coins": 0}})));

@@ -15,8 +15,8 @@ impl Application for Handler {
         Ok(None)
     }
 
-    fn may_subscribe(&self, _: &Caller, _: &Path) -> bool {
-        true
+    fn may_subscribe(&self, _: &Caller, _: &Path) -> Result<bool, CallError> {
+        Ok(true)
     }
 
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {

@@ -35,6 +35,13 @@ impl Table {
                 scope.put(FieldId::of("tiles"), &(TILES + number * 64 + tile).to_be_bytes(), &[0; 16 << 10])
             }),
             "seat" => scope.put(FieldId::of("seats"), b"someone", &[number as u8]),
+            "flip" => {
+                (0..number).for_each(|tile| scope.put(FieldId::of("tiles"), &tile.to_be_bytes(), &[2 + tile as u8 % 2]))
+            }
+            "reseat" => {
+                scope.clear(FieldId::of("seats"));
+                scope.put(FieldId::of("seats"), b"someone", &[number as u8]);
+            }
             _ => scope.clear(FieldId::of("tiles")),
         });
         commit(&mut world, "paint", TILES);
@@ -181,9 +188,44 @@ fn a_change_does_not_wait_for_the_whole_view() {
 }
 
 #[test]
-#[should_panic(expected = "gateway-10")]
 fn a_change_does_not_wait_for_the_whole_view_after_a_move() {
     assert!(rendered_before_a_change(true) < 5000, "gateway-10: changes pause while all is rendered again");
+}
+
+#[test]
+fn clearing_one_field_renders_no_other() {
+    let (mut table, mut copy) = (Table::new(), Default::default());
+    table.play("seat", 0);
+    table.check_copy(&mut copy, Some(0));
+    let before = table.shown.load(Relaxed);
+    table.play("reseat", 1);
+    table.check_copy(&mut copy, Some(1));
+    assert_eq!(table.shown.load(Relaxed), before);
+}
+
+#[test]
+fn what_one_event_has_changed_is_rendered_in_slices() {
+    let (mut table, mut copy) = (Table::new(), Default::default());
+    table.play("seat", 0);
+    table.check_copy(&mut copy, Some(0));
+    table.play("flip", TILES);
+    table.check_copy(&mut copy, None);
+}
+
+#[test]
+fn one_who_sees_little_of_a_large_view_joins_it_and_changes_groups_in_one_slice() {
+    let (mut table, mut copy, mut stamp) = (Table::new(), Value::Null, None);
+    table.play("flip", 4);
+    for (group, tiles) in [(2, serde_json::json!({"0": 2, "2": 2})), (3, serde_json::json!({"1": 3, "3": 3}))] {
+        table.play("seat", group);
+        table.assembly.expect(table.world.now.moment, &viewer(), false);
+        table.catch_up();
+        let cache = table.assembly.cache();
+        let changes = cache.changes_within(&viewer(), stamp, usize::MAX).expect("it takes one slice");
+        changes.iter().for_each(|change| change.apply(&mut copy).unwrap());
+        assert_eq!(copy["tiles"], tiles);
+        stamp = cache.stamp();
+    }
 }
 
 /// Whether a view of about so many MiB has its first update within the 10 s that are promised, if a commit takes 200 ms.
@@ -206,7 +248,6 @@ fn several_slices_of_a_first_copy_share_a_commit() {
 }
 
 #[test]
-#[should_panic(expected = "gateway-10")]
 fn a_huge_view_has_its_first_update_in_time() {
     assert!(is_first_update_in_time(64), "gateway-10: the first update is late");
 }

@@ -4,6 +4,7 @@ use loom_protocol::backup::{self, Import};
 
 use super::bench::*;
 use super::*;
+use crate::message::view_stream::{News, Record, Slice, Step, ViewAsk, ViewFeed};
 use crate::view::{Assembly, Viewer};
 
 #[test]
@@ -51,4 +52,55 @@ fn a_view_of_many_children_is_copied_in_time_though_a_commit_takes_100_ms() {
             }
         }
     }
+}
+
+#[test]
+fn a_mirror_of_a_restored_world_starts_above_the_stamps_of_the_worlds_before_it() {
+    let handler = |scope: &Scope, _: &str, name: u64| assert!(scope.create_child("kind", &name.to_string()));
+    let stamp_of_mirror = |world: &mut Standalone| {
+        let mut assembly =
+            Assembly::new(world.now.moment, GATEWAY.0, Path::root(), world.application.views(), world.seq);
+        assert!(world.catch_up(&mut assembly));
+        assembly.cache().stamp()
+    };
+    let (mut world, child) = (world_of(handler), Path::root().child("kind", "0").unwrap());
+    commit(&mut world, "create", 0);
+    let (stamp, chunks) = world.back_up(&child).unwrap();
+    for minutes in 1..3 {
+        (1..100).for_each(|name| commit(&mut world, "create", name));
+        let seen = stamp_of_mirror(&mut world);
+        world = world_of(handler);
+        world.now.unix_ms += minutes * 60_000;
+        let import = Import { stamp, at: None, parts: chunks.concat(), restore: Default::default() };
+        operate(&mut world, &child, backup::IMPORT, &import);
+        operate(&mut world, &Path::root(), backup::ADOPT, &child);
+        assert!(stamp_of_mirror(&mut world) > seen, "after restore {minutes}");
+    }
+}
+
+/// The shards are played by hand. Each has one child, and answers at once.
+#[test]
+fn a_view_of_many_parts_asks_for_a_few_in_each_turn() {
+    let now = Moment(0);
+    let views = world_of(|_, _, _| {}).application.views();
+    let mut tops = Vec::from_iter((0..15_000).map(|name| Path::root().child("kind", &name.to_string()).unwrap()));
+    tops.sort();
+    let mut assembly = Assembly::new(now, GATEWAY.0, Path::root(), views, 1);
+    for _ in 0..200 {
+        let mut asks = Vec::new();
+        assembly.poll(now, |ask| asks.push(ask));
+        assert!(asks.len() <= 1000, "one turn has asked for {} parts", asks.len());
+        for ViewAsk { context, top, stream, .. } in asks {
+            let mut records = Vec::new();
+            Record { stamp: Stamp::default(), path: top.as_str(), step: Step::Put(layout::EXISTS, &[1]) }
+                .append_to(&mut records);
+            let copied = Some((1, if top.is_root() { tops.clone() } else { Vec::new() }));
+            let (origin, records) = (Default::default(), records.into());
+            let slice = Slice { origin, number: 0, records, copied, watermark: 1, answer: Some((1, 1)) };
+            assembly.handle_feed(now, ViewFeed { context, top, stream, news: News::Slice(slice) });
+        }
+    }
+    assert_eq!(assembly.answered(), 1);
+    let view = views::snapshot(&assembly, &Viewer::new(&player(), true));
+    assert_eq!(view["children"].as_object().unwrap().len(), tops.len());
 }

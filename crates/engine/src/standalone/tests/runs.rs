@@ -18,8 +18,8 @@ impl Application for Shipping {
         Ok(None)
     }
 
-    fn may_subscribe(&self, _: &Caller, _: &Path) -> bool {
-        false
+    fn may_subscribe(&self, _: &Caller, _: &Path) -> Result<bool, CallError> {
+        Ok(false)
     }
 
     fn invoke(&self, scope: Scope, method: &str, args: &Payload) -> Result<Vec<u8>, Failure> {

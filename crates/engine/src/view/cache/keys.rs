@@ -15,6 +15,13 @@ pub(super) struct Keys {
 }
 
 impl Keys {
+    /// The least keys that come after a member's, and after those of all that is in it.
+    pub(super) fn beyond(member: &[CompactString]) -> Self {
+        let mut keys = member.to_vec();
+        keys.last_mut().expect("a member has a key").push('\0');
+        Self::from(&keys[..])
+    }
+
     pub(super) fn shared(&self) -> Arc<[CompactString]> {
         self.all.clone()
     }

@@ -156,7 +156,7 @@ impl Application for Observed {
         self.application.admit(caller, to, event, args)
     }
 
-    fn may_subscribe(&self, caller: &Caller, context: &Path) -> bool {
+    fn may_subscribe(&self, caller: &Caller, context: &Path) -> Result<bool, CallError> {
         self.application.may_subscribe(caller, context)
     }
 
