@@ -9,8 +9,8 @@ With 80,000, the region's other calls waited too, and another region's timer did
 
 **Cause.** By reading: all the timers queue for [their turns](6e0c0c2c-convoy-1-sweeps-queue-at-the-rooms.md) at once, and are older than any later call. Their jobs fill their home's limit, and then `MAX_WAITING_FOR_TIMERS`, which is the whole shard's.
 
-**Fix.** None has been tried. The bug is open. A home could have only a few timers under way.
+**Fix.** That of [audit-2](6e0c0c2c-audit-2-timers-collide-across-shards.md): only a few of a context's timers are under way, and the others are no jobs.
 
-**Tests.** `chime_timers_keep_sweeps_out` and `chime_timers_stop_a_neighbours`, expected to fail.
+**Tests.** The same script, and the checks `chime_timers_keep_sweeps_out` and `chime_timers_stop_a_neighbours`.
 
-**Cost.** None yet.
+**Cost.** The same.

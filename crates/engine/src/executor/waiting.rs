@@ -9,7 +9,7 @@ use loom_units::Moment;
 
 use super::Executor;
 use crate::core::Core;
-use crate::job::Job;
+use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{BetweenShards, Mode, Priority, Setback};
 use crate::parts::Parts;
@@ -28,6 +28,7 @@ impl Executor {
                 job.history.is_erratic = true;
                 return self.queue(parts, job);
             }
+            Some(_) if !self.may_call_now(&parts.core, &mut job) => return self.retire(parts, job),
             Some(round) => {
                 // An attempt that outlasts its turn goes on. If it started over, it would outlast the next one too.
                 let needs_turn = job.turns_out_to_sweep() || job.attempt.is_none();
@@ -43,6 +44,23 @@ impl Executor {
             None => assert!(blocker.is_some() || job.calls.open().next().is_some(), "nothing would wake this job"),
         }
         self.wait_for(parts, job, blocker);
+    }
+
+    /// Whether a job may send the calls of its last run. If not, it is a timer's, which will be fired again.
+    fn may_call_now(&mut self, core: &Core, job: &mut Job) -> bool {
+        let (Origin::Timer(entry), None) = (&job.origin, &job.attempt) else { return true };
+        let shards = || job.calls.unsent().iter().map(|call| core.likely_owner(&call.key.to));
+        // Those that need a silent shard go to a line of their own.
+        let silent = shards().find(|&shard| core.silent.contains(shard) && !job.has_waited());
+        let shard = silent.or(job.history.timer_line).or_else(|| shards().next()).expect("a round has a call");
+        match job.history.timer_line {
+            Some(same) if same == shard => return true,
+            Some(other) => self.timer_lines.leave(core, &(job.to.clone(), other), job.id),
+            None => {}
+        }
+        let is_admitted = self.timer_lines.admit(core.now.moment, &(job.to.clone(), shard), job.id, entry);
+        job.history.timer_line = is_admitted.then_some(shard);
+        is_admitted
     }
 
     /// Has a slow job wait for the next holder of the lock that it has met, without running it up to there.
@@ -137,6 +155,7 @@ impl Executor {
         let now = parts.core.now.moment;
         self.answers.forget_idle(now);
         self.told_of_waits.forget_old(now);
+        self.timer_lines.time_out(&parts.core);
         parts.core.silent.forget_old(now);
         self.jobs.begin_turns(&parts.core);
         let quarantines = self.quarantines.len();

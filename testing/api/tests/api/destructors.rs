@@ -1,7 +1,13 @@
 //! Values that use a context when they are dropped, also while their run unwinds.
 
+use std::cell::Cell;
+
 use loom::prelude::*;
 use loom::testing::{Sandbox, json};
+
+thread_local! {
+    static FEWEST_TIPS: Cell<i64> = const { Cell::new(i64::MAX) };
+}
 
 #[loom::context]
 struct Inn {
@@ -55,6 +61,13 @@ impl Inn {
     fn ask_the_way(&self, table: Name) -> i64 {
         let table = self.tables.get_or_create(&table);
         let _ask = OnDrop(|| assert!(!table.whereabouts().name().is_empty()));
+        table.tips()
+    }
+
+    #[event]
+    fn look_back(&self, table: Name) -> i64 {
+        let table = self.tables.get_or_create(&table);
+        let _look = OnDrop(|| FEWEST_TIPS.set(FEWEST_TIPS.get().min(table.tips())));
         table.tips()
     }
 
@@ -119,4 +132,14 @@ fn a_destructor_calls_a_method_that_returns_an_address() {
     for inn in [Sandbox::<Inn>::together(), Sandbox::new()] {
         assert_eq!(inn.root().ask_the_way(crate::name("first")), 0);
     }
+}
+
+/// If it asserted this itself, the process would abort.
+#[test]
+#[should_panic(expected = "it has seen a made-up answer")]
+fn a_destructor_sees_only_true_answers() {
+    let (inn, table) = (Sandbox::<Inn>::new(), crate::name("first"));
+    (0..5).for_each(|_| _ = inn.root().dine(table.clone()));
+    assert_eq!(inn.root().look_back(table), 5);
+    assert_eq!(FEWEST_TIPS.get(), 5, "it has seen a made-up answer");
 }

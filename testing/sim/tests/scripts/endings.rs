@@ -46,6 +46,12 @@ mod application {
         }
 
         #[event]
+        fn pay_later(&self, cx: &Cx<Self>, towers: Vec<Name>, timers: u64) {
+            (0..timers)
+                .for_each(|timer| cx.timer(&format!("{timer}-{timers}")).after(super::ms(100)).pay(towers.clone()));
+        }
+
+        #[event]
         fn pay(&self, cx: &Cx<Self>, towers: Vec<Name>) {
             cx.at_once(&towers, |tower| self.towers.get(tower).map(|tower| tower.pay_top()));
         }
@@ -267,4 +273,48 @@ fn sweeps_do_not_rest_while_they_hold_nobody_up() -> Verdict {
     let together = time_of(&mut town, &handles, |_| {});
     assert!(together <= one_by_one, "{together:?} together, and {one_by_one:?} one by one");
     town.finish()
+}
+
+/// Returns whether the first tower has been paid so often.
+fn is_paid(town: &mut Town, times: u64) -> Result<bool, Violation> {
+    let query = town.send(("/", "compare", json!({"me": "/tower:0/tower:top", "others": []})));
+    let paid = town.reply(query)?;
+    Ok(matches!(paid, loom_protocol::Outcome::Ok(_, coins) if coins.to_value() == Ok([times])))
+}
+
+/// With ten towers, each is a sweep.
+#[test]
+fn timers_that_fall_due_together_and_conflict_on_other_shards_all_fire_and_keep_no_client_out() -> Verdict {
+    for towers in [3, 10] {
+        let mut town = town(&shape())?;
+        sweep(&mut town, &[])?;
+        let towers = Vec::from_iter((0..towers).map(|tower| tower.to_string()));
+        town.call(("/", "pay_later", json!({"towers": towers, "timers": 600})))?;
+        town.run_for(ms(500))?;
+        let event = town.send(("/", "pay", json!({"towers": towers})));
+        let took = time_of(&mut town, &[event], |_| {});
+        assert!(took < ms(1000), "a client has waited for {took:?}");
+        town.run_for(ms(18_000))?;
+        assert!(is_paid(&mut town, 601)?);
+        town.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_timer_does_not_wait_behind_those_that_need_a_failed_node() -> Verdict {
+    for (lost, timers) in [("/tower:far", 300), ("/tower:far/tower:top", 8)] {
+        let mut town = town(&Shape { tolerate: 0, ..shape() })?;
+        ["0", "far"].into_iter().try_for_each(|tower| build(&mut town, tower, FIRST))?;
+        town.place(&path(lost), SPARE)?;
+        town.run_for(ms(100))?;
+        town.cluster.set_paused(SPARE, true);
+        town.send(("/", "pay_later", json!({"towers": ["0", "far"], "timers": timers})));
+        town.run_for(ms(20))?;
+        town.send(("/", "pay_later", json!({"towers": ["0"], "timers": 1})));
+        town.run_for(ms(2000))?;
+        assert!(is_paid(&mut town, 1)?, "without {lost}");
+        town.finish()?;
+    }
+    Ok(())
 }
