@@ -702,6 +702,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [pipe-2: `loom feed` appends a record to half a line](bugs/6e0c0c2c-pipe-2-a-feed-is-ended-within-a-line.md)
 - [pipe-3: closed subscriptions count against the limit](bugs/6e0c0c2c-pipe-3-closed-subscriptions-still-count.md)
 - [`attend` did not follow its context in three clients](bugs/attend-did-not-follow-its-context.md)
+- [A call by name was overtaken by its session's later calls](bugs/a-call-by-name-was-overtaken.md)
+- [A zero lost its sign in C#](bugs/a-zero-lost-its-sign.md)
 - [pipe-4: a large mirror stalls its player again and again](bugs/6e0c0c2c-pipe-4-a-large-mirror-stalls-calls.md)
 - [seeds-1: fresh seeds left a visitor silent, and a replica unrepaired](bugs/6e0c0c2c-seeds-1-two-fresh-failures.md)
 - [thin-1: a release of held outputs fills the disks, and its shard hangs](bugs/6e0c0c2c-thin-1-a-release-fills-the-disks.md)

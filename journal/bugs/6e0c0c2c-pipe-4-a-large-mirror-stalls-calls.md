@@ -8,6 +8,8 @@
 
 **Cause.** This is from reading. The first update takes more than the player's burst, so the node reads nothing for seconds, not even pings. The client takes the mirror to another node, which sends the whole view and charges for it again.
 
-**Fix.** Not tried yet. A node could go on sending `hello` to a player who waits for its rate.
+**Fix.** While a socket has input that waits for its caller's rate, the node sends it a frame without messages: at once, and then at each tick. Every client takes any frame as a sign of life. A `hello` would be taken for the answer to a ping, and so upset the client's clock.
 
-**Tests.** `pipe_large_mirror_stalls_calls_for_good`, expected to fail.
+**Cost.** A player still waits up to 5 s once, after the view has come.
+
+**Tests.** `pipe_large_mirror_stalls_calls_for_good`, and `a_player_who_waits_for_its_rate_still_hears_from_the_node`.

@@ -15,3 +15,7 @@ The other option was to give the runner the client's old rule. That would have m
 
 **What still differs.** The runner drops all links to a node together, and never counts its network as strained. A player's own socket in the runner waits for a second, where a client with a call open is hasty.
 The change has unit tests, and was not timed.
+
+**Why the other three did not get the rule (H31).** This is from reading. The rule needs a second link to the same node as its witness, so a Rust client with one link is as hasty as they are, and the common scripts hold all four to that.
+They could dial a witness when a link falls silent. But a node also answers a new dial when only the old connection is dead, as after a change of network. The client would then wait 4 s, where it is to be back within 2 s.
+So a player's own socket in the runner is more patient than any of the four. That stays a known issue.

@@ -5,21 +5,22 @@ import asyncio
 import os
 import sys
 import tomllib
+from collections.abc import Awaitable
 
-from . import addresses, bindings, names, proxy, real, scripted, sleep
+from . import addresses, bindings, names, proxy, real, scripted, sleep, zero
 from .driving import DRIVERS, HERE, ROOT, Failure, compile_csharp, expect
 
 
-async def passes(title, test):
+async def passes(title: str, test: Awaitable[None]) -> bool:
     try:
-        await test()
+        await test
     except Failure as failure:
         print(f"FAILED {title}\n  {failure}", flush=True)
         return False
     return True
 
 
-async def check_packages(_):
+async def check_packages(_: list[str]) -> None:
     version = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]["version"]
     for manifest in ("python/pyproject.toml", "csharp/package.json", "csharp/Project~/Loom.Client.csproj"):
         expect(version in (ROOT / "clients" / manifest).read_text(), f"{manifest} is not at version {version}")
@@ -30,18 +31,19 @@ async def check_packages(_):
         expect(partner.exists(), f"{partner} is missing")
 
 
-async def main(languages, pattern):
+async def main(languages: list[str], pattern: str) -> bool:
     if "csharp" in languages:
         await compile_csharp("Loom.Client.dll")
         await compile_csharp("Driver.exe", HERE / "drivers/Driver.cs")
     # A script mostly waits, but its driver needs a core to start.
     turns = asyncio.Semaphore(min(3 * len(os.sched_getaffinity(0)), 24))
 
-    async def play(title, script, language):
+    async def play(title: str, script: scripted.Script, language: str) -> bool:
         async with turns:
-            return await passes(title, lambda: scripted.play(script, language))
+            return await passes(title, scripted.play(script, language))
 
-    plays, heavy = {}, {}
+    plays: dict[str, tuple[scripted.Script, str]] = {}
+    heavy: dict[str, tuple[scripted.Script, str]] = {}
     for script in scripted.scripts():
         for language in languages:
             if language in script.options.get("clients", DRIVERS):
@@ -50,6 +52,7 @@ async def main(languages, pattern):
     results += [await play(title, *it) for title, it in heavy.items() if pattern in title]
     for title, test in {
         "addresses: all clients refuse the same ones, and name them": addresses.are_refused_alike,
+        "numbers: a zero keeps its sign": zero.keeps_its_sign,
         "real nodes: the first call after a long sleep is applied": sleep.past_the_retry_window,
         "bindings: awkward types compile, and fit what serde writes": bindings.for_awkward_types,
         "real nodes: play goes on behind HAProxy through a new key and a killed node": proxy.through_haproxy,
@@ -61,9 +64,9 @@ async def main(languages, pattern):
         "real nodes: a slow or absent name server, and dead addresses, cost only time": names.through_trouble,
     }.items():
         if pattern in title:
-            results.append(await passes(title, lambda: test(languages)))
+            results.append(await passes(title, test(languages)))
     print(f"{results.count(True)} passed, {results.count(False)} failed")
-    return results and all(results)
+    return bool(results) and all(results)
 
 
 parser = argparse.ArgumentParser(prog="python3 -m testing.clients", description=__doc__)

@@ -57,7 +57,7 @@ namespace Loom
         }
 
         /// <summary>A new sender of events, with an order of its own. It costs no message, and needs no closing.</summary>
-        public Session Session() => new Session(this, new Outbox(pool, callbacks), double.PositiveInfinity, new Whereabouts());
+        public Session Session() => new Session(this, new Outbox(pool, callbacks), double.PositiveInfinity, new Whereabouts(), new Turns());
 
         /// <summary>Subscribes to a context's outputs, from the one numbered <paramref name="from"/>, or else from now on.</summary>
         public Subscription Subscribe(string context, Action<Output<Json>> listener, long? from = null) =>
@@ -130,6 +130,10 @@ namespace Loom
             alarms.Add(alarm, Clock.Now + seconds);
             return alarm.Task;
         }
+
+        internal void Later(Action callback) => callbacks.Add(callback);
+
+        internal void CheckThread() => callbacks.CheckThread();
 
         void RingAlarms()
         {

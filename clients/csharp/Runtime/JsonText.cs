@@ -1,6 +1,7 @@
 using System;
 using System.Collections.Generic;
 using System.Globalization;
+using System.Linq;
 using System.Text;
 
 namespace Loom
@@ -36,7 +37,7 @@ namespace Loom
             foreach (var letter in value)
             {
                 if (letter == '"' || letter == '\\') text.Append('\\').Append(letter);
-                else if (letter < ' ') text.Append("\\u").Append(((int)letter).ToString("x4"));
+                else if (letter < ' ') text.Append("\\u").Append(((int)letter).ToString("x4", CultureInfo.InvariantCulture));
                 else text.Append(letter);
             }
             return text.Append('"');
@@ -44,6 +45,8 @@ namespace Loom
 
         public static string Digits(double value)
         {
+            // Older runtimes drop the sign of a zero.
+            if (BitConverter.DoubleToInt64Bits(value) == long.MinValue) return "-0.0";
             // The short form does not always lead back to the same number on older runtimes.
             var digits = value.ToString("R", CultureInfo.InvariantCulture);
             var isExact = Doubles.Parse(digits) == value;
@@ -103,10 +106,12 @@ namespace Loom
         char ReadEscape()
         {
             var letter = Next();
-            if (Escapes.IndexOf(letter) >= 0) return Escaped[Escapes.IndexOf(letter)];
+            var index = Escapes.IndexOf(letter);
+            if (index >= 0) return Escaped[index];
             if (letter != 'u' || at + 4 > text.Length) throw Fault();
+            var digits = text.Substring(at, 4);
             at += 4;
-            return (char)int.Parse(text.Substring(at - 4, 4), NumberStyles.AllowHexSpecifier, CultureInfo.InvariantCulture);
+            return (char)int.Parse(digits, NumberStyles.AllowHexSpecifier, CultureInfo.InvariantCulture);
         }
 
         Json ReadNumber()
@@ -117,7 +122,7 @@ namespace Loom
             long magnitude = 0;
             while (at < text.Length && text[at] >= '0' && text[at] <= '9') magnitude = unchecked(magnitude * 10 + (text[at++] - '0'));
             var afterDigits = at;
-            while (at < text.Length && "0123456789.eE+-".IndexOf(text[at]) >= 0) at++;
+            while (at < text.Length && "0123456789.eE+-".Contains(text[at])) at++;
             if (afterDigits == firstDigit) throw Fault();
             var isWhole = at == afterDigits;
             // Eighteen digits always fit.

@@ -26,7 +26,7 @@ namespace Loom
     sealed class Outbox
     {
         /// <summary>The most unanswered calls that a session holds. A further one fails with <c>backlog</c>.</summary>
-        const int MaxOpenCalls = 4096;
+        public const int MaxOpenCalls = 4096;
         /// <summary>A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent.</summary>
         const int WidestWindow = 256;
         /// <summary>A correction of the clock by less than this may be the network's delay.</summary>

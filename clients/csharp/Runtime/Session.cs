@@ -43,13 +43,15 @@ namespace Loom
         /// <summary>When the time of the call ends whose later steps this sends.</summary>
         double until = double.PositiveInfinity;
         readonly Whereabouts whereabouts;
+        readonly Turns turns;
 
-        internal Session(Client client, Outbox outbox, double deadline, Whereabouts whereabouts)
+        internal Session(Client client, Outbox outbox, double deadline, Whereabouts whereabouts, Turns turns)
         {
             this.client = client;
             this.outbox = outbox;
             this.deadline = deadline;
             this.whereabouts = whereabouts;
+            this.turns = turns;
         }
 
         /// <summary>The same session, but a call fails with <c>given_up</c> if no node has taken it so long after it was made.</summary>
@@ -58,20 +60,20 @@ namespace Loom
         /// sooner if they drop those that have lost their point: a step after a second, say, but not a purchase. A call that a
         /// node may have taken is never given up, so this does not bound the wait for an outcome.
         /// </remarks>
-        public Session WithDeadline(TimeSpan deadline) => new Session(client, outbox, deadline.TotalSeconds, whereabouts);
+        public Session WithDeadline(TimeSpan deadline) => new Session(client, outbox, deadline.TotalSeconds, whereabouts, turns);
 
         double DeadlineFromNow() => Math.Min(until, Clock.Now + deadline);
 
         /// <summary>For the later steps of a call that is made now. They share its deadline.</summary>
-        Session ForLaterSteps() => new Session(client, outbox, deadline, whereabouts) { until = DeadlineFromNow() };
+        Session ForLaterSteps(Turns line) => new Session(client, outbox, deadline, whereabouts, line) { until = DeadlineFromNow() };
 
         /// <summary>
         /// Sends an event. The task fails with <see cref="RejectedException"/> if it changed nothing, and with
         /// <see cref="RefusedException"/> for a final error.
         /// </summary>
         /// <remarks>
-        /// The target is a path, or <c>kind:name</c> for a findable context wherever it is now. Calls to a name keep their order among
-        /// themselves, but may take effect after the session's later calls to other targets.
+        /// The target is a path, or <c>kind:name</c> for a findable context wherever it is now. The session's later calls wait until a
+        /// call by name has its outcome.
         /// </remarks>
         public Task<Committed<Json>> Call(string to, string name, Json args = null) => Call(to, name, args, result => result);
 
@@ -79,7 +81,8 @@ namespace Loom
         public Task<Committed<T>> Call<T>(string to, string name, Json args, Func<Json, T> read)
         {
             var call = new TypedCall<T> { To = to, Deadline = DeadlineFromNow(), Read = read };
-            if (Whereabouts.IsNamed(to)) return call.Await(whereabouts.Call(ForLaterSteps(), to, name, args));
+            client.CheckThread();
+            if (turns.IsHeld || Whereabouts.IsNamed(to)) return call.Await(CallInTurn(to, name, args));
             try
             {
                 call.Fields = Encode(to, name, args ?? NoArguments);
@@ -93,13 +96,21 @@ namespace Loom
             return call.Outcome.Task;
         }
 
+        Task<Committed<Json>> CallInTurn(string to, string name, Json args)
+        {
+            var steps = ForLaterSteps(new Turns());
+            Func<Task<Committed<Json>>> start = () =>
+                Whereabouts.IsNamed(to) ? turns.Hold(() => whereabouts.Call(steps, to, name, args)) : steps.Call(to, name, args);
+            return turns.IsHeld ? turns.Wait(client, steps.until, start) : start();
+        }
+
         /// <summary>
         /// Like <see cref="Call"/>, but if the target has changed owner, sends a new event to where it went. That event takes its
         /// turn after whatever the session has sent meanwhile.
         /// </summary>
         public async Task<Committed<Json>> CallFollowing(string to, string name, Json args = null)
         {
-            var later = ForLaterSteps();
+            var later = ForLaterSteps(turns);
             var target = to;
             for (var hops = 0; ; hops++)
             {

@@ -4,7 +4,7 @@ using System.Threading.Tasks;
 
 namespace Loom
 {
-    /// <summary>Where one session last found each <c>kind:name</c>. Its calls to a name go one at a time, since any may be sent on.</summary>
+    /// <summary>Where one session last found each <c>kind:name</c>.</summary>
     sealed class Whereabouts
     {
         /// <summary>With more paths than this, they are all forgotten.</summary>
@@ -12,29 +12,15 @@ namespace Loom
         static readonly Regex Named = new Regex(@"^[A-Za-z0-9_.-]{1,64}:[A-Za-z0-9_.-]{1,64}\z");
 
         readonly Dictionary<string, string> paths = new Dictionary<string, string>();
-        readonly Dictionary<string, Task> lastCalls = new Dictionary<string, Task>();
 
         public static bool IsNamed(string target) => !string.IsNullOrEmpty(target) && target[0] != '/' && Named.IsMatch(target);
 
         public async Task<Committed<Json>> Call(Session session, string target, string name, Json args)
         {
-            Task earlier;
-            var turn = new TaskCompletionSource<bool>();
-            lastCalls.TryGetValue(target, out earlier);
-            lastCalls[target] = turn.Task;
-            try
-            {
-                if (earlier != null) await earlier;
-                var committed = await Reach(session, target, name, args);
-                if (paths.Count >= MaxPaths) paths.Clear();
-                paths[target] = committed.Path;
-                return committed;
-            }
-            finally
-            {
-                if (lastCalls[target] == turn.Task) lastCalls.Remove(target);
-                turn.SetResult(true);
-            }
+            var committed = await Reach(session, target, name, args);
+            if (paths.Count >= MaxPaths) paths.Clear();
+            paths[target] = committed.Path;
+            return committed;
         }
 
         async Task<Committed<Json>> Reach(Session session, string target, string name, Json args)

@@ -1,6 +1,5 @@
 """Calls to a context that is given as `kind:name`, wherever it is now."""
 
-import asyncio
 import re
 from collections.abc import Awaitable, Callable
 from typing import Protocol, TypeVar
@@ -25,31 +24,17 @@ def is_named(target: str) -> bool:
 
 
 class Whereabouts:
-    """Where one session last found each name. Its calls to a name go one at a time, since any may be sent on."""
+    """Where one session last found each name."""
 
     def __init__(self) -> None:
         self._paths: dict[str, str] = {}
-        self._last_calls: dict[str, asyncio.Task[Arrived]] = {}
 
-    def call(self, target: str, find: Find, send: Callable[[str], Awaitable[Outcome]]) -> asyncio.Task[Outcome]:
-        earlier = self._last_calls.get(target)
-
-        async def in_turn() -> Outcome:
-            try:
-                if earlier:
-                    await asyncio.wait([earlier])
-                outcome = await self._reach(target, find, send)
-                if len(self._paths) >= MAX_PATHS:
-                    self._paths.clear()
-                self._paths[target] = outcome.path
-                return outcome
-            finally:
-                if self._last_calls.get(target) is call:
-                    del self._last_calls[target]
-
-        call = asyncio.create_task(in_turn())
-        self._last_calls[target] = call
-        return call
+    async def call(self, target: str, find: Find, send: Callable[[str], Awaitable[Outcome]]) -> Outcome:
+        outcome = await self._reach(target, find, send)
+        if len(self._paths) >= MAX_PATHS:
+            self._paths.clear()
+        self._paths[target] = outcome.path
+        return outcome
 
     async def _reach(self, target: str, find: Find, send: Callable[[str], Awaitable[Outcome]]) -> Outcome:
         try:

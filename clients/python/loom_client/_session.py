@@ -15,6 +15,7 @@ from ._link import Message
 from ._named import Whereabouts, is_named
 from ._names import check_path
 from ._outbox import Call
+from ._turns import Turns
 
 MAX_CALL_BYTES = 1 << 20
 # How many times `call_following` goes on to a new path.
@@ -41,11 +42,20 @@ class Session:
     event: it is repeated until it has an outcome, so that later ones never pass it.
     """
 
-    def __init__(self, push: Callable[[Call], None], deadline: float = math.inf, whereabouts: Whereabouts | None = None) -> None:
+    def __init__(
+        self,
+        push: Callable[[Call], None],
+        deadline: float = math.inf,
+        whereabouts: Whereabouts | None = None,
+        turns: Turns | None = None,
+    ) -> None:
         """Use `Client.session`."""
         self._push = push
         self._deadline = deadline
+        # When the time of the call ends whose later steps this sends.
+        self._until = math.inf
         self._whereabouts = whereabouts or Whereabouts()
+        self._turns = turns or Turns()
 
     def with_deadline(self, seconds: float) -> "Session":
         """The same session, but a call fails with `given_up` if no node has taken it so long after it was made.
@@ -54,25 +64,24 @@ class Session:
         recovers sooner if they drop those that have lost their point. A call that a node may have taken is never given
         up, so this does not bound the wait for an outcome.
         """
-        return Session(self._push, seconds, self._whereabouts)
+        return Session(self._push, seconds, self._whereabouts, self._turns)
 
-    def _for_later_steps(self) -> "Session":
+    def _for_later_steps(self, turns: Turns | None = None) -> "Session":
         """For the later steps of a call that is made now. They share its deadline."""
-        deadline = monotonic() + self._deadline
+        later = Session(self._push, whereabouts=self._whereabouts, turns=turns or self._turns)
+        later._until = self._deadline_from_now()
+        return later
 
-        def push(call: Call) -> None:
-            if monotonic() > deadline:
-                raise given_up()
-            call.deadline = deadline
-            self._push(call)
-
-        return Session(push, whereabouts=self._whereabouts)
+    def _deadline_from_now(self) -> float:
+        if (now := monotonic()) > self._until:
+            raise given_up()
+        return min(self._until, now + self._deadline)
 
     def call(self, to: str, event: str, args: object = None) -> asyncio.Future[Committed[Any]]:
         """Sends an event. The future raises `Rejected` if it changed nothing, and `Refused` for a final error.
 
         What can't be sent at all raises at once. `to` is a path, or `kind:name` for a findable context wherever it is
-        now. Calls to a name keep their order among themselves, but may take effect after later calls to other targets.
+        now. The session's later calls wait until a call by name has its outcome.
         """
         if not (by_name := is_named(to)):
             check_path(to)
@@ -87,9 +96,7 @@ class Session:
             raise Refused("too_large", "the call is over 1 MiB")
         if by_name:
             # The event is sent later, and its caller may have changed the arguments by then.
-            later = self._for_later_steps()
-            send = partial(later.call_following, event=event, args=deepcopy(args))
-            return asyncio.shield(self._whereabouts.call(to, later.find, send))
+            return self._call_named(to, event, deepcopy(args))
         future: asyncio.Future[Committed[Any]] = asyncio.get_running_loop().create_future()
 
         def settle(reply: Message | LoomError) -> None:
@@ -107,8 +114,23 @@ class Session:
             else:
                 future.set_result(Committed(reply.get("ok"), reply["stamp"], to))
 
-        self._push(Call(to, fields, monotonic() + self._deadline, settle))
+        call = Call(to, fields, self._deadline_from_now(), settle)
+        self._turns.take(call.deadline, partial(self._push, call), settle)
         return future
+
+    def _call_named(self, to: str, event: str, args: object) -> asyncio.Future[Committed[Any]]:
+        steps = self._for_later_steps(Turns())
+        future: asyncio.Future[Committed[Any]] = asyncio.get_running_loop().create_future()
+
+        async def reach() -> None:
+            try:
+                send = partial(steps.call_following, event=event, args=args)
+                future.set_result(await self._whereabouts.call(to, steps.find, send))
+            except Exception as error:
+                future.set_exception(error)
+
+        self._turns.take(steps._until, lambda: self._turns.hold(asyncio.create_task(reach())), future.set_exception)
+        return asyncio.shield(future)
 
     async def call_following(self, to: str, event: str, args: object = None) -> Committed[Any]:
         """Like `call`, but if the target has changed owner, sends a new event to where it went.

@@ -11,26 +11,11 @@ export function isNamed(target: string): boolean {
   return /^[\w.-]{1,64}:[\w.-]{1,64}$/.test(target);
 }
 
-/** Where one session last found each name. Its calls to a name go one at a time, since any may have to be sent on. */
+/** Where one session last found each name. */
 export class Whereabouts {
   private readonly paths = new Map<string, string>();
-  private readonly lastCalls = new Map<string, Promise<unknown>>();
 
   async call<T extends { path: string }>(target: string, find: Find, send: (path: string) => Promise<T>): Promise<T> {
-    const call = Promise.allSettled([this.lastCalls.get(target)]).then(() => this.reach(target, find, send));
-    this.lastCalls.set(target, call);
-    try {
-      return await call;
-    } finally {
-      if (this.lastCalls.get(target) === call) this.lastCalls.delete(target);
-    }
-  }
-
-  private async reach<T extends { path: string }>(
-    target: string,
-    find: Find,
-    send: (path: string) => Promise<T>,
-  ): Promise<T> {
     const [kind, name] = target.split(":") as [string, string];
     const sendTo = async (path: string | undefined): Promise<T> => {
       if (path === undefined) throw new Refused("no_such_context", `no ${kind} has the name ${name}`);

@@ -7,11 +7,11 @@ import type { Pool } from "./pool.js";
 import type { CallError, Reply } from "./protocol.js";
 
 /** The most unanswered calls that a session holds. A further one fails with `backlog`. */
-const MAX_OPEN_CALLS = 4096;
+export const MAX_OPEN_CALLS = 4096;
 /** A session's window until a node tells it another, and the widest that it uses. Further calls wait, unsent. */
 const WIDEST_WINDOW = 256;
 /** A timer can't be set for longer. */
-const MAX_TIMER_MS = 2 ** 31 - 1;
+export const MAX_TIMER_MS = 2 ** 31 - 1;
 /** The wait before sending again doubles from the first to the last of these, unless the node asks for longer. */
 const FIRST_WAIT_MS = 10;
 const MAX_WAIT_MS = 200;

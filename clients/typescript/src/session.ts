@@ -3,6 +3,7 @@ import { stringify } from "./json.js";
 import { Whereabouts, isNamed } from "./named.js";
 import { MAX_CALL_BYTES, type Reply, isPath } from "./protocol.js";
 import type { AnyApplication, ArgsOf, EventName, ResultOf } from "./schema.js";
+import { Turns } from "./turns.js";
 
 /** How many times `callFollowing` goes on to a new path. */
 const MAX_HOPS = 8;
@@ -29,6 +30,9 @@ export class Session<A> {
     private readonly push: (to: string, fields: string, deadlineMs?: number) => Promise<Reply>,
     private readonly whereabouts: Whereabouts = new Whereabouts(),
     private readonly deadlineMs: number = Infinity,
+    private readonly turns: Turns = new Turns(),
+    /** When the time of the call ends whose later steps this sends. */
+    private readonly until: number = Infinity,
   ) {}
 
   /**
@@ -40,23 +44,23 @@ export class Session<A> {
    * up, so this does not bound the wait for an outcome.
    */
   withDeadline(ms: number): Session<A> {
-    return new Session(this.push, this.whereabouts, ms);
+    return new Session(this.push, this.whereabouts, ms, this.turns);
   }
 
   /** For the later steps of a call that is made now. They share its deadline. */
-  private forLaterSteps(): Session<A> {
-    const deadline = performance.now() + this.deadlineMs;
-    return new Session((to, fields) => {
-      const leftMs = deadline - performance.now();
-      return leftMs < 0 ? Promise.reject(givenUp()) : this.push(to, fields, leftMs);
-    }, this.whereabouts);
+  private forLaterSteps(turns: Turns = this.turns): Session<A> {
+    return new Session(this.push, this.whereabouts, Infinity, turns, performance.now() + this.leftMs());
+  }
+
+  private leftMs(): number {
+    return Math.min(this.deadlineMs, this.until - performance.now());
   }
 
   /**
    * Sends an event. Throws `Rejected` if it changed nothing, and `Refused` for a final error.
    *
-   * `to` is a path, or `kind:name` for a findable context wherever it is now. Calls to a name keep their order among
-   * themselves, but may take effect after the session's later calls to other targets.
+   * `to` is a path, or `kind:name` for a findable context wherever it is now. The session's later calls wait until a
+   * call by name has its outcome.
    */
   async call<Path extends string, Name extends EventName<A, Path>>(
     to: Path,
@@ -67,16 +71,20 @@ export class Session<A> {
   }
 
   private async send<Result>(to: string, fields: string): Promise<Committed<Result>> {
-    if (isNamed(to)) {
-      const later = this.forLaterSteps();
-      return this.whereabouts.call(to, later.find.bind(later), (path) => later.follow<Result>(path, fields));
+    if (this.turns.isHeld || isNamed(to)) {
+      const steps = this.forLaterSteps(new Turns());
+      const byName = (): Promise<Committed<Result>> =>
+        this.whereabouts.call(to, steps.find.bind(steps), (path) => steps.follow<Result>(path, fields));
+      const start = (): Promise<Committed<Result>> => (isNamed(to) ? this.turns.hold(byName) : steps.send(to, fields));
+      return this.turns.isHeld ? this.turns.wait(this.leftMs(), start) : start();
     }
+    if (performance.now() > this.until) throw givenUp();
     if (!isPath(to)) throw new Refused("bad_request", `${JSON.stringify(to)} is not a path`);
     // A node may close the connection over a huge frame, and then the call would be repeated for ever.
     if (fields.length * 3 > MAX_CALL_BYTES && new TextEncoder().encode(fields).length > MAX_CALL_BYTES) {
       throw new Refused("too_large", "the call is over 1 MiB");
     }
-    const { stamp, ok, rejected, error } = await this.push(to, fields, this.deadlineMs);
+    const { stamp, ok, rejected, error } = await this.push(to, fields, this.leftMs());
     if (error) throw Object.assign(new Refused(error.code, error.message), { wasOnlyCopy: error.taken === false });
     if (rejected) throw new Rejected(rejected.code, rejected.message, stamp!, rejected.moved_to, rejected.fields);
     return { value: ok as Result, stamp: stamp! };
@@ -117,7 +125,7 @@ export class Session<A> {
    */
   async find(kind: string, name: string): Promise<string | undefined> {
     // Loom's own events are in no application's schema.
-    const untyped = new Session<AnyApplication>(this.push, this.whereabouts, this.deadlineMs);
+    const untyped = new Session<AnyApplication>(this.push, this.whereabouts, this.deadlineMs, this.turns, this.until);
     let lastHints = "";
     let outrun: Rejected | undefined;
     for (let searches = 0; searches < MAX_SEARCHES; searches++) {

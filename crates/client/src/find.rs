@@ -1,10 +1,11 @@
 //! Finding a context by its kind and name, whoever owns it now.
 
-use loom_protocol::{CallError, ErrorCode, Path};
+use loom_protocol::{CallError, ErrorCode, Outcome, Path, Payload};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
+use crate::session::typed;
 use crate::{Committed, Error, Session};
 
 /// How often the directory is asked, while its hints lead to a context that keeps moving.
@@ -20,38 +21,47 @@ struct Hints {
 impl Session {
     /// Sends an event to the context `kind:name`, wherever it is now. Its type must be `findable`, and should be `unique`.
     ///
-    /// The session remembers the path, so this usually takes one round trip. As with [`Self::call_following`], the event may take its
-    /// turn after whatever the session has sent meanwhile.
-    pub async fn call_named<R: DeserializeOwned>(
+    /// The session remembers the path, so this usually takes one round trip. Its later calls wait until this one has its outcome.
+    pub fn call_named<R: DeserializeOwned>(
         &self,
         (kind, name): (&str, &str),
         event: &str,
         args: &(impl Serialize + ?Sized),
-    ) -> Result<Committed<R>, Error> {
+    ) -> impl Future<Output = Result<Committed<R>, Error>> {
+        let (kind, name, event) = (kind.to_owned(), name.to_owned(), event.to_owned());
+        let queued = self.encode(args).and_then(|args| {
+            self.send_errand(move |steps| async move { steps.reach((&kind, &name), &event, &args).await })
+        });
+        async move { typed(queued?.await.unwrap_or(Err(Error::Stopped))?) }
+    }
+
+    async fn reach(&self, (kind, name): (&str, &str), event: &str, args: &Payload) -> Result<Outcome, Error> {
         let target = [kind, ":", name].concat();
-        let later = self.for_later_steps();
         let mut known = self.whereabouts().get(&target).cloned();
         loop {
             let is_fresh = known.is_none();
-            let found = if is_fresh { later.find(kind, name).await? } else { known.take() };
+            let found = if is_fresh { self.find(kind, name).await? } else { known.take() };
             let nobody = || CallError::new(ErrorCode::NoSuchContext, format!("no {kind} has the name {name}"));
             let mut path = found.ok_or_else(|| Error::Refused(nobody()))?;
-            let outcome = later.call_following(&mut path, event, args).await;
+            let outcome = self.follow(&mut path, event, args).await?;
             // Neither a guard nor a rule tells whether its context is still there.
-            if is_fresh
-                || !outcome.as_ref().is_err_and(|error| matches!(error.code(), Some("no_such_context" | "forbidden")))
-            {
-                let mut paths = self.whereabouts();
+            let may_be_gone = match &outcome {
+                Outcome::Ok(..) => false,
+                Outcome::Rejected(_, rejection) => matches!(&*rejection.code, "no_such_context" | "forbidden"),
+                Outcome::Error(error) => matches!(error.code, ErrorCode::NoSuchContext | ErrorCode::Forbidden),
+            };
+            let mut paths = self.whereabouts();
+            if is_fresh || !may_be_gone {
                 if paths.len() >= MAX_PATHS {
                     paths.clear();
                 }
                 paths.insert(target, path);
-                return outcome;
+                return Ok(outcome);
             }
-            self.whereabouts().remove(&target);
+            paths.remove(&target);
             // An earlier copy may have been applied, so no new event may stand in for it.
-            if matches!(&outcome, Err(Error::Refused(error)) if !error.is_declined) {
-                return outcome;
+            if matches!(&outcome, Outcome::Error(error) if !error.is_declined) {
+                return Ok(outcome);
             }
         }
     }

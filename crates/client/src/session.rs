@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, oneshot};
 use tokio::time::Instant;
 
 use crate::Error;
-use crate::hub::{Command, Handle, Request, SessionId};
+use crate::hub::{Command, Errand, Handle, Request, SessionId};
 
 /// The most unanswered calls that a session holds. A further one fails with [`Error::Backlog`].
 pub const MAX_OPEN_CALLS: usize = 4096;
@@ -64,7 +64,9 @@ struct Shared {
     encoding: Encoding,
     id: SessionId,
     places: Arc<Semaphore>,
-    whereabouts: Mutex<BTreeMap<String, Path>>,
+    whereabouts: Arc<Mutex<BTreeMap<String, Path>>>,
+    /// It sends the steps of an errand, whose turn ends when it is dropped.
+    is_errand: bool,
 }
 
 /// The result of an event that committed.
@@ -90,7 +92,7 @@ impl Session {
     pub(crate) fn new(hub: Handle, encoding: Encoding, id: SessionId) -> Self {
         let places = Arc::new(Semaphore::new(MAX_OPEN_CALLS));
         Self {
-            shared: Arc::new(Shared { hub, encoding, id, places, whereabouts: Mutex::default() }),
+            shared: Arc::new(Shared { hub, encoding, id, places, whereabouts: Arc::default(), is_errand: false }),
             deadline: Deadline::Never,
         }
     }
@@ -139,7 +141,10 @@ impl Session {
         event: &str,
         args: &(impl Serialize + ?Sized),
     ) -> Result<Committed<R>, Error> {
-        let args = self.encode(args)?;
+        typed(self.follow(to, event, &self.encode(args)?).await?)
+    }
+
+    pub(crate) async fn follow(&self, to: &mut Path, event: &str, args: &Payload) -> Result<Outcome, Error> {
         let later = self.for_later_steps();
         let mut outcome = self.send(to, event, args.clone()).await?;
         for _ in 0..MAX_HOPS {
@@ -150,7 +155,27 @@ impl Session {
             to.clone_from(moved_to);
             outcome = later.send(&target, event, args.clone()).await?;
         }
-        typed(outcome)
+        Ok(outcome)
+    }
+
+    /// Queues a call of several steps, for which the session's later calls wait. The steps must use the session that they are given.
+    pub(crate) fn send_errand<F: Future<Output = Result<Outcome, Error>> + Send>(
+        &self,
+        steps: impl FnOnce(Self) -> F + Send + 'static,
+    ) -> Result<oneshot::Receiver<Result<Outcome, Error>>, Error> {
+        let Shared { ref hub, encoding, id, ref places, ref whereabouts, .. } = *self.shared;
+        let permit = places.clone().try_acquire_owned().map_err(|_| Error::Backlog)?;
+        let (hub, whereabouts, deadline) = (hub.weak(), whereabouts.clone(), self.for_later_steps().deadline);
+        let steps = Box::pin(async move {
+            let places = Arc::new(Semaphore::new(1));
+            let shared = Arc::new(Shared { hub, encoding, id, places, whereabouts, is_errand: true });
+            steps(Self { shared, deadline }).await
+        });
+        let (waiter, outcome) = oneshot::channel();
+        self.shared
+            .hub
+            .send(Command::Errand(id, Errand { steps, deadline: self.deadline.time_left()?, waiter, permit }));
+        Ok(outcome)
     }
 
     /// Sends an event whose arguments are already encoded. The outcome is never a retryable error.
@@ -166,7 +191,8 @@ impl Session {
                 waiter,
                 permit,
             };
-            self.shared.hub.send(Command::Call(self.shared.id, request));
+            let command = if self.shared.is_errand { Command::Step } else { Command::Call };
+            self.shared.hub.send(command(self.shared.id, request));
             Ok(outcome)
         });
         let keeps_running = self.shared.hub.clone();
@@ -177,7 +203,7 @@ impl Session {
         }
     }
 
-    fn encode(&self, args: &(impl Serialize + ?Sized)) -> Result<Payload, Error> {
+    pub(crate) fn encode(&self, args: &(impl Serialize + ?Sized)) -> Result<Payload, Error> {
         Payload::from_arguments(self.shared.encoding, args).map_err(Error::BadArguments)
     }
 
@@ -200,7 +226,7 @@ impl Session {
 
 impl Drop for Shared {
     fn drop(&mut self) {
-        self.hub.send(Command::EndSession(self.id));
+        self.hub.send(if self.is_errand { Command::EndTurn(self.id) } else { Command::EndSession(self.id) });
     }
 }
 
@@ -222,7 +248,7 @@ impl Drop for Shared {
 /// ```
 pub type Answer<R> = std::pin::Pin<Box<dyn Future<Output = Result<Committed<R>, Error>> + Send>>;
 
-fn typed<R: DeserializeOwned>(outcome: Outcome) -> Result<Committed<R>, Error> {
+pub(crate) fn typed<R: DeserializeOwned>(outcome: Outcome) -> Result<Committed<R>, Error> {
     match outcome {
         Outcome::Ok(stamp, result) => match result.to_value() {
             Ok(value) => Ok(Committed { stamp, value }),

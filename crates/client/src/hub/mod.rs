@@ -4,6 +4,7 @@
 mod calls;
 mod mirrors;
 mod nodes;
+mod turns;
 mod watches;
 
 use std::sync::Arc;
@@ -18,6 +19,8 @@ pub(crate) use self::calls::{Request, SessionId};
 use self::mirrors::Mirrors;
 pub(crate) use self::mirrors::{MirrorEnd, WholeUpdate};
 use self::nodes::Nodes;
+pub(crate) use self::turns::Errand;
+use self::turns::Turns;
 pub(crate) use self::watches::Subscriber;
 pub use self::watches::Update;
 use self::watches::Watches;
@@ -37,6 +40,10 @@ const COMMANDS_PER_TURN: usize = 1024;
 /// The queue of these needs no bound of its own: sessions bound their calls, and other commands come one to a handle.
 pub(crate) enum Command {
     Call(SessionId, Request),
+    Errand(SessionId, Errand),
+    /// A call of the errand whose turn it is.
+    Step(SessionId, Request),
+    EndTurn(SessionId),
     EndSession(SessionId),
     Subscribe(Path, Subscriber),
     /// Its reader is gone.
@@ -51,12 +58,26 @@ pub(crate) enum Command {
 
 /// The way to a hub, which runs until every clone is dropped.
 #[derive(Clone)]
-pub(crate) struct Handle(mpsc::UnboundedSender<Command>);
+pub(crate) enum Handle {
+    Strong(mpsc::UnboundedSender<Command>),
+    /// An errand's, which does not count.
+    Weak(mpsc::WeakUnboundedSender<Command>),
+}
 
 impl Handle {
+    pub(crate) fn weak(&self) -> Self {
+        match self {
+            Self::Strong(commands) => Self::Weak(commands.downgrade()),
+            Self::Weak(_) => self.clone(),
+        }
+    }
+
     /// If the hub is gone, the command's waiter is dropped, which tells whoever waits.
     pub(crate) fn send(&self, command: Command) {
-        let _ = self.0.send(command);
+        match self {
+            Self::Strong(commands) => _ = commands.send(command),
+            Self::Weak(commands) => _ = commands.upgrade().and_then(|commands| commands.send(command).ok()),
+        }
     }
 }
 
@@ -64,6 +85,7 @@ struct Hub {
     transport: Arc<Transport>,
     nodes: Nodes,
     calls: Calls,
+    turns: Turns,
     watches: Watches,
     mirrors: Mirrors,
     awaiting_connection: Option<oneshot::Sender<Result<(), Error>>>,
@@ -78,13 +100,14 @@ pub(crate) fn spawn(transport: Arc<Transport>) -> Handle {
         nodes: Nodes::new(transport.clone(), news),
         transport,
         calls: Calls::new(),
+        turns: Turns::default(),
         watches: Watches::default(),
         mirrors: Mirrors::default(),
         awaiting_connection: None,
         next_tick: Moment(0),
     };
     tokio::spawn(hub.run(queued_commands, queued_news));
-    Handle(commands)
+    Handle::Strong(commands)
 }
 
 impl Hub {
@@ -103,7 +126,9 @@ impl Hub {
                     }
                     let now = self.transport.clock.moment();
                     for command in batch.drain(..) {
-                        self.handle_command(now, command);
+                        if let Some(command) = self.turns.admit(now, command) {
+                            self.handle_command(now, command);
+                        }
                     }
                 }
                 Some((node, news)) = news.recv() => self.handle_news(node, news),
@@ -114,7 +139,18 @@ impl Hub {
 
     fn handle_command(&mut self, now: Moment, command: Command) {
         match command {
-            Command::Call(session, request) => self.calls.handle_request(now, session, request, &mut self.nodes),
+            Command::Call(session, request) | Command::Step(session, request) => {
+                self.calls.handle_request(now, session, request, &mut self.nodes)
+            }
+            Command::Errand(session, errand) => self.turns.begin(session, errand),
+            Command::EndTurn(session) => {
+                while let Some(command) = self.turns.next(now, session) {
+                    if let Command::Errand(_, errand) = command {
+                        return self.turns.begin(session, errand);
+                    }
+                    self.handle_command(now, command);
+                }
+            }
             Command::EndSession(session) => self.calls.handle_end(session),
             Command::Subscribe(context, subscriber) => self.watches.add(now, context, subscriber, &mut self.nodes),
             Command::Unsubscribe(context) => self.watches.handle_end(&context, &mut self.nodes),
@@ -182,6 +218,7 @@ impl Hub {
             if self.nodes.is_locked_out() {
                 self.refuse_all();
             }
+            self.turns.tick(now);
             self.calls.tick(now, &mut self.nodes);
             self.watches.tick(now, &mut self.nodes);
             self.mirrors.tick(now, &mut self.nodes);

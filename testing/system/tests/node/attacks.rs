@@ -282,6 +282,15 @@ fn old_outputs_count_against_the_rate_and_live_ones_do_not() {
 }
 
 #[test]
+fn a_player_who_waits_for_its_rate_still_hears_from_the_node() {
+    let fixture = Fixture::secure(1, &["--player-rate=10"]);
+    let mut player = fixture.player("ada");
+    // These get no answer, and take minutes at that rate.
+    player.send(&json!(vec![json!({"op": "unmirror", "id": 1}); 2000]));
+    assert!(std::iter::from_fn(|| player.raw.read().ok()).any(|frame| frame.into_data() == "[]"));
+}
+
+#[test]
 fn strangers_get_no_more_handshakes_at_the_peer_port_than_their_rate() {
     const HANDSHAKES: u32 = 120;
     let fixture = Fixture::secure(1, &["--address-rate=100"]);
