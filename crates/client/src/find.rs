@@ -1,5 +1,6 @@
 //! Finding a context by its kind and name, whoever owns it now.
 
+use futures_util::future::BoxFuture;
 use loom_protocol::{CallError, ErrorCode, Outcome, Path, Payload};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -22,17 +23,17 @@ impl Session {
     /// Sends an event to the context `kind:name`, wherever it is now. Its type must be `findable`, and should be `unique`.
     ///
     /// The session remembers the path, so this usually takes one round trip. Its later calls wait until this one has its outcome.
-    pub fn call_named<R: DeserializeOwned>(
+    pub fn call_named<'r, R: DeserializeOwned + 'r>(
         &self,
         (kind, name): (&str, &str),
         event: &str,
         args: &(impl Serialize + ?Sized),
-    ) -> impl Future<Output = Result<Committed<R>, Error>> {
+    ) -> BoxFuture<'r, Result<Committed<R>, Error>> {
         let (kind, name, event) = (kind.to_owned(), name.to_owned(), event.to_owned());
         let queued = self.encode(args).and_then(|args| {
             self.send_errand(move |steps| async move { steps.reach((&kind, &name), &event, &args).await })
         });
-        async move { typed(queued?.await.unwrap_or(Err(Error::Stopped))?) }
+        Box::pin(async move { typed(queued?.await.unwrap_or(Err(Error::Stopped))?) })
     }
 
     async fn reach(&self, (kind, name): (&str, &str), event: &str, args: &Payload) -> Result<Outcome, Error> {

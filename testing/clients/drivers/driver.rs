@@ -79,10 +79,8 @@ impl Driver {
         }
         let (event, args, target) = (text("event"), command["args"].clone(), text("to"));
         if let Some((kind, name)) = target.split_once(':').filter(|_| !target.starts_with('/')) {
-            let (kind, name) = (kind.to_owned(), name.to_owned());
-            self.spawn(label, async move {
-                Ok(json!({"ok": session.call_named::<Value>((&kind, &name), &event, &args).await?.value}))
-            });
+            let answer = session.call_named::<Value>((kind, name), &event, &args);
+            self.spawn(label, async move { Ok(json!({"ok": answer.await?.value})) });
             return Ok(());
         }
         let mut to: Path = target.parse()?;
