@@ -710,6 +710,10 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [why-1: `loom why` took a client's name for a flag](bugs/6e0c0c2c-why-1-a-client-with-a-hyphen.md)
 - [copies-1: a new node refused neither a restarting cluster nor its copy](bugs/6e0c0c2c-copies-1-a-new-node-between-a-cluster-and-its-copy.md)
 - [health-3: `/readyz` and `/healthz` asked too little](bugs/6e0c0c2c-health-3-checks-that-asked-too-little.md)
+- [founding-1: a node that was destroyed during `init` kept the cluster from starting](bugs/6e0c0c2c-founding-1-a-node-destroyed-during-init.md)
+- [lost-1: `loom lost` refused a name that no node had saved](bugs/6e0c0c2c-lost-1-a-name-that-nobody-saved.md)
+- [copies-2: a copy on its stopped original's machine made the original look old](bugs/6e0c0c2c-copies-2-a-copy-on-its-originals-machine.md)
+- [rejoin-1: a shard waits with one full, one rebooted and one dead follower](bugs/6e0c0c2c-rejoin-1-full-rebooted-and-dead.md)
 - [group-5: a revived cluster did not stop beside the real one](bugs/6e0c0c2c-group-5-a-revival-that-does-not-stop.md)
 - [flaky-1: a test took a dropped socket for closed](bugs/6e0c0c2c-flaky-1-a-closed-socket-that-was-still-open.md)
 - [shift-1: a restore asks about its owners only at its start](bugs/6e0c0c2c-shift-1-owners-change-during-a-restore.md)

@@ -8,7 +8,7 @@
 
 **Cause.** Nothing tells the old nodes of the restore.
 
-**What was done, and why no more can be.** Old nodes that the restore can't reach see just what they would see without it, and must then serve. Only a lease from outside the cluster could stop them, and Loom depends on nothing outside. Those that it can reach must not be stopped either, since the same command makes a copy for testing.
+**What was done, and why no more can be.** Old nodes that the restore can't reach see just what they would see without it, and must then serve. Only a lease from outside the cluster could stop them, and Loom depends on nothing outside. Those that it can reach must not be stopped either, since the same command makes a copy for testing. A rescue makes no such copy, and could refuse while the addresses in its directories answer. That has not been built, and would miss the old nodes that matter most, which are cut off.
 
 One slip is now caught. If any node of `--address` still belongs to a cluster that it is in touch with, the restore goes there and is refused as `not_empty`. It used to found a second cluster at its first address.
 

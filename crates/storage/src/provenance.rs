@@ -3,6 +3,8 @@
 //! A node looks at this before it opens its replicas, since on its original's machine even that would write to the
 //! original's rollback guard.
 
+mod neighbours;
+
 use std::fs;
 use std::io;
 use std::path::Path;

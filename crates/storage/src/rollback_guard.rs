@@ -127,7 +127,7 @@ pub(crate) fn usual_directory() -> PathBuf {
 }
 
 /// Makes the directory unless it exists, and fails if it is another user's.
-fn claim(directory: &Path) -> io::Result<()> {
+pub(crate) fn claim(directory: &Path) -> io::Result<()> {
     let made = DirBuilder::new().recursive(true).mode(0o700).create(directory);
     if is_foreign(directory) {
         return Err(io::Error::other(format!(

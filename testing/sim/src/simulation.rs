@@ -59,8 +59,8 @@ pub struct Simulation<W: Workload> {
 }
 
 impl<W: Workload> Simulation<W> {
-    /// Starts the nodes, founds the cluster, and sets the workload's world up.
-    pub fn found(shape: &Shape, seed: u64) -> Result<Self, Violation> {
+    /// Starts the nodes, and lets them meet.
+    pub fn unfounded(shape: &Shape, seed: u64) -> Result<Self, Violation> {
         let mut random = Random(seed);
         crate::trace::set_time(Moment(0));
         let mut cluster = Cluster::new(W::application(), shape.tuning.clone(), shape.latency, random.fork());
@@ -92,6 +92,12 @@ impl<W: Workload> Simulation<W> {
             random,
         };
         simulation.run_for(ms(300))?;
+        Ok(simulation)
+    }
+
+    /// Starts the nodes, founds the cluster, and sets the workload's world up.
+    pub fn found(shape: &Shape, seed: u64) -> Result<Self, Violation> {
+        let mut simulation = Self::unfounded(shape, seed)?;
         let init = json!({"tolerate": shape.tolerate});
         simulation.insist("init", init, |answer| answer.status == 200 || answer.status == 409)?;
         simulation.await_readiness()?;

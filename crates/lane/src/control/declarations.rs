@@ -39,6 +39,7 @@ impl Lane {
                 committed: replica.history().end(),
                 unverified_mark: replica.unverified_mark(),
                 sightings: replica.sightings().clone(),
+                fellows: view.members.all().filter(|node| nodes.contains(node)).collect(),
             }
         });
         stances.collect()

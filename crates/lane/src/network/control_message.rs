@@ -79,6 +79,8 @@ pub(crate) struct Testimony {
     pub(crate) committed: Position,
     pub(crate) unverified_mark: Option<ShortMark>,
     pub(crate) sightings: Sightings,
+    /// Those of the declared nodes that are its members.
+    pub(crate) fellows: Vec<NodeId>,
 }
 
 /// How a replica stands towards an operator's declaration that nodes are lost.

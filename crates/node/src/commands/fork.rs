@@ -44,7 +44,7 @@ impl ForkArgs {
     }
 }
 
-/// Fails if the data directory is a copy whose original runs, or was once found running. Returns the directory's cluster, and
+/// Fails if the data directory is a copy whose original runs, was once found running, or is on this machine. Returns the directory's cluster, and
 /// what a fork has made of it.
 pub(crate) async fn check(config: &mut Config) -> anyhow::Result<(Option<ClusterId>, Option<Fork>)> {
     let provenance = Provenance::open(&config.data, &config.settings.identity.name)?;
@@ -72,6 +72,13 @@ pub(crate) async fn check(config: &mut Config) -> anyhow::Result<(Option<Cluster
         );
     }
     if let Some(address) = last_address.as_ref().filter(|&last| cluster.is_some() && *last != identity.peer_address) {
+        if let Some(original) = provenance.original_on_machine(address) {
+            let original = original.display();
+            bail!(
+                "{data} is a copy of {original}, whose node last ran on this machine, at {address}. To make a new cluster of \
+                 copies, run `fork --data {data} --label LABEL` on each. If this copy is to replace it, rename or remove {original}"
+            );
+        }
         tracing::warn!(
             "{data} last ran at {address}, where its node does not answer, so this process takes that node's place. If the \
              directory is a copy and that node will return, stop this process and use the `fork` command"
@@ -81,6 +88,9 @@ pub(crate) async fn check(config: &mut Config) -> anyhow::Result<(Option<Cluster
         && let Err(error) = provenance.set_last_address(&identity.peer_address)
     {
         tracing::warn!(%error, "can't note this node's address in its data directory");
+    }
+    if let Err(error) = provenance.note_on_machine(&identity.peer_address) {
+        tracing::warn!(%error, "can't note this node's data directory beside its rollback guard");
     }
     let fork = provenance.fork().with_context(unreadable)?;
     Arc::make_mut(&mut config.settings).identity.fork = fork.as_ref().map(|fork| ClusterId(fork.cluster));

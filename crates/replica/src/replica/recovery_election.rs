@@ -40,6 +40,8 @@ pub(super) enum Founding {
     Unknown,
     /// The shard is not known to have had a leader.
     Open,
+    /// The same, and no other shard can take its place. So it is founded without voters that are declared lost.
+    Needed,
     Over,
 }
 
@@ -60,6 +62,11 @@ impl Replica {
     /// been told that it has not will elect a leader among empty ones.
     pub fn handle_founding(&mut self, is_founded: bool) {
         self.founding = self.founding.max(if is_founded { Founding::Over } else { Founding::Open });
+    }
+
+    /// The founding will never be [abandoned](Self::abandon_founding).
+    pub fn insist_on_founding(&mut self) {
+        self.founding = self.founding.max(Founding::Needed);
     }
 
     /// Nobody is known to want this shard founded any more. That may be wrong, so the replica erases itself only if it
@@ -212,8 +219,13 @@ impl Replica {
 
     /// Whether some replica that answers is sure to hold each committed entry.
     fn is_within_tolerance(&self, tally: &Tally) -> bool {
-        let is_founding =
-            self.founding == Founding::Open && self.committed() <= FOUNDING.index && tally.absent.is_empty();
+        // A voter that is lost would have said no more if it had come back with an empty disk.
+        let is_founding = self.committed() <= FOUNDING.index
+            && match self.founding {
+                Founding::Open => tally.absent.is_empty(),
+                Founding::Needed => self.members.tolerates(|node| tally.absent.contains(&node)),
+                Founding::Unknown | Founding::Over => false,
+            };
         is_founding || self.members.tolerates(|node| tally.absent.contains(&node) || tally.stale.contains(&node))
     }
 

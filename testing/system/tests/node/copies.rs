@@ -72,11 +72,15 @@ fn seeds_of(cluster: &LocalCluster) -> String {
 
 /// Runs a node on another machine until it exits with an error, and returns what it has said.
 fn refused_start(data: &Path, name: &str, seeds: &str) -> String {
-    let machine = tempfile::tempdir().unwrap();
-    let log = machine.path().join("log");
+    refused_start_under(tempfile::tempdir().unwrap().path(), data, name, seeds)
+}
+
+fn refused_start_under(guard: &Path, data: &Path, name: &str, seeds: &str) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    let log = folder.path().join("log");
     let mut command = Command::new(PROGRAM);
     command.args(["node", "--insecure", "--cores=1", "--listen=127.0.0.1:0", "--peer-listen=127.0.0.1:0", seeds]);
-    command.args(["--name", name, "--data"]).arg(data).env("LOOM_WITNESS_DIR", machine.path().join("guard"));
+    command.args(["--name", name, "--data"]).arg(data).env("LOOM_WITNESS_DIR", guard);
     let mut node = Running(command.stderr(File::create(&log).unwrap()).spawn().unwrap());
     eventually("the node to give way", || node.0.try_wait().unwrap().is_some());
     assert!(!node.0.wait().unwrap().success());
@@ -334,6 +338,26 @@ fn a_fork_serves_although_one_snapshot_is_from_after_its_node_was_drained() {
     let forked = Fixture { cluster: LocalCluster::start_unfounded(options).unwrap(), keys: None };
     eventually("all shards to serve", || status(&forked, 0)["ready"] == true);
     assert_eq!(forked.socket(0, "second").count(), 2);
+}
+
+#[test]
+fn a_copy_does_not_start_on_the_machine_of_its_stopped_original_until_that_is_gone() {
+    let guards = tempfile::tempdir().unwrap();
+    let environment = vec![("LOOM_WITNESS_DIR".into(), guards.path().to_str().unwrap().into())];
+    let options = || Options { nodes: 1, environment: environment.clone(), ..Options::new(PROGRAM) };
+    let mut original = Fixture { cluster: LocalCluster::start(options()).unwrap(), keys: None };
+    assert_eq!(original.socket(0, "first").count(), 1);
+    original.cluster.kill(0);
+    let (folder, data) = (tempfile::tempdir().unwrap(), original.cluster.data_directory(0));
+    assert!(Command::new("cp").arg("-a").arg(&data).arg(folder.path()).status().unwrap().success());
+    let said = refused_start_under(guards.path(), &directory(&folder, 0), "n0", &seeds_of(&original.cluster));
+    assert!(said.contains(&format!("is a copy of {}", data.canonicalize().unwrap().display())), "{said}");
+
+    fs::remove_dir_all(data).unwrap();
+    let cluster = LocalCluster::start_unfounded(Options { data_folder: Some(folder.path().into()), ..options() });
+    let mut moved = Fixture { cluster: cluster.unwrap(), keys: None };
+    moved.cluster.await_health().unwrap();
+    assert_unharmed(&mut moved, 1);
 }
 
 #[test]

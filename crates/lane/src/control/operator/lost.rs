@@ -27,6 +27,8 @@ const ASK_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 #[derive(Debug)]
 pub(super) struct Declaration {
     nodes: Vec<NodeId>,
+    /// In the same order. The directory may lack some.
+    names: Vec<String>,
     /// Each lane's latest answer.
     answers: BTreeMap<(NodeId, LaneKey), Stances>,
     next_ask: Moment,
@@ -35,12 +37,10 @@ pub(super) struct Declaration {
 }
 
 impl Declaration {
-    pub(super) fn new(now: Moment, names: &[String], membership: &Membership) -> Result<Self, ApiError> {
-        let mut nodes = BTreeSet::new();
-        for name in names {
-            nodes.insert(known_node(membership.directory(), name)?.id());
-        }
-        Ok(Self { nodes: nodes.into_iter().collect(), answers: BTreeMap::new(), next_ask: now, rounds: 0 })
+    pub(super) fn new(now: Moment, names: &[String]) -> Self {
+        let named = BTreeMap::from_iter(names.iter().map(|name| (NodeId::of(name), name.clone())));
+        let (nodes, names) = named.into_iter().unzip();
+        Self { nodes, names, answers: BTreeMap::new(), next_ask: now, rounds: 0 }
     }
 
     pub(super) fn handle_stances(&mut self, from: (NodeId, LaneKey), stances: Stances) {
@@ -59,15 +59,29 @@ impl Declaration {
             let name = name_of(membership.directory(), running);
             return Err(ApiError::new(409, "node_up", format!("{name} is up. To retire it, run: loom drain {name}")));
         }
+        if let Err(unknown) = self.check_names(membership.directory()) {
+            let mut up = membership.directory().nodes().filter(|(_, record)| record.is_up());
+            if is_late || up.all(|(node, record)| self.has_answered(node, record.lanes)) {
+                return Err(unknown);
+            } else if now >= self.next_ask {
+                self.ask(now, task_id, membership.directory(), effects);
+            }
+            return Ok(None);
+        }
         // Gossip may have brought a later record of the dead process.
         self.nodes.iter().for_each(|&node| membership.declare_lost(now, node));
         let directory = membership.directory();
-        let is_affected =
-            |shard: &&ShardRecord| shard.is_founded() && shard.members.iter().any(|it| self.nodes.contains(it));
+        let has_nameless = |it: &Testimony| it.fellows.iter().any(|&node| directory.node(node).is_none());
+        let nameless =
+            BTreeSet::from_iter(self.testimonies().filter(|(_, it)| has_nameless(it)).map(|(_, it)| it.shard));
+        let is_affected = |shard: &&ShardRecord| {
+            (shard.is_founded() || Some(shard.id) == directory.root_shard())
+                && (shard.members.iter().any(|it| self.nodes.contains(it)) || nameless.contains(&shard.id))
+        };
         let serving: BTreeSet<_> =
             self.stances().filter(|(.., it)| *it == Stance::Serves).map(|(shard, ..)| shard).collect();
         let waiting: Vec<_> = directory.shards().filter(is_affected).filter(|it| !serving.contains(&it.id)).collect();
-        let names: Vec<_> = self.nodes.iter().map(|&node| name_of(directory, node)).collect();
+        let names = &self.names;
         // A blackout may have kept the news of a shard's founding from this node.
         let has_untold_stranger = self.stances().any(|(shard, _, stance)| {
             matches!(stance, Stance::Lacks(_)) && !directory.shard(shard).is_some_and(ShardRecord::is_founded)
@@ -107,6 +121,18 @@ impl Declaration {
         Ok(None)
     }
 
+    /// A blackout may have come before any node had saved a name. Its id is then known only to its fellow replicas.
+    fn check_names(&self, directory: &Directory) -> Result<(), ApiError> {
+        let is_member =
+            |node| directory.is_in_a_shard(node) || self.testimonies().any(|(_, it)| it.fellows.contains(&node));
+        let mut others = self.names.iter().filter(|name| !is_member(NodeId::of(name)));
+        others.try_for_each(|name| known_node(directory, name).map(drop))
+    }
+
+    fn has_answered(&self, node: NodeId, lanes: usize) -> bool {
+        (0..lanes).all(|lane| self.answers.contains_key(&(node, LaneKey(lane as u8))))
+    }
+
     fn stances(&self) -> impl Iterator<Item = (ShardId, NodeId, Stance)> {
         self.testimonies().map(|(node, it)| (it.shard, node, it.stance))
     }
@@ -136,9 +162,8 @@ impl Declaration {
 
     /// The names of the nodes that have replicas, are not declared lost and have not answered, if they could be a shard's quorum.
     fn unheard_quorum(&self, directory: &Directory) -> Option<Vec<String>> {
-        let has_answered = |node, lanes| (0..lanes).all(|lane| self.answers.contains_key(&(node, LaneKey(lane as u8))));
         let unheard = directory.nodes().filter(|&(node, record)| {
-            !self.nodes.contains(&node) && !has_answered(node, record.lanes) && directory.is_in_a_shard(node)
+            !self.nodes.contains(&node) && !self.has_answered(node, record.lanes) && directory.is_in_a_shard(node)
         });
         let names: Vec<_> = unheard.map(|(_, record)| record.name.clone()).collect();
         (names.len() > usize::from(directory.config()?.tolerate)).then_some(names)
@@ -148,7 +173,7 @@ impl Declaration {
     fn ask(&mut self, now: Moment, task_id: TaskId, directory: &Directory, effects: &mut Vec<Effect>) {
         self.next_ask = now + ASK_INTERVAL + ASK_INTERVAL_PER_NODE * directory.nodes().len() as u32;
         self.rounds += 1;
-        let may_tell = self.unheard_quorum(directory).is_none();
+        let may_tell = self.unheard_quorum(directory).is_none() && self.check_names(directory).is_ok();
         let old = Vec::from_iter(self.old_disks());
         let mut commits = BTreeMap::<ShardId, Position>::new();
         for (_, &Testimony { shard, committed, .. }) in self.testimonies() {

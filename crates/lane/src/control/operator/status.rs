@@ -213,8 +213,9 @@ fn advice(
     if let Some(root) = root.filter(|root| root.state == ShardState::Founding && !absent(root).is_empty()) {
         return vec![format!(
             "The founding waits for {}, since the first election needs all its nodes. Start each again under its name, \
-             with an empty data directory if its own is gone. `loom lost` does not help here.",
-            names(directory, &absent(root)).join(", ")
+             with an empty data directory if its own is gone. To go on without, run: loom lost {}",
+            names(directory, &absent(root)).join(", "),
+            names(directory, &absent(root)).join(" ")
         )];
     }
     let mut advice: Vec<_> = awaited.iter().map(for_node).collect();
@@ -226,6 +227,14 @@ fn advice(
             directory.nodes().len()
         )
     }));
+    let has_nameless = |shard: &ShardSummary| shard.record.members.iter().any(|&node| directory.node(node).is_none());
+    if overview.shards.iter().any(|shard| shard.state == ShardState::Unavailable && has_nameless(shard)) {
+        advice.push(
+            "Some contexts have no leader, and have a replica on a node that joined too late for its name to be saved. Start \
+             it again. If it will not come back with its disk, give its name to `loom lost`."
+                .into(),
+        );
+    }
     advice.extend(names(directory, failing_disks).iter().map(|name| {
         format!(
             "The disk of {name} takes no writes. Give it room, or repair it. If some contexts have no leader and it can't be \
