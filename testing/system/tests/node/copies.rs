@@ -350,7 +350,8 @@ fn a_copy_does_not_start_on_the_machine_of_its_stopped_original_until_that_is_go
     original.cluster.kill(0);
     let (folder, data) = (tempfile::tempdir().unwrap(), original.cluster.data_directory(0));
     assert!(Command::new("cp").arg("-a").arg(&data).arg(folder.path()).status().unwrap().success());
-    let said = refused_start_under(guards.path(), &directory(&folder, 0), "n0", &seeds_of(&original.cluster));
+    let seeds = format!("--seeds={}", original.cluster.peer_address(0));
+    let said = refused_start_under(guards.path(), &directory(&folder, 0), "n0", &seeds);
     assert!(said.contains(&format!("is a copy of {}", data.canonicalize().unwrap().display())), "{said}");
 
     fs::remove_dir_all(data).unwrap();
