@@ -8,8 +8,8 @@
 
 **Cause.** `header` in `crates/cli/src/backup/rescue.rs` always writes `has_tables: false`. A backup goes by the shard's floor of revisions, which rises only later.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A restore reads the tables' manifest from the cells of `/` if the file has those, which also serves older files. A backup asks `/` whether it has published.
 
-**Tests.** `shift_rescued_subtree_lacks_tables`, expected to fail.
+**Tests.** `repeats::a_rescue_and_a_prompt_backup_know_of_the_shared_tables`, `shift_rescued_subtree_lacks_tables`.
 
-**Cost.** None yet.
+**Cost.** A subtree's backup waits up to 2 s for a root that does not answer, and then goes by its own shard's floor.

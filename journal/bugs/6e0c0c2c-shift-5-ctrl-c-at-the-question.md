@@ -8,8 +8,8 @@
 
 **Cause.** The note, and for the second question the claim too, are written before the question. Only an answer takes them back.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** A restore that has a question takes back its note and its claim, asks, and starts again with the answer. So it also sees what has changed while it waited. A resumed restore no longer counts its own claim as an earlier restore.
 
-**Tests.** `shift_ctrl_c_at_the_question`, expected to fail.
+**Tests.** `shift_ctrl_c_at_the_question`.
 
-**Cost.** None yet.
+**Cost.** After such a question the file is vetted, and the world searched, a second time. `--yes` spares that.

@@ -8,8 +8,8 @@
 
 **Cause.** `dashboard/src/views/SetAside.tsx` sends every listed id, orphans' too. The fix of ops-4 reached only the command.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** The node retries an orphan only if the request has `even_if_orphaned`. The command sends that for named ids, and the dashboard for a single row, after a warning. Its retry of a page leaves out orphans and what may have been applied. It shows that mark, and says how far it came if a request is refused.
 
-**Tests.** `shift_dashboard_pays_a_stranger`, expected to fail.
+**Tests.** `tasks::the_node_goes_after_a_traveller_and_gives_no_orphan_to_a_namesake_unasked`, `shift_dashboard_pays_a_stranger`.
 
-**Cost.** None yet.
+**Cost.** A script that retries orphans over HTTP must add the field.

@@ -8,8 +8,8 @@
 
 **Cause.** `settle` in `dashboard/src/data/setAside.ts` does not look for the task by its key, as the command does.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** The node sends a retry or a discard on along the forwarding addresses, for any caller. Once those have expired, the dashboard says that the task was not found as it was listed, and no longer that it was dealt with.
 
-**Tests.** `shift_dashboard_misses_a_traveller`, expected to fail.
+**Tests.** `tasks::the_node_goes_after_a_traveller_and_gives_no_orphan_to_a_namesake_unasked`, `shift_dashboard_misses_a_traveller`.
 
-**Cost.** None yet.
+**Cost.** A request for a task that is gone may ask up to 256 addresses.

@@ -8,8 +8,8 @@
 
 **Cause.** `crates/keys/src/folder.rs` does not check hosts, and looks only for `ca.pem` before it writes.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** Hosts are trimmed, and must be names or IP addresses. A `token.secret` is kept, and a folder with any other key is refused. Files are written aside and then renamed, so a full disk no longer leaves `--renew` with an empty key.
 
-**Tests.** `shift_keys_host_after_a_space`, `shift_keys_replace_a_secret`, expected to fail.
+**Tests.** Three tests in `crates/keys/src/folder.rs`, `shift_keys_host_after_a_space`, `shift_keys_replace_a_secret`.
 
-**Cost.** None yet.
+**Cost.** `--renew` must be allowed to write in the folder. If it is killed between its two renames, it must be run again.

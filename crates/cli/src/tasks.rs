@@ -82,8 +82,8 @@ pub(crate) async fn run(args: TasksArgs, cluster: &Connection, screen: Screen) -
         Some(Action::Retry { choice, even_if_applied }) => {
             // Another context may be at a deleted one's address by now, and would get its result.
             let has_context = |task: &Value| task["orphaned"] != true;
+            let body = json!({ "even_if_applied": even_if_applied, "even_if_orphaned": choice.from.is_none() });
             let (ids, left) = choice.ids(&operator, has_context, even_if_applied).await?;
-            let body = json!({ "even_if_applied": even_if_applied });
             let found = pursue(&operator, "tasks/retry", &ids, &body, has_context).await?;
             report_retry(screen, "Retried", found, ids.len(), left)
         }

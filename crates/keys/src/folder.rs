@@ -1,10 +1,10 @@
 //! The `keys` command, which makes a cluster's key folder.
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, OpenOptions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::Write;
 use std::net::IpAddr;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -12,6 +12,8 @@ pub use loom_protocol::NODE_NAME;
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
 };
+use rustls::pki_types::DnsName;
+use tempfile::NamedTempFile;
 use x509_parser::extensions::GeneralName;
 
 pub(crate) const AUTHORITY_CERTIFICATE: &str = "ca.pem";
@@ -54,9 +56,13 @@ pub struct KeysArgs {
 impl KeysArgs {
     /// Runs the command, and says what to do next.
     pub fn run(&self) -> anyhow::Result<()> {
+        let keeps_secret = !self.renew && self.keys.join(TOKEN_SECRET).exists();
         self.make()?;
         let folder = self.keys.display();
         println!("The keys are in {folder}.");
+        if keeps_secret {
+            println!("  {TOKEN_SECRET} was there already, and is kept. The tokens that it has signed stay valid.");
+        }
         println!("  Each node: copy the folder, without {AUTHORITY_KEY}, and start the node with `--keys {folder}`.");
         println!("  Each client: trust {AUTHORITY_CERTIFICATE}, and present a token from the `token` command.");
         Ok(())
@@ -65,6 +71,8 @@ impl KeysArgs {
     /// Writes the files.
     pub fn make(&self) -> anyhow::Result<()> {
         let folder = &self.keys;
+        let named = self.hosts.iter().map(|host| host.trim()).filter(|host| !host.is_empty());
+        let named = named.map(checked_host).collect::<anyhow::Result<Vec<_>>>()?;
         let authority_key = if self.renew {
             KeyPair::from_pem(&read(folder, AUTHORITY_KEY)?).context("the authority's key is damaged")?
         } else {
@@ -73,7 +81,7 @@ impl KeysArgs {
 
         let always = [NODE_NAME, "localhost", "127.0.0.1", "::1"].map(String::from);
         let earlier = if self.renew { earlier_hosts(folder)? } else { Vec::new() };
-        let hosts = BTreeSet::from_iter([&always[..], &earlier, &self.hosts].concat());
+        let hosts = BTreeSet::from_iter([&always[..], &earlier, &named].concat());
         let mut node = CertificateParams::new(Vec::from_iter(hosts)).context("a host is malformed")?;
         node.distinguished_name.push(DnType::CommonName, "Loom node");
         node.key_usages = vec![KeyUsagePurpose::DigitalSignature];
@@ -81,14 +89,22 @@ impl KeysArgs {
         node.use_authority_key_identifier_extension = true;
         let key = new_key()?;
         let certificate = node.signed_by(&key, &Issuer::new(authority(), authority_key))?;
-        write(folder, NODE_KEY, &key.serialize_pem(), SECRET)?;
-        write(folder, NODE_CERTIFICATE, &certificate.pem(), READABLE)
+        write(folder, &[(NODE_KEY, key.serialize_pem(), SECRET), (NODE_CERTIFICATE, certificate.pem(), READABLE)])
     }
 }
 
 /// The file in a key folder that clients should trust.
 pub fn authority_certificate(folder: &Path) -> PathBuf {
     folder.join(AUTHORITY_CERTIFICATE)
+}
+
+/// A certificate takes any text for a name, but a client looks only for the host that it has dialled.
+fn checked_host(host: &str) -> anyhow::Result<String> {
+    ensure!(
+        host.parse::<IpAddr>().is_ok() || DnsName::try_from(host.strip_prefix("*.").unwrap_or(host)).is_ok(),
+        "`{host}` is no host. Give a name or an IP address, without a scheme, a port or brackets"
+    );
+    Ok(host.trim_end_matches('.').into())
 }
 
 /// Those of the folder's certificate for nodes, if it has one.
@@ -119,16 +135,25 @@ fn found_authority(folder: &Path) -> anyhow::Result<KeyPair> {
         "{} already holds a cluster's keys: pass --renew for a new node certificate, or name another folder",
         folder.display()
     );
+    for file in [AUTHORITY_KEY, NODE_KEY, NODE_CERTIFICATE].map(|file| folder.join(file)) {
+        ensure!(!file.exists(), "{} would be replaced: remove it, or name another folder", file.display());
+    }
     let made = DirBuilder::new().recursive(true).mode(0o700).create(folder);
     made.with_context(|| format!("can't make {}", folder.display()))?;
 
-    let mut secret = [0; 32];
-    aws_lc_rs::rand::fill(&mut secret).map_err(|_| anyhow!("the system gave no random bytes"))?;
-    write(folder, TOKEN_SECRET, &hex::encode(secret), SECRET)?;
+    // The tokens that it has signed stay valid under a new authority.
+    if !folder.join(TOKEN_SECRET).exists() {
+        let mut secret = [0; 32];
+        aws_lc_rs::rand::fill(&mut secret).map_err(|_| anyhow!("the system gave no random bytes"))?;
+        write(folder, &[(TOKEN_SECRET, hex::encode(secret), SECRET)])?;
+    }
 
     let key = new_key()?;
-    write(folder, AUTHORITY_KEY, &key.serialize_pem(), SECRET)?;
-    write(folder, AUTHORITY_CERTIFICATE, &authority().self_signed(&key)?.pem(), READABLE)?;
+    let certificate = authority().self_signed(&key)?;
+    write(
+        folder,
+        &[(AUTHORITY_KEY, key.serialize_pem(), SECRET), (AUTHORITY_CERTIFICATE, certificate.pem(), READABLE)],
+    )?;
     Ok(key)
 }
 
@@ -155,11 +180,25 @@ pub(crate) fn read(folder: &Path, file: &str) -> anyhow::Result<String> {
     Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
-fn write(folder: &Path, file: &str, text: &str, mode: u32) -> anyhow::Result<()> {
-    let path = folder.join(file);
-    let file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&path);
-    let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
-    written.with_context(|| format!("can't write {}", path.display()))
+/// Takes each file's name, text and mode. None is replaced until all are whole on the disk, and one that is keeps its owner and mode.
+fn write(folder: &Path, files: &[(&str, String, u32)]) -> anyhow::Result<()> {
+    let write_all = || {
+        let mut written = Vec::new();
+        for (name, text, mode) in files {
+            let (path, mut file) = (folder.join(name), NamedTempFile::new_in(folder)?);
+            let earlier = path.metadata().ok();
+            fchown(&file, earlier.as_ref().map(|it| it.uid()), earlier.as_ref().map(|it| it.gid()))?;
+            file.as_file().set_permissions(earlier.map_or(Permissions::from_mode(*mode), |it| it.permissions()))?;
+            file.write_all(text.as_bytes())?;
+            file.as_file().sync_all()?;
+            written.push((file, path));
+        }
+        for (file, path) in written {
+            file.persist(path)?;
+        }
+        File::open(folder)?.sync_all()
+    };
+    write_all().with_context(|| format!("can't write the keys in {}", folder.display()))
 }
 
 #[test]
@@ -171,4 +210,37 @@ fn a_renewal_keeps_the_earlier_hosts() {
     let mut expected = ["*.old.example", "10.0.0.7", "new.example", NODE_NAME, "localhost", "127.0.0.1", "::1"];
     expected.sort_unstable();
     assert_eq!(earlier_hosts(folder.path()).unwrap(), expected);
+}
+
+#[test]
+fn hosts_are_taken_as_clients_dial_them_or_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let make = |host: &str| KeysArgs { keys: folder.path().into(), hosts: vec![host.into()], renew: false }.make();
+    for host in ["a.example:7700", "https://a.example", "[::1]", "a.example b.example"] {
+        assert!(make(host).is_err(), "{host}");
+    }
+    make(" b.example").unwrap();
+    assert!(earlier_hosts(folder.path()).unwrap().contains(&"b.example".into()));
+}
+
+#[test]
+fn no_secret_is_overwritten() {
+    for file in [TOKEN_SECRET, AUTHORITY_KEY, NODE_KEY] {
+        let folder = tempfile::tempdir().unwrap();
+        fs::write(folder.path().join(file), "kept").unwrap();
+        let made = KeysArgs { keys: folder.path().into(), hosts: Vec::new(), renew: false }.make();
+        assert_eq!((made.is_ok(), &*read(folder.path(), file).unwrap()), (file == TOKEN_SECRET, "kept"));
+    }
+}
+
+#[test]
+fn a_renewal_writes_into_no_file_that_is_in_use() {
+    let folder = tempfile::tempdir().unwrap();
+    let make = |renew| KeysArgs { keys: folder.path().into(), hosts: Vec::new(), renew }.make().unwrap();
+    make(false);
+    let (before, opened) = (read(folder.path(), NODE_KEY).unwrap(), File::open(folder.path().join(NODE_KEY)).unwrap());
+    opened.set_permissions(Permissions::from_mode(0o640)).unwrap();
+    make(true);
+    assert_eq!(std::io::read_to_string(opened).unwrap(), before);
+    assert_eq!(folder.path().join(NODE_KEY).metadata().unwrap().mode() & 0o777, 0o640);
 }

@@ -47,12 +47,23 @@ pub const PROBE: &str = "loom.restore.probe";
 pub const IMPORT: &str = "loom.restore.import";
 /// The same for a restore [in place](Progress::is_in_place).
 pub const IMPORT_IN_PLACE: &str = "loom.restore.import_in_place";
+/// The same with another cluster's backup. That cluster has gone on, whenever the subtree was deleted in this one.
+pub const IMPORT_COPY_IN_PLACE: &str = "loom.restore.import_in_place.copy";
 /// Like that, but loads nothing. It marks what a run that did not know of being in place has loaded at the parts' addresses.
 pub const MARK_IN_PLACE: &str = "loom.restore.mark_in_place";
 /// Sent to a context with the path of a child, lists that child. A missing owner is created empty. A deeper path is not listed.
 pub const ADOPT: &str = "loom.restore.adopt";
 /// Like [`ADOPT`], for an owner with a unique name, which only [`EnlistStep::Create`] creates. Rejects with `no_such_context` if it is missing.
 pub const REJOIN: &str = "loom.restore.rejoin";
+/// Gives its target as an [`Owner`].
+pub const OWNER: &str = "loom.restore.owner";
+/// Sent with a context's id, gives the path for which that has left the target's address, if it has done so lately.
+pub const DEPARTURE: &str = "loom.restore.departure";
+/// Sent with a context's id, gives whether that is known to have been deleted at the target's address.
+pub const WAS_DELETED: &str = "loom.restore.was_deleted";
+/// Sent to `/` with a [`Link`], runs [`ADOPT`] or [`REJOIN`] in one event with a look at all the owners. Gives false, and
+/// changes nothing, unless each still [fits](Owner::fits).
+pub const LINK: &str = "loom.restore.link";
 /// Like [`IMPORT`], with the paths of the parts that [`Part::sleeps`] marks. It wakes only so much at once, and
 /// gives the positions of the rest too.
 pub const WAKE: &str = "loom.restore.wake";
@@ -459,13 +470,71 @@ pub struct Progress {
     /// What it is doing.
     pub stage: Stage,
     /// Whether the subtree has been in this world before, which may so have seen what it did after the backup.
-    #[serde(default, deserialize_with = "false_if_cut_off", skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, deserialize_with = "default_if_cut_off")]
     pub is_in_place: bool,
+    /// What it has found at its start. The note of an earlier release does not say.
+    #[serde(default, deserialize_with = "default_if_cut_off")]
+    pub premises: Option<Premises>,
 }
 
-/// A stored note may end before its last field.
-fn false_if_cut_off<'de, D: serde::Deserializer<'de>>(from: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(from).unwrap_or(false))
+/// A stored note may end before its last fields.
+fn default_if_cut_off<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(from: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(from).unwrap_or_default())
+}
+
+/// The world to which an operator has agreed to restore a subtree.
+///
+/// ```
+/// let of_an_empty_world = loom_protocol::backup::Premises::default();
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Premises {
+    /// The owners of the subtree's root.
+    pub owners: BTreeMap<Path, Owner>,
+    /// Whether the cluster has come through the backup's moment, and so has its bans already, or has lifted them.
+    pub has_had_bans: bool,
+}
+
+/// What a restore relies on in an owner of its root.
+///
+/// ```
+/// use loom_protocol::backup::Owner;
+///
+/// let (first, namesake) = (Owner { id: Some(1), version: 1 }, Owner { id: Some(2), version: 1 });
+/// assert!(first.fits(first) && !namesake.fits(first));
+/// ```
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    /// Its id, if it exists.
+    pub id: Option<u64>,
+    /// The version of its state, once it exists.
+    pub version: u32,
+}
+
+impl Owner {
+    /// Whether it is the context that is `expected`, if any is, and has been through no other upgrade.
+    pub fn fits(self, expected: Self) -> bool {
+        (expected.id.is_none() || self.id == expected.id) && (self.id.is_none() || self.version == expected.version)
+    }
+}
+
+/// The arguments of [`LINK`].
+///
+/// ```
+/// # fn example(link: loom_protocol::backup::Link) {
+/// println!("{} is to run {}.", link.to, link.event);
+/// # }
+/// ```
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Link {
+    /// See [`Premises::owners`].
+    pub owners: BTreeMap<Path, Owner>,
+    /// The one that is to run the event.
+    pub to: Path,
+    /// [`ADOPT`] or [`REJOIN`].
+    pub event: String,
+    /// What that takes.
+    pub step: Step<Path>,
 }
 
 /// See [`Progress`]. Each can be done again from its start, but not once the next has begun.

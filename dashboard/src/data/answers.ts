@@ -157,6 +157,7 @@ export interface DeadLetter {
   args: unknown;
   code: string;
   message: string;
+  may_be_applied: boolean;
   why: string;
   at: number;
 }
@@ -167,6 +168,7 @@ export interface ParkedTask {
   task: string;
   input: unknown;
   orphaned: boolean;
+  may_be_applied: boolean;
   why: string;
   at: number;
 }

@@ -1,7 +1,7 @@
 // Dead letters and parked tasks: work that the cluster has set aside for an operator.
 
 import type { DeadLetter, Gathered, ParkedTask } from "./answers";
-import { api, parseExactly } from "./api";
+import { api, parseExactly, Refusal } from "./api";
 
 export type Endpoint = "dead-letters" | "tasks";
 
@@ -13,6 +13,10 @@ export interface Item {
   input: unknown;
   why: string;
   at: number;
+  /** Its context was deleted, and another may have its address by now. */
+  orphaned: boolean;
+  /** It may have had its effect before a restore. */
+  mayBeApplied: boolean;
 }
 
 export interface Listing extends Gathered {
@@ -51,21 +55,54 @@ export async function fetchPage(endpoint: Endpoint, after?: string): Promise<Lis
   return page;
 }
 
+/** Whether it may be retried among others. The nodes retry the rest only if they are told that the operator insists. */
+export function isHarmless(item: Item): boolean {
+  return !item.orphaned && !item.mayBeApplied;
+}
+
 /** Retries or discards items, and gives how many of them were still there. Their ids make it safe to repeat. */
 export async function settle(endpoint: Endpoint, verb: "retry" | "discard", items: Item[]): Promise<number> {
+  const alone = items.length === 1 && verb === "retry" ? items[0] : undefined;
+  const insistence = { even_if_orphaned: alone?.orphaned, even_if_applied: alone?.mayBeApplied };
   let found = 0;
   for (const context of new Set(items.map((item) => item.context))) {
     const ids = items.filter((item) => item.context === context).map((item) => item.id);
-    found += (await api.post<{ found: number }>(`${endpoint}/${verb}`, { ids })).found;
+    try {
+      found += (await api.post<{ found: number }>(`${endpoint}/${verb}`, { ids, ...insistence })).found;
+    } catch (error) {
+      if (!found || !(error instanceof Refusal)) throw error;
+      throw new Refusal(
+        error.status,
+        `Done for ${found} of ${items.length}. It stopped at ${context}: ${error.message}`,
+      );
+    }
   }
   return found;
 }
 
-function ofLetter({ id, sender, to, event, args, code, message, why, at }: DeadLetter): Item {
+function ofLetter({ id, sender, to, event, args, code, message, why, at, may_be_applied }: DeadLetter): Item {
   const rejection = message ? `${code} (${message})` : code;
-  return { id, context: sender, what: `${event} to ${to}`, input: args, why: `${rejection}; ${why}`, at };
+  return {
+    id,
+    context: sender,
+    what: `${event} to ${to}`,
+    input: args,
+    why: `${rejection}; ${why}`,
+    at,
+    orphaned: false,
+    mayBeApplied: may_be_applied,
+  };
 }
 
-function ofTask({ id, context, task, input, orphaned, why, at }: ParkedTask): Item {
-  return { id, context, what: task, input, why: orphaned ? `${why}; its context is gone` : why, at };
+function ofTask({ id, context, task, input, orphaned, why, at, may_be_applied }: ParkedTask): Item {
+  return {
+    id,
+    context,
+    what: task,
+    input,
+    why: orphaned ? `${why}; its context is gone` : why,
+    at,
+    orphaned,
+    mayBeApplied: may_be_applied,
+  };
 }

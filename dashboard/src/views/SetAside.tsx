@@ -4,7 +4,7 @@ import type { JSX } from "preact";
 import { useState } from "preact/hooks";
 import { dateAndClock, plural } from "../data/names";
 import { usePoll } from "../data/poll";
-import { type Endpoint, fetchPage, type Item, settle } from "../data/setAside";
+import { type Endpoint, fetchPage, isHarmless, type Item, settle } from "../data/setAside";
 import { type Action, Confirm } from "./Confirm";
 import { Nothing, Panel } from "./Panel";
 import { type Column, ContextLink, Table } from "./Table";
@@ -24,6 +24,16 @@ const WORDING = {
   },
 };
 
+function risksOf(items: Item[]): string {
+  const orphaned =
+    "Its context was deleted. The one that is at its address now gets the result, even if it is a stranger.";
+  const applied = "It may have had its effect before a restore, and would then have it twice.";
+  return items
+    .flatMap((item) => [item.orphaned && orphaned, item.mayBeApplied && applied])
+    .filter(Boolean)
+    .join(" ");
+}
+
 export function SetAside({ endpoint, everyMs }: { endpoint: Endpoint; everyMs: number }): JSX.Element {
   const wording = WORDING[endpoint];
   const [after, setAfter] = useState<string>();
@@ -31,14 +41,15 @@ export function SetAside({ endpoint, everyMs }: { endpoint: Endpoint; everyMs: n
   const [action, setAction] = useState<Action>();
   const polled = usePoll(`${endpoint} ${after}`, everyMs, () => fetchPage(endpoint, after), changes);
   const { items = [], next } = polled.value ?? {};
+  const harmless = items.filter(isHarmless);
 
   const propose = (verb: "retry" | "discard", chosen: Item[]): void =>
     setAction({
       name: `${verb === "retry" ? "Retry" : "Discard"} ${plural(chosen.length, wording.noun)}`,
-      consequence: wording[verb],
+      consequence: (verb === "retry" && risksOf(chosen)) || wording[verb],
       run: async () => {
         const found = await settle(endpoint, verb, chosen).finally(() => setChanges((count) => count + 1));
-        const others = "The others had been dealt with before, or have no context to go on in.";
+        const others = "The others were not found as they had been listed. Any that still wait are in the list.";
         return found === chosen.length ? "Done." : `Done for ${found} of ${chosen.length}. ${others}`;
       },
     });
@@ -57,6 +68,7 @@ export function SetAside({ endpoint, everyMs }: { endpoint: Endpoint; everyMs: n
       title: "Why",
       cell: (item) => (
         <span class="prose">
+          {item.mayBeApplied && <strong>May be applied. </strong>}
           {item.why} <time class="quiet">{dateAndClock(item.at)}</time>
         </span>
       ),
@@ -75,7 +87,12 @@ export function SetAside({ endpoint, everyMs }: { endpoint: Endpoint; everyMs: n
     <>
       {after && <button onClick={() => setAfter(undefined)}>First page</button>}
       {next && <button onClick={() => setAfter(next)}>Next page</button>}
-      {items.length > 1 && <button onClick={() => propose("retry", items)}>Retry these {items.length}</button>}
+      {harmless.length > 1 && (
+        <button onClick={() => propose("retry", harmless)}>
+          Retry these {harmless.length}
+          {harmless.length < items.length && `, without ${items.length - harmless.length} in doubt`}
+        </button>
+      )}
     </>
   );
   return (

@@ -161,6 +161,7 @@ def shift_rescued_subtree_lacks_tables(control):
 
 def decline(world, arguments, by_ctrl_c):
     """Runs `loom restore` at a terminal, and does not agree."""
+    os.environ.pop("LOOM_RESTORE_IN_PLACE", None)
     keyboard, terminal = pty.openpty()
     with world.spawn("restore", *arguments, stdin=terminal) as command:
         said = ""

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use crc32fast::Hasher;
-use loom_protocol::backup::{DIRECTORY_KIND, Extent, Part};
+use loom_protocol::backup::{DIRECTORY_KIND, Extent, Part, Source};
 use loom_protocol::operator::Ban;
 use loom_protocol::schema::{Kind, SchemaId};
 use loom_protocol::{Encoding, Path, Payload, Stamp};
@@ -48,6 +48,9 @@ pub(super) struct Header {
     /// Whether its contexts are known to have had shared tables to read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) has_tables: bool,
+    /// The backups from which any of its contexts had been restored, as far as they are known.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) sources: Vec<Source>,
     /// See [`Extent::without`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) without: Vec<String>,
@@ -293,6 +296,7 @@ mod tests {
     fn file(chunks: &[&str]) -> Vec<u8> {
         let header = Header {
             has_tables: false,
+            sources: Vec::new(),
             root_shard: None,
             root: Path::root(),
             stamp: Stamp::default(),

@@ -8,20 +8,13 @@ use loom_client::{Path, Session};
 use loom_protocol::backup::{self, Claim, Progress, Source};
 use serde::de::IgnoredAny;
 
-use super::{ask_first, call};
-use crate::screen::Screen;
+use super::call;
 
 /// Notes the source of a restore that has its note, and refuses it if the cluster has a subtree of another moment.
 ///
 /// The operator may agree to two files that can't be shown to be of one cluster, and to any file if the other subtree
-/// has left its address. That may have been deleted, but it may also have changed owner.
-pub(super) async fn claim(
-    session: &Session,
-    source: &Source,
-    replaced: Option<Source>,
-    has_agreed: bool,
-    screen: Screen,
-) -> Result<()> {
+/// has left its address. That may have been deleted, but it may also have changed owner. Returns that question.
+pub(super) async fn claim(session: &Session, source: &Source, replaced: Option<Source>) -> Result<Option<String>> {
     let claim = Claim { root: source.extent.root.clone(), source: Some(source.clone()) };
     let (mut mixed, mut departed) = (Vec::new(), Vec::new());
     for other in call::<Vec<Source>>(session, &Path::root(), backup::CLAIM, &claim).await? {
@@ -29,7 +22,7 @@ pub(super) async fn claim(
         if (undoes_deletion || other.stamp != source.stamp) && is_there(session, &other.extent.root).await? {
             if undoes_deletion {
                 // The source of the subtree around it stands for it too, or no other deletion could be undone.
-                return release(session, &source.extent.root, replaced).await;
+                return release(session, &source.extent.root, replaced).await.map(|()| None);
             }
             mixed.push(other);
         } else if other.stamp != source.stamp {
@@ -46,15 +39,19 @@ pub(super) async fn claim(
     if let Some(other) = mixed.iter().find(|other| other.cluster.is_some() && other.cluster == source.cluster) {
         bail!("{}. Restore one backup of `/`, or take each subtree out of it with --context", differ(other));
     }
-    let Some(other) = mixed.iter().chain(&departed).next() else { return Ok(()) };
-    ask_first(&format!("The stamps differ: {}, if it touched both.", differ(other)), has_agreed, screen)
+    let other = mixed.iter().chain(&departed).next();
+    Ok(other.map(|other| format!("The stamps differ: {}, if it touched both.", differ(other))))
 }
 
 /// The sources of the restores that have brought any of the subtree at `root` into this cluster before.
 pub(super) async fn overlapping(session: &Session, root: &Path) -> Result<Vec<Source>> {
     let mut sources: Vec<Source> = call(session, &Path::root(), backup::SOURCES, &()).await?;
-    sources.retain(|other| other.extent.contains(root) || root.contains(&other.extent.root));
+    sources.retain(|other| overlaps(other, root));
     Ok(sources)
+}
+
+pub(super) fn overlaps(source: &Source, root: &Path) -> bool {
+    source.extent.contains(root) || root.contains(&source.extent.root)
 }
 
 /// Takes back the claim of a restore that was refused, or that needs none, and puts back what it has `replaced`.

@@ -3,6 +3,7 @@
 mod bans;
 mod bucket;
 mod changes;
+mod consent;
 mod destination;
 mod disks;
 mod doubles;
@@ -41,7 +42,6 @@ pub(crate) use series::parse_time;
 pub(crate) use take::{BackupArgs, backup, list_contexts};
 
 use self::file::{Header, Totals};
-use crate::screen::Screen;
 
 /// Far longer than any failover.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -69,15 +69,6 @@ async fn once_settled<T>(ask: impl AsyncFn() -> Result<T>) -> Result<T> {
             answer => return answer,
         }
     }
-}
-
-/// Goes on only if the operator agrees, or `has_agreed` beforehand.
-fn ask_first(warning: &str, has_agreed: bool, screen: Screen) -> Result<()> {
-    if !has_agreed {
-        return screen.confirm(warning);
-    }
-    eprintln!("{warning}");
-    Ok(())
 }
 
 /// What scripts are told about a backup.

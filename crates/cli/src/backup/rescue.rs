@@ -121,7 +121,9 @@ fn header(rescue: &Rescue<'_>, disks: &Disks) -> Result<Header> {
         running: disks.running(),
         owners: [].into(),
         needs: Vec::new(),
+        // The cells of `/` tell.
         has_tables: false,
+        sources: Vec::new(),
         root_shard: disks.remembered.root_shard().map(|shard| format!("{:016x}", shard.0)),
         cluster: disks.cluster.map(|cluster| format!("{cluster:016x}")),
     })

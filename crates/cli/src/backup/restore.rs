@@ -12,19 +12,22 @@ use indicatif::{HumanCount, ProgressBar};
 use loom_client::{Client, Encoding, Error, Operator, Path, Session};
 use loom_engine::Surroundings;
 use loom_protocol::backup::{
-    self, Check, Enlist, EnlistStep, Import, Part, Progress, Restore, Source, Stage, Step, Unfinished, Vet, Vetted,
+    self, Check, Enlist, EnlistStep, Import, Part, Premises, Progress, Restore, Source, Stage, Step, Unfinished, Vet,
+    Vetted,
 };
 use loom_protocol::schema::{Build, Kind, Remembered};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
+use super::consent::{Consent, MustAsk};
 use super::file::Header;
 use super::kinship::Kinship;
+use super::owners::Linker;
 use super::selection::{self, Selection};
 use super::series::parse_time;
 use super::side_by_side::{After, send_all};
 use super::spreading::{self, Room};
-use super::{ask_first, bans, call, doubles, fit, founding, homes, mixing, once_settled, owners, summary};
+use super::{bans, call, doubles, fit, founding, homes, mixing, once_settled, owners, summary};
 use crate::connection::Connection;
 use crate::dead_letters;
 use crate::screen::Screen;
@@ -77,7 +80,17 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
     let selection = selection.with_context(|| format!("{name} can't be restored"))?;
     let Selection { header, totals, .. } = &selection;
 
-    let advice = if args.check { String::new() } else { load(&args, &selection, cluster, screen, progress).await? };
+    let (consent, mut resume, mut advice) = (Consent::new(screen, args.yes), args.resume, String::new());
+    if !args.check {
+        // An answer may take any time, so all is looked at again after it.
+        advice = loop {
+            match load(&args, resume, &selection, cluster, &consent, progress).await {
+                Ok(advice) => break advice,
+                Err(error) => consent.ask(error.downcast::<MustAsk>()?.0)?,
+            }
+            resume = false;
+        };
+    }
     screen.show(&summary(header, totals), |_| {
         // Given to --at, a shorter time would choose the backup before this one.
         let taken = humantime::format_rfc3339_millis(header.taken());
@@ -94,9 +107,10 @@ pub(crate) async fn restore(args: RestoreArgs, cluster: &Connection, screen: Scr
 /// Returns advice for the operator.
 async fn load(
     args: &RestoreArgs,
+    resume: bool,
     selection: &Selection,
     cluster: &Connection,
-    screen: Screen,
+    consent: &Consent,
     progress: impl Fn(&'static str) -> ProgressBar,
 ) -> Result<String> {
     let (Selection { header, kinds, .. }, operator) = (selection, &cluster.operator()?);
@@ -118,27 +132,34 @@ async fn load(
     check_build(build)?;
     let client = cluster.client(Encoding::Binary).await?;
     let session = client.session();
+    let kinship = Kinship::of(operator).await?;
     // A cluster's own backup only undoes a deletion.
-    let is_own = Kinship::of(operator).await?.shares_history_with(header);
-    let mut earlier = mixing::overlapping(&session, &header.root).await?;
-    let is_in_place = |earlier: &[Source]| !header.root.is_root() && (is_own || !earlier.is_empty());
+    let (is_own, is_copy) = (kinship.shares_history_with(header), !kinship.has_taken(header));
     let source = Source { extent: header.extent(), cluster: header.cluster.clone(), stamp: header.stamp };
-    if args.resume && is_whole_world && founding::only_awaits_opening(operator, &session, &source).await? {
+    let mut earlier = mixing::overlapping(&session, &header.root).await?;
+    earlier.retain(|other| !resume || *other != source);
+    let is_in_place = !header.root.is_root() && (is_own || !earlier.is_empty() || kinship.is_origin_of(header));
+    if resume && is_whole_world && founding::only_awaits_opening(operator, &session, &source).await? {
         return Ok(format!("\n{}", founding::open(operator).await?));
     }
-    let Progress { restore, stage, is_in_place: was_in_place, .. } =
-        where_to_begin(operator, &session, header, args.resume, is_in_place(&earlier)).await?;
+    let Progress { restore, stage, is_in_place: was_in_place, premises, .. } =
+        where_to_begin(operator, &session, header, resume, is_in_place).await?;
     let resumes = stage > Stage::Checking;
-    earlier.retain(|other| !args.resume || *other != source);
     // The note of an earlier release does not say.
-    let is_in_place = was_in_place || is_in_place(&earlier);
-    // A cluster that has come through the backup's moment has its bans already, or has lifted them.
-    let has_had_bans = is_own || earlier.iter().any(|other| !is_whole_world && other.stamp >= header.stamp);
-    let bans = if has_had_bans { &[][..] } else { &selection.bans };
+    let (is_in_place, mut premises) = (was_in_place || is_in_place, premises.unwrap_or_default());
+    premises.has_had_bans |= !is_copy || earlier.iter().any(|other| !is_whole_world && other.stamp >= header.stamp);
+    if !resumes {
+        premises.owners = owners::survey(&session, &header.root, &build.kinds).await?;
+    }
+    let bans = if premises.has_had_bans { &[][..] } else { &selection.bans };
     bans::vet(operator, bans).await?;
-    let loader = Loader { client, session, selection, header, restore, resumes, is_in_place };
+    let loader = Loader { client, session, selection, header, restore, resumes, is_in_place, is_copy, premises };
     let findings = loader.vet(build, &[&remembered.kinds[..], kinds].concat(), progress("Vetting")).await?;
     if stage <= Stage::Naming {
+        // This holds for every restore in place, so a script is not stopped for it.
+        if is_in_place && consent.screen.can_ask() && !resumes {
+            consent.ask(vec![UNRECORDED.into()])?;
+        }
         let replaced = earlier.into_iter().find(|other| is_in_place && other.extent.root == header.root);
         let claim = async || {
             let mut harms = owners::missed_upgrades(selection, &remembered);
@@ -146,16 +167,13 @@ async fn load(
             if is_in_place {
                 harms.extend(doubles::find(&loader.client, cluster, selection, build).await?);
             }
-            // This holds for every restore in place, so a script is not stopped for it.
-            if is_in_place && (screen.can_ask() || !harms.is_empty()) {
+            if is_in_place && !harms.is_empty() {
                 harms.push(UNRECORDED.into());
             }
-            if !harms.is_empty() {
-                ask_first(&harms.join("\n"), args.yes, screen)?;
-            }
             if !is_own {
-                mixing::claim(&loader.session, &source, replaced.clone(), args.yes, screen).await?;
+                harms.extend(mixing::claim(&loader.session, &source, replaced.clone()).await?);
             }
+            consent.require(harms)?;
             // Such a restore can be resumed only if no caller has been let in.
             if header.extent().is_whole() {
                 founding::close(operator, &loader.session, &loader.restore).await?;
@@ -189,7 +207,9 @@ async fn load(
         if is_whole_world && stage <= Stage::Loading {
             loader.spread_world(operator, progress("Placing")).await?;
         }
-        loader.load(findings, stage.max(Stage::Loading), hides_records, progress("Restoring")).await
+        let agreed = RefCell::new(loader.premises.owners.clone());
+        let linker = Linker { session: &loader.session, selection, build, consent, agreed };
+        loader.load(findings, &linker, stage.max(Stage::Loading), hides_records, progress("Restoring")).await
     };
     let is_there = load.await.context("the restore stopped halfway, so run it again with --resume")?;
     ensure!(
@@ -212,7 +232,7 @@ async fn where_to_begin(
 ) -> Result<Progress> {
     let (root, backup, extent) = (&header.root, header.stamp.to_string(), header.extent());
     let restore = Restore { id: RandomState::new().hash_one(header.at), run: 0, extent };
-    let anew = Progress { backup, restore, stage: Stage::Checking, is_in_place };
+    let anew = Progress { backup, restore, stage: Stage::Checking, is_in_place, premises: None };
     let Some(earlier) = call::<Option<Progress>>(session, root, backup::PROGRESS, &()).await? else {
         ensure!(!resumes, "no restore of {root} is unfinished; run it without --resume");
         return Ok(anew);
@@ -236,7 +256,8 @@ async fn where_to_begin(
     }
     // Its addresses and names may be those of a restore that overlaps it, so it has no right to touch them.
     call::<IgnoredAny>(session, root, backup::NOTE, &Step::Of { by: resumed.restore, args: None::<Progress> }).await?;
-    Ok(anew)
+    // It may have made its claim, which hides the source that it has replaced.
+    Ok(Progress { is_in_place: is_in_place || resumed.is_in_place, premises: resumed.premises, ..anew })
 }
 
 /// An earlier build left a whole world's contexts open to calls, whose effects a second import would overwrite.
@@ -259,6 +280,9 @@ struct Loader<'a> {
     resumes: bool,
     /// See [`Progress::is_in_place`].
     is_in_place: bool,
+    /// Whether the backup is another cluster's.
+    is_copy: bool,
+    premises: Premises,
 }
 
 #[derive(Default)]
@@ -284,7 +308,11 @@ impl Loader<'_> {
 
     async fn import(&self, session: &Session, parts: Vec<Part>) -> Result<Vec<usize>> {
         let import = self.import_of(parts);
-        let event = if self.is_in_place { backup::IMPORT_IN_PLACE } else { backup::IMPORT };
+        let event = match (self.is_in_place, self.is_copy) {
+            (false, _) => backup::IMPORT,
+            (true, false) => backup::IMPORT_IN_PLACE,
+            (true, true) => backup::IMPORT_COPY_IN_PLACE,
+        };
         call(session, &import.parts[0].context, event, &import).await
     }
 
@@ -354,8 +382,13 @@ impl Loader<'_> {
     /// Notes the stage that is about to begin, or the end.
     async fn note(&self, stage: Option<Stage>) -> Result<()> {
         let backup = self.header.stamp.to_string();
-        let progress =
-            stage.map(|stage| Progress { backup, restore: self.restore.clone(), stage, is_in_place: self.is_in_place });
+        let progress = stage.map(|stage| Progress {
+            backup,
+            restore: self.restore.clone(),
+            stage,
+            is_in_place: self.is_in_place,
+            premises: Some(self.premises.clone()),
+        });
         call::<IgnoredAny>(&self.session, &self.header.root, backup::NOTE, &self.step(progress)).await.map(drop)
     }
 
@@ -529,6 +562,7 @@ impl Loader<'_> {
     async fn load(
         &self,
         Findings { unique, mut present, mut findable, forwarding, contexts, .. }: Findings,
+        linker: &Linker<'_>,
         from: Stage,
         hides_records: bool,
         bar: ProgressBar,
@@ -574,6 +608,7 @@ impl Loader<'_> {
         let is_there =
             from == Stage::Loading || !has_root || call(session, &self.header.root, backup::PROBE, &()).await?;
         if from <= Stage::Listing && is_there {
+            linker.review().await?;
             self.note(Some(Stage::Listing)).await?;
             // A context that is listed may leave, and its name would seem reserved until the directory had heard of that.
             self.enlist(&loaded, EnlistStep::Confirm).await?;
@@ -590,14 +625,14 @@ impl Loader<'_> {
                 if missing.contains(owner) {
                     once_settled(async || self.enlist(std::slice::from_ref(owner), EnlistStep::Create).await).await?;
                 } else if maybe_missing.contains(owner) {
-                    call::<IgnoredAny>(session, owner, backup::ADOPT, &self.step(&self.header.root)).await?;
+                    linker.link(owner, backup::ADOPT, self.step(self.header.root.clone())).await?;
                 }
             }
             let mut child = self.header.root.clone();
             while let Some(owner) = child.parent() {
                 let is_unique = present.contains(&owner) || missing.contains(&owner);
                 let event = if is_unique { backup::REJOIN } else { backup::ADOPT };
-                call::<IgnoredAny>(session, &owner, event, &self.step(child)).await?;
+                linker.link(&owner, event, self.step(child)).await?;
                 child = owner;
             }
             // An owner that was deleted meanwhile has just been created again.

@@ -60,7 +60,7 @@ impl Selection {
     pub(super) fn verify(file: File, root: Option<Path>, bar: &ProgressBar) -> Result<Self> {
         let (mut reader, whole) = Reader::new(BufReader::new(bar.wrap_read(&file)))?;
         let (extent, mut totals) = (whole.extent(), Totals::default());
-        let header = match root.filter(|root| *root != whole.root) {
+        let mut header = match root.filter(|root| *root != whole.root) {
             Some(root) => Header { root, without: Vec::new(), ..whole.clone() },
             None => whole.clone(),
         };
@@ -85,6 +85,7 @@ impl Selection {
         survey.finish().map_err(unsound)?;
         let is_there = header == whole || (extent.contains(&header.root) && totals.contexts > 0);
         ensure!(is_there, "it holds {}, and has no context {}", whole.contents(), header.root);
+        header.has_tables |= surroundings.has_tables;
         let (kinds, bans) = (reader.kinds, reader.bans);
         Ok(Self { file, whole, header, totals, kinds, bans, survey, surroundings })
     }

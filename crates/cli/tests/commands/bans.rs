@@ -4,6 +4,7 @@ use loom_local::{Access, LocalCluster, Options};
 use loom_protocol::backup::IMPORT;
 use serde_json::{Value, json};
 
+use crate::forks::{fork, snapshot, start_on};
 use crate::paused::Paused;
 use crate::shire::Game;
 
@@ -123,4 +124,29 @@ pub(crate) fn a_ban_or_a_rule_that_was_held_up_replaces_no_later_one() {
         assert_eq!(paused.finish().0, 1, "{held_up}");
         game.loom.says(list, listed);
     }
+}
+
+pub(crate) fn a_fork_takes_those_of_its_originals_later_backup() {
+    let (mut real, folder) = (Game::with_farms("first", &[]), tempfile::tempdir().unwrap());
+    snapshot(&mut real, 0, folder.path());
+    fork(&folder.path().join("n0"), "test").unwrap();
+    real.cluster.restart(0).unwrap();
+    real.cluster.await_health().unwrap();
+    real.settle("a");
+    real.loom.says("ban mallory", "banned");
+    let forked = start_on(folder.path(), 1);
+    forked.loom.says(&format!("restore {}", real.back_up("/farm:a")), "Restored");
+    forked.loom.says("bans", "mallory");
+}
+
+pub(crate) fn a_resumed_restore_brings_back_none_that_was_lifted() {
+    let (old, new) = (Game::with_farms("first", &["a"]), Game::with_farms("first", &[]));
+    old.loom.says("ban ada", "banned");
+    let restore = format!("restore {}", old.back_up("/farm:a"));
+    old.loom.says("unban ada", "not banned");
+    new.loom.says(&format!("restore {}", old.back_up("/farm:a")), "Restored");
+    new.call(r#"/ raze {"farm":"a"}"#);
+    let paused = Paused::start(&new.loom, &restore, |sent| sent.contains(IMPORT));
+    new.loom.says(&format!("{restore} --resume"), "Restored");
+    assert_eq!((paused.finish().0, bans_of(&new)), (3, json!([])));
 }

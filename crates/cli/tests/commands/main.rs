@@ -16,6 +16,7 @@ mod grants;
 mod in_place;
 mod inn;
 mod insight;
+mod late_changes;
 mod manor;
 mod mint;
 mod nested_pieces;
@@ -158,6 +159,14 @@ fn main() -> ExitCode {
         reach::a_world_that_was_never_loaded_does_not_pass_for_restored,
         bans::an_older_backup_brings_back_none_that_the_predecessor_has_lifted,
         bans::a_command_that_would_leave_them_out_gets_no_backup,
+        bans::a_fork_takes_those_of_its_originals_later_backup,
+        bans::a_resumed_restore_brings_back_none_that_was_lifted,
+        late_changes::a_resumed_restore_asks_about_an_upgrade_that_has_come_between,
+        late_changes::an_owner_that_leaves_at_the_last_moment_is_not_doubled,
+        repeats::a_copy_that_is_refreshed_from_a_later_backup_charges_nobody,
+        repeats::a_subtree_that_returns_by_way_of_another_cluster_is_restored_in_place,
+        repeats::a_rescue_and_a_prompt_backup_know_of_the_shared_tables,
+        tasks::the_node_goes_after_a_traveller_and_gives_no_orphan_to_a_namesake_unasked,
         in_place::what_a_timer_has_set_off_outside_is_not_done_again,
         in_place::a_visit_that_has_ended_does_not_end_again_for_the_outside,
         in_place::an_event_that_ends_a_restored_visit_does_not_tell_the_outside_again,

@@ -145,3 +145,32 @@ pub(crate) fn a_subtree_comes_before_the_shared_tables_only_if_the_operator_agre
     new.call("/ publish");
     new.loom.says(&restore, "Restored");
 }
+
+pub(crate) fn a_copy_that_is_refreshed_from_a_later_backup_charges_nobody() {
+    let copy = Game::with_farms("manor", &["inn"]);
+    let (real, file) = with_timer_of("manor", &["a", "inn"], |real, ms| {
+        copy.loom.says(&format!("restore {} --yes", real.back_up("/farm:a")), "Restored");
+        copy.call(r#"/ raze {"farm":"a"}"#);
+        // It is due later after the deletion than clocks may differ.
+        order(real, ms + 2000);
+    });
+    std::fs::write(real.file("provider"), "").unwrap();
+    real.awaits_coins("inn", 1);
+    copy.loom.says(&format!("restore {file} --context /farm:a"), "Restored");
+    copy.loom.soon_says("tasks", "restore");
+}
+
+pub(crate) fn a_subtree_that_returns_by_way_of_another_cluster_is_restored_in_place() {
+    let (real, scratch) = (Game::with_farms("manor", &["a"]), Game::with_farms("manor", &[]));
+    scratch.loom.says(&format!("restore {}", real.back_up("/")), "Restored");
+    real.call(r#"/ raze {"farm":"a"}"#);
+    real.loom.says(&format!("restore {}", scratch.back_up("/farm:a")), "is held");
+}
+
+pub(crate) fn a_rescue_and_a_prompt_backup_know_of_the_shared_tables() {
+    let (mut old, new) = (Game::with_farms("manor", &["a"]), Game::with_farms("manor", &[]));
+    old.call("/ publish");
+    for file in [old.back_up("/farm:a"), old.rescue()] {
+        new.loom.ends_with(1, &format!("restore {file} --context /farm:a"), "had shared tables");
+    }
+}

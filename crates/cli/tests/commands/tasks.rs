@@ -194,3 +194,31 @@ pub(crate) fn a_parked_task_is_retried_by_the_id_that_it_had_before_its_context_
     loom.says(&format!("tasks retry {}", id.as_str().unwrap()), "Retried: 1.");
     provider.pay_until(&loom, "/player:bob/player:ada", 20);
 }
+
+pub(crate) fn the_node_goes_after_a_traveller_and_gives_no_orphan_to_a_namesake_unasked() {
+    let provider = Provider::start();
+    let (cluster, loom) = provider.cluster(Options { nodes: 1, ..Options::default() });
+    let listed = || loom.json("tasks")["tasks"][0]["id"].as_str().unwrap().to_owned();
+    let retry = |id: &str| {
+        let body = serde_json::json!({ "ids": [id] });
+        cluster.operator().post(&cluster.address(0), "/v1/tasks/retry", &body).unwrap()["found"].take()
+    };
+    let park = |gems: u32| {
+        join(&loom, "ada");
+        buy(&loom, ADA, gems);
+        provider.next_for(&gems.to_string()).answer(401);
+        loom.soon_says("tasks", "the provider said 401");
+        listed()
+    };
+    let id = park(20);
+    loom.says(r#"call / foster {"ward":"ada","guardian":"bob"}"#, "");
+    assert_eq!(retry(&id), 1);
+    provider.pay_until(&loom, "/player:bob/player:ada", 20);
+
+    park(30);
+    loom.says(r#"call / expel {"player":"ada"}"#, "");
+    join(&loom, "ada");
+    loom.soon_says("tasks", ".orphaned");
+    assert_eq!(retry(&listed()), 0);
+    loom.says(&format!("tasks retry {}", listed()), "Retried: 1.");
+}

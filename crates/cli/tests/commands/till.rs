@@ -62,6 +62,11 @@ impl Till {
     }
 
     #[event]
+    fn expel(&self, player: Name) {
+        self.players.delete(&player);
+    }
+
+    #[event]
     fn foster(&self, cx: &Cx<Self>, ward: Name, guardian: Name) {
         let parcel = self.players.detach(&ward, &cx.address().child::<Player>(&guardian)).unwrap();
         self.players.get_or_create(&guardian).take_in(parcel);

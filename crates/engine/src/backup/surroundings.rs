@@ -12,6 +12,7 @@ use crate::addressee::Journey;
 use crate::background::{Pending, Redirect};
 use crate::retry_records::{Imported, Known, sender_of};
 use crate::state::layout::{EXISTS, FOLLOW_UP, JOURNEY, Key, decode, encode};
+use crate::state::manifest::{MANIFEST, Manifest};
 
 /// Takes all parts of a backup, within the subtree and outside.
 pub struct Surroundings {
@@ -27,13 +28,15 @@ pub struct Surroundings {
     pub owners: BTreeMap<Path, u32>,
     /// The [`hallmarks`] of the root's owners.
     pub hallmarks: Vec<(u64, Path)>,
+    /// Whether `/` is among them, and has published shared tables.
+    pub has_tables: bool,
 }
 
 impl Surroundings {
     /// Those of the subtree at `root`.
     pub fn new(root: Path) -> Self {
         let (cells, pending, records, applied, owners) = Default::default();
-        Self { root, cells, pending, records, applied, owners, hallmarks: Vec::new() }
+        Self { root, cells, pending, records, applied, owners, hallmarks: Vec::new(), has_tables: false }
     }
 
     /// Whether a restore of the subtree at `root` needs this part.
@@ -47,13 +50,16 @@ impl Surroundings {
 
     /// Takes the next part.
     pub fn add(&mut self, part: &Part) -> Result<(), Rejection> {
-        let (Self { root, cells, pending, records, owners, hallmarks: marks, .. }, path) = (self, &part.context);
+        let (Self { root, cells, pending, records, owners, hallmarks: marks, has_tables, .. }, path) =
+            (self, &part.context);
         if !Self::needs(root, part) {
             return Ok(());
         }
         let mut fragments = fragments(part, &Extent::default())?;
         if path != root && path.contains(&*root) {
             marks.extend(hallmarks(part).into_iter().map(|mark| (mark, path.clone())));
+            let manifest = fragments.iter().find(|it| path.is_root() && it.key == &MANIFEST.prefix()[..]);
+            *has_tables |= manifest.is_some_and(|it| Manifest::from_cell(Some(it.value), 1).revision > 0);
             owners.extend(fragments.iter().find_map(|it| Some((path.clone(), version_in(it.key, it.value)?))));
         }
         fragments.retain(|it| match sender_of(it.key) {

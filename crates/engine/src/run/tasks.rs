@@ -1,15 +1,20 @@
 //! What runs do to the cells of tasks. The [part that schedules them](crate::background::Tasks) only reads those.
 
+use std::collections::BTreeSet;
+
 use loom_protocol::{Caller, Overload, Rejection, Role, Timeouts};
 
 use super::{Interrupt, Run, Scope};
-use crate::background::{StoredTask, TaskStep, caller_digest};
+use crate::background::{StoredTask, TaskStep, caller_digest, destinations_from};
 use crate::fair_share::fair_share;
 use crate::limits;
 use crate::message::Failure;
 use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, TASK_SHARE, read_counter};
 use crate::state::{Kind, Slot, Usage};
 use crate::task::{TaskKey, TaskRemedy};
+
+/// So many of an address's forwarding addresses are read for a task that is not there.
+const MOST_DEPARTURES: usize = 1024;
 
 impl Scope {
     /// Starts a task of this kind, if the event commits. `input` is MessagePack.
@@ -54,6 +59,7 @@ impl Scope {
     }
 
     /// Retries or discards parked tasks at an address, where no context need exist. The result is JSON.
+    /// Its `elsewhere` has the addresses to which the tasks that are not here may have gone.
     pub(super) fn remedy_tasks(&self, remedies: &[(TaskKey, TaskRemedy)], even_if_applied: bool) -> Vec<u8> {
         let (mut run, slot) = self.own_page();
         let cells = &run.state.pages[slot].cells;
@@ -68,11 +74,16 @@ impl Scope {
             );
             self.abort(Rejection::new("bad_request", why));
         }
+        let is_any_missing = remedies
+            .iter()
+            .any(|&(key, _)| [key.cell(), key.orphan_cell()].iter().all(|cell| cells.get(cell).is_none()));
+        let elsewhere =
+            BTreeSet::from_iter(destinations_from(cells).take(if is_any_missing { MOST_DEPARTURES } else { 0 }));
         let mut found = 0;
         for &(key, remedy) in remedies {
             found += usize::from(run.remedy_task(slot, key, remedy));
         }
-        format!(r#"{{"found":{found}}}"#).into_bytes()
+        serde_json::json!({ "found": found, "elsewhere": elsewhere }).to_string().into_bytes()
     }
 }
 

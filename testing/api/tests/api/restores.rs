@@ -606,7 +606,9 @@ fn a_restore_notes_no_further_stage_once_it_is_resumed_and_none_over_that_of_ano
     world.run("/town:a", backup::NOTE, progress(7, 0, "loading"));
     assert!(world.call::<IgnoredAny>("/town:a", backup::NOTE, progress(8, 0, "loading")).is_err());
     for run in [1, 2] {
-        assert_eq!(world.call("/town:a", "loom.restore.resume", ()), Ok(progress(7, run, "loading")));
+        let mut resumed = progress(7, run, "loading");
+        (resumed["is_in_place"], resumed["premises"]) = (json!(false), json!(null));
+        assert_eq!(world.call("/town:a", "loom.restore.resume", ()), Ok(resumed));
         assert!(world.call::<IgnoredAny>("/town:a", backup::NOTE, progress(7, run - 1, "waking")).is_err());
     }
     world.run("/town:a", backup::NOTE, progress(7, 2, "listing"));

@@ -174,7 +174,7 @@ impl<'a, W: Workload> Nemesis<'a, W> {
         let nodes = [self.any_node(), self.any_node()];
         if let Some(id) = self.random.any(self.simulation.operator.parked_tasks.iter().cloned()) {
             for node in nodes {
-                self.simulation.ask(node, "tasks/retry", json!({"ids": [id]}));
+                self.simulation.ask(node, "tasks/retry", json!({"ids": [id], "even_if_orphaned": true}));
             }
         }
         self.simulation.ask(nodes[0], "tasks", json!({"limit": 100}));

@@ -640,6 +640,7 @@ fn a_restore_that_has_not_ended_is_reported_and_what_it_has_loaded_is_kept() -> 
         restore: restore.clone(),
         stage: backup::Stage::Loading,
         is_in_place: false,
+        premises: None,
     };
     commit(&mut town, ANNEX, backup::NOTE, json!(Step::Of { by: restore.clone(), args: progress }))?;
     commit(&mut town, ANNEX, backup::IMPORT, json!(Import { stamp, at: None, parts, restore }))?;

@@ -208,6 +208,17 @@ fn renewed(key: &[u8], cell: &[u8], now_ms: u64) -> Option<Vec<u8>> {
     })
 }
 
+/// Where the contexts went that have lately left an address, the last to leave first.
+pub(crate) fn destinations_from(cells: &Cells) -> impl Iterator<Item = Path> {
+    let earlier = cells.scan(EARLIER_FORWARDINGS).flat_map(|(_, cell)| departures_in(cell)).map(|(left, _)| left);
+    cells
+        .get(FORWARDING)
+        .and_then(|cell| decode::<Forwarding>(cell).ok())
+        .into_iter()
+        .chain(earlier)
+        .map(|left| left.to)
+}
+
 /// The cells of an address's forwarding addresses, as if none had been left before `now_ms`.
 pub(crate) fn renewed_forwardings(cells: &Cells, now_ms: u64) -> Vec<(Key, Vec<u8>)> {
     let all = cells.get(FORWARDING).map(|cell| (FORWARDING, cell)).into_iter().chain(cells.scan(EARLIER_FORWARDINGS));

@@ -161,6 +161,12 @@ pub(crate) fn time_of_deletion(state: &mut State, slot: Slot) -> Option<u64> {
     (identity == identity_of(cells) && last.end.moved_to.is_none()).then_some(last.unix_ms)
 }
 
+/// Whether the context with this identity is still known to have been deleted at this address.
+pub(crate) fn was_deleted(cells: &Cells, identity: u64) -> bool {
+    let ends = cells.scan(END).filter_map(|(_, cell)| decode::<(Record, u64)>(cell).ok());
+    ends.filter(|(_, of)| *of == identity).last().is_some_and(|(record, _)| record.end.moved_to.is_none())
+}
+
 fn key(incarnation: u64) -> Key {
     join(&[END, &incarnation.to_be_bytes()])
 }

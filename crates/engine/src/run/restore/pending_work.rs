@@ -4,7 +4,7 @@
 //! the rest of the world has seen, and what the address has kept since may come of events that are now undone.
 
 use loom_protocol::Path;
-use loom_protocol::backup::{Extent, Import, Restore};
+use loom_protocol::backup::{self, Extent, Import, Restore};
 
 use crate::background::{
     Pending, StoredTask, Timer, dead_letter_of, doubt_about, restored_forwarding, shares_after_write, time_of_deletion,
@@ -28,12 +28,15 @@ pub(super) struct Undone {
     border: Path,
     /// When the backup was taken, if the command says.
     begun_ms: Option<u64>,
+    /// Whether another cluster has gone on from the backup too, where no deletion in this one has ended anything.
+    has_gone_on_elsewhere: bool,
 }
 
 impl Undone {
-    pub(super) fn by(import: &Import, is_in_place: bool) -> Self {
+    pub(super) fn by(import: &Import, event: &str) -> Self {
         Self {
-            border: if is_in_place { import.restore.extent.root.clone() } else { Path::root() },
+            border: if event == backup::IMPORT { Path::root() } else { import.restore.extent.root.clone() },
+            has_gone_on_elsewhere: event == backup::IMPORT_COPY_IN_PLACE,
             begun_ms: import.at,
         }
     }
@@ -46,6 +49,16 @@ impl Undone {
 impl Run {
     /// The cell with a mark, if it holds work that may have been done since. Every restored cell passes here.
     pub(super) fn marked(&mut self, slot: Slot, key: &[u8], cell: &[u8], undone: &Undone) -> Option<Vec<u8>> {
+        let here = self.marked_within(slot, key, cell, undone);
+        // A follow-up is marked whenever its sender was deleted.
+        if !undone.has_gone_on_elsewhere || key.starts_with(FOLLOW_UP) {
+            return here;
+        }
+        let elsewhere = Undone { border: Path::root(), ..*undone };
+        self.marked_within(slot, key, here.as_deref().unwrap_or(cell), &elsewhere).or(here)
+    }
+
+    fn marked_within(&mut self, slot: Slot, key: &[u8], cell: &[u8], undone: &Undone) -> Option<Vec<u8>> {
         let (border, now_ms) = (&undone.border, self.conditions.latest_ms);
         if key.starts_with(TIMER) {
             let deleted_ms = time_of_deletion(&mut self.state, slot).filter(|_| undone.is_in_place());
@@ -57,6 +70,7 @@ impl Run {
             Some(Pending::decode(cell).ok()?.undone(border, now_ms).encode())
         } else if key.starts_with(TASK) {
             let orphan = self.state.pages[slot].cells.get(&TaskKey::of_cell(key)?.orphan_cell());
+            let orphan = orphan.filter(|_| undone.is_in_place());
             // One that the deletion has left had not ended, unless it had before an earlier restore.
             let replay = orphan.map_or_else(|| self.replay_since_backup(undone), |it| StoredTask::decode(it).replay);
             let mut task = StoredTask::decode(cell);

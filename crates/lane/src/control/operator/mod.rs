@@ -8,6 +8,7 @@ mod error;
 mod forget;
 mod inspection;
 mod lost;
+mod pursuit;
 mod records;
 mod request;
 mod status;
@@ -35,6 +36,7 @@ use drain::Drain;
 use error::{ApiError, marked};
 use inspection::Target;
 use lost::Declaration;
+use pursuit::Pursuit;
 use records::{Consultation, Wish};
 use request::Request;
 use status::Survey;
@@ -88,8 +90,9 @@ enum Work {
     /// With the reason why the upgrade failed, once that has made it fall back to the stored state.
     Inspect(Target, AdminOp, Option<String>, OpState),
     Move(Path, String, OpState),
-    /// For dead letters, or for parked tasks.
+    /// For dead letters.
     Remedy(Path, AdminOp, OpState),
+    Tasks(Pursuit, AdminOp, OpState),
     Drain(Drain),
     Lost(Declaration),
     Consult(Consultation),
@@ -155,7 +158,11 @@ impl OperatorApi {
         // The task may have run out of time meanwhile.
         let work = self.tasks.get_mut(&task_id).map(|task| &mut task.work);
         if let Some(
-            Work::Where(_, state) | Work::Inspect(.., state) | Work::Move(.., state) | Work::Remedy(.., state),
+            Work::Where(_, state)
+            | Work::Inspect(.., state)
+            | Work::Move(.., state)
+            | Work::Remedy(.., state)
+            | Work::Tasks(.., state),
         ) = work
         {
             if matches!(&outcome, Outcome::Error(error) if error.code.is_retryable()) {
@@ -361,7 +368,8 @@ impl OperatorApi {
                 (Work::Remedy(sender, AdminOp::DeadLetters { numbers, remedy }, OpState::ToSend), MOVE_LIMIT)
             }
             Request::Tasks { context, remedies, even_if_applied } => {
-                (Work::Remedy(context, AdminOp::Tasks(remedies, even_if_applied), OpState::ToSend), MOVE_LIMIT)
+                let pursuit = Pursuit::new(context, remedies.len());
+                (Work::Tasks(pursuit, AdminOp::Tasks(remedies, even_if_applied), OpState::ToSend), MOVE_LIMIT)
             }
             Request::Drain(name) => {
                 let node = running_node(directory, &name)?;
@@ -485,6 +493,13 @@ impl Task {
             },
             Work::Move(context, _, state) => state.result(context)?.map(|(_, body)| body),
             Work::Remedy(sender, op, state) => send_once(state, sender, op.clone())?.map(|(_, body)| body),
+            Work::Tasks(pursuit, op, state) => loop {
+                let Some((_, answer)) = send_once(state, pursuit.address(), op.clone())? else { break None };
+                match pursuit.take(&answer)? {
+                    None => *state = OpState::ToSend,
+                    body => break body,
+                }
+            },
             Work::Drain(drain) => {
                 let node = running_node(directory, &name_of(directory, drain.node))?;
                 drain.advance(now, task_id, node, directory, effects)?

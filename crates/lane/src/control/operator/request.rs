@@ -271,7 +271,9 @@ impl Arguments<'_> {
     fn tasks(&self, remedy: TaskRemedy) -> Result<Request, ApiError> {
         let wrong = || ApiError::bad_request(format!("`ids` must list 1 to {MAX_LIST} tasks of one context"));
         let ids = self.0["ids"].as_array().filter(|ids| ids.len() as u64 <= MAX_LIST).ok_or_else(wrong)?;
-        let remedies = ids.iter().map(|id| remedy.for_id(id.as_str().unwrap_or_default()));
+        // Another context may be at a deleted one's address by now, and would get its result.
+        let adopts = self.0["even_if_orphaned"] == true;
+        let remedies = ids.iter().map(|id| id.as_str().filter(|_| adopts).map_or(remedy, |id| remedy.for_id(id)));
         let ids = ids.iter().map(task_ref).collect::<Result<Vec<_>, _>>()?;
         let context = within_limit("ids", ids.first().ok_or_else(wrong)?.context.clone())?;
         if ids.iter().any(|id| id.context != context) {
