@@ -714,6 +714,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [lost-1: `loom lost` refused a name that no node had saved](bugs/6e0c0c2c-lost-1-a-name-that-nobody-saved.md)
 - [copies-2: a copy on its stopped original's machine made the original look old](bugs/6e0c0c2c-copies-2-a-copy-on-its-originals-machine.md)
 - [rejoin-1: a shard waits with one full, one rebooted and one dead follower](bugs/6e0c0c2c-rejoin-1-full-rebooted-and-dead.md)
+- [vanishing-1: a test demanded a restart where a rebuild was right](bugs/6e0c0c2c-vanishing-1-a-test-that-demanded-a-restart.md)
 - [group-5: a revived cluster did not stop beside the real one](bugs/6e0c0c2c-group-5-a-revival-that-does-not-stop.md)
 - [flaky-1: a test took a dropped socket for closed](bugs/6e0c0c2c-flaky-1-a-closed-socket-that-was-still-open.md)
 - [shift-1: a restore asks about its owners only at its start](bugs/6e0c0c2c-shift-1-owners-change-during-a-restore.md)

@@ -33,11 +33,16 @@ fn a_node_whose_files_are_removed_fetches_its_replicas_again() {
         |data| fs::rename(data, data.with_extension("moved")).unwrap(),
         |data| files(data, "seg").iter().for_each(|segment| drop(fs::remove_file(segment))),
     ];
-    for mishap in mishaps {
+    for (mishap, may_a_read_notice) in mishaps.into_iter().zip([false, true]) {
         let mut fixture = counted(3);
         mishap(&fixture.cluster.data_directory(0));
-        eventually("the node to restart itself", || fixture.log(0).matches(" started ").count() == 2);
-        assert!(fixture.log(0).contains("data files have vanished"));
+        // A read that comes before the node's next look at its files has the replica rebuilt, with no restart.
+        eventually("the node to notice", || {
+            let log = fixture.log(0);
+            let has_restarted = log.matches(" started ").count() == 2 && log.contains("data files have vanished");
+            let is_rebuilt = log.contains(" is missing") && log.contains("damaged data was set aside");
+            has_restarted || may_a_read_notice && is_rebuilt
+        });
         fixture.cluster.await_health().unwrap();
         eventually("new segments", || !files(&fixture.cluster.data_directory(0), "seg").is_empty());
 
