@@ -95,19 +95,33 @@ pub struct SetAside {
 }
 
 /// Work that would hold a lane up: reading, unpacking, sorting or freeing.
-pub struct SideJob(Box<Work>);
+pub struct SideJob {
+    work: Box<Work>,
+    gives_way: bool,
+}
 
 type Work = dyn FnOnce(&dyn Reader) + Send;
 
 impl SideJob {
     /// The side job that does `work`.
     pub fn new(work: impl FnOnce(&dyn Reader) + Send + 'static) -> Self {
-        Self(Box::new(work))
+        Self { work: Box::new(work), gives_way: false }
+    }
+
+    /// Sets whether it [gives way](Self::gives_way).
+    #[must_use]
+    pub fn giving_way_if(self, gives_way: bool) -> Self {
+        Self { gives_way, ..self }
+    }
+
+    /// Whether it should get little of a core that a lane wants too, since no call waits for it.
+    pub fn gives_way(&self) -> bool {
+        self.gives_way
     }
 
     /// Does the work, on the caller's thread.
     pub fn run(self, reader: &dyn Reader) {
-        self.0(reader);
+        (self.work)(reader);
     }
 }
 

@@ -30,6 +30,17 @@ impl SideJobs {
         shard: ShardId,
         work: impl FnOnce(&dyn Reader, &dyn Fn() -> bool) -> T + Send + 'static,
     ) -> Pending<T> {
+        self.submit_giving_way_if(false, disk, shard, work)
+    }
+
+    /// The same for work that may [give way](SideJob::gives_way).
+    pub(crate) fn submit_giving_way_if<T: Send + 'static>(
+        &self,
+        gives_way: bool,
+        disk: &dyn Disk,
+        shard: ShardId,
+        work: impl FnOnce(&dyn Reader, &dyn Fn() -> bool) -> T + Send + 'static,
+    ) -> Pending<T> {
         let (result, steps) = (Arc::new(Mutex::new(None)), Arc::new(AtomicU64::new(0)));
         self.0.borrow_mut().push(OpenJob { steps: steps.clone(), seen_steps: 0, waiting_since: None });
         let slot = Arc::downgrade(&result);
@@ -43,7 +54,7 @@ impl SideJobs {
                 }
             }
         };
-        disk.submit_side_job(shard, SideJob::new(side_job));
+        disk.submit_side_job(shard, SideJob::new(side_job).giving_way_if(gives_way));
         Pending(result)
     }
 

@@ -151,12 +151,13 @@ impl Replica {
         Some(CutPages { shard: self.shard, segments: cut.segments.clone(), tail, pages: None })
     }
 
-    /// Has `work` done away from the lane. A completion of the disk follows.
+    /// Has `work` that no call waits for done away from the lane. A completion of the disk follows.
     pub fn submit_side_job<T: Send + 'static>(
         &self,
         work: impl FnOnce(&dyn Reader) -> T + Send + 'static,
     ) -> Pending<T> {
-        self.side_jobs.submit(&*self.host.disk, self.shard, |reader, _| work(reader))
+        self.side_jobs
+            .submit_giving_way_if(self.host.budget.is_busy(), &*self.host.disk, self.shard, |reader, _| work(reader))
     }
 
     pub(super) fn apply_cut(&mut self, now: Moment, entry: Position, mark: CutMark) {
