@@ -42,6 +42,23 @@ fn an_open_intent_keeps_its_context_from_moving_but_not_from_serving() -> Verdic
 }
 
 #[test]
+fn a_moves_reported_pause_includes_the_time_for_which_it_keeps_events_across_shards_out() -> Verdict {
+    let mut stage = stage()?;
+    hold_all!(stage, BetweenShards::Chunk(chunk) if chunk.is_last());
+    let request = ask_to_move(&mut stage, GATEWAY, 1, SPARE);
+    stage.await_held()?;
+    let journey = stage.send(travel(0, 0, 1));
+    stage.run_for(ms(150))?;
+    assert!(stage.outcome(journey).is_none());
+    stage.release_all();
+    assert!(committed(&stage.reply(journey)?));
+    stage.run_until("the move's end", |stage| stage.answer(request).is_some())?;
+    let pause_ms = stage.answer(request).unwrap().body["pause_ms"].as_f64().unwrap();
+    assert!((150.0..200.0).contains(&pause_ms), "{pause_ms} ms");
+    stage.finish()
+}
+
+#[test]
 fn a_destination_serves_only_on_the_sources_committed_decision() -> Verdict {
     let mut stage = stage()?;
     let source = stage.shard_of(look(0))?;
