@@ -341,6 +341,21 @@ fn a_side_job_reads_what_the_lane_does() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn only_a_side_job_that_gives_way_has_a_lower_priority_than_its_lane() {
+    let niceness = || rustix::process::getpriority_process(None).unwrap();
+    let machine = used_machine(1);
+    let node = machine.start();
+    let found = [false, true].map(|gives_way| {
+        let (sender, found) = std::sync::mpsc::channel();
+        let side_job = SideJob::new(move |_| sender.send(niceness()).unwrap());
+        node.disk.submit_side_job(SHARD, side_job.giving_way_if(gives_way));
+        found.recv().unwrap()
+    });
+    assert_eq!(found, [niceness(), (niceness() + 10).min(19)]);
+}
+
+#[test]
 fn an_unreadable_store_costs_only_its_own_replica() {
     let (machine, other) = (Machine::new(), ShardId(0x200));
     let node = machine.start();

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use loom_replica::CommandError;
+use loom_replica::{CommandError, Settings};
 use loom_units::Moment;
 
-use crate::world::{World, id};
+use crate::world::{World, id, small_settings};
 
 /// Whether one more write is confirmed within ten seconds.
 fn writes_in_time(world: &mut World) -> bool {
@@ -59,6 +59,33 @@ fn a_follower_whose_page_store_hangs_holds_up_no_write() {
 #[test]
 fn a_leader_whose_page_store_hangs_makes_way() {
     assert_eq!(first_stuck_write(0), None, "nothing is confirmed from this write on");
+}
+
+#[test]
+fn a_checkpoint_gives_way_to_a_busy_lane_until_it_falls_behind() {
+    let next_job_gives_way = |world: &mut World| {
+        world.run_until("a side job", |world| !world.nodes[0].disk.side_jobs.borrow().is_empty());
+        let disk = &world.nodes[0].disk;
+        let side_job = disk.side_jobs.borrow_mut().pop_front().unwrap();
+        let gives_way = side_job.gives_way();
+        side_job.run(&**disk);
+        gives_way
+    };
+    for (cpu_use, expected) in [(0.1, [false, false]), (0.6, [true, false])] {
+        let mut world = World::five_with(Settings { message_bytes: 100, ..small_settings() });
+        world.write(200);
+        world.settle();
+        world.run_until("the checkpoint's end", |world| !world.replica(0).is_checkpointing());
+        world.run_until("no side job", |world| world.nodes[0].disk.side_jobs.borrow().is_empty());
+        world.nodes[0].disk.budget.borrow().set_cpu_use(cpu_use);
+        world.nodes[0].side_jobs_wait_until = Moment::NEVER;
+        world.run_until("a full tail", |world| {
+            (0..10).for_each(|_| world.propose(0));
+            world.replica(0).is_tail_full()
+        });
+        assert_eq!([(); 2].map(|()| next_job_gives_way(&mut world)), expected);
+        assert!(world.replica(0).is_checkpointing());
+    }
 }
 
 #[test]
