@@ -672,6 +672,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [tables-4: a cursor into expired records of format 8 is believed](bugs/6e0c0c2c-tables-4-old-cursor-into-expired-records.md)
 - [time-5: a node on probation stayed idle beside overloaded ones](bugs/6e0c0c2c-time-5-idle-on-probation.md)
 - [time-6: the move of a region that had spread overloaded its lane](bugs/6e0c0c2c-time-6-a-move-with-many-holes.md)
+- [time-7: a checkpoint took half of a busy lane's core](bugs/6e0c0c2c-time-7-checkpoints-took-half-a-core.md)
+- [narrow-6, narrow-8: a move's reported pause, and moves during an upgrade](bugs/6e0c0c2c-narrow-6-a-moves-reported-pause.md)
 - [tolerates-1: `tolerates` rose before a removal was flushed](bugs/6e0c0c2c-tolerates-1-rises-too-early.md)
 - [types-11: items that depend on each other took quadratic time](bugs/6e0c0c2c-types-11-dependent-items.md)
 - [types-13: draining a queue ended its node](bugs/6e0c0c2c-types-13-draining-a-queue.md)

@@ -2,7 +2,7 @@
 
 2027-01-09 · nodes, moves and balancing · current
 
-**These bugs are open.** `scenarios/busy-evening.toml` shows them on one machine. Two causes are fixed: [probation](6e0c0c2c-time-5-idle-on-probation.md), and [a move with many holes](6e0c0c2c-time-6-a-move-with-many-holes.md).
+**These bugs are open.** `scenarios/busy-evening.toml` shows them on one machine. Three causes are fixed: [probation](6e0c0c2c-time-5-idle-on-probation.md), [checkpoints](6e0c0c2c-time-7-checkpoints-took-half-a-core.md), and [a move with many holes](6e0c0c2c-time-6-a-move-with-many-holes.md).
 
 ## How it showed
 A model played 9a5f1701 on seven pinned nodes, with data in memory. The host withheld up to 30% of their time. `--log loom_lane::control::balance=trace` gave each lane's time. Each row is one run.
@@ -49,6 +49,24 @@ A model played 9a5f1701 on seven pinned nodes, with data in memory. The host wit
 Eight more rounds switched single changes off, on the branch `time-switches`. Their scales of 2.4 and 2.9 overloaded that machine before any fault, so all sixteen evenings collapsed, and say nothing.
 Beside them `festival-kill` had these slowest bystanders, in order: all off 2,327 ms; all on 1,343; without the niceness 963; without the copying's share 557; all off 116; all on 124; without the queue 239; with the forecast 157. The order explains more than the switches do.
 
+## The second attempt: one change at a time
+The second cause was mended first. In the traces after that, each long wait began when a lane at a load of 0.8 to 1 began to shed. A guest that had got 22,000 of its 24,000 events/s then got 5,000, for 4 to 7 s.
+Copying two regions cost about as much as four seconds of their calls, and brought no relief until it had ended. Once, the moves seem to have been called off after 4 s, and begun again.
+
+Four more changes were each added to that fix alone, at a scale of 1.4. They are switches on the branch `time-experiments`. Three clusters ran at a time: the first two rows together, and then the last three.
+The host grew quieter from round to round, and an event's cost fell from 35 to 27 µs. That explains more than any switch, so **none was merged.**
+
+| | longest wait, s | slowest bystander, s | passed |
+| --- | --- | --- | --- |
+| the fix alone | 28, 8.6, 4.1 | 11.8, 0.7, 1.1 | 0 |
+| Copying gets only what the load exceeds 0.9 by | 43, 18.9, 4.6 | 6.1, 12.9, 0.3 | 1 |
+| The queue's target is 250 ms, and a guest's 500 | 17, 7.4, 1.0 | 11.1, 2.7, 0.2 | 0 |
+| A lane with a guest sheds down to 0.72, not 0.55 | 8.2, 6.1, 3.9 | 5.3, 0.6, 0.3 | 1 |
+| Large subtrees leave one at a time | 8.4, 10.4, 3.5 | 4.4, 0.6, 0.2 | 0 |
+
+On another machine, at 1.5 and without the backup, the second row had a wait of 15.9 s, and the third of 10.9 s.
+
 ## What to try next
-- Measure each change by itself at a scale of 1.5.
+- Shedding less beside a guest is the only row that kept `waits` in all rounds. Play it side by side with the fix alone.
+- Count the moves that are called off after their copy has been made, and find out why.
 - Give the turns at a full connection to the oldest calls, for half of the time, as a shard's queue does. That is a change to every client, and the only one here that would remove the first cause.
