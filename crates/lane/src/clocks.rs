@@ -215,10 +215,25 @@ impl Clocks {
         unix_ms(if self.agreed - self.ceiling >= TOLERANCE { self.ceiling } else { self.agreed }, now)
     }
 
+    /// How much later than [`Self::for_clients`] it is by another node's clock, or by this one's against another's, while nothing
+    /// tells which is right. A token that ends within this may have expired.
+    #[inline]
+    pub(crate) fn dispute_ms(&self) -> u64 {
+        if self.is_confirmed || self.readings.is_empty() {
+            0
+        } else {
+            (self.ceiling - self.agreed).max(0) as u64 / 1000
+        }
+    }
+
     /// How far the true time may be from the cluster's.
     pub(crate) fn uncertainty(&self) -> Uncertainty {
         let whole_ms = |micros: Offset| (micros.max(0) as u64).div_ceil(1000);
-        Uncertainty { earlier_ms: whole_ms(self.agreed - self.earliest), later_ms: whole_ms(self.latest - self.agreed) }
+        Uncertainty {
+            earlier_ms: whole_ms(self.agreed - self.earliest),
+            later_ms: whole_ms(self.latest - self.agreed),
+            is_guess: !self.is_confirmed,
+        }
     }
 }
 
@@ -281,6 +296,24 @@ mod tests {
                     assert_eq!(after(&[(20, &errors), (11, &right)]), [0; 3], "{errors:?}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn tokens_are_in_dispute_only_between_two_clocks_that_have_never_agreed() {
+        let dispute = |phases: &[&[i64]]| {
+            let start = Now { moment: Moment(0), unix_ms: (START_MS + phases[0][0]) as u64 };
+            let (mut clocks, mut ms) = (Clocks::new(start), 0);
+            for errors in phases {
+                pass(&mut clocks, &mut ms, 11, errors);
+            }
+            clocks.dispute_ms() as i64
+        };
+        for error in [-DAY, DAY] {
+            assert_eq!([dispute(&[&[error, 0]]), dispute(&[&[0, error]])], [DAY; 2]);
+            assert_eq!(dispute(&[&[error, 0], &[error, 0, 0]]), 0);
+            assert_eq!(dispute(&[&[0, 0], &[error, 0]]), 0);
+            assert_eq!(dispute(&[&[0], &[error]]), 0);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::cell::OnceCell;
 use std::fmt::{self, Debug};
-use std::io::IsTerminal;
+use std::io::{self, IsTerminal, Write};
 use std::panic::PanicHookInfo;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -36,7 +36,7 @@ pub(crate) fn start(args: &NodeArgs) -> anyhow::Result<()> {
     stdio::start().context("can't start the log; check the node's limits on threads, open files and memory")?;
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
     let _already_set = if args.log_json == Some(true) {
-        log.json().flatten_event(true).try_init()
+        log.json().flatten_event(true).with_writer(|| JsonLines(io::stderr())).try_init()
     } else {
         log.with_ansi(is_terminal).fmt_fields(debug_fn(write_field).delimited(" ")).try_init()
     };
@@ -57,6 +57,26 @@ fn write_field(line: &mut Writer<'_>, field: &Field, value: &dyn Debug) -> fmt::
 
 fn on_one_line(text: &str) -> String {
     text.chars().map(|it| if it.is_control() { it.escape_default().to_string() } else { it.to_string() }).collect()
+}
+
+/// Takes whole lines of JSON, and escapes the control characters that JSON lets stand. They can only be within strings.
+struct JsonLines<W>(W);
+
+impl<W: Write> Write for JsonLines<W> {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let mut escaped = String::with_capacity(line.len());
+        for character in String::from_utf8_lossy(line).chars() {
+            match character {
+                '\u{7f}'..='\u{9f}' => escaped += &format!("\\u{:04x}", u32::from(character)),
+                _ => escaped.push(character),
+            }
+        }
+        self.0.write_all(escaped.as_bytes()).map(|()| line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
 }
 
 /// The library takes a word that is no level for a module's name, and then logs nothing else.
@@ -123,4 +143,14 @@ impl Throttle {
         self.skipped.fetch_add(1, Relaxed);
         None
     }
+}
+
+#[test]
+fn a_line_of_json_keeps_a_players_text_without_any_control_character() {
+    let text = String::from_iter('\0'..='\u{200}');
+    let mut log = JsonLines(Vec::new());
+    log.write_all(&serde_json::to_vec(&text).unwrap()).unwrap();
+    let line = String::from_utf8(log.0).unwrap();
+    assert!(!line.contains(char::is_control), "{line:?}");
+    assert_eq!(serde_json::from_str::<String>(&line).unwrap(), text);
 }

@@ -7,9 +7,10 @@ then returns. In each control the clock is right.
 import contextlib
 import time
 
+from checks import clients_lab
 from checks.tally_clients import deed
 from checks.wrong_clock import environment, shift_clock
-from lab import Cluster, check, outcome, poll, require
+from lab import Cluster, check, now_ms, outcome, poll, require
 
 DAY_S = 86_400
 HALL, FEED = "/hall:a", "/loom.feed:lines"
@@ -84,3 +85,36 @@ def chime_slow_clock_voids_a_ban(control):
         token = cluster.token("mallory", "server")
         answers = [outcome(cluster.call(HALL, "count", token=token, node=node)) for node in cluster.nodes]
     return all(answer == "unauthorized" for answer in answers), f"the banned subject got {answers}"
+
+
+@check
+def chime_slow_clock_admits_an_expired_token(control: bool) -> tuple[bool, str]:
+    """A token that expired an hour ago is sent to the node whose clock is two hours behind. It must be turned away."""
+    with world() as cluster, clock_behind(cluster, 0 if control else 7200):
+        token = clients_lab.token(cluster, "mallory", "server", life=-3600)
+        call = {"to": HALL, "event": "count", "args": {}}
+        is_refused = poll(lambda: cluster.http(0, "/v1/call", call, token)[0] in (401, 503), 5)
+        code = cluster.http(0, "/v1/call", call, token)[0]
+    return bool(is_refused) and code in (401, 503), f"the expired token got {code}"
+
+
+@check
+def chime_fast_clock_lengthens_no_ban(control: bool) -> tuple[bool, str]:
+    """A ban of an hour is answered by a node that has restarted with its clock a day ahead, and hears only one other.
+    Once the third is back, the ban must end an hour after it began."""
+    with world() as cluster:
+        token = clients_lab.token(cluster, "olga", "operator", life=3 * DAY_S)
+        cluster.stop(2)
+        cluster.stop(0)
+        shift_clock(cluster, 0, 0 if control else DAY_S)
+        cluster.start(0)
+        require(poll(lambda: cluster.http(0, "/v1/bans", None, token)[0] == 200, 20), "n0 does not answer")
+        began = now_ms()
+        code, answer = cluster.http(0, "/v1/bans", {"subject": "mallory", "seconds": 3600}, token)
+        require(code == 200, f"the ban was refused: {answer}")
+        cluster.start(2)
+
+        def minutes() -> list[int]:
+            return [round((ban["until"] - began) / 60_000) for ban in cluster.http(1, "/v1/bans")[1].get("bans", [])]
+
+        return bool(poll(lambda: minutes() == [60], 20)), f"the ban lasts for {minutes()} minutes"

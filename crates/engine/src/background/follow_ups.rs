@@ -450,7 +450,7 @@ impl FollowUps {
                     return Some(Report { sender: id.sender.clone(), key, undelivered });
                 }
                 Some(new) => {
-                    pending.chase.note_redirect(core.now.unix_ms);
+                    pending.chase.note_redirect(core.beginning_ms());
                     pending.redirect = Some(new);
                     core.state.write(slot, Write::Put(&key, &pending.encode()));
                 }

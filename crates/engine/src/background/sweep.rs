@@ -16,6 +16,7 @@ use super::outputs::ageing::life_of_outputs;
 use super::outputs::incarnations::Incarnations;
 use super::outputs::{Outputs, has_full_chunks};
 use crate::core::{Core, Growth};
+use crate::lifetime::SLIGHT_MS;
 use crate::retry_records::{Effort, Reclaimer};
 use crate::state::layout::{
     CLIENT, DORMANT, EARLIER_FORWARDINGS, END, FORWARDING, RECORD_POINTER, SENDER, SWEEP_PAGE, decode, encode,
@@ -76,14 +77,20 @@ impl Progress {
     /// Takes a reading, and returns the Unix ms before which both clocks say that a window has passed.
     fn cutoff(&mut self, unix_ms: u64, window: Duration) -> u64 {
         let age = |&(then, _): &(Duration, u64)| self.led.saturating_sub(then);
-        if self.readings.back().is_none_or(|last| age(last) >= window / 16) {
+        if self
+            .readings
+            .back()
+            .is_none_or(|last| age(last) >= window / 16 || unix_ms.saturating_add(SLIGHT_MS) < last.1)
+        {
             self.readings.push_back((self.led, unix_ms));
         }
         while self.readings.get(1).is_some_and(|second| age(second) >= window) {
             self.readings.pop_front();
         }
         let old_enough = self.readings.front().filter(|first| age(first) >= window);
-        old_enough.map_or(0, |&(_, then_ms)| then_ms.min(unix_ms.saturating_sub(window.as_millis() as u64)))
+        // What was dated while the time was behind is younger than its date says.
+        let dates = self.readings.iter().map(|&(_, then_ms)| then_ms);
+        old_enough.map_or(0, |_| dates.fold(unix_ms.saturating_sub(window.as_millis() as u64), u64::min))
     }
 }
 
@@ -298,4 +305,17 @@ fn has_what_expires(core: &mut Core, slot: Slot) -> bool {
     kinds.iter().any(|kind| core.state.pages[slot].cells.scan(kind).next().is_some())
         || succession::will_expire(&core.state.pages[slot].cells, &core.state.pages[slot].path)
         || has_full_chunks(core, slot)
+}
+
+#[test]
+fn what_a_slow_clock_has_dated_is_kept_for_a_whole_window() {
+    let (mut progress, window) = (Progress::default(), Duration::from_secs(600));
+    let true_ms = |second: u64| 1_800_000_000_000 + second * 1000;
+    let slow_ms = true_ms(1000) - 86_400_000;
+    for second in 0..1700 {
+        progress.led = Duration::from_secs(second);
+        let cutoff = progress.cutoff(if second == 1000 { slow_ms } else { true_ms(second) }, window);
+        assert!(!(1000..1600).contains(&second) || cutoff <= slow_ms, "forgotten at {second}");
+        assert!(second < 1650 || cutoff > true_ms(1000), "still kept at {second}");
+    }
 }

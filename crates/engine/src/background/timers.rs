@@ -15,6 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::postponed::{Postponed, Work};
 use crate::core::Core;
+use crate::lifetime::SLIGHT_MS;
 use crate::message::EventFacts;
 use crate::replay::Replay;
 use crate::state::layout::{DORMANT, FOLLOW_UP, Key, TIMER, TIMER_INDEX_PAGES, decode, join};
@@ -25,8 +26,6 @@ const BUCKETS_AHEAD: u64 = 2;
 /// How many buckets are listed in one turn, and how many entries of a bucket are taken in.
 const BUCKETS_PER_TURN: usize = 1024;
 const ENTRIES_PER_TURN: usize = 4096;
-/// Clocks that differ by no more than this may be the same one, heard late. A timer simply goes by the later.
-const SLIGHT_MS: u64 = 2000;
 /// Up to so many failed periods are told at once, so that a slow timer has made them up one period after a fix.
 const FEW_PERIODS: u64 = 16;
 

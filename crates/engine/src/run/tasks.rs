@@ -26,7 +26,7 @@ impl Scope {
         let orphaned = read_counter(run.state.pages[slot].cells.get(ORPHANED_TASK_BYTES)).unwrap_or(0);
         run.check_total(orphaned < limits::ORPHANED_TASK_BYTES, "ORPHANED_TASK_BYTES");
         let mut task =
-            StoredTask::new(kind, input, run.job.facts.time_ms).started_for(caller_digest(&run.job.facts.caller));
+            StoredTask::new(kind, input, run.job.facts.dates()).started_for(caller_digest(&run.job.facts.caller));
         if run.job.facts.replay.is_some() {
             (task.replay, task.may_be_applied) = (run.job.facts.replay.clone(), true);
             task =
@@ -145,13 +145,13 @@ impl Run {
 
     /// False if there is no such parked task, or no context to retry it for.
     fn remedy_task(&mut self, slot: Slot, key: TaskKey, remedy: TaskRemedy) -> bool {
-        let now_ms = self.job.facts.time_ms;
+        let now = self.job.facts.dates();
         if let Some(stored) = self.copy_of(slot, &key.cell()) {
             let task = StoredTask::decode(&stored);
             match remedy {
                 _ if !task.is_parked() => return false,
                 TaskRemedy::Retry | TaskRemedy::Adopt => {
-                    self.write(slot, Kind::Put, &key.cell(), &task.unpark(now_ms).encode())
+                    self.write(slot, Kind::Put, &key.cell(), &task.unpark(now).encode())
                 }
                 TaskRemedy::Discard => self.remove_task(slot, key, &task),
             }
@@ -162,7 +162,7 @@ impl Run {
             if remedy == TaskRemedy::Retry || self.copy_of(slot, EXISTS).is_none() {
                 return false;
             }
-            let task = StoredTask::decode(&orphan).unpark(now_ms);
+            let task = StoredTask::decode(&orphan).unpark(now);
             self.count_task(slot, &task);
             self.write(slot, Kind::Put, &key.cell(), &task.encode());
         }

@@ -7,7 +7,7 @@
 use std::any::TypeId;
 use std::ops::Bound;
 
-use loom_engine::{CallKind, Collection, End, FactChunk, FieldId, Placement, Scope, Timer};
+use loom_engine::{CallKind, Collection, Dates, End, FactChunk, FieldId, Placement, Scope, Timer};
 use loom_protocol::facts::{ACK, APPEND, KIND, Place, READ};
 use loom_protocol::schema::Keeping;
 use loom_protocol::{CallError, ErrorCode, Path, Payload, is_name};
@@ -72,6 +72,9 @@ struct Segment {
     bytes: u64,
     begun_ms: u64,
     ended_ms: u64,
+    /// `ended_ms` by the later clock, if the clocks disagreed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    later_ended_ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -184,12 +187,12 @@ struct Archive<'a> {
 
 impl Archive<'_> {
     fn append(&self, chunk: &[u8]) {
-        let (now_ms, Totals { next, bytes }) = (self.scope.now_ms(), self.totals());
+        let ((now_ms, later_ms), Totals { next, bytes }) = (self.scope.dates().to_stored(), self.totals());
         let span_ms = self.policy.map_or(u64::MAX, |policy| policy.ms / SEGMENTS_PER_KEEP);
-        let has_capacity =
-            |last: &Segment| last.bytes < SEGMENT_BYTES && now_ms.saturating_sub(last.begun_ms) < span_ms;
+        let has_capacity = |last: &Segment| last.bytes < SEGMENT_BYTES && now_ms.abs_diff(last.begun_ms) < span_ms;
         let open = self.segment(Bound::Unbounded, End::Back).filter(has_capacity);
-        let mut segment = open.unwrap_or(Segment { first: next, bytes: 0, begun_ms: now_ms, ended_ms: now_ms });
+        let mut segment =
+            open.unwrap_or(Segment { first: next, bytes: 0, begun_ms: now_ms, ended_ms: now_ms, later_ended_ms: None });
         let is_new = segment.bytes == 0;
         if is_new {
             self.create_if_missing();
@@ -202,6 +205,7 @@ impl Archive<'_> {
         self.ask(&segment, &Errand::Put { end, chunk: chunk.to_vec().into() });
         segment.bytes += chunk.len() as u64;
         segment.ended_ms = segment.ended_ms.max(now_ms);
+        segment.later_ended_ms = segment.later_ended_ms.max(later_ms);
         Cell::new(self.scope, SEGMENTS, &segment.first.to_be_bytes()).write(&segment);
         Cell::new(self.scope, TOTALS, &[]).write(&Totals { next: end, bytes: bytes + chunk.len() as u64 });
         if is_new {
@@ -212,7 +216,7 @@ impl Archive<'_> {
     /// Only the timer deletes by age, and only the segment that it was set for. It fires when most clocks have reached its time.
     fn trim(&self) {
         let oldest = self.oldest();
-        self.delete_while(|segment, due_ms| segment.first == oldest && due_ms <= self.scope.now_ms());
+        self.delete_while(|segment, left_ms| segment.first == oldest && left_ms == 0);
     }
 
     /// Deletes the oldest segments while the feed is too large or they are `overdue`, and sets the timer for the next.
@@ -220,8 +224,10 @@ impl Archive<'_> {
         let Some(policy) = self.policy else { return };
         for deleted in 0..=MAX_DELETED {
             let Some(segment) = self.segment(Bound::Unbounded, End::Front) else { return };
-            let (Totals { next, bytes }, due_ms) = (self.totals(), segment.ended_ms.saturating_add(policy.ms));
-            let is_kept = !is_overdue(&segment, due_ms) && bytes - segment.bytes < policy.bytes.max(1);
+            let ended = Dates::from_stored(segment.ended_ms, segment.later_ended_ms);
+            let left_ms = ended.left_ms(policy.ms, self.scope.dates());
+            let (Totals { next, bytes }, due_ms) = (self.totals(), self.scope.now_ms().saturating_add(left_ms));
+            let is_kept = !is_overdue(&segment, left_ms) && bytes - segment.bytes < policy.bytes.max(1);
             if is_kept || deleted == MAX_DELETED {
                 if due_ms < u64::MAX {
                     self.scope.set_timer(TRIM, &Timer::once(due_ms, TRIM, vec![EMPTY_MAP]));

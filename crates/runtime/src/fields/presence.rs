@@ -269,8 +269,7 @@ fn forgetting(id: &Name) -> String {
 
 fn set_timer(scope: &Scope, name: &str, wait: Duration, method: &str, visit: &Visit) {
     let args = encode(&Which { visit: visit.id.clone(), name: Some(visit.name.clone()) });
-    let due = scope.now_ms().saturating_add(wait.as_millis() as u64);
-    scope.set_timer(name, &loom_engine::Timer::once(due, method, args));
+    scope.set_timer_after(name, wait.as_millis() as u64, loom_engine::Timer::once(0, method, args));
 }
 
 /// What an `#[on_join]` method may return.

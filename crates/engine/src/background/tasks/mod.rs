@@ -30,6 +30,7 @@ use super::postponed::{Postponed, Work};
 use crate::addressee::Journey;
 use crate::core::Core;
 use crate::fair_share::fair_share;
+use crate::lifetime::Dates;
 use crate::limits;
 use crate::scheduling::time_slice::SLICE;
 use crate::state::layout::TASK_INDEX_PAGE;
@@ -123,6 +124,8 @@ enum Stage {
 struct Running {
     number: u64,
     backoff: Duration,
+    since: Dates,
+    /// How long after that it is parked.
     deadline_ms: u64,
     /// See [`TaskTry::is_wanted`].
     _interest: Arc<()>,
@@ -266,7 +269,7 @@ impl Tasks {
         };
         // The task may have left since, and even have come back.
         let Some(entry) = self.entries.get_mut(task) else { return };
-        let Stage::Running(Running { number, backoff, deadline_ms, .. }) = entry.stage else { return };
+        let Stage::Running(Running { number, backoff, since, deadline_ms, .. }) = entry.stage else { return };
         if number != id.number {
             return;
         }
@@ -281,7 +284,7 @@ impl Tasks {
             TryEnding::Failed { why, min_pause } => {
                 core.counts.task_failures += 1;
                 let pause = pause_after(task.key, entry.failures, backoff).max(min_pause);
-                let time_left = Duration::from_millis(deadline_ms.saturating_sub(core.earliest_ms()));
+                let time_left = Duration::from_millis(since.left_ms(deadline_ms, core.dates()));
                 entry.failures = entry.failures.saturating_add(1);
                 entry.last_failure = why[..why.floor_char_boundary(FAILURE_BYTES)].into();
                 if pause < time_left {
@@ -390,8 +393,8 @@ impl Tasks {
         let Some(stored) = slot.and_then(|slot| StoredTask::find(&core.state.pages[slot].cells, task.key)) else {
             return self.forget(&task);
         };
-        let deadline_ms = stored.since_ms.saturating_add(spec.deadline.as_millis().try_into().unwrap_or(u64::MAX));
-        if core.earliest_ms() >= deadline_ms {
+        let (since, deadline_ms) = (stored.since(), spec.deadline.as_millis().try_into().unwrap_or(u64::MAX));
+        if since.left_ms(deadline_ms, core.dates()) == 0 {
             return self.park_at_deadline(&task);
         }
         if let Some(unknown_members) = core.builds.unknown_in_task(&task.context, spec.name)
@@ -410,7 +413,7 @@ impl Tasks {
         }
         // The outside must not hear of a task before the event that started it is safe.
         core.outbox.try_task_after_commit(order);
-        let running = Running { number, backoff: spec.backoff, deadline_ms, _interest: interest };
+        let running = Running { number, backoff: spec.backoff, since, deadline_ms, _interest: interest };
         self.set_stage(&task, Stage::Running(running));
     }
 

@@ -3,6 +3,7 @@
 use loom_pages::Cells;
 use serde::{Deserialize, Serialize};
 
+use crate::lifetime::Dates;
 use crate::replay::Replay;
 use crate::state::layout::{Key, ORPHANED_TASK, TASK, TASK_SHARE, decode, encode, join};
 use crate::task::{TASK_FINISHED, TaskKey};
@@ -31,6 +32,9 @@ pub(crate) struct StoredTask<'a> {
     /// The event that started it has run again, and may have started it before under another key.
     #[serde(skip)]
     pub(crate) may_be_applied: bool,
+    /// `since_ms` by the later clock, if the clocks disagreed. It comes after all the rest, and only then.
+    #[serde(skip)]
+    later_since_ms: Option<u64>,
 }
 
 /// What a task needs next.
@@ -42,11 +46,13 @@ pub(super) enum Need {
 }
 
 impl<'a> StoredTask<'a> {
-    pub(crate) fn new(kind: &'a str, input: &'a [u8], now_ms: u64) -> Self {
+    pub(crate) fn new(kind: &'a str, input: &'a [u8], now: Dates) -> Self {
+        let (since_ms, later_since_ms) = now.to_stored();
         Self {
             kind,
             input,
-            since_ms: now_ms,
+            since_ms,
+            later_since_ms,
             result: None,
             parked: None,
             caller: None,
@@ -67,13 +73,17 @@ impl<'a> StoredTask<'a> {
     /// A cell that can't be decoded, which only a forged backup or parcel can bring, counts as a parked task.
     pub(crate) fn decode(cell: &'a [u8]) -> Self {
         match postcard::take_from_bytes(cell) {
-            Ok((task, rest)) => match decode::<(u64, bool, _, _)>(rest) {
-                Ok((caller, has_caller, replay, may_be_applied)) => {
-                    Self { caller: has_caller.then_some(caller), replay, may_be_applied, ..task }
-                }
+            Ok((task, rest)) => match postcard::take_from_bytes::<(u64, bool, _, _)>(rest) {
+                Ok(((caller, has_caller, replay, may_be_applied), rest)) => Self {
+                    caller: has_caller.then_some(caller),
+                    replay,
+                    may_be_applied,
+                    later_since_ms: decode(rest).ok(),
+                    ..task
+                },
                 Err(_) => Self { caller: decode(rest).ok(), ..task },
             },
-            Err(_) => Self::new("", &[], 0).park("it can't be decoded", 0),
+            Err(_) => Self::new("", &[], Dates::default()).park("it can't be decoded", 0),
         }
     }
 
@@ -89,11 +99,16 @@ impl<'a> StoredTask<'a> {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        if self.replay.is_some() {
-            return encode(&(self, self.caller.unwrap_or(0), self.caller.is_some(), &self.replay, self.may_be_applied))
-                .into_vec();
+        if self.replay.is_some() || self.later_since_ms.is_some() {
+            let long = (self, self.caller.unwrap_or(0), self.caller.is_some(), &self.replay, self.may_be_applied);
+            return self.later_since_ms.map_or_else(|| encode(&long), |later| encode(&(long, later))).into_vec();
         }
         self.caller.map_or_else(|| encode(self), |caller| encode(&(self, caller))).into_vec()
+    }
+
+    /// When the time to its deadline began.
+    pub(super) fn since(&self) -> Dates {
+        Dates::from_stored(self.since_ms, self.later_since_ms)
     }
 
     pub(crate) fn is_parked(&self) -> bool {
@@ -113,13 +128,19 @@ impl<'a> StoredTask<'a> {
     }
 
     pub(crate) fn park(self, why: &'a str, now_ms: u64) -> Self {
-        Self { parked: Some(&why[..why.floor_char_boundary(WHY_BYTES)]), since_ms: now_ms, ..self }
+        Self {
+            parked: Some(&why[..why.floor_char_boundary(WHY_BYTES)]),
+            since_ms: now_ms,
+            later_since_ms: None,
+            ..self
+        }
     }
 
     /// Whoever retries one that may have been applied has said that it was not.
-    pub(crate) fn unpark(self, now_ms: u64) -> Self {
+    pub(crate) fn unpark(self, now: Dates) -> Self {
+        let (since_ms, later_since_ms) = now.to_stored();
         let replay = self.replay.filter(|_| !self.may_be_applied);
-        Self { parked: None, since_ms: now_ms, replay, may_be_applied: false, ..self }
+        Self { parked: None, since_ms, later_since_ms, replay, may_be_applied: false, ..self }
     }
 
     /// The method that takes its result.
@@ -158,7 +179,7 @@ pub(super) fn keys(cells: &Cells) -> impl Iterator<Item = TaskKey> {
 #[test]
 fn the_format_is_pinned() {
     let bytes = [1, b'k', 1, 2, 4, 1, 1, 3, 1, 1, b'w'];
-    assert_eq!(StoredTask::new("k", &[2], 0).with_result(&[3]).park("w", 4).encode(), bytes);
+    assert_eq!(StoredTask::new("k", &[2], Dates::default()).with_result(&[3]).park("w", 4).encode(), bytes);
     assert_eq!(StoredTask::decode(&bytes).arguments(), [0x92, 2, 3]);
     assert_eq!(StoredTask::decode(&bytes).share_cell(), None);
     let with_caller = StoredTask::decode(&bytes).started_for(5).encode();
@@ -168,5 +189,9 @@ fn the_format_is_pinned() {
     (repeated.replay, repeated.may_be_applied) = (Replay::new(&loom_protocol::Path::root(), 0, 6), true);
     assert_eq!(repeated.encode(), [&with_caller[..], &[1, 1, 1, b'/', 6, 1]].concat());
     assert_eq!(StoredTask::decode(&repeated.encode()).encode(), repeated.encode());
+    let in_doubt = Dates { earlier_ms: 4, later_ms: 1 << 14 };
+    let retried = StoredTask::decode(&with_caller).unpark(in_doubt).encode();
+    assert_eq!(retried, [&bytes[..8], &[0, 5, 1, 0, 0, 128, 128, 1]].concat());
+    assert_eq!(StoredTask::decode(&retried).since(), in_doubt);
     assert!(StoredTask::decode(&[9]).is_parked());
 }

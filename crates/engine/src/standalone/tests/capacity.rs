@@ -175,7 +175,7 @@ fn shares_left_after(alter: impl Fn(&mut crate::state::State, crate::state::Slot
 fn forget_callers(state: &mut crate::state::State, root: crate::state::Slot) {
     let cells = &mut state.pages[root].cells;
     for key in Vec::from_iter(cells.scan(layout::TASK).map(|(key, _)| key.to_vec())) {
-        cells.apply(Write::Put(&key, &StoredTask::new("task", &[], 0).encode()));
+        cells.apply(Write::Put(&key, &StoredTask::new("task", &[], crate::Dates::default()).encode()));
     }
 }
 

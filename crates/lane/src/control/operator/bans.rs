@@ -1,6 +1,6 @@
 //! The operator's calls about bans. A ban is saved and spread like a placement rule, and each node's driver enforces it.
 
-use loom_cluster::{BanRecord, Directive, Directory, MAX_BANS};
+use loom_cluster::{BanRecord, Directory, MAX_BANS};
 use loom_protocol::operator::Ban;
 use serde_json::{Value, json};
 
@@ -40,21 +40,14 @@ pub(super) fn check_backup(
     Ok(())
 }
 
-/// A ban for so many seconds from now. Zero lifts it.
-pub(super) fn directive(
-    subject: String,
-    seconds: u64,
-    now_ms: u64,
-    directory: &Directory,
-) -> Result<Directive, ApiError> {
-    if directory.ban(&subject).is_none() && directory.bans().len() >= MAX_BANS {
+pub(super) fn check_room_for(subject: &str, directory: &Directory) -> Result<(), ApiError> {
+    if directory.ban(subject).is_none() && directory.bans().len() >= MAX_BANS {
         let why = format!(
             "the cluster knows of {MAX_BANS} bans, counting those changed in the last week. Ban at the login service"
         );
         return Err(ApiError::new(409, "too_many_bans", why));
     }
-    let until_ms = if seconds == 0 { 0 } else { now_ms.saturating_add(seconds.saturating_mul(1000)) };
-    Ok(Directive::Ban { subject, until_ms })
+    Ok(())
 }
 
 /// A backup's ban. Whatever is decided about its subject in this cluster outranks it, whether earlier or later.

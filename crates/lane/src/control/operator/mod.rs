@@ -2,6 +2,7 @@
 //! looked at again whenever something arrives for it, and a few times a second.
 
 mod backup;
+mod ban_ends;
 mod bans;
 mod drain;
 mod error;
@@ -32,6 +33,7 @@ use crate::history::{RECORDED_WITHIN_MS, REMEMBERED_MS};
 use crate::network::control_message::{Message, Question, Row, Stances, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use backup::BackupRead;
+use ban_ends::BanEnds;
 use drain::Drain;
 use error::{ApiError, marked};
 use inspection::Target;
@@ -62,6 +64,7 @@ type Progress = Result<Option<Value>, ApiError>;
 
 #[derive(Debug)]
 pub(super) struct OperatorApi {
+    pub(super) ban_ends: BanEnds,
     me: NodeId,
     tasks: BTreeMap<TaskId, Task>,
     /// Requests that wait, until their deadlines, for a node that has just started to hear who is banned.
@@ -112,8 +115,17 @@ enum OpState {
 
 impl OperatorApi {
     pub(super) fn new(me: NodeId, generation: GenerationId) -> Self {
-        let (tasks, held, next_review, failing_disks) = Default::default();
-        Self { me, tasks, held, next_task_id: TaskId(generation.0), next_review, failing_disks, disk_bytes: None }
+        let (tasks, held, next_review, failing_disks, ban_ends) = Default::default();
+        Self {
+            ban_ends,
+            me,
+            tasks,
+            held,
+            next_task_id: TaskId(generation.0),
+            next_review,
+            failing_disks,
+            disk_bytes: None,
+        }
     }
 
     /// `now` has the time by which tokens expire.
@@ -219,6 +231,9 @@ impl OperatorApi {
         effects: &mut Vec<Effect>,
     ) -> Moment {
         let now = time.moment;
+        for ban in self.ban_ends.corrections(Now { unix_ms: tokens_ms, ..time }, membership.directory()) {
+            membership.handle_record(now, loom_cluster::Record::Ban(ban));
+        }
         if membership.is_settled() {
             for (id, request, _) in std::mem::take(&mut self.held) {
                 self.handle_request(Now { unix_ms: tokens_ms, ..time }, id, &request, membership, effects);
@@ -349,7 +364,9 @@ impl OperatorApi {
                 consult(Wish::Direct(rule_change(target, place, directory)?, version))
             }
             Request::Ban { subject, seconds, version } => {
-                consult(Wish::Direct(bans::directive(subject, seconds, unix_ms, directory)?, version))
+                bans::check_room_for(&subject, directory)?;
+                let until_ms = self.ban_ends.date(Now { moment: now, unix_ms }, &subject, seconds);
+                consult(Wish::Direct(Directive::Ban { subject, until_ms }, version))
             }
             Request::ConsultAt(topic, shards) => (Work::Consult(Consultation::at(topic, shards)), LOOKUP_LIMIT),
             Request::ReadBackup(read) => (Work::Backup(BackupRead::new(read)), LOOKUP_LIMIT),
