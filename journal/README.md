@@ -691,6 +691,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [core-6: overlapping snapshot reads kept a context from moving](bugs/6e0c0c2c-core-6-reads-blocked-a-move.md)
 - [core-7: a slow callee with a long result was run again and again](bugs/6e0c0c2c-core-7-a-long-result-ran-again.md)
 - [core-8: events that called one slow method took many times as long across shards](bugs/6e0c0c2c-core-8-slow-callees-collided.md)
+- [stress-7: the owner of many `Apart` contexts could not be moved](bugs/6e0c0c2c-stress-7-moving-the-owner-of-many-apart.md)
 - [assent-3: sweeps rest although nothing else waits](bugs/6e0c0c2c-assent-3-sweeps-rest-on-an-idle-cluster.md)
 - [away-1: a context's id tells what its guard hides](bugs/6e0c0c2c-away-1-an-id-leads-past-a-guard.md)
 - [away-2: a call whose token was refused outlasts its deadline](bugs/6e0c0c2c-away-2-a-deadline-after-a-refused-token.md)

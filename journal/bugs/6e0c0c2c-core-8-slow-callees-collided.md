@@ -14,4 +14,4 @@
 
 **Tests.** `slow_callees_that_conflict_run_twice_each`, and the check `core_slow_callees_collide`.
 
-**Cost.** Jobs that are ready wait for one commit after a slow branch. Each of these events but the first may still run twice, since only a run finds its lock.
+**Cost.** Jobs that are ready wait for one commit after a slow branch. Each of these events but the first may still run twice, since only a run finds its lock. Forty of about 0.1 s took 101 runs and 10.5 s. `slow_callees_that_conflict_run_once_each` is expected to fail.

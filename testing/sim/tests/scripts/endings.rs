@@ -228,6 +228,16 @@ fn slow_callees_that_conflict_run_twice_each() -> Verdict {
     Ok(())
 }
 
+#[test]
+#[should_panic(expected = "core-8")]
+fn slow_callees_that_conflict_run_once_each() {
+    let mut town = town(&shape()).unwrap();
+    town.cluster.slow_down("^work", ms(80));
+    let handles = Vec::from_iter((0..10).map(|bytes| town.send(("/", "employ", json!({"bytes": bytes})))));
+    assert!(time_of(&mut town, &handles, |_| {}) < ms(10_000));
+    assert_eq!(town.cluster.slow_runs(), 10, "core-8: only a run finds its lock");
+}
+
 /// Ten towers on two nodes, and the event that pays those and `more`.
 fn sweep(town: &mut Town, more: &[&str]) -> Result<(&'static str, &'static str, Value), Violation> {
     let mut towers = Vec::from_iter((0..10).map(|tower| tower.to_string()));
