@@ -38,5 +38,21 @@ These single runs were at a scale of 1.5, while compilers used the machine's oth
 | the page writers too | 24.2 | 6.5 s | 0.9 s | `bystanders`, `moves` |
 | the fix, by mistake without the backup | 24.8 | 3.6 s | 0.6 s | `bystanders`, `moves` |
 
+### `lose-two` at 232,000 events/s (H32)
+The judge played both builds in turn on a quiet machine, and passed all six runs. The fix shows no gain here, and the median of the longest wait is higher with it.
+
+| | without | with |
+| --- | --- | --- |
+| the longest wait, s | 2.6, 3.8, 2.8 | 2.0, 4.5, 4.1 |
+| the others' p99 during the fault, ms | 239, 262, 249 | 164, 205, 325 |
+| given up, in thousands | 592, 609, 679 | 437, 569, 765 |
+| automatic moves' reported p99, ms, which is not judged | 88, 406, 62 | 429, 72, 94 |
+
+In every run, some window of 10 s had given-up events at the bystanders' p99.
+
+### Other runs with the fix
+These had nine cores, and lacked the stricter report of pauses. `festival-kill` held six times of six, with slowest bystanders of 274, 155, 208, 106, 171 and 151 ms.
+`failures`, `flapping`, `bystanders`, `handover`, `hot-move`, `convoy`, `festival` and `one-cell` each held once. `flood` could not be judged, since the judge lagged. So `lose-two` and `busy-moves` held only at too low a scale, 1.4.
+
 ## Cost
 Each lane has four more threads, which mostly sleep. A busy lane's checkpoints and backups last longer, so a new leader may find a longer tail. They also give way to other programs. Only Linux gives each thread a priority.
