@@ -468,6 +468,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [live-1, live-8 and live-13: each viewer who joined or changed groups cost the whole view](bugs/6e0c0c2c-live-1-regrouping.md)
 - [live-8: a `clear` had its whole context rendered again](bugs/6e0c0c2c-live-8-a-clear-rendered-all.md)
 - [live-15: one name with many seats stopped a lane](bugs/6e0c0c2c-live-15-one-name-with-many-seats.md)
+- [K59: a slow reader kept another's huge result from being delivered](bugs/6e0c0c2c-k59-a-slow-reader-kept-the-place.md)
+- [K43 and record-15: what watchers still cost](bugs/6e0c0c2c-k43-record-15-what-watchers-still-cost.md)
 - [live-4: a visit could not be left if its rule named an `Option`](bugs/6e0c0c2c-live-4-optional-argument.md)
 - [live-5: a seated viewer was `forbidden` after changes of owner](bugs/6e0c0c2c-live-5-a-viewer-after-changes-of-owner.md)
 - [live-6: one feed's outage dropped the records of another](bugs/6e0c0c2c-live-6-one-feed-crowds-out-another.md)

@@ -16,7 +16,7 @@ To index every entry under all the rules above it would have multiplied the memo
 
 ## Test
 `one_who_sees_little_of_a_large_view_joins_it_and_changes_groups_in_one_slice`, and the random `nothing_is_missed_by_leaping_over_what_is_hidden`.
-In `live_regrouping_stalls_lane` another player now waits 0.02 s, and in `live_crowd_joins_large_view` all have begun after 0.7 s. The third check is `live_mirror_lags_while_players_walk`.
+In `live_regrouping_stalls_lane` another player now waits 0.02 s, and in `live_crowd_joins_large_view` all have begun after 0.7 s. The third check is `live_mirror_lags_while_players_walk`. All three pass with ten times as many things. The crowd then takes 5.8 s.
 
 ## Cost
 About 100 bytes for each group of each such entry.

@@ -17,7 +17,7 @@ The first version let a stream keep its watermark and its answers, and a seed fa
 To keep a returned subtree as a hole with a stream of its own was simpler, but each deleted child would have left one for good.
 
 ## Test
-The script `a_child_that_leaves_or_joins_its_owners_shard_has_nothing_else_copied`, and `a_change_does_not_wait_for_the_whole_view_after_a_move`. The check is `live_mirror_starves_amid_moves`.
+The script `a_child_that_leaves_or_joins_its_owners_shard_has_nothing_else_copied`, and `a_change_does_not_wait_for_the_whole_view_after_a_move`. The check is `live_mirror_starves_amid_moves`. It also passes with two million tiles.
 
 ## Cost
 Peers' messages have changed. During a new copy a gateway holds that part's cells twice. A view still needs a moment of about two commits in which none of its children moves.

@@ -120,9 +120,8 @@ fn a_result_that_is_larger_than_a_lanes_buffers_waits_for_a_slow_reader() {
     assert_eq!(code(&reply), "no error");
 }
 
-/// As above, but a lane spares only one such connection at a time.
+/// As above, with two such connections at one lane.
 #[test]
-#[should_panic(expected = "clients-8")]
 fn two_results_that_are_larger_than_a_lanes_buffers_wait_for_their_slow_readers() {
     let fixture = Fixture::secure(1, &["--memory-mib=128", "--handler-limit-ms=20000"]);
     let mut readers = ["one", "other"].map(|name| fixture.player(name));
