@@ -278,7 +278,7 @@ mod tests {
             (response(Response::Misnumbered(7)), &[2, 5, 0, 6, 5, 7]),
             (Envelope::ToGateway(shard, ToGateway::Allowances(allowances)), &[2, 5, 3, 255, 1, 1, b'/', 6, 1]),
             (between(BetweenShards::QueryStatus { attempt, wound: true }), &[3, 5, 6, 7, 5, 7, 8, 1, 0, 0, 0]),
-            (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 14, 5, 7, 8, 9, 0, 0, 0]),
+            (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 15, 5, 7, 8, 9, 0, 0, 0]),
             (Envelope::Lookup { shard, with_map: true }, &[4, 5, 1]),
             (Envelope::LeaderInfo(Box::new(leader_info)), &[5, 5, 6, 1, 1, 7, 0]),
             (Envelope::Control(Box::new(crate::network::control_message::Message::EndProbation(shard))), &[6, 4, 5]),
