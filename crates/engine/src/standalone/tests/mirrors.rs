@@ -67,6 +67,7 @@ fn a_mirror_of_a_restored_world_starts_above_the_stamps_of_the_worlds_before_it(
     commit(&mut world, "create", 0);
     let (stamp, chunks) = world.back_up(&child).unwrap();
     for minutes in 1..3 {
+        world.advance(Duration::from_secs(59));
         (1..100).for_each(|name| commit(&mut world, "create", name));
         let seen = stamp_of_mirror(&mut world);
         world = world_of(handler);
