@@ -33,7 +33,7 @@ A model played 9a5f1701 on seven pinned nodes, with data in memory. The host wit
 | Only 2 s of rest end an excuse | 5 | both |
 | Rooms leave before whole regions | 3 | `time-evening` |
 
-`time-evening` has a test for each of its five, and the fixes that were merged. It was played in turn with 9a5f1701 on a quiet machine, beside two other clusters. At a scale of 1.5, lanes were about 70% busy before the first fault.
+None of these branches has been kept. `time-evening` had a test for each of its five, and the fixes that were merged. It was played in turn with 9a5f1701 on a quiet machine, beside two other clusters. At a scale of 1.5, lanes were about 70% busy before the first fault.
 
 | three runs each | 9a5f1701 | `time-evening` |
 | --- | --- | --- |
@@ -53,7 +53,7 @@ Beside them `festival-kill` had these slowest bystanders, in order: all off 2,32
 The second cause was mended first. In the traces after that, each long wait began when a lane at a load of 0.8 to 1 began to shed. A guest that had got 22,000 of its 24,000 events/s then got 5,000, for 4 to 7 s.
 Copying two regions cost about as much as four seconds of their calls, and brought no relief until it had ended. Once, the moves seem to have been called off after 4 s, and begun again.
 
-Four more changes were each added to that fix alone, at a scale of 1.4. They are switches on the branch `time-experiments`. Three clusters ran at a time: the first two rows together, and then the last three.
+Four more changes were each added to that fix alone, at a scale of 1.4. They are switches in [a patch of 49b7e2d3](../runs/2027-01-09-busy-evening-switches.patch), which has that fix too. Three clusters ran at a time: the first two rows together, and then the last three.
 The host grew quieter from round to round, and an event's cost fell from 35 to 27 µs. That explains more than any switch, so **none was merged.**
 
 | | longest wait, s | slowest bystander, s | passed |
