@@ -88,6 +88,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The node's threads and sockets](decisions/node-threads-and-sockets.md): one loop for each lane, and a front for everything slow. *Replaced in part.*
 - [Security](decisions/security.md): one certificate for all nodes, tokens, and what TLS costs. *Replaced in part.*
 - [Limits for each caller](decisions/limits-for-each-caller.md): one account for every kind of work, and frames that are served over many turns.
+- [What one caller can still do to others, and why](decisions/what-one-caller-can-still-do.md)
 - [Hash tables with a secret](decisions/hash-tables-with-a-secret.md): SipHash for names, what it costs, and the hashes that must stay the same.
 - [One loop for each lane](decisions/one-loop-for-each-lane.md): the period, slices, handing connections over, and links between lanes.
 - [A returning node gets its own shards back first](decisions/own-shards-first.md): a sixth replica, and what has no pace.
@@ -273,6 +274,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Follow-ups stopped for good on a slow disk, and a wide fan-out deposed leader after leader](bugs/features-6-follow-ups-that-never-end.md) (features-6)
 - [Many timers made any new leader depose itself again and again](bugs/features-10-many-timers.md) (features-10)
 - [One player stopped a shared context's sends by filling its dead letters](bugs/features-11-one-player-fills-dead-letters.md) (features-11)
+- [K42: one player filled a shared context's pending follow-ups](bugs/6e0c0c2c-K42-one-player-fills-pending-follow-ups.md)
 - [A task whose context kept moving never got its result](bugs/features-12-a-result-goes-after-its-task.md) (features-12)
 - [Two tries that blocked their threads stopped every task of the node](bugs/features-13-tries-that-block.md) (features-13)
 - [A follow-up lost its way behind 16 namesakes, or chased its receiver for ever](bugs/known-8-follow-ups-that-never-catch-up.md) (known-8)

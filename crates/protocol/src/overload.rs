@@ -62,6 +62,9 @@ pub enum Overload {
     /// A shard's tasks.
     #[error("{}", Overload::TASKS)]
     Tasks,
+    /// A player's share of a context's pending follow-ups.
+    #[error("a context has too many follow-ups on their way for this caller to add another")]
+    FollowUps,
     /// The views that a lane keeps for mirrors.
     #[error("this node has no memory for so many views: mirror fewer")]
     Views,
@@ -85,7 +88,7 @@ impl Overload {
             Self::Queue { pause, is_untaken } => (pause, is_untaken),
             // An `ack` that has not freed the subject at once will usually have by then.
             Self::RetryRecords => (4 * short, false),
-            Self::Tasks => (long, false),
+            Self::Tasks | Self::FollowUps => (long, false),
             Self::Views => (2 * long, false),
         };
         let after_ms = Some(pause.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX));

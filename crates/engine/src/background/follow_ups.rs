@@ -31,7 +31,7 @@ use loom_units::{Moment, ShardId};
 use self::dead_letters::DeadLetters;
 use self::forwarding::{Redirect, take_signature};
 use self::in_flight::InFlight;
-use self::pending::{FollowUp, Pending, Undelivered, queue_key, split_key};
+use self::pending::{FollowUp, Pending, Undelivered, caller_of, queue_key, split_key};
 use super::postponed::{Postponed, Work};
 use super::timers::TimerEntry;
 use crate::addressee::Addressee;
@@ -288,6 +288,7 @@ impl FollowUps {
         let key = id.cell(core.state.tick().clock);
         let superseded = backlog::superseded_marker(&core.state.pages[slot].cells, &key, follow_up);
         core.state.write(slot, Write::Put(&key, follow_up));
+        core.state.count_in_crowd(slot, &key, caller_of, u64::saturating_add);
         if let Some(marker) = superseded {
             self.superseded.push((slot, marker));
         }
@@ -305,6 +306,7 @@ impl FollowUps {
     pub(crate) fn remove(&mut self, core: &mut Core, slot: Slot, key: &[u8]) {
         let state = &mut *core.state;
         assert!(state.pages[slot].cells.get(key).is_some(), "a follow-up ends once");
+        state.count_in_crowd(slot, key, caller_of, u64::saturating_sub);
         state.write(slot, Write::Remove(key));
         change_count(state, slot, -1);
         if state.pages[slot].cells.scan(FOLLOW_UP).next().is_none() {

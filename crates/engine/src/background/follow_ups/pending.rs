@@ -252,6 +252,11 @@ impl Pending {
     }
 }
 
+/// The digest of the caller for whom the follow-up in this cell was sent, or zero.
+pub(super) fn caller_of(cell: &[u8]) -> u64 {
+    Pending::decode(cell).map_or(0, |pending| pending.caller)
+}
+
 /// The cell of a follow-up once its event has committed across shards, if that changes it.
 pub(in crate::background) fn with_commit(cell: &[u8], commit: Commit) -> Option<Vec<u8>> {
     let mut pending = Pending::decode(cell).ok()?;

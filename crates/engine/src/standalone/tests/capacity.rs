@@ -378,3 +378,34 @@ fn a_destructor_that_finds_no_room_for_its_task_has_its_call_refused() {
     let refusal = outcomes.find(|outcome| !matches!(outcome, Outcome::Ok(..)));
     assert!(matches!(&refusal, Some(Outcome::Error(error)) if error.code.is_retryable()), "{refusal:?}");
 }
+
+#[test]
+fn a_player_who_fills_a_shared_contexts_pending_follow_ups_keeps_no_other_out() {
+    for method in ["many", "large"] {
+        let mut world = world_of(|scope, method, _| match method {
+            "many" => (0..100).for_each(|_| scope.send(&Path::root(), "arrive", args(&0).bytes, false)),
+            "large" => scope.send(&Path::root(), "arrive", vec![0; 1 << 20], false),
+            "block" => scope.send(&Path::root(), "start", args(&0).bytes, false),
+            "start" => _ = scope.start_task("task", &[]),
+            _ => {}
+        });
+        // The first follow-up waits for room for its task, and all others wait behind it.
+        set_task_capacity(&mut world, 1);
+        commit(&mut world, "start", 0);
+        commit(&mut world, "block", 0);
+        let send = |world: &mut Standalone, player| {
+            world.call(&Caller::new(player, loom_protocol::Role::Player), &Path::root(), method, args(&0))
+        };
+        let refusal = (0..2000).map(|_| send(&mut world, "greedy")).find(|it| !matches!(it, Outcome::Ok(..)));
+        let outcome = send(&mut world, "other");
+        assert!(matches!(outcome, Outcome::Ok(..)), "{method}: {outcome:?}");
+        let is_put_off =
+            matches!(&refusal, Some(Outcome::Error(it)) if it.code == loom_protocol::ErrorCode::Overloaded);
+        assert!(is_put_off, "{method}: {refusal:?}");
+        if method == "many" {
+            set_task_capacity(&mut world, 1000);
+            (0..60).for_each(|_| world.advance(Duration::from_secs(1)));
+            assert!(matches!(send(&mut world, "greedy"), Outcome::Ok(..)), "the share comes back as they arrive");
+        }
+    }
+}
