@@ -60,7 +60,7 @@ impl Screen {
         Ok(())
     }
 
-    pub(crate) fn can_ask(self) -> bool {
+    fn can_ask(self) -> bool {
         !self.json && io::stdin().is_terminal()
     }
 }

@@ -29,7 +29,8 @@ def restore_doubles_a_clients_payment(control):
         if control:
             world.must("backup", file, "--force")
         run(world, "/", ["delete", "room", "a"])
-        is_restored, said = world.loom("restore", file, "--context", "/room:a")
+        with mock.patch.dict(os.environ, LOOM_RESTORE_IN_PLACE="false"):
+            is_restored, said = world.loom("restore", file, "--context", "/room:a")
         if not is_restored:
             return "--yes" in said, said
         total = coins(world) + int(run(world, "/room:a", ["sum"], event="ask"))

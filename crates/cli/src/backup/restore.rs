@@ -64,6 +64,9 @@ pub(crate) struct RestoreArgs {
     /// Don't ask before restoring a subtree that may not fit the world around it
     #[arg(long, short)]
     yes: bool,
+    /// Agree only that a restore in place doubles or loses what clients' events have paid across the subtree's border
+    #[arg(long, env = "LOOM_RESTORE_IN_PLACE")]
+    in_place: bool,
     /// If the restore founds the cluster: how many machines may be lost at once
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=2))]
     tolerate: u8,
@@ -156,9 +159,8 @@ async fn load(
     let loader = Loader { client, session, selection, header, restore, resumes, is_in_place, is_copy, premises };
     let findings = loader.vet(build, &[&remembered.kinds[..], kinds].concat(), progress("Vetting")).await?;
     if stage <= Stage::Naming {
-        // This holds for every restore in place, so a script is not stopped for it.
-        if is_in_place && consent.screen.can_ask() && !resumes {
-            consent.ask(vec![UNRECORDED.into()])?;
+        if is_in_place && !args.in_place && !resumes {
+            consent.ask(vec![format!("{UNRECORDED} --in-place agrees to that alone.")])?;
         }
         let replaced = earlier.into_iter().find(|other| is_in_place && other.extent.root == header.root);
         let claim = async || {
@@ -166,9 +168,6 @@ async fn load(
             harms.extend(owners::missing_tables(&loader.session, selection).await?);
             if is_in_place {
                 harms.extend(doubles::find(&loader.client, cluster, selection, build).await?);
-            }
-            if is_in_place && !harms.is_empty() {
-                harms.push(UNRECORDED.into());
             }
             if !is_own {
                 harms.extend(mixing::claim(&loader.session, &source, replaced.clone()).await?);

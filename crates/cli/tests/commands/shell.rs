@@ -16,7 +16,7 @@ impl Shell {
 
     /// The exit code, and standard output followed by standard error.
     pub(crate) fn run(&self, arguments: &str) -> (i32, String) {
-        self.run_with(arguments, &[])
+        self.run_with(arguments, &[("LOOM_RESTORE_IN_PLACE", "true")])
     }
 
     pub(crate) fn run_with(&self, arguments: &str, variables: &[(&str, &str)]) -> (i32, String) {
