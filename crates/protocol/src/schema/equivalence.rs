@@ -18,7 +18,7 @@ impl Build {
         let mut builds = vec![Vec::new()];
         for kind in &self.kinds {
             let namesakes = Vec::from_iter(earlier.iter().filter(|old| old.name == kind.name));
-            let is_alike = |old: &Kind| kind.may_stand_for(old, &namesakes) && self.dropped_feeds(old).next().is_none();
+            let is_alike = |old: &Kind| kind.may_stand_for(old, &namesakes) && self.changed_feeds(old).next().is_none();
             let alike = Vec::from_iter(namesakes.iter().filter(|old| is_alike(old)));
             let longer = builds.iter().flat_map(|kinds| alike.iter().map(move |&&old| [&kinds[..], &[old]].concat()));
             builds = longer.take(MAX_BUILDS).collect();
@@ -65,6 +65,7 @@ impl Kind {
             _ => {}
         });
         (outline.has_viewers, outline.converts, outline.lists_all, outline.feeds, outline.rules) = Default::default();
+        outline.records.clear();
         outline.audiences.values_mut().filter(|it| **it == Audience::All).for_each(|it| *it = Audience::Everybody);
         for method in outline.methods.values_mut() {
             (method.home_keys, method.result_defaults) = Default::default();

@@ -1,8 +1,11 @@
 //! The feeds to which a build adds. Their records outlive it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use serde::{Deserialize, Serialize};
 
-use super::{Build, Difference, Kind};
+use super::types::Comparison;
+use super::{Build, Difference, Kind, Type};
 
 /// How much a build keeps of a feed.
 ///
@@ -17,9 +20,55 @@ pub struct Keeping {
     pub bytes: u64,
 }
 
+/// The type of a feed's records.
+///
+/// ```
+/// # fn example(kind: loom_protocol::schema::Kind) {
+/// for (feed, records) in &kind.records {
+///     println!("{feed} has records of {}.", records.value);
+/// }
+/// # }
+/// ```
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Records {
+    /// That of one record.
+    pub value: Type,
+    /// What each [`Type::Named`] within it stands for.
+    pub types: BTreeMap<String, Type>,
+}
+
+impl Records {
+    /// How this type would lose or misread a record of `old`, in the feed with this name.
+    fn mismatch(&self, old: &Self, feed: &str, retired: &BTreeSet<String>) -> Option<String> {
+        let [is, was] = [self, old].map(|it| Kind { types: it.types.clone(), is_exact: true, ..Kind::default() });
+        let mut comparison = Comparison::new(&is, &was);
+        comparison.retired = Some(retired);
+        comparison.reads(&self.value, &old.value, feed).err().map(|mismatch| mismatch.to_string())
+    }
+}
+
 impl Build {
+    pub(super) fn changed_feeds(&self, old: &Kind) -> impl Iterator<Item = Difference> {
+        self.dropped_feeds(old).chain(self.retyped_feeds(old))
+    }
+
+    /// No upgrade converts a feed, so no `version` excuses a change. Another kind than before may add to it.
+    fn retyped_feeds(&self, old: &Kind) -> impl Iterator<Item = Difference> {
+        old.records.iter().filter_map(|(feed, was)| {
+            let is = self.kinds.iter().find_map(|kind| kind.records.get(feed)).filter(|is| *is != was)?;
+            let retired = self.kinds.iter().flat_map(|kind| kind.retired.clone()).collect();
+            Some(Difference {
+                change: format!("in the feed `{feed}`, {}", is.mismatch(was, feed, &retired)?),
+                remedy: format!(
+                    "Its old records keep their form. Change it back, or start a feed with another name and declare \
+                     `retired = [\"{feed}\"]` on the root. To give up a member, declare `retired = [\"{feed}.MEMBER\"]` there."
+                ),
+            })
+        })
+    }
+
     /// The feeds of `old` that no kind of this build has, and none has given up.
-    pub(super) fn dropped_feeds(&self, old: &Kind) -> impl Iterator<Item = Difference> {
+    fn dropped_feeds(&self, old: &Kind) -> impl Iterator<Item = Difference> {
         let is_named =
             |feed: &String| self.kinds.iter().any(|it| it.feeds.contains_key(feed) || it.retired.contains(feed));
         old.feeds.keys().filter(move |feed| !is_named(feed)).map(|feed| Difference {

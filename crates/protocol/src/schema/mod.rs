@@ -19,7 +19,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-pub use self::feeds::Keeping;
+pub use self::feeds::{Keeping, Records};
 pub use self::fields::{field_id, twin_id};
 pub use self::key_parts::{read_key_part, write_key_part};
 pub use self::methods::Method;
@@ -101,6 +101,9 @@ pub struct Kind {
     /// The feeds to which they add.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub feeds: BTreeMap<String, Keeping>,
+    /// What they add to each of those.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub records: BTreeMap<String, Records>,
     /// Their access rules.
     #[serde(skip_serializing_if = "Rules::is_empty")]
     pub rules: Rules,
@@ -221,7 +224,7 @@ impl Build {
     pub fn differences<'a>(&self, earlier: impl IntoIterator<Item = &'a Kind>) -> Vec<Difference> {
         let (earlier, mut differences) = (Vec::from_iter(earlier), BTreeSet::new());
         for &old in &earlier {
-            differences.extend(self.dropped_feeds(old));
+            differences.extend(self.changed_feeds(old));
             // A kind that is gone shows at its owner, or at that one's.
             if let Some(new) = self.kind(&old.name).filter(|new| *new != old) {
                 differences.extend(new.differences(old));

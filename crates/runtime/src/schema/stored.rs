@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use loom_engine::{FieldId, Scope};
-use loom_protocol::schema::{Audience, Build, Field, Kind, ROOT, Rule, Rules, Type};
+use loom_protocol::schema::{Audience, Build, Field, Kind, ROOT, Records, Rule, Rules, Type};
 
 use crate::context::{FieldVisitor, MethodSchemas};
 use crate::data::Types;
@@ -70,6 +70,10 @@ impl<C> FieldVisitor<C> for Fields<'_> {
 
     fn feed<T: Fact>(&mut self, _: &'static str) {
         self.kind.feeds.insert(T::FEED.to_owned(), keeping::<T>());
+        // These must not change the names that the types of its fields are given.
+        let mut types = Types::default();
+        let value = types.of::<T>();
+        self.kind.records.insert(T::FEED.to_owned(), Records { value, types: types.finish() });
     }
 
     fn children<T: Context>(&mut self, name: &'static str) {

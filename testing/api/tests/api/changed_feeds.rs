@@ -64,3 +64,44 @@ fn a_build_that_lacks_a_feed_or_a_conversion_is_not_taken_for_the_running_one() 
     assert!(converting.ids(&running.kinds).contains(&running.id()));
     assert!(!running.ids(&converting.kinds).contains(&converting.id()));
 }
+
+macro_rules! ledger {
+    ($name:ident, $retired:tt, $($members:tt)*) => {
+        #[expect(dead_code, reason = "only its schema is used")]
+        mod $name {
+            use loom::prelude::*;
+
+            #[loom::data]
+            struct Trade { $($members)* }
+
+            impl loom::Fact for Trade {
+                const FEED: &str = "trades";
+            }
+
+            #[loom::context(retired = $retired)]
+            pub(super) struct Market {
+                log: Feed<Trade>,
+            }
+
+            #[loom::events]
+            impl Market {}
+        }
+    };
+}
+
+ledger!(first, [], price: u32, note: String);
+ledger!(wider, [], price: u64, note: String, buyer: Option<Name>);
+ledger!(retyped, [], price: String, note: String);
+ledger!(shorter, [], price: u32);
+ledger!(declared, ["trades.note"], price: u32);
+
+#[test]
+fn a_build_whose_type_does_not_read_a_feeds_old_records_is_refused() {
+    let market = Sandbox::<first::Market>::new();
+    assert!(market.check_build::<retyped::Market>().unwrap_err().contains("trades.price"));
+    assert!(market.check_build::<shorter::Market>().unwrap_err().contains("trades.note"));
+    assert_eq!([market.check_build::<wider::Market>(), market.check_build::<declared::Market>()], [Ok(()), Ok(())]);
+
+    let running = loom::application::<first::Market>().stored_schema();
+    assert!(!loom::application::<retyped::Market>().stored_schema().ids(&running.kinds).contains(&running.id()));
+}
