@@ -703,6 +703,17 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [border-1: a resumed restore opens an empty world](bugs/6e0c0c2c-border-1-a-resume-opens-an-empty-world.md)
 - [border-2: a flat world's restore is very slow](bugs/6e0c0c2c-border-2-a-flat-world-is-moved-piece-by-piece.md)
 - [border-3: held facts make a restored timer fail](bugs/6e0c0c2c-border-3-held-facts-fail-a-timer.md)
+- [X73: a failed period of `every_without_skipping` had no event](bugs/6e0c0c2c-X73-a-failed-period-had-no-event.md)
+- [Work whose method a deploy had removed waited for ever](bugs/6e0c0c2c-removed-methods-waited-for-ever.md)
+- [K68: a visit whose `#[on_leave]` panicked never ended](bugs/6e0c0c2c-K68-a-visit-that-never-ended.md)
+- [X36: a context that was attached elsewhere than `detach` was told got lost](bugs/6e0c0c2c-X36-attached-elsewhere.md)
+- [link-6: a following call with a `home` reached a namesake](bugs/6e0c0c2c-link-6-a-following-call-with-a-home.md)
+- [X39: the deploy check let in another type of a feed's records](bugs/6e0c0c2c-X39-a-feed-changed-its-type.md)
+- [X57: the later of two events saw older shared tables](bugs/6e0c0c2c-X57-an-older-revision-in-the-later-event.md)
+- [X74: a task's try counted as failed at a build that could not read its input](bugs/6e0c0c2c-X74-an-unreadable-input-counted-as-a-failure.md)
+- [stress-10: `loom tasks retry --from` retried no large tasks](bugs/6e0c0c2c-stress-10-retrying-large-tasks.md)
+- [ops-4: the listing of parked tasks missed a traveller](bugs/6e0c0c2c-ops-4-a-listing-missed-a-traveller.md)
+- [stress-8: findable contexts of one name cost quadratic time](bugs/6e0c0c2c-stress-8-many-findable-namesakes.md)
 - [border-4: a rescue parks tasks that never ran](bugs/6e0c0c2c-border-4-a-rescue-parks-new-tasks.md)
 - [gate-2: the simulator's check of stages asked for more than the manual](bugs/6e0c0c2c-gate-2-a-check-of-stages-asked-too-much.md)
 - [pipe-1: a call by name is applied twice in Rust](bugs/6e0c0c2c-pipe-1-a-call-by-name-is-applied-twice.md)

@@ -8,8 +8,8 @@
 
 **Cause.** An old ticket names no context, so `whereabouts` seeks whoever had the address before its first succession. That is right only at the address where the upgrade found the context.
 
-**Fix.** Not fixed yet.
+**Fix.** A visit with such a ticket leaves a forwarding address of its own, under a digest of the ticket, and takes it away where it arrives. That also shows that the player is no stranger.
 
-**Tests.** `admin_old_visit_loses_its_context`, expected to fail.
+**Tests.** `a_visit_of_an_earlier_release_follows_its_context_through_the_address_of_a_namesake`, and `admin_old_visit_loses_its_context`.
 
-**Cost.** None yet.
+**Cost.** A change of owner looks through its contexts' visits.

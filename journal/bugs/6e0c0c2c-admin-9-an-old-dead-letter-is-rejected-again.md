@@ -8,8 +8,8 @@
 
 **Cause.** An old dead letter's postmark precedes every succession, so it is taken to be for the deleted context.
 
-**Fix.** Not fixed yet.
+**Fix.** An old letter that found nobody counts as sent when it was kept. One that a context has refused is still for that context.
 
-**Tests.** `admin_old_dead_letter_is_rejected_again`, expected to fail.
+**Tests.** `a_letter_of_an_earlier_release_that_found_nobody_is_for_the_next_context_there`, and `admin_old_dead_letter_is_rejected_again`.
 
-**Cost.** None yet.
+**Cost.** If such a letter was sent before the deletion and held up, its retry reaches the next context, as under the release that kept it.

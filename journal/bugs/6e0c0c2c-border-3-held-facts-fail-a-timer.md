@@ -8,8 +8,8 @@
 
 **Cause.** It came with the fix of place-2. A held fact is sent as a follow-up and kept as a dead letter, so past `DEAD_LETTER_BYTES` the event that records it is rejected.
 
-**Fix.** None has been tried. The bug is open.
+**Fix.** What a restore holds is in no caller's share, and is not checked against the limits on dead letters, so no event fails of it. Held follow-ups had the same fault, and so had the timer's ordinary follow-ups afterwards. At `HELD_BYTES` the repeated work waits for the operator, in `loom waits`.
 
-**Tests.** `border_held_facts_fail_a_timer`, expected to fail.
+**Tests.** `held_work` among the API's tests, and `border_held_facts_fail_a_timer`.
 
-**Cost.** None yet.
+**Cost.** An address can hold 128 MiB in place of 16.

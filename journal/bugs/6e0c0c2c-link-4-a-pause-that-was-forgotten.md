@@ -8,6 +8,8 @@
 
 **Cause.** The pause is only in the leader's memory, under the context's path.
 
-**Fix.** Not fixed yet.
+**Fix.** A pause that a try asks for is stored in the task's cell, with its end and its length. A wrong clock can't make more than that length remain.
 
-**Tests.** `link_pause_ends_at_a_change_of_owner` and `link_pause_ends_at_a_move`, expected to fail.
+**Tests.** `the_pause_that_a_try_asks_for_outlasts_changes_of_owner`, `link_pause_ends_at_a_change_of_owner` and `link_pause_ends_at_a_move`.
+
+**Cost.** One write of the cell for each `Retry::after`. A try that is still running when its context leaves is overlapped by the next, as before.

@@ -1,7 +1,7 @@
 //! What `dead-letters` and `tasks` share: reading a long list, and changing what is in it by ids of the form `PATH@…`.
 
 use anyhow::{Result, ensure};
-use loom_client::{Operator, Path};
+use loom_client::{Error, Operator, Path};
 use serde_json::{Value, json};
 
 use crate::screen::{Column, Screen, rows, table, text};
@@ -94,11 +94,17 @@ pub(crate) async fn change(operator: &Operator, endpoint: &str, ids: &[String], 
     fn address(id: &str) -> Option<&str> {
         Some(id.rsplit_once('@')?.0)
     }
-    let mut found = 0;
-    for ids in ids.chunk_by(|a, b| address(a) == address(b)).flat_map(|ids| ids.chunks(PER_REQUEST)) {
+    let batches = ids.chunk_by(|a, b| address(a) == address(b)).flat_map(|ids| ids.chunks(PER_REQUEST));
+    let (mut found, mut batches) = (0, Vec::from_iter(batches.rev()));
+    while let Some(ids) = batches.pop() {
         body["ids"] = json!(ids);
-        let answer: Value = operator.post(endpoint, &body).await?;
-        found += answer["found"].as_u64().unwrap_or(0) as usize;
+        match operator.post::<Value>(endpoint, &body).await {
+            // Together they are too large for one event, which has changed nothing.
+            Err(Error::Operator { message, .. }) if message.ends_with("EVENT_BYTES") && ids.len() > 1 => {
+                batches.extend(ids.rchunks(ids.len().div_ceil(2)));
+            }
+            answer => found += answer?["found"].as_u64().unwrap_or(0) as usize,
+        }
     }
     Ok(found)
 }

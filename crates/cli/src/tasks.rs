@@ -1,6 +1,7 @@
 //! `tasks`: the calls to the outside that are parked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
@@ -25,6 +26,7 @@ const COLUMNS: &[Column] = &[
 
 /// How often a task is looked for whose context keeps changing owner.
 const MAX_ROUNDS: usize = 16;
+const PAUSE_PER_ROUND: Duration = Duration::from_millis(20);
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -83,20 +85,22 @@ pub(crate) async fn run(args: TasksArgs, cluster: &Connection, screen: Screen) -
             // Another context may be at a deleted one's address by now, and would get its result.
             let has_context = |task: &Value| task["orphaned"] != true;
             let body = json!({ "even_if_applied": even_if_applied, "even_if_orphaned": choice.from.is_none() });
-            let (ids, left) = choice.ids(&operator, has_context, even_if_applied).await?;
-            let found = pursue(&operator, "tasks/retry", &ids, &body, has_context).await?;
-            report_retry(screen, "Retried", found, ids.len(), left)
+            let retry = async |ids: &[String]| pursue(&operator, "tasks/retry", ids, &body, has_context).await;
+            let Tally { found, asked, left } = choice.apply(&operator, has_context, even_if_applied, retry).await?;
+            report_retry(screen, "Retried", found, asked, left)
         }
         Some(Action::Discard { choice, yes }) => {
-            let (ids, _) = choice.ids(&operator, |_| true, true).await?;
-            if !yes && !ids.is_empty() {
-                screen.confirm(&format!(
-                    "Tasks that may have had an effect, and will never get a result: {}.",
-                    ids.len()
-                ))?;
-            }
-            let found = pursue(&operator, "tasks/discard", &ids, &json!({}), |_| true).await?;
-            report(screen, "Discarded", found, ids.len())
+            let discard = async |ids: &[String]| {
+                if !yes && !ids.is_empty() {
+                    screen.confirm(&format!(
+                        "Tasks that may have had an effect, and will never get a result: {}.",
+                        ids.len()
+                    ))?;
+                }
+                pursue(&operator, "tasks/discard", ids, &json!({}), |_| true).await
+            };
+            let Tally { found, asked, .. } = choice.apply(&operator, |_| true, true, discard).await?;
+            report(screen, "Discarded", found, asked)
         }
     }
 }
@@ -136,17 +140,49 @@ async fn pursue(
     Ok(changed)
 }
 
+struct Tally {
+    found: usize,
+    asked: usize,
+    /// Those that are left out because they may have been applied.
+    left: usize,
+}
+
 impl Choice {
-    /// All are listed before any is retried, since one that is parked again would be listed anew.
-    /// Also counts those that are left out because they may have been applied.
-    async fn ids(
+    /// Has `change` deal with each chosen task once, even if it is parked again meanwhile.
+    ///
+    /// A listing is no snapshot, and misses a task that goes to where it has looked already. So it is repeated until none has arrived
+    /// anywhere while it was made.
+    async fn apply(
         self,
         operator: &Operator,
         is_wanted: fn(&Value) -> bool,
         even_if_applied: bool,
-    ) -> Result<(Vec<String>, usize)> {
-        let Some(subtree) = &self.from else { return Ok((self.ids, 0)) };
+        change: impl AsyncFn(&[String]) -> Result<usize>,
+    ) -> Result<Tally> {
+        let Some(subtree) = &self.from else {
+            return Ok(Tally { found: change(&self.ids).await?, asked: self.ids.len(), left: 0 });
+        };
         let is_chosen = |task: &Value| is_wanted(task) && self.task.as_ref().is_none_or(|kind| task["task"] == **kind);
-        LISTING.choose(operator, subtree, is_chosen, even_if_applied).await
+        let query = [("context", subtree.as_str()), ("limit", "1")];
+        let arrivals = async || anyhow::Ok(operator.get::<Value>(LISTING.endpoint, &query).await?["arrivals"].take());
+        let (mut found, mut keys) = (0, BTreeSet::new());
+        for round in 0..MAX_ROUNDS {
+            tokio::time::sleep(PAUSE_PER_ROUND * round as u32).await;
+            let before = arrivals().await?;
+            let (mut ids, left) = LISTING.choose(operator, subtree, is_chosen, even_if_applied).await?;
+            let is_whole = !before.is_null() && before == arrivals().await?;
+            ids.retain(|id| keys.insert(key_of(id).map(str::to_owned)));
+            found += change(&ids).await?;
+            if is_whole {
+                return Ok(Tally { found, asked: keys.len(), left });
+            }
+        }
+        bail!(
+            "{found} tasks were dealt with, but some may have been missed, since contexts with parked tasks keep changing owner"
+        )
     }
+}
+
+fn key_of(id: &str) -> Option<&str> {
+    id.rsplit_once('@')?.1.split('.').next()
 }

@@ -51,6 +51,10 @@ pub struct Journey {
 impl Journey {
     /// A follow-up that comes from an alias is after no context in particular.
     pub(crate) const ANY: Self = Self { id: 0, leg: 0 };
+
+    pub(crate) fn next_leg(self) -> Self {
+        Self { leg: self.leg.saturating_add(1), ..self }
+    }
 }
 
 /// A moment within an event: when a follow-up was sent, or when an address passed to another context. The default precedes all others.

@@ -40,6 +40,9 @@ pub const DEAD_LETTER_BYTES: usize = 16 << 20;
 pub const DEAD_LETTER_SHARE_BYTES: usize = 64 << 10;
 /// From here on it sends none for any caller. That is more than one caller can leave, with all that may be on its way.
 pub const ALL_DEAD_LETTER_BYTES: usize = 256 << 20;
+/// At an address with so many bytes of dead letters and follow-ups, work that a restore in place repeats waits with what it sends
+/// outside, until an operator has retried or discarded some. What is held so is in no caller's [share](DEAD_LETTER_SHARE_BYTES).
+pub const HELD_BYTES: usize = 128 << 20;
 /// The tasks that one context has started and that have not ended, parked ones included. From half of that on, what the
 /// events of one player or of one other context may have of them is halved again and again, down to [`MIN_TASKS`].
 pub const TASKS: i128 = 100_000;

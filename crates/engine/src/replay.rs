@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// A timer that sets itself again for ever must not park a world's tasks for as long as its backup was old.
 const LONGEST_IN_WORLD_MS: u64 = 3_600_000;
 
+/// Why repeated work waits at [`HELD_BYTES`](crate::limits::HELD_BYTES).
+pub(crate) const TOO_MUCH_HELD: &str = "its address has reached HELD_BYTES since a restore";
+
 /// Says that some work may have been done before, in a history that a restore has undone. Part of the stored format.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Replay {

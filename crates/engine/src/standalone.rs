@@ -115,7 +115,7 @@ impl Standalone {
     pub fn set_builds(&mut self, builds: Builds) {
         self.builds = Rc::new(builds);
         for shard in &mut self.shards {
-            shard.engine.parts.core.builds = self.builds.clone();
+            shard.engine.parts.core.set_builds(&self.builds, self.now.moment);
         }
         self.upgrade_tables();
         if self.builds.names_to_list().is_some() {
@@ -274,10 +274,10 @@ impl Standalone {
         letters
     }
 
-    /// The tries of tasks that are waiting for [`Self::end_try`], by their keys. None ever times out.
+    /// The tries of tasks that are waiting for [`Self::end_try`], oldest first. None ever times out.
     pub fn tries(&mut self) -> &[TaskTry] {
         self.tries.retain(TaskTry::is_wanted);
-        self.tries.sort_by_key(|it| (it.id.task.key, it.id.task.context.clone()));
+        self.tries.sort_by_key(TaskTry::rank);
         &self.tries
     }
 

@@ -94,6 +94,7 @@ pub struct TaskTry {
     pub spec: TaskSpec,
     /// Its input, as MessagePack.
     pub input: Vec<u8>,
+    pub(crate) ordinal: u64,
     pub(crate) interest: Weak<()>,
 }
 
@@ -101,6 +102,12 @@ impl TaskTry {
     /// False once the engine has stopped waiting for it, because its term is over or the task has left.
     pub fn is_wanted(&self) -> bool {
         self.interest.strong_count() > 0
+    }
+
+    /// Sorts the oldest task first.
+    pub(crate) fn rank(&self) -> impl Ord + use<> {
+        let TaskRef { context, key } = self.id.task.clone();
+        (u128::from_be_bytes(key.0) >> 64, self.ordinal, key, context)
     }
 
     /// The application's code for it.
@@ -133,6 +140,8 @@ pub enum TryEnding {
     },
     /// Without one, for a reason that waiting won't mend. The task is to be parked.
     GaveUp(String),
+    /// It has not begun, since this build can't read the input. The task waits for one that can.
+    Unable(String),
 }
 
 impl TryEnding {

@@ -25,6 +25,7 @@ pub(crate) struct KnownBuilds {
     build_count: usize,
     running_digests: BTreeSet<u64>,
     later_digests: BTreeSet<u64>,
+    is_alone: bool,
     id: SchemaId,
 }
 
@@ -45,6 +46,7 @@ impl KnownBuilds {
             build_count,
             running_digests,
             later_digests: BTreeSet::new(),
+            is_alone: false,
             id: membership.build().id(),
         };
         known.follow(membership);
@@ -72,15 +74,16 @@ impl KnownBuilds {
         let (directory, own) = (membership.directory(), membership.build());
         self.shape = directory.shape();
         let (running, later) = (directory.running_kinds(), directory.later_kinds(self.id));
-        let runs_same = running == self.running_digests && later == self.later_digests;
+        let is_alone = directory.has_only_schema(self.id);
+        let runs_same = running == self.running_digests && later == self.later_digests && is_alone == self.is_alone;
         let has_new_kinds = self.kind_count != directory.kind_count();
         if !has_new_kinds && self.build_count == directory.builds().len() && runs_same {
             return;
         }
         let mut kinds = directory.kinds();
         if has_new_kinds || !runs_same {
-            self.builds = Rc::new(Builds::while_running(own, &kinds, &running, &later));
-            self.later_digests = later;
+            self.builds = Rc::new(Builds::while_running(own, &kinds, &running, &later).alone(is_alone));
+            (self.later_digests, self.is_alone) = (later, is_alone);
         }
         if has_new_kinds {
             self.takes_over = own.differences(&kinds).is_empty();

@@ -18,6 +18,8 @@ pub const ATTEND: &str = "loom.attend";
 pub const LEAVE: &str = "loom.leave";
 /// The query that tells whether one has ended, and why.
 pub const STATE: &str = "loom.visit";
+/// The follow-up that ends one whose handler has failed at its lapse.
+pub const OUST: &str = "loom.oust";
 /// The longest grace that a ticket can hold.
 pub const LONGEST_GRACE: Duration = Duration::from_secs(3600);
 

@@ -18,6 +18,7 @@
 //! the entry's paths. If the context has left that path, they go after it from there, as any follow-up does.
 
 pub(crate) mod leads;
+mod overflow;
 pub(crate) mod unique;
 pub(crate) mod walk;
 
@@ -275,8 +276,10 @@ fn list_here(bucket: &Scope, path: &Path) {
     let cell = Cell::new(bucket, ENTRIES, key.as_bytes());
     let mut entry: Entry = cell.read().unwrap_or_default();
     if entry.get(path).is_none_or(|count| *count < 1) {
-        entry.insert(path.clone(), 1);
-        cell.write(&entry);
+        overflow::change_count(bucket, &key, &mut entry, path.clone(), |count| count.max(1));
+        if entry.contains_key(path) {
+            cell.write(&entry);
+        }
     }
 }
 
@@ -380,13 +383,15 @@ impl Relisting {
         let forwards_to: Option<Path> = Cell::new(bucket, ALIASES, key.as_bytes()).read();
         if self.from != self.to {
             end_reservation(bucket, &key);
-            for (path, change) in self.from.map(|from| (from, -1)).into_iter().chain(self.to.map(|to| (to, 1))) {
+            for (path, change) in self.from.map(|from| (from, -1_i64)).into_iter().chain(self.to.map(|to| (to, 1))) {
                 let is_sum = forwards_to.is_some() || path.as_str().starts_with(IN_TRANSIT);
-                let count = entry.entry(path).or_default();
-                *count = if is_sum { *count + change } else { change.max(0) };
+                let changed = |count: i64| if is_sum { count + change } else { change.max(0) };
+                match forwards_to {
+                    Some(_) => overflow::set_count(&mut entry, path, changed),
+                    None => overflow::change_count(bucket, &key, &mut entry, path, changed),
+                }
             }
         }
-        entry.retain(|_, count| *count != 0);
         if !entry.is_empty() {
             cell.write(&entry);
         }
@@ -428,7 +433,9 @@ pub(crate) fn find(root: &Scope, args: &Payload, leaves_out: impl Fn(&str) -> bo
             ..CallError::new(ErrorCode::Unavailable, why)
         });
     }
-    let entry: Entry = Cell::new(&bucket, ENTRIES, wanted.key().as_bytes()).read().unwrap_or_default();
+    let key = wanted.key();
+    let mut entry: Entry = Cell::new(&bucket, ENTRIES, key.as_bytes()).read().unwrap_or_default();
+    entry.extend(overflow::counts(&bucket, &key));
     Ok(Ok(encode(&Found { paths: hints(&entry).collect() })))
 }
 

@@ -212,7 +212,7 @@ fn try_once<T: TaskKind>(task: TaskRef, input: Vec<u8>) -> TaskFuture {
         let task = Task { key: task.key.to_string(), context: task.context };
         let input = match decode::<T::Input>(&input) {
             Ok(input) => input,
-            Err(error) => return TryEnding::failed(format!("this build can't read its input: {error}")),
+            Err(error) => return TryEnding::Unable(format!("this build can't read its input: {error}")),
         };
         ending::<T>(T::run(&task, input).await)
     })

@@ -185,7 +185,7 @@ impl<R: Root> Sandbox<R> {
         if let Err(differences) = self.check_build::<New>() {
             panic!("a cluster would refuse this build:\n{differences}");
         }
-        self.force_upgrade()
+        self.deploy(true)
     }
 
     /// Whether a build can take over what this world's builds have stored, as `loom check-build` tells.
@@ -199,10 +199,14 @@ impl<R: Root> Sandbox<R> {
     }
 
     /// Like [`Self::upgrade`] without the check, as with `--force-schema`, or on an old node during a deploy.
-    pub fn force_upgrade<New: Root>(mut self) -> Sandbox<New> {
+    pub fn force_upgrade<New: Root>(self) -> Sandbox<New> {
+        self.deploy(false)
+    }
+
+    fn deploy<New: Root>(mut self, is_alone: bool) -> Sandbox<New> {
         self.earlier_kinds.extend(stored::describe::<R>().kinds);
         *self.code.0.write().expect("nothing panics while the build is replaced") = application::<New>();
-        self.engine.get_mut().set_builds(Builds::new(&stored::describe::<New>(), &self.earlier_kinds));
+        self.engine.get_mut().set_builds(Builds::new(&stored::describe::<New>(), &self.earlier_kinds).alone(is_alone));
         Sandbox { engine: self.engine, code: self.code, earlier_kinds: self.earlier_kinds, root: PhantomData }
     }
 

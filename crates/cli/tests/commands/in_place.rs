@@ -228,3 +228,14 @@ pub(crate) fn a_subtree_keeps_the_stamp_that_it_first_came_with() {
     bring_back(&new, &new.back_up("/"));
     new.loom.ends_with(1, &format!("restore {}", old.back_up("/farm:b")), "would be lost or doubled");
 }
+
+pub(crate) fn a_script_must_agree_that_clients_payments_are_doubled() {
+    let game = Game::with_farms("first", &["a", "b"]);
+    let restore = format!("restore {} --context /farm:a", game.back_up("/"));
+    game.call(r#"/farm:a pay {"to":"/farm:b"}"#);
+    game.awaits_coins("b", 1);
+    game.call(RAZE);
+    let (code, said) = game.loom.run_with(&restore, &[]);
+    assert!(code == 1 && said.contains("is doubled") && said.contains("--in-place"), "{said}");
+    assert_eq!(game.loom.run_with(&format!("{restore} --in-place"), &[]).0, 0);
+}

@@ -175,6 +175,7 @@ fn main() -> ExitCode {
         in_place::a_timer_and_the_dead_letter_that_it_has_become_pay_once,
         in_place::a_dead_letter_that_was_retried_is_sent_again_only_if_the_operator_insists,
         in_place::a_context_that_has_left_is_doubled_only_if_the_operator_agrees,
+        in_place::a_script_must_agree_that_clients_payments_are_doubled,
         in_place::a_later_forwarding_address_stays,
         in_place::a_context_that_is_yet_to_be_loaded_is_not_missing,
         restored_builds::an_owners_upgrade_does_not_run_again_over_a_restored_subtree,
@@ -244,6 +245,8 @@ fn main() -> ExitCode {
         rescues::disks_from_before_a_salvage_undo_nothing,
         rescues::a_lone_node_whose_log_is_damaged_gives_its_checkpoint_even_once_that_is_set_aside,
         tasks::a_parked_task_is_retried_by_the_id_that_it_had_before_its_context_changed_owner,
+        tasks::a_retry_of_all_misses_no_task_that_goes_to_where_the_listing_has_been,
+        tasks::parked_tasks_that_are_too_large_for_one_event_are_all_retried,
         tasks::a_payment_whose_node_is_killed_is_credited_once_and_the_clock_loses_no_period,
         tasks::tries_are_limited_for_the_node_and_those_that_fail_are_parked_and_retried,
     ];

@@ -58,7 +58,7 @@ impl Paused {
 fn relay_requests(mut client: impl BufRead, mut node: TcpStream, gate: &Gate) -> io::Result<()> {
     while let sent @ [_, ..] = client.fill_buf()? {
         let (text, length) = (String::from_utf8_lossy(sent), sent.len());
-        if ["POST /v1/bans", "POST /v1/rules", "POST /v1/backup/read", r#"{"restoring":false}"#]
+        if ["POST /v1/bans", "POST /v1/rules", "POST /v1/backup/read", "GET /v1/tasks", r#"{"restoring":false}"#]
             .iter()
             .any(|it| text.contains(it))
         {

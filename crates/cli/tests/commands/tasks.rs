@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use loom_local::{LocalCluster, Options};
 
+use crate::paused::Paused;
 use crate::shell::Shell;
 use crate::till::{Clock, PERIOD_MS, PROVIDER};
 
@@ -193,6 +194,36 @@ pub(crate) fn a_parked_task_is_retried_by_the_id_that_it_had_before_its_context_
     loom.soon_says("tasks", "/player:bob/player:ada@");
     loom.says(&format!("tasks retry {}", id.as_str().unwrap()), "Retried: 1.");
     provider.pay_until(&loom, "/player:bob/player:ada", 20);
+}
+
+pub(crate) fn parked_tasks_that_are_too_large_for_one_event_are_all_retried() {
+    let (_cluster, loom) = Provider::start().cluster(Options { nodes: 1, ..Options::default() });
+    join(&loom, "ada");
+    for _ in 0..10 {
+        loom.says(&format!(r#"call {ADA} order {{"loads":7,"bytes":1000000}}"#), "");
+    }
+    loom.soon_says("status", "Tasks that are parked: 70");
+    let parked_at = || {
+        let listing = loom.json("tasks --limit 70");
+        Vec::from_iter(listing["tasks"].as_array().into_iter().flatten().map(|task| task["at"].as_u64()))
+    };
+    let last = parked_at().into_iter().max().unwrap();
+    loom.says("tasks retry --from /", "Retried");
+    assert!(parked_at().iter().all(|at| *at > last), "each is under way, or has been parked anew");
+}
+
+pub(crate) fn a_retry_of_all_misses_no_task_that_goes_to_where_the_listing_has_been() {
+    let provider = Provider::start();
+    let (_cluster, loom) = provider.cluster(Options { nodes: 1, ..Options::default() });
+    ["mia", "zoe"].into_iter().for_each(|player| join(&loom, player));
+    loom.says(r#"call /player:mia order {"loads":1001,"bytes":1}"#, "");
+    buy(&loom, "/player:zoe", 20);
+    provider.next().answer(401);
+    loom.soon_says("status", "Tasks that are parked: 1002");
+    let retry = Paused::start(&loom, "tasks retry --from / --task charge", |request| request.contains("after="));
+    loom.says(r#"call / foster {"ward":"zoe","guardian":"ada"}"#, "");
+    let (code, said) = retry.finish();
+    assert!(code == 0 && said.contains("Retried: 1."), "{said}");
 }
 
 pub(crate) fn the_node_goes_after_a_traveller_and_gives_no_orphan_to_a_namesake_unasked() {

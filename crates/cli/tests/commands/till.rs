@@ -33,6 +33,11 @@ async fn hurry(task: &Task, gems: u32) -> Result<u32, Retry> {
     post(task, gems).await
 }
 
+#[loom::task]
+async fn haul(_task: &Task, _load: String) -> Result<u32, Retry> {
+    Err(Retry::by_operator("it is too heavy"))
+}
+
 #[loom::context]
 pub(crate) struct Till {
     players: Children<Player>,
@@ -79,6 +84,14 @@ impl Player {
     fn buy(&self, cx: &Cx<Self>, gems: u32, #[default] in_haste: bool) -> String {
         if in_haste { cx.start::<hurry>(gems) } else { cx.start::<charge>(gems) }
     }
+
+    #[event]
+    fn order(&self, cx: &Cx<Self>, loads: u32, bytes: usize) {
+        (0..loads).for_each(|_| drop(cx.start::<haul>("x".repeat(bytes))));
+    }
+
+    #[on_finished(haul)]
+    fn hauled(&self, _weight: u32) {}
 
     #[internal]
     fn take_in(&self, ward: Parcel<Self>) {

@@ -296,7 +296,7 @@ impl FollowUps {
     }
 
     /// The same for one that no handler has just counted.
-    pub(super) fn enqueue_again(&mut self, core: &mut Core, slot: Slot, pending: Pending) {
+    pub(crate) fn enqueue_again(&mut self, core: &mut Core, slot: Slot, pending: Pending) {
         change_count(&mut core.state, slot, 1);
         let pending = pending.dated(core.now.unix_ms);
         self.enqueue(core, slot, &queue_key(&pending.follow_up.to), &pending.encode());

@@ -4,8 +4,8 @@
 //! No client is there to send them again, so a failure that is the build's or the node's must not use them up. The run
 //! is undone, and the timer or follow-up stays in its cell. Nothing here is stored: a new leader simply tries them all.
 //!
-//! An old build can't tell a method that is yet to come from one that is gone for good, so neither is ever given up.
-//! Both are listed among the waits, and counted.
+//! They are listed among the waits, and counted. Once [no other build is to be expected](Core::expects_other_build), those whose
+//! methods are gone are left to an operator.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,6 +14,7 @@ use loom_protocol::{Overload, Path};
 use loom_units::Moment;
 
 use crate::core::Core;
+use crate::replay::TOO_MUCH_HELD;
 use crate::state::Map;
 use crate::wait_report::Wait;
 
@@ -25,12 +26,15 @@ const TRY_LASTS: Duration = Duration::from_secs(3);
 const RESUMED_PER_TURN: usize = 512;
 const WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
-/// The one reason that is not the build's.
-const NO_CAPACITY_FOR_TASKS: &str = Overload::TASKS;
-
 fn awaited(reason: &str) -> &'static str {
     // A follow-up's reason begins with its sender.
-    if reason.ends_with(NO_CAPACITY_FOR_TASKS) { "room for a task" } else { "a build that can run it" }
+    if reason.ends_with(Overload::TASKS) {
+        "room for a task"
+    } else if reason.ends_with(TOO_MUCH_HELD) {
+        "an operator to retry or discard dead letters"
+    } else {
+        "a build that can run it"
+    }
 }
 
 /// Something that can be postponed.

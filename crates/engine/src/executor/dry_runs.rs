@@ -76,6 +76,7 @@ impl Executor {
             draws: Vec::new(),
             spent: Spent::default(),
             loose_parcels: 0,
+            diverted: Vec::new(),
             partly_read: Default::default(),
         };
         let took = job.history.run_times.total();

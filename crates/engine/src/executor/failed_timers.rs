@@ -1,24 +1,30 @@
 //! What becomes of a timer whose handler fails, so that a bug in the application loses none of its work.
 //!
 //! A timer that fires once becomes a dead letter to its own context, or stays set if that has no room for another.
-//! A repeating timer goes on, and a later event is told of the period as missed.
+//! A repeating timer goes on, and a later event is told of the period as missed. One that never skips stays at that period.
+//! A visit's timer leaves a dead letter too, and has the visit [end](OUST) without its handler.
 
 use loom_pages::Write;
 use loom_protocol::Rejection;
+use loom_protocol::visit::{OUST, ticket_of_timer};
 
-use crate::background::{FollowUp, Timer, TimerEntry};
+use crate::addressee::{Addressee, Journey};
+use crate::background::{FollowUp, Pending, Ties, Timer, TimerEntry};
 use crate::job::{Job, Origin};
 use crate::limits;
 use crate::parts::Parts;
 use crate::state::layout::{DEAD_LETTER_TALLY, DeadLetterTally, decode, encode};
 use crate::state::{Slot, State};
 
-/// Whether the job is a timer's, has failed, and could not be kept. The run has spent the timer, and not yet committed.
-pub(super) fn must_stay_set(state: &State, job: &Job, slot: Slot, why: &Rejection) -> bool {
-    let (Origin::Timer(entry), cells) = (&job.origin, &state.pages[slot].cells) else { return false };
-    why.code == "handler_failed"
-        && cells.get(&entry.cell()).is_none()
-        && DeadLetterTally::from_cell(cells.get(DEAD_LETTER_TALLY)).bytes >= limits::DEAD_LETTER_BYTES
+/// Why the job's timer must be tried again, if it has one that has failed. The run has spent the timer, and not yet committed.
+pub(super) fn reason_to_stay(state: &State, job: &Job, slot: Slot, why: &Rejection) -> Option<&'static str> {
+    let (Origin::Timer(entry), cells) = (&job.origin, &state.pages[slot].cells) else { return None };
+    match cells.get(&entry.cell()) {
+        _ if why.code != "handler_failed" => None,
+        Some(next) => decode::<Timer>(next).ok()?.never_skips.then_some("its timer skips no period"),
+        None => (DeadLetterTally::from_cell(cells.get(DEAD_LETTER_TALLY)).bytes >= limits::DEAD_LETTER_BYTES)
+            .then_some("its context has too many dead letters"),
+    }
 }
 
 /// Keeps the work of a failed timer, in the batch that has spent it.
@@ -39,6 +45,12 @@ pub(super) fn keep(parts: &mut Parts, job: &Job, slot: Slot, entry: &TimerEntry,
                 job.facts.replay.clone(),
                 why.clone(),
             );
+            if ticket_of_timer(entry.name().as_bytes()).is_some() {
+                let context = Journey::of_resident(&core.state.pages[slot].cells, &job.to).map(|journey| journey.id);
+                let oust = FollowUp { to: job.to.clone(), method: OUST.into(), args: job.args.clone() };
+                let ties = Ties { addressee: Addressee::of(context), ..Ties::default() };
+                parts.background.follow_ups.enqueue_again(core, slot, Pending::new(oust, false).tied(ties));
+            }
         }
     }
 }

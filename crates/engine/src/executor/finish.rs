@@ -6,8 +6,9 @@ use loom_units::{Moment, ShardId};
 use serde_bytes::ByteBuf;
 
 use super::{Executor, failed_timers};
-use crate::background::{awaits_report, sign};
+use crate::background::{TaskStep, awaits_report, sign};
 use crate::backup::{LAYOUT, result, snapshot_name};
+use crate::core::Core;
 use crate::job::{Job, Origin};
 use crate::lent::Lent;
 use crate::message::{AdminOp, Failure, IntentRef, Mode, PrepareResult, Response, Returned};
@@ -73,8 +74,7 @@ impl Executor {
         if let Outcome::Rejected(_, why) = &outcome
             && why.code == "handler_failed"
         {
-            self.failure_log.note(parts.core.now.moment, &job.to, &job.method, &why.message);
-            parts.core.counts.handler_failures += 1;
+            self.note_failure(&mut parts.core, &job, why);
             if let Origin::Timer(entry) = &job.origin {
                 failed_timers::keep(parts, &job, slot, entry, why);
             }
@@ -132,6 +132,11 @@ impl Executor {
         self.retire(parts, job);
     }
 
+    pub(super) fn note_failure(&mut self, core: &mut Core, job: &Job, why: &Rejection) {
+        self.failure_log.note(core.now.moment, &job.to, &job.method, &why.message);
+        core.counts.handler_failures += 1;
+    }
+
     /// Answers a branch, whose run `began` then, and whose own effects are those of the write set from `mark` on.
     pub(super) fn finish_branch(
         &mut self,
@@ -158,6 +163,7 @@ impl Executor {
             draws: footprint.draws.risen(),
             spent: footprint.spent,
             loose_parcels: footprint.loose_parcels.0,
+            diverted: footprint.diverted.clone(),
             partly_read: footprint.partly_read.clone(),
         };
         self.note_run(core, &mut job, began);
@@ -184,6 +190,8 @@ impl Executor {
             Origin::Report { key, .. } => {
                 background.follow_ups.postpone_report(now, &job.to, key, job.method.to_string(), reason);
             }
+            // This leader keeps to the pause in any case.
+            Origin::Task { step: TaskStep::Pause(_), .. } => {}
             Origin::Task { task, .. } => background.tasks.postpone(now, task, job.method.to_string(), reason),
             // This goes at once, so that it comes before the answers to the follow-ups behind it.
             Origin::Call(_) => job.respond_now(&mut parts.core, &Response::Postponed(reason.into())),

@@ -1,21 +1,23 @@
 //! How a run tells a context from the others that have had its address, and notes what later runs need for that.
 
 use loom_protocol::backup::{DIRECTORY_PREFIX, RELIST};
-use loom_protocol::{Path, Rejection, Role, following};
-use loom_units::stable_hash;
+use loom_protocol::{Path, Rejection, Role, following, visit};
+use loom_units::{stable_digest, stable_hash};
+use serde::{Deserialize, Serialize};
 
-use super::{Run, Scope};
+use super::tree::SEEK;
+use super::{CallKind, Reach, Run, Scope};
 use crate::addressee::{Addressee, DOUBT_MS, Journey, Place, Postmark};
 use crate::background::{
-    Backlog, RETURNED, Receiver, Succession, Ties, earlier_key, holder, is_behind_a_return, last_end,
+    Backlog, Forwarding, RETURNED, Receiver, Succession, Ties, earlier_key, holder, is_behind_a_return, last_end,
 };
 use crate::departure::Departure;
 use crate::job::Origin;
-use crate::state::layout::{EXISTS, FOLLOW_UP_COUNT, SUCCESSION};
+use crate::state::layout::{EXISTS, FOLLOW_UP_COUNT, SUCCESSION, TIMER, encode, join};
 use crate::state::{Kind, Slot, Usage};
 
 /// Where a certain context is, as far as one address knows.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whereabouts {
     /// At that address, if any context is.
     Here,
@@ -44,6 +46,11 @@ impl Scope {
         }
     }
 
+    /// Where the visit with this ticket went, if it has left this address and the ticket names no context.
+    pub fn destination_of_old_visit(&self, ticket: &str) -> Option<Path> {
+        if let Whereabouts::MovedTo(to) = self.whereabouts(Some(stand_in_for(ticket)?.id)) { Some(to) } else { None }
+    }
+
     /// Whether the rejection that is being reported has an earlier one before it, which is still on its way to their sender.
     pub fn is_behind_a_return(&self) -> bool {
         let (run, slot) = self.own_page();
@@ -54,15 +61,21 @@ impl Scope {
     #[inline]
     fn check_sought(&self) -> Result<(), Rejection> {
         let sought = if let Origin::Call(call) = &self.run().job.origin { call.id.sought.map(u64::from) } else { None };
-        // A home lies beneath the path that its caller has chosen, and its target may be on another shard.
-        if sought.is_none() || self.run().job.home.is_some() {
+        if sought.is_none() {
             return Ok(());
         }
         // Anybody can work out this id of an earlier release, so it must not lead past a guard.
         if sought == Some(stable_hash(self.path().as_str().as_bytes())) {
             return Ok(());
         }
-        let whereabouts = self.whereabouts(sought);
+        let whereabouts = match self.page {
+            Some(_) => self.whereabouts(sought),
+            // The event has another home.
+            None => match self.reach(&self.path()) {
+                Reach::Here(target) => target.call_here(CallKind::Returning, || target.whereabouts(sought)),
+                Reach::Elsewhere(target) => self.decoded(&self.call(&target, SEEK, encode(&sought).into_vec())),
+            },
+        };
         if let Some(verdict) = self.leave_to_guard(sought) {
             return verdict;
         }
@@ -76,7 +89,7 @@ impl Scope {
     /// An id is no secret from a player who once had access. So if the event has a guard, only that may tell where the `sought`
     /// context went, and it follows only the last one to have left.
     fn leave_to_guard(&self, sought: Option<u64>) -> Option<Result<(), Rejection>> {
-        let (run, slot) = self.own_page();
+        let (run, slot) = (self.run(), self.page?);
         let (job, is_last) = (&run.job, holder(run.cells(slot), &run.job.to) == sought);
         let is_guarded = job.facts.caller.role == Role::Player && run.builds.guard(&job.to, &job.method);
         is_guarded.then(|| if is_last { Ok(()) } else { Err(following::refusal_by_guard(&job.method)) })
@@ -102,7 +115,28 @@ impl Scope {
     }
 }
 
+/// A ticket of an earlier release names no context. So its visit leaves forwarding addresses of its own, under this journey.
+fn stand_in_for(ticket: &str) -> Option<Journey> {
+    visit::context_of(ticket).is_none().then(|| Journey { id: stable_digest(ticket.as_bytes()), leg: 1 })
+}
+
 impl Run {
+    /// Notes where [such visits](stand_in_for) of the context at `slot` go, or else that they are here.
+    pub(super) fn forward_old_visits(&mut self, slot: Slot, to: Option<&Path>) {
+        let prefix = join(&[TIMER, visit::KIND.as_bytes()]);
+        let timers = self.state.pages[slot].cells.scan(&prefix);
+        let journeys = timers.filter_map(|(key, _)| stand_in_for(visit::ticket_of_timer(&key[TIMER.len()..])?));
+        for journey in Vec::from_iter(journeys) {
+            match to {
+                Some(to) => {
+                    let forwarding = Forwarding { to: to.clone(), since_ms: self.job.facts.time_ms };
+                    self.write(slot, Kind::Put, &earlier_key(journey), &encode(&vec![(forwarding, journey)]));
+                }
+                None => self.write(slot, Kind::Remove, &earlier_key(journey), &[]),
+            }
+        }
+    }
+
     #[inline]
     fn addressee(&self) -> Option<&Addressee> {
         if let Origin::Call(call) = &self.job.origin { call.addressee.as_deref() } else { None }

@@ -2,10 +2,14 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use super::Scope;
-use crate::replay::Replay;
-use crate::state::Kind;
-use crate::state::layout::{REPEATED_UPGRADE, decode};
+use loom_protocol::{CallError, ErrorCode};
+
+use super::{Interrupt, Run, Scope};
+use crate::limits;
+use crate::message::Failure;
+use crate::replay::{Replay, TOO_MUCH_HELD};
+use crate::state::layout::{DEAD_LETTER_TALLY, DeadLetterTally, FOLLOW_UP, FOLLOW_UP_COUNT, REPEATED_UPGRADE, decode};
+use crate::state::{Kind, Slot};
 
 impl Scope {
     /// Does work that was pending with this mark.
@@ -26,5 +30,18 @@ impl Scope {
         let replay = decode(run.state.pages[slot].cells.get(REPEATED_UPGRADE)?).ok();
         run.write(slot, Kind::Remove, REPEATED_UPGRADE, &[]);
         replay
+    }
+}
+
+impl Run {
+    /// Has the event wait, if its address can hold no more at the border. It would not have failed but for the restore.
+    #[cold]
+    pub(super) fn await_room_to_hold(&mut self, slot: Slot) {
+        let cells = &self.state.pages[slot].cells;
+        let dead = DeadLetterTally::from_cell(cells.get(DEAD_LETTER_TALLY)).bytes;
+        if dead + cells.bytes_between(FOLLOW_UP, FOLLOW_UP_COUNT) >= limits::HELD_BYTES {
+            let error = CallError::new(ErrorCode::Unavailable, TOO_MUCH_HELD);
+            self.interrupt_unless_unwinding(Interrupt::Failed(Failure::Refused(error)));
+        }
     }
 }

@@ -9,9 +9,9 @@ use loom_protocol::Path;
 
 use super::{Interrupt, Run, Scope};
 use crate::message::{AdminOp, Failure};
-use crate::state::layout::VERSION_FIELD;
+use crate::state::layout::{REVISION_LOCK, VERSION_FIELD, join};
 use crate::state::manifest::{MANIFEST, Manifest, Published, version_in};
-use crate::state::{Blocker, FieldId};
+use crate::state::{Blocker, FieldId, Holder, Slot, Usage};
 use crate::{Collection, End};
 
 /// What a run for the root has done with the tables.
@@ -88,6 +88,9 @@ impl Scope {
             }
             return;
         };
+        if let Some(slot) = self.page.filter(|&slot| !run.is_quiet_at(slot)) {
+            run.lock_revision(slot);
+        }
         let published = revision.manifest.published(table);
         run.footprint.spent.has_read_tables |= run.job.is_branch();
         if run.job.to.is_root() {
@@ -186,6 +189,20 @@ impl Scope {
 }
 
 impl Run {
+    /// The context at `slot` reads a table. An open event that has read an older revision there must get the earlier stamp.
+    #[cold]
+    fn lock_revision(&mut self, slot: Slot) {
+        let (own, locks) =
+            (join(&[REVISION_LOCK, &self.job.facts.revision.to_be_bytes()]), &self.state.pages[slot].locks);
+        // The readers of the oldest revision come first.
+        let first_reader = |key| locks.conflicting(key, Usage::WriteAll).find(|it| matches!(it, Holder::Intent { .. }));
+        if first_reader(REVISION_LOCK) == first_reader(&own) {
+            self.access_contended(slot, &own, Usage::Read);
+        } else {
+            self.access_contended(slot, REVISION_LOCK, Usage::WriteAll);
+        }
+    }
+
     /// A restore replaces the root, so the contexts that it loads here must not read what the empty one has published.
     pub(super) fn outdate_tables(&mut self) {
         let state = &mut *self.state;

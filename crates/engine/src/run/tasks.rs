@@ -9,7 +9,7 @@ use crate::background::{StoredTask, TaskStep, caller_digest, destinations_from};
 use crate::fair_share::fair_share;
 use crate::limits;
 use crate::message::Failure;
-use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, TASK_SHARE, read_counter};
+use crate::state::layout::{EXISTS, ORPHANED_TASK_BYTES, TASK, TASK_COUNT, TASK_SHARE, TASKS_STARTED, read_counter};
 use crate::state::{Kind, Slot, Usage};
 use crate::task::{TaskKey, TaskRemedy};
 
@@ -32,6 +32,9 @@ impl Scope {
             task =
                 task.park("a restore has run its event again, which may have started it before", run.job.facts.time_ms);
         }
+        // Only events that overlap can get the same one.
+        task.ordinal = run.peek_counter(slot, TASKS_STARTED) as u64;
+        run.write(slot, Kind::Add, TASKS_STARTED, &1_i64.to_le_bytes());
         let of_caller = run.count_task(slot, &task);
         run.check_share_of_context(slot, of_caller);
         run.check_share_of_shard(of_caller);
@@ -50,11 +53,10 @@ impl Scope {
             TaskStep::Finish if crate::planted::is_planted(crate::planted::Bug::TaskOutlivesResult) => {}
             TaskStep::Finish => run.remove_task(slot, key, &task),
             TaskStep::Park(why) => {
-                // This must not fail, so it may take the context past its limit, by the length of one reason.
-                run.access(slot, &cell, Usage::Write);
-                let parked = task.park(why, run.job.facts.time_ms).encode();
-                run.state.apply(slot, Kind::Put, &cell, &parked);
+                let parked = task.park(why, run.job.facts.time_ms);
+                run.annotate_task(slot, &cell, &parked);
             }
+            TaskStep::Pause(pause) => run.annotate_task(slot, &cell, &task.paused(*pause)),
         }
     }
 
@@ -124,6 +126,12 @@ impl Run {
         }
     }
 
+    /// This must not fail, so it may take the context past its limit, by the length of one reason.
+    fn annotate_task(&mut self, slot: Slot, cell: &[u8], task: &StoredTask<'_>) {
+        self.access(slot, cell, Usage::Write);
+        self.state.apply(slot, Kind::Put, cell, &task.encode());
+    }
+
     fn copy_of(&mut self, slot: Slot, cell: &[u8]) -> Option<Vec<u8>> {
         self.read(slot, cell, Usage::Read).get(cell).map(<[u8]>::to_vec)
     }
@@ -137,7 +145,7 @@ impl Run {
             Some(share) => self.write(slot, Kind::Add, &share, &(-1_i64).to_le_bytes()),
             None => {}
         }
-        // An older build ends tasks without lowering their callers' counts.
+        // That leaves no count of starts, nor of the callers whose tasks an older build has ended.
         if self.peek_counter(slot, TASK_COUNT) == 0 && self.state.pages[slot].cells.scan(TASK_SHARE).next().is_some() {
             self.write(slot, Kind::Clear, TASK_SHARE, &[]);
         }

@@ -231,6 +231,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
                 ends_task: false,
                 replay: None,
                 revision: 0,
+                destinations: None,
             },
             to: Path::root(),
             method: "store".into(),

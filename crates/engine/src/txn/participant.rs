@@ -120,6 +120,12 @@ impl Participant {
         self.attempts.get(&attempt).map_or(Moment::NEVER, |prepared| prepared.last_active)
     }
 
+    /// The cells of the contexts that the intents would attach.
+    pub(crate) fn arriving_cells(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let effects = self.attempts.values().flat_map(|prepared| &prepared.intents).flat_map(|intent| &intent.effects);
+        effects.filter(|(_, kind, ..)| *kind == Kind::Fill).flat_map(|(.., cells)| puts(cells))
+    }
+
     /// Whether any intent has a lock in `subtree`.
     pub(crate) fn has_locks_in(&self, subtree: &Subtree) -> bool {
         let mut intents = self.attempts.values().flat_map(|prepared| &prepared.intents);

@@ -191,10 +191,14 @@ impl ClusterQuery {
 
     fn parked_tasks(&self, limit: usize) -> Value {
         let listings = self.rows.iter().filter_map(|(_, row)| match row {
-            Row::ParkedTasks { shard, listing } => Some((*shard, &listing.tasks[..], listing.stopped_at.as_ref())),
+            Row::ParkedTasks { shard, listing } => Some((*shard, listing)),
             _ => None,
         });
-        self.merge("tasks", listings, limit, |task| &task.id, ParkedTask::to_json)
+        let arrivals = listings.clone().try_fold(0_u64, |sum, (_, listing)| Some(sum.wrapping_add(listing.arrivals?)));
+        let listings = listings.map(|(shard, listing)| (shard, &listing.tasks[..], listing.stopped_at.as_ref()));
+        let mut report = self.merge("tasks", listings, limit, |task| &task.id, ParkedTask::to_json);
+        report["arrivals"] = json!(arrivals.map(|sum| format!("{sum:016x}")));
+        report
     }
 
     /// Merges the shards' listings, each with where it stopped, as far as all of them reach.

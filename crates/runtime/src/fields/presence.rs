@@ -2,6 +2,9 @@
 //!
 //! A visit is an entry of the context's [`Presence`], and a timer that is due at once. The engine holds that timer for as long as the
 //! visit's client is connected. Every way in which a visit ends takes the entry out first, so its handler runs once.
+//!
+//! If that handler fails at a lapse, the engine keeps a dead letter, and has the entry moved to the *owed leaves*. The retry of that
+//! letter, or else the deletion of the context, runs the handler.
 
 pub(crate) mod closing;
 pub(crate) mod strangers;
@@ -9,12 +12,12 @@ pub(crate) mod strangers;
 use std::time::Duration;
 
 use loom_engine::{FieldId, Scope, Whereabouts};
-use loom_protocol::visit::{self, LEAVE, STATE};
+use loom_protocol::visit::{self, LEAVE, OUST, STATE};
 use loom_protocol::{Encoding, Payload, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::access::{Admission, permit};
-use crate::context::{DISMISSALS, FieldVisitor, enter, unknown_event};
+use crate::context::{DISMISSALS, FieldVisitor, OWED_LEAVES, enter, unknown_event};
 use crate::encoding::{EMPTY_MAP, decode_arguments, encode};
 use crate::invocation::{Invocation, Mode};
 use crate::view::{Audience, ViewBuilder, Visible};
@@ -171,7 +174,9 @@ impl Presence {
     }
 
     fn end(&self, name: &Name, id: &Name, why: &Left) -> bool {
-        let Some(visit) = self.visits.remove(&(name.clone(), id.clone())) else { return false };
+        let key = (name.clone(), id.clone());
+        let owed = || matches!(why, Left::Lapsed).then(|| owed_leaves(&self.scope).remove(&key))?;
+        let Some(visit) = self.visits.remove(&key).or_else(owed) else { return false };
         self.scope.forestall_timer(&visit::timer_name(id), || (self.tell)(&self.scope, &visit, why));
         true
     }
@@ -262,6 +267,10 @@ fn dismissals(scope: &Scope) -> Map<(Name, Name), Name> {
     Field::<()>::bind(scope, DISMISSALS)
 }
 
+fn owed_leaves(scope: &Scope) -> Map<(Name, Name), Visit> {
+    Field::<()>::bind(scope, OWED_LEAVES)
+}
+
 /// The name of the timer that removes the reason of this visit's dismissal.
 fn forgetting(id: &Name) -> String {
     [FORGET, ":", id].concat()
@@ -324,7 +333,7 @@ pub(crate) fn is_event(event: &str) -> bool {
 }
 
 pub(crate) fn is_method(method: &str) -> bool {
-    matches!(method, LEAVE | STATE | LAPSE | FORGET)
+    matches!(method, LEAVE | STATE | LAPSE | FORGET | OUST)
 }
 
 /// The rule of joining is not asked again, since a visit outlasts a change of owner or of claims. [`strangers`] keeps others out.
@@ -340,13 +349,18 @@ pub(crate) fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) ->
     if method == STATE {
         scope.begin_query_of_address();
     }
+    if scope.is_clients_call()
+        && let Some(address) = scope.destination_of_old_visit(&id)
+    {
+        scope.reject_as_missing(Some(address));
+    }
     if strangers::is_stranger(scope, &id) {
         return Ok(Ok(if method == STATE { state(Some(LAPSED)) } else { vec![EMPTY_MAP] }));
     }
     check_context(scope, &id);
     if method == STATE {
         scope.begin_query();
-        // A visit whose handler failed when it lapsed is still in the field, until an operator retries the dead letter.
+        // A visit whose handler failed when it lapsed is still in the field for a moment.
         let is_over = !scope.has_timer(&visit::timer_name(&id));
         let dismissal = is_over.then(|| dismissals(scope).get(&(name, id)));
         return Ok(Ok(state(dismissal.as_ref().map(|reason| reason.as_deref().unwrap_or(LAPSED)))));
@@ -354,6 +368,11 @@ pub(crate) fn invoke<C: Context>(scope: &Scope, method: &str, args: &Payload) ->
     scope.begin(false);
     if method == FORGET {
         dismissals(scope).remove(&(name, id));
+    } else if method == OUST {
+        let key = (name, id);
+        if let Some(visit) = Presence::at::<C>(scope).and_then(|presence| presence.visits.remove(&key)) {
+            owed_leaves(scope).insert(&key, visit);
+        }
     } else {
         let presence = Presence::at::<C>(scope).ok_or_else(|| unknown_event::<C>(method))?;
         presence.end(&name, &id, if method == LAPSE { &Left::Lapsed } else { &Left::Willingly });

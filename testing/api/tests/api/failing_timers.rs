@@ -39,6 +39,11 @@ impl Lot {
     }
 
     #[event]
+    fn start_closing(&self, cx: &Cx<Self>) {
+        cx.timer("close").every_without_skipping(PERIOD).close(String::new());
+    }
+
+    #[event]
     fn start_growing(&self, cx: &Cx<Self>, most_at_once: u64) {
         cx.timer("grow").every(PERIOD).grow(most_at_once);
     }
@@ -160,4 +165,14 @@ fn a_repeating_timer_outlasts_a_time_in_which_its_context_is_full() {
     lot.root().set_bids(1);
     lot.advance(100 * PERIOD);
     assert_eq!(lot.inspect("/")["periods"], 1100);
+}
+
+#[test]
+fn each_period_of_a_timer_that_never_skips_gets_its_event_though_its_handler_fails_for_a_time() {
+    let lot = Sandbox::<Lot>::new();
+    lot.root().start_closing();
+    lot.advance(5 * PERIOD);
+    lot.root().set_bids(1);
+    lot.advance(2 * PERIOD);
+    assert_eq!(lot.inspect("/")["closings"], 7);
 }

@@ -196,11 +196,11 @@ fn a_redirected_follow_up_is_not_applied_to_a_namesake() {
 }
 
 #[test]
-fn forwarding_addresses_that_form_a_circle_end_in_a_rejection() {
+fn the_forwarding_addresses_of_a_diverted_context_form_no_circle_and_end_in_a_rejection() {
     let town = town();
     shift(&town, A, B, true);
     shift(&town, B, A, false);
-    for (from, to) in [(A, B), (B, A)] {
+    for (from, to) in [(A, B), (B, C)] {
         let declined = town.call(&x_in(from), "build", json!({"house": "z"})).unwrap_err();
         assert_eq!(declined.moved_to.unwrap().as_str(), x_in(to));
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use loom::prelude::*;
 use loom::testing::{START_MS, Sandbox, Value as Json, json};
 use loom_engine::{Layout, Remedy, Standalone};
-use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role};
+use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role, following, visit};
 
 use crate::name;
 
@@ -37,6 +37,10 @@ enum Step {
     Create(Name),
     Delete(Name),
     Give(Name, Name),
+    /// The same, but `detach` is told of another owner.
+    Divert(Name, Name),
+    /// Sets the timer that stands for the visit with this ticket.
+    Host(Name, String),
     /// Sends this text to [`OLD`].
     Tell(Name, String),
     /// Sends this text to that address.
@@ -54,6 +58,8 @@ impl World {
             let room = |name| self.rooms.get_or_create(name);
             match &step {
                 Step::Give(from, to) => room(to).take(room(from).give(&Address::<Self>::root().child(to))),
+                Step::Divert(from, to) => room(to).take(room(from).give(&"/room:z".parse().unwrap())),
+                Step::Host(at, _) => room(at).act(&step),
                 Step::Create(at) | Step::Delete(at) | Step::Tell(at, _) | Step::Send(at, ..) => room(at).act(&step),
                 Step::Retire(at) | Step::Close(at, _) | Step::Ring(at) => room(at).act(&step),
             }
@@ -84,6 +90,7 @@ impl Room {
     fn obey(&self, cx: &Cx<Self>, step: &Step) {
         match step {
             Step::Send(_, to, text) => cx.send(&to.parse::<Address<Self>>().unwrap()).pay(text.clone()),
+            Step::Host(_, ticket) => cx.timer(&visit::timer_name(ticket)).after(Duration::from_secs(3600)).ring(),
             Step::Retire(_) => cx.delete_self_if().is_empty(),
             Step::Close(_, is_closed) => self.is_closed.set(*is_closed),
             _ => cx.timer("bell").after(Duration::ZERO).ring(),
@@ -137,6 +144,16 @@ impl Room {
     #[event(read_only)]
     fn read(&self) -> Vec<String> {
         self.diary.get()
+    }
+
+    #[event]
+    fn furnish(&self) {
+        self.rooms.create(&name("y"));
+    }
+
+    #[event(home = room)]
+    fn call_into(cx: &Cx<Self>, room: Address<Self>) -> Result<(), Refusal> {
+        cx.owned(&room).ok_or(Refusal::Closed)?.hear("called".into())
     }
 
     #[on_join(allow = true)]
@@ -366,5 +383,55 @@ fn a_retried_dead_letter_or_timer_reaches_a_namesake_only_if_it_is_sent_there() 
             }
             assert_eq!(call(world, if is_deleted { OLD } else { NEW }, "read", &json!({})), json!([text]));
         }
+    }
+}
+
+#[test]
+fn all_goes_after_a_context_that_is_attached_elsewhere_than_detach_was_told() {
+    for world in worlds() {
+        let visit = world.attend_as("ada", OLD, json!({})).unwrap();
+        let divert = |from, to| Step::Divert(name(from), name(to));
+        world.root().run(vec![tell("gift"), divert("a", "a"), divert("a", "b"), divert("b", "c")]);
+        assert_eq!((diaries(&world, [OTHER]), visit.ended()), (json!([["gift"]]), None));
+        assert_eq!(world.call(OLD, "read", json!({})).unwrap_err().moved_to, NEW.parse().ok());
+    }
+}
+
+#[test]
+fn a_call_that_follows_a_context_reaches_no_namesake_that_owns_its_home() {
+    for layout in [Layout::Together, Layout::Apart] {
+        let world = &mut Standalone::with_layout(loom::application::<World>(), START_MS, layout);
+        let call_into = |world: &mut Standalone, target: &Path| {
+            let args = Payload::from_value(Encoding::Json, &json!({"room": format!("{NEW}/room:y")})).unwrap();
+            match world.call(&Caller::new("test", Role::Server), target, "call_into", args) {
+                Outcome::Ok(..) => None,
+                Outcome::Rejected(_, rejection) => Some(rejection),
+                other => panic!("{other:?}"),
+            }
+        };
+        call(world, "/", "run", &json!({"steps": [create("a"), give("a", "b")]}));
+        call(world, NEW, "furnish", &json!({}));
+        let target = following::next_target(&call_into(world, &OLD.parse().unwrap()).unwrap()).unwrap();
+        assert_eq!(call_into(world, &target), None);
+
+        call(world, "/", "run", &json!({"steps": [give("b", "c"), create("b")]}));
+        call(world, NEW, "furnish", &json!({}));
+        assert_eq!(call_into(world, &target).and_then(|rejection| rejection.moved_to), OTHER.parse().ok());
+    }
+}
+
+#[test]
+fn a_visit_of_an_earlier_release_follows_its_context_through_the_address_of_a_namesake() {
+    // Those tickets are shorter, and name no context.
+    let ticket = &visit::new_ticket(0, 0, 0, &Caller::new("ada", Role::Player), Duration::ZERO)[..50];
+    for world in worlds() {
+        let ask = |at| world.call_as("ada", at, visit::STATE, json!({"visit": ticket})).map_err(|it| it.moved_to);
+        world.root().run(vec![Step::Host(name("a"), ticket.into()), create("b"), delete("b")]);
+        world.root().run(vec![give("a", "b"), give("b", "c"), create("a")]);
+        assert_eq!([ask(OLD), ask(NEW)], [Err(NEW.parse().ok()), Err(OTHER.parse().ok())]);
+        assert_eq!(ask(OTHER), Ok(json!({"ended": null})));
+
+        world.root().run(vec![give("c", "b"), delete("b")]);
+        assert_eq!(ask(NEW), Ok(json!({"ended": "lapsed"})), "it is not sent round in a circle");
     }
 }

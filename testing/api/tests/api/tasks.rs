@@ -142,6 +142,44 @@ mod old {
     impl Player {}
 }
 
+/// A build whose `charge` takes another input.
+#[expect(dead_code, reason = "it only holds state")]
+mod retyped {
+    use loom::prelude::*;
+
+    #[loom::task(backoff = "1h", deadline = "10min")]
+    async fn charge(_task: &Task, cents: u32) -> Result<u32, Retry> {
+        Ok(cents)
+    }
+
+    #[loom::context]
+    pub(super) struct World {
+        towns: Children<Town>,
+    }
+
+    #[loom::context(owner = World)]
+    struct Town {
+        players: Children<Player>,
+    }
+
+    #[loom::context(owner = Town)]
+    struct Player {
+        gems: Counter,
+    }
+
+    #[loom::events]
+    impl World {}
+
+    #[loom::events]
+    impl Town {}
+
+    #[loom::events]
+    impl Player {
+        #[on_finished(charge)]
+        fn credit(&self, _gems: u32) {}
+    }
+}
+
 /// Both layouts, each with Ada in it.
 fn worlds() -> [Sandbox<World>; 2] {
     let worlds = [Sandbox::<World>::new(), Sandbox::together()];
@@ -389,4 +427,42 @@ fn passing_a_limit_rejects_the_event_and_names_it() {
     world.root().join();
     assert!(splurge(1, 0).unwrap_err().message.ends_with(" ORPHANED_TASK_BYTES"));
     assert!(world.discard_task(&world.parked_tasks()[0]) && splurge(1, 0).is_ok());
+}
+
+#[test]
+fn tasks_of_one_millisecond_are_tried_in_the_order_of_their_starts_wherever_they_go() {
+    for world in worlds() {
+        let inputs = Vec::from_iter((0..20).map(|cents| cents.to_string()));
+        inputs.iter().for_each(|cents| drop(buy(&world, cents)));
+        world.root().travel();
+        assert_eq!(Vec::from_iter(world.tasks::<charge>().into_iter().map(|task| task.input)), inputs);
+    }
+}
+
+#[test]
+fn the_pause_that_a_try_asks_for_outlasts_changes_of_owner() {
+    for world in worlds() {
+        buy(&world, "7");
+        world.tasks::<charge>()[0].fail(Retry::after(100 * SECOND, "slow down"));
+        for (from, to) in [("a", "b"), ("b", "c"), ("c", "a")] {
+            world.root().wander(name(from), name(to));
+            world.advance(33 * SECOND);
+            assert!(world.tasks::<charge>().is_empty());
+        }
+        world.advance(2 * SECOND);
+        assert_eq!(world.tasks::<charge>().len(), 1);
+    }
+}
+
+#[test]
+fn a_build_that_cannot_read_a_tasks_input_leaves_it_to_one_that_can() {
+    let [world, _] = worlds();
+    buy(&world, "7");
+    world.tasks::<charge>()[0].fail(Retry::because("no line"));
+    let world = world.force_upgrade::<retyped::World>();
+    world.advance(10 * SECOND);
+    assert!(std::pin::pin!(world.run_tasks()).poll(&mut Context::from_waker(Waker::noop())).is_ready());
+    let world = world.force_upgrade::<World>();
+    world.advance(SECOND);
+    assert_eq!((world.tasks::<charge>().len(), world.parked_tasks()), (1, vec![]));
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use loom::prelude::*;
 use loom::testing::{Sandbox, json};
-use loom_protocol::{Caller, Role, visit};
+use loom_engine::{Remedy, Standalone};
+use loom_protocol::{Caller, Encoding, Outcome, Payload, Role, visit};
 
 use crate::name;
 
@@ -104,6 +105,16 @@ impl Ship {
     #[event]
     fn curse(&self) {
         self.is_cursed.set(true);
+    }
+
+    #[event]
+    fn bless(&self) {
+        self.is_cursed.set(false);
+    }
+
+    #[event]
+    fn muster(&self) -> (usize, usize) {
+        (self.here.len(), self.crew.len())
     }
 }
 
@@ -259,4 +270,33 @@ fn one_player_can_take_only_a_few_of_a_contexts_timers() {
     }));
     assert_eq!(hall.attend_as("ada", "/", json!({})).err(), None);
     assert_eq!([visits[149].ended(), visits[150].ended()], [Some("too_many".into()), None]);
+}
+
+#[test]
+fn a_visit_lapses_though_its_handler_fails_and_that_runs_once_later() {
+    for is_razed in [false, true] {
+        let port = &mut Standalone::new(loom::application::<Port>(), loom::testing::START_MS);
+        let call = |port: &mut Standalone, to: &str, event| {
+            let (caller, args) = (Caller::new("ada", Role::Server), Payload::empty_object(Encoding::Json));
+            let Outcome::Ok(_, result) = port.call(&caller, &to.parse().unwrap(), event, args) else { return None };
+            result.to_json().ok()
+        };
+        port.let_visits_lapse();
+        for (to, event) in [("/", "launch"), (SHIP, "curse"), (SHIP, visit::ATTEND)] {
+            call(port, to, event).unwrap();
+        }
+        port.advance(Duration::from_secs(600));
+        assert_eq!(call(port, SHIP, "muster"), Some(json!([0, 1])));
+        assert_eq!(call(port, "/", "raze"), None, "the handler is still owed its context");
+
+        call(port, SHIP, "bless").unwrap();
+        if is_razed {
+            call(port, "/", "raze").unwrap();
+        }
+        let [letter] = &port.dead_letters()[..] else { panic!("there is not one dead letter") };
+        port.remedy(&letter.id, Remedy::Retry { to: None, even_if_applied: false, drop_retired: false });
+        call(port, "/", "raze").unwrap();
+        let ashore = port.outputs(&"/".parse().unwrap(), 1);
+        assert_eq!(Vec::from_iter(ashore.iter().map(|it| it.data.to_json().unwrap())), [json!(["ada", "lapsed"])]);
+    }
 }

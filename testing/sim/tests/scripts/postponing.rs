@@ -162,3 +162,26 @@ fn a_quarantine_rejects_the_clients_call_and_holds_for_no_other_caller() -> Verd
     }
     Ok(())
 }
+
+#[test]
+fn follow_ups_wait_while_a_node_with_their_method_is_down_and_become_dead_letters_once_none_has_it() -> Verdict {
+    let mut town = spread_town()?;
+    let letters = |town: &mut Town| {
+        let answer = town.insist("dead-letters", json!({}), |answer| answer.status == 200)?;
+        Ok::<_, Violation>(Vec::from_iter(
+            answer["dead_letters"].as_array().unwrap().iter().map(|it| it["event"].clone()),
+        ))
+    };
+    roll(&mut town, &[1], true)?;
+    result(&mut town, NORTH, "write", json!({"to": SOUTH, "numbers": [2, 3]}))?;
+    roll(&mut town, &[0, 2, 3], true)?;
+    town.cluster.kill(4);
+    town.run_for(ms(660_000))?;
+    assert_eq!((postponed(&mut town)?.len(), letters(&mut town)?.len()), (1, 0));
+
+    roll(&mut town, &[4], true)?;
+    town.run_for(ms(660_000))?;
+    assert_eq!(letters(&mut town)?, ["receive", "receive"]);
+    assert!(postponed(&mut town)?.is_empty());
+    Ok(())
+}

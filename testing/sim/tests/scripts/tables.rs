@@ -2,14 +2,15 @@
 //!
 //! One build keeps its prices in silver and the other in copper. Both answer in copper, so a sword must always cost the same.
 
-use loom_protocol::Outcome;
+use loom_engine::{Sharing, SharingAnswer};
+use loom_protocol::{ClientMessage, Outcome};
 use loom_sim::{Simulation, Violation};
 use loom_units::Random;
 use serde_json::{Value, json};
 
 use crate::belfry::{Belfry, NORTH, SOUTH};
-use crate::rolling::{call, restart, restore, result, roll, send, three_nodes};
-use crate::stage::{Verdict, committed, ms, path};
+use crate::rolling::{call, reply_on, restart, restore, result, roll, send, three_nodes};
+use crate::stage::{Script, Verdict, carries, committed, ms, path, stamp};
 
 macro_rules! build {
     ($name:ident, version: $version:literal, copper: $copper:literal, $($upgrade:tt)*) => {
@@ -79,6 +80,11 @@ macro_rules! build {
                 #[event]
                 fn ask_north(&self) -> Option<u32> {
                     self.towers.get("north")?.price()
+                }
+
+                #[event(home = at)]
+                fn ask_from(cx: &Cx<Self>, at: Address<Tower>, other: Address<Tower>) -> Option<u32> {
+                    cx.owned(&at).and(cx.owned(&other))?.price()
                 }
 
                 $($upgrade)*
@@ -302,5 +308,33 @@ fn a_context_moves_to_a_new_node_only_once_that_has_the_tables() -> Verdict {
     let moved = town.cluster.time();
     assert_eq!(ask(&mut town, NORTH, "price")?, 300);
     assert!(town.cluster.time() - moved < ms(500), "it has waited {:?}", town.cluster.time() - moved);
+    Ok(())
+}
+
+#[test]
+fn the_later_of_two_overlapping_events_at_a_context_sees_no_older_revision() -> Verdict {
+    let mut town = town(1)?;
+    let has_floor = |sharing: &Sharing| matches!(sharing, Sharing::Answer(_, SharingAnswer::UpToDate { .. }));
+    let tells_floor = move |packet: &loom_sim::Packet| carries!(packet, BetweenShards::Sharing(it) if has_floor(it));
+    town.cluster.hold(move |packet| tells_floor(packet));
+    town.call(("/", "set_price", json!({"copper": 400})))?;
+    town.run_for(ms(2000))?;
+    let floors = town.cluster.stop_holding();
+    town.cluster
+        .hold(move |packet| packet.to == 2 && (tells_floor(packet) || carries!(packet, BetweenShards::Answer(_))));
+
+    let across = call(&town, "south", ("/", "ask_from", json!({"at": SOUTH, "other": NORTH})));
+    let across = town.send_once(2, ClientMessage::Call(across));
+    town.run_for(ms(10))?;
+    town.cluster.release(Vec::from_iter(floors.into_iter().rfind(|packet| packet.to == 1)));
+    town.run_for(ms(5))?;
+    let local = call(&town, "north", (NORTH, "price", json!({})));
+    let local = town.send_once(1, ClientMessage::Call(local));
+    town.run_for(ms(10))?;
+    town.release_all();
+
+    let mut outcomes = [reply_on(&mut town, across)?, reply_on(&mut town, local)?];
+    outcomes.sort_by_key(stamp);
+    assert_eq!(outcomes.each_ref().map(result), [300, 400]);
     Ok(())
 }

@@ -139,6 +139,19 @@ struct Stored {
     at_ms: u64,
 }
 
+impl Stored {
+    fn ties_of_earlier_release(&self) -> Ties {
+        let mut ties = Ties::of_earlier_release(&self.pending.follow_up, None);
+        // It found nobody at that time, so it is not for a context that had long been deleted.
+        if let Addressee::AsOf(sent) = &mut ties.addressee
+            && self.rejection.code == "no_such_context"
+        {
+            sent.unix_ms = self.at_ms;
+        }
+        ties
+    }
+}
+
 pub(crate) struct DeadLetters {
     /// How many the shard owns.
     count: u64,
@@ -190,7 +203,8 @@ impl DeadLetters {
         if held.and_then(|held| held.ties.replay.as_deref()).is_some_and(Replay::is_in_place) {
             core.state.write(slot, Write::Put(&doubt_about(key), &[]));
         }
-        let caller = pending.as_ref().map_or(0, |pending| pending.caller);
+        // No caller has caused what a restore holds back.
+        let caller = pending.as_ref().filter(|_| held.is_none()).map_or(0, |pending| pending.caller);
         let (Undelivered { to, event, args, rejection, has_handler, ties }, why, redirect) = match returned {
             Some(original) => (original, undelivered.rejection.message.as_str(), None),
             None => (undelivered.clone(), why, pending.and_then(|pending| pending.redirect)),
@@ -413,7 +427,7 @@ pub(crate) fn shares_after_write(cells: &Cells, key: &[u8], stored: Option<&[u8]
 fn parse(cell: &[u8]) -> Option<Stored> {
     let (mut stored, rest) = postcard::take_from_bytes::<Stored>(cell).ok()?;
     let (caller, rest) = take_or_default(rest).unwrap_or_default();
-    let ties = decode(rest).unwrap_or_else(|_| Ties::of_earlier_release(&stored.pending.follow_up, None));
+    let ties = decode(rest).unwrap_or_else(|_| stored.ties_of_earlier_release());
     (stored.pending.caller, stored.pending.ties) = (caller, ties);
     Some(stored)
 }
@@ -434,4 +448,16 @@ fn describe(id: DeadLetterId, cell: &[u8], may_be_applied: bool) -> DeadLetter {
     }
     let args = if args.bytes.len() <= LISTED_BYTES { Some(args) } else { None };
     DeadLetter { id, to, event: method, args, rejection, why, at_ms, may_be_applied }
+}
+
+#[test]
+fn a_letter_of_an_earlier_release_that_found_nobody_is_for_the_next_context_there() {
+    let is_for_the_deleted = |code: &str| {
+        let args = Payload::empty_object(loom_protocol::Encoding::Binary);
+        let pending = Pending::new(FollowUp { to: "/bag:b".parse().unwrap(), method: "pay".into(), args }, false);
+        let cell = encode(&Stored { pending, rejection: Rejection::new(code, ""), why: String::new(), at_ms: 6000 });
+        let Addressee::AsOf(sent) = parse(&cell).unwrap().pending.ties.addressee else { panic!("it is for whoever") };
+        sent.precedes(&crate::addressee::Postmark { event: 1, shard: 1, unix_ms: 5000, ..Default::default() }, 9000)
+    };
+    assert_eq!(["no_such_context", "closed"].map(is_for_the_deleted), [false, true]);
 }

@@ -17,6 +17,8 @@ use crate::state::layout::{FOLLOW_UP, Key, encode, join};
 
 /// The follow-up that carries an [`Undelivered`], as MessagePack, to a sender that has changed owner since it sent that.
 pub const RETURNED: &str = "loom.returned";
+/// The code of a follow-up that no build of the cluster can run. It is kept for a later one, and its sender is not told.
+pub(crate) const METHOD_REMOVED: &str = "loom.method_removed";
 /// The method of a marker, behind which a context's follow-ups wait for those that it sent from an earlier address.
 pub(crate) const AWAIT_BACKLOG: &str = "$await";
 
@@ -218,7 +220,7 @@ impl Pending {
     }
 
     /// Whether it was restored, and its next stop is outside what was restored with it.
-    pub(in crate::background) fn leaves_backup(&self) -> bool {
+    pub(crate) fn leaves_backup(&self) -> bool {
         let next = self.redirect.as_ref().map_or(&self.follow_up.to, |redirect| &redirect.to);
         self.restored
             .as_ref()

@@ -57,6 +57,8 @@ pub struct TaskListing {
     pub tasks: Vec<ParkedTask>,
     /// How far the listing got, if there may be more.
     pub stopped_at: Option<TaskRef>,
+    /// Changes whenever a parked task comes to an address of the shard. None while one is on its way.
+    pub arrivals: Option<u64>,
 }
 
 /// Lists up to `limit` of those of `parked` that are in `subtree`, and whose ids come after `after`.

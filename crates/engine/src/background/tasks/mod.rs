@@ -5,7 +5,7 @@
 //! event and so respects locks and snapshots. The step that runs the handler also removes the cell, so a second finds none.
 //!
 //! All else is derived from the cells, and ends with the term: which tasks are running, and which are pausing after a
-//! failure. A new leader finds the cells through the shard's index of the contexts that have any. Its entries are hints.
+//! failure, unless a try has asked for that pause. A new leader finds the cells through the shard's index of the contexts that have any. Its entries are hints.
 
 mod forwarding;
 mod listing;
@@ -24,8 +24,8 @@ use loom_units::{Moment, Random, stable_hash};
 use self::forwarding::ResultToForward;
 pub use self::listing::{ParkedTask, TaskListing};
 use self::queue::Queue;
-use self::stored::Need;
 pub(crate) use self::stored::StoredTask;
+use self::stored::{Need, Pause};
 use super::postponed::{Postponed, Work};
 use crate::addressee::Journey;
 use crate::core::Core;
@@ -56,12 +56,14 @@ pub(crate) enum TaskStep {
     Finish,
     /// Leaves the task to an operator, for this reason.
     Park(String),
+    /// Stores a pause, for wherever the task goes.
+    Pause(Pause),
 }
 
 impl TaskStep {
     pub(crate) fn applies_to(&self, task: &StoredTask<'_>) -> bool {
         match self {
-            Self::Record(..) => task.need() == Need::Result,
+            Self::Record(..) | Self::Pause(_) => task.need() == Need::Result,
             Self::Finish => task.need() == Need::Handler,
             Self::Park(_) => task.need() != Need::Operator,
         }
@@ -99,11 +101,14 @@ pub(crate) struct Tasks {
     map_version: u32,
     ignores_concurrency: bool,
     next_warning: Moment,
+    /// How often a task has come here that was parked already.
+    parked_arrivals: u64,
 }
 
 struct Entry {
     kind: CompactString,
     need: Need,
+    ordinal: u64,
     stage: Stage,
     /// In this term.
     failures: u32,
@@ -193,7 +198,8 @@ impl Tasks {
         if unknown.any(|context| subtree.contains(context) && state.map.owns(context)) {
             return None;
         }
-        Some(listing::list(&self.parked, state, subtree, after, limit))
+        let arrivals = Some(state.reign.wrapping_add(self.parked_arrivals));
+        Some(TaskListing { arrivals, ..listing::list(&self.parked, state, subtree, after, limit) })
     }
 
     /// An event has changed the cell of a task. All of that event's writes are in the page already.
@@ -212,7 +218,7 @@ impl Tasks {
             self.next_warning = core.now.moment + WARNING_INTERVAL;
             tracing::warn!(id = %task, kind, why, "a task is parked; `loom tasks` lists all that are");
         }
-        self.follow_cell(state, slot, task);
+        self.follow_cell(core, slot, task);
     }
 
     /// A move is bringing a task of this context.
@@ -229,7 +235,7 @@ impl Tasks {
         let slice = core.time_slice(SLICE);
         for _ in (0..PER_TURN).take_while(|_| !slice.is_over()) {
             let Some(context) = self.unexamined.pop_first() else { break };
-            self.examine(&mut core.state, context);
+            self.examine(core, context);
         }
         for _ in (0..PER_TURN).take_while(|_| !slice.is_over()) {
             let Some(stray) = self.strays.pop_front() else { break };
@@ -281,6 +287,10 @@ impl Tasks {
                 core.counts.task_failures += 1;
                 self.queue_step(task, TaskStep::Park(format!("it gave up: {why}")));
             }
+            TryEnding::Unable(why) => {
+                let kind = entry.kind.clone();
+                self.await_other_build(core, task, &kind, why);
+            }
             TryEnding::Failed { why, min_pause } => {
                 core.counts.task_failures += 1;
                 let pause = pause_after(task.key, entry.failures, backoff).max(min_pause);
@@ -289,6 +299,12 @@ impl Tasks {
                 entry.last_failure = why[..why.floor_char_boundary(FAILURE_BYTES)].into();
                 if pause < time_left {
                     self.set_stage(task, Stage::Paused(core.now.moment + pause));
+                    if !min_pause.is_zero() {
+                        // Both the pause and the time are rounded up.
+                        let ms = min_pause.as_micros().div_ceil(1000) as u64;
+                        let pause = Pause { until_ms: core.latest_ms().saturating_add(ms + 1), ms };
+                        self.steps.push_back((task.clone(), TaskStep::Pause(pause)));
+                    }
                 } else {
                     self.park_at_deadline(task);
                 }
@@ -301,7 +317,7 @@ impl Tasks {
         let why = match step {
             TaskStep::Record(..) => format!("its result could not be stored: {message}"),
             TaskStep::Finish => format!("its result was rejected with {code}: {message}"),
-            TaskStep::Park(_) => unreachable!("parking runs no handler, and is held to no limit"),
+            TaskStep::Park(_) | TaskStep::Pause(_) => unreachable!("these run no handler, and are held to no limit"),
         };
         if self.entries.contains_key(task) {
             self.queue_step(task, TaskStep::Park(why));
@@ -316,6 +332,14 @@ impl Tasks {
         }
     }
 
+    fn await_other_build(&mut self, core: &Core, task: &TaskRef, kind: &str, why: String) {
+        if core.expects_other_build() {
+            self.postpone(core.now.moment, task, kind.into(), why);
+        } else {
+            self.queue_step(task, TaskStep::Park(why));
+        }
+    }
+
     pub(super) fn resume_postponed(&mut self, core: &Core) -> bool {
         for task in self.postponed.take_due(core) {
             if self.entries.get(&task).is_some_and(|entry| matches!(entry.stage, Stage::Postponed)) {
@@ -325,7 +349,8 @@ impl Tasks {
         core.now.moment >= self.postponed.deadline()
     }
 
-    fn examine(&mut self, state: &mut State, context: Path) {
+    fn examine(&mut self, core: &mut Core, context: Path) {
+        let state = &mut *core.state;
         if state.arriving_by(&context).is_some() {
             self.arriving.insert(context);
             return;
@@ -336,25 +361,32 @@ impl Tasks {
             unindex(&context, &mut state.log);
         }
         for key in keys {
-            self.follow_cell(state, slot, TaskRef { context: context.clone(), key });
+            self.follow_cell(core, slot, TaskRef { context: context.clone(), key });
         }
     }
 
     /// Makes what is known of a task agree with its cell.
-    fn follow_cell(&mut self, state: &State, slot: Slot, task: TaskRef) {
+    fn follow_cell(&mut self, core: &Core, slot: Slot, task: TaskRef) {
+        let state = &*core.state;
         let stored = StoredTask::find(&state.pages[slot].cells, task.key);
         if self.entries.get(&task).is_some_and(|entry| Some(entry.need) == stored.as_ref().map(StoredTask::need)) {
             return;
         }
+        let has_arrived = !self.entries.contains_key(&task);
         self.forget(&task);
         let Some(stored) = stored else { return };
         if stored.is_parked() {
+            self.parked_arrivals += u64::from(has_arrived);
             self.parked.insert(task);
         } else {
-            let (kind, need) = (stored.kind.into(), stored.need());
-            let entry = Entry { kind, need, stage: Stage::Stepping, failures: 0, last_failure: String::new() };
+            let (kind, need, ordinal) = (stored.kind.into(), stored.need(), stored.ordinal);
+            let entry = Entry { kind, need, ordinal, stage: Stage::Stepping, failures: 0, last_failure: String::new() };
             self.entries.insert(task.clone(), entry);
             self.schedule(state, &task);
+            let left_ms = stored.pause.map_or(0, |it| it.until_ms.saturating_sub(core.earliest_ms()).min(it.ms));
+            if left_ms > 0 && matches!(self.entries[&task].stage, Stage::Ready) {
+                self.set_stage(&task, Stage::Paused(core.now.moment + Duration::from_millis(left_ms)));
+            }
         }
     }
 
@@ -381,7 +413,7 @@ impl Tasks {
             let Some(task) = self.queues.get_mut(kind).and_then(|queue| queue.next(concurrency)) else { return false };
             match spec {
                 Some(spec) => self.start_try(core, task, spec),
-                None => self.postpone(core.now.moment, &task, kind.into(), "this build has no such task".into()),
+                None => self.await_other_build(core, &task, kind, "this build has no such task".into()),
             }
         }
         true
@@ -401,12 +433,12 @@ impl Tasks {
             && let Some(lost) = (spec.recode)(stored.input).and_then(|knows| unknown_members.lost(stored.input, &knows))
         {
             let why = format!("its input has `{lost}`, which this build does not know");
-            return self.postpone(core.now.moment, &task, spec.name.into(), why);
+            return self.await_other_build(core, &task, spec.name, why);
         }
         let (input, number, interest) = (stored.input.to_vec(), core.random.next_u64(), Arc::new(()));
         let journey = slot.and_then(|slot| Journey::of_resident(&core.state.pages[slot].cells, &task.context));
         let id = TryId { task: task.clone(), number, context: journey.map(|journey| journey.id) };
-        let order = TaskTry { id, spec, input, interest: Arc::downgrade(&interest) };
+        let order = TaskTry { id, spec, input, ordinal: stored.ordinal, interest: Arc::downgrade(&interest) };
         #[cfg(feature = "planted")]
         if crate::planted::is_planted(crate::planted::Bug::EarlyTask) {
             core.outbox.ready().push(crate::message::Outgoing::Task(Box::new(order.clone())));
@@ -435,13 +467,13 @@ impl Tasks {
         let entry = self.entries.get_mut(task).expect("only a known task has a stage");
         let queue = self.queues.entry(entry.kind.clone()).or_default();
         match std::mem::replace(&mut entry.stage, stage) {
-            Stage::Ready => queue.remove(task),
+            Stage::Ready => queue.remove(task, entry.ordinal),
             Stage::Running(_) => queue.end_try(),
             Stage::Paused(until) => assert!(self.pauses.remove(&(until, task.clone())), "every pause is indexed"),
             Stage::Stepping | Stage::Postponed => {}
         }
         match entry.stage {
-            Stage::Ready => queue.push(task),
+            Stage::Ready => queue.push(task, entry.ordinal),
             Stage::Running(_) => queue.begin_try(),
             Stage::Paused(until) => assert!(self.pauses.insert((until, task.clone())), "a task has one pause"),
             Stage::Stepping | Stage::Postponed => {}

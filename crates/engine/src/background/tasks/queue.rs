@@ -10,7 +10,8 @@ use crate::task::{TaskKey, TaskRef};
 pub(super) struct Queue {
     /// Each context of `ready`, once.
     turns: VecDeque<Path>,
-    ready: BTreeMap<Path, BTreeSet<TaskKey>>,
+    /// Each task is behind its [ordinal](super::StoredTask::ordinal).
+    ready: BTreeMap<Path, BTreeSet<(u64, TaskKey)>>,
     running: usize,
 }
 
@@ -19,16 +20,16 @@ impl Queue {
         self.turns.is_empty() && self.running == 0
     }
 
-    pub(super) fn push(&mut self, task: &TaskRef) {
+    pub(super) fn push(&mut self, task: &TaskRef, ordinal: u64) {
         if !self.ready.contains_key(&task.context) {
             self.turns.push_back(task.context.clone());
         }
-        self.ready.entry(task.context.clone()).or_default().insert(task.key);
+        self.ready.entry(task.context.clone()).or_default().insert((ordinal, task.key));
     }
 
     /// Its context keeps its turn, even if it has nothing left.
-    pub(super) fn remove(&mut self, task: &TaskRef) {
-        let was_ready = self.ready.get_mut(&task.context).is_some_and(|keys| keys.remove(&task.key));
+    pub(super) fn remove(&mut self, task: &TaskRef, ordinal: u64) {
+        let was_ready = self.ready.get_mut(&task.context).is_some_and(|keys| keys.remove(&(ordinal, task.key)));
         assert!(was_ready, "a task that is ready is in its queue");
     }
 
@@ -36,7 +37,7 @@ impl Queue {
     pub(super) fn next(&mut self, concurrency: usize) -> Option<TaskRef> {
         while self.running < concurrency {
             let context = self.turns.pop_front()?;
-            if let Some(&key) = self.ready[&context].first() {
+            if let Some(&(_, key)) = self.ready[&context].first() {
                 self.turns.push_back(context.clone());
                 return Some(TaskRef { context, key });
             }
@@ -58,11 +59,11 @@ impl Queue {
 fn contexts_take_turns_and_each_starts_with_its_oldest() {
     let mut queue = Queue::default();
     for task in ["/a:1@3", "/a:1@1", "/a:1@2", "/a:2@4", "/a:3@5"] {
-        queue.push(&task.parse().unwrap());
+        queue.push(&task.parse().unwrap(), 0);
     }
     let mut keys = Vec::new();
     while let Some(task) = queue.next(4) {
-        queue.remove(&task);
+        queue.remove(&task, 0);
         queue.begin_try();
         keys.push(task.key.0[15]);
     }

@@ -26,15 +26,29 @@ pub(crate) struct StoredTask<'a> {
     /// The digest of the caller whose event started it. It comes after the rest, but not in an older cell.
     #[serde(skip)]
     caller: Option<u64>,
-    /// Set if its result may have been handled before a restore. This and the next come last, and only then.
+    /// Set if its result may have been handled before a restore. This and the next come only then, or before the rest.
     #[serde(skip)]
     pub(crate) replay: Option<Box<Replay>>,
     /// The event that started it has run again, and may have started it before under another key.
     #[serde(skip)]
     pub(crate) may_be_applied: bool,
-    /// `since_ms` by the later clock, if the clocks disagreed. It comes after all the rest, and only then.
+    /// `since_ms` by the later clock, if the clocks disagreed. It is stored after the next two, if any of the three is set.
     #[serde(skip)]
     later_since_ms: Option<u64>,
+    /// Higher than those of the tasks that its context had when it was started.
+    #[serde(skip)]
+    pub(crate) ordinal: u64,
+    #[serde(skip)]
+    pub(super) pause: Option<Pause>,
+}
+
+/// A pause that a try has asked for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Pause {
+    /// In Unix ms.
+    pub(super) until_ms: u64,
+    /// No more than this is ever left of it, whatever the clocks say.
+    pub(super) ms: u64,
 }
 
 /// What a task needs next.
@@ -58,6 +72,8 @@ impl<'a> StoredTask<'a> {
             caller: None,
             replay: None,
             may_be_applied: false,
+            ordinal: 0,
+            pause: None,
         }
     }
 
@@ -74,13 +90,11 @@ impl<'a> StoredTask<'a> {
     pub(crate) fn decode(cell: &'a [u8]) -> Self {
         match postcard::take_from_bytes(cell) {
             Ok((task, rest)) => match postcard::take_from_bytes::<(u64, bool, _, _)>(rest) {
-                Ok(((caller, has_caller, replay, may_be_applied), rest)) => Self {
-                    caller: has_caller.then_some(caller),
-                    replay,
-                    may_be_applied,
-                    later_since_ms: decode(rest).ok(),
-                    ..task
-                },
+                Ok(((caller, has_caller, replay, may_be_applied), rest)) => {
+                    let (ordinal, pause, later_since_ms) = decode(rest).unwrap_or_default();
+                    let caller = has_caller.then_some(caller);
+                    Self { caller, replay, may_be_applied, ordinal, pause, later_since_ms, ..task }
+                }
                 Err(_) => Self { caller: decode(rest).ok(), ..task },
             },
             Err(_) => Self::new("", &[], Dates::default()).park("it can't be decoded", 0),
@@ -99,9 +113,11 @@ impl<'a> StoredTask<'a> {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        if self.replay.is_some() || self.later_since_ms.is_some() {
-            let long = (self, self.caller.unwrap_or(0), self.caller.is_some(), &self.replay, self.may_be_applied);
-            return self.later_since_ms.map_or_else(|| encode(&long), |later| encode(&(long, later))).into_vec();
+        let marked = (self, self.caller.unwrap_or(0), self.caller.is_some(), &self.replay, self.may_be_applied);
+        if self.ordinal > 0 || self.pause.is_some() || self.later_since_ms.is_some() {
+            return encode(&(marked, self.ordinal, self.pause, self.later_since_ms)).into_vec();
+        } else if self.replay.is_some() {
+            return encode(&marked).into_vec();
         }
         self.caller.map_or_else(|| encode(self), |caller| encode(&(self, caller))).into_vec()
     }
@@ -127,6 +143,10 @@ impl<'a> StoredTask<'a> {
         Self { result: Some(result), ..self }
     }
 
+    pub(crate) fn paused(self, pause: Pause) -> Self {
+        Self { pause: Some(pause), ..self }
+    }
+
     pub(crate) fn park(self, why: &'a str, now_ms: u64) -> Self {
         Self {
             parked: Some(&why[..why.floor_char_boundary(WHY_BYTES)]),
@@ -140,7 +160,7 @@ impl<'a> StoredTask<'a> {
     pub(crate) fn unpark(self, now: Dates) -> Self {
         let (since_ms, later_since_ms) = now.to_stored();
         let replay = self.replay.filter(|_| !self.may_be_applied);
-        Self { parked: None, since_ms, later_since_ms, replay, may_be_applied: false, ..self }
+        Self { parked: None, since_ms, later_since_ms, replay, may_be_applied: false, pause: None, ..self }
     }
 
     /// The method that takes its result.
@@ -191,7 +211,10 @@ fn the_format_is_pinned() {
     assert_eq!(StoredTask::decode(&repeated.encode()).encode(), repeated.encode());
     let in_doubt = Dates { earlier_ms: 4, later_ms: 1 << 14 };
     let retried = StoredTask::decode(&with_caller).unpark(in_doubt).encode();
-    assert_eq!(retried, [&bytes[..8], &[0, 5, 1, 0, 0, 128, 128, 1]].concat());
+    assert_eq!(retried, [&bytes[..8], &[0, 5, 1, 0, 0, 0, 0, 1, 128, 128, 1]].concat());
     assert_eq!(StoredTask::decode(&retried).since(), in_doubt);
+    let later = StoredTask { ordinal: 7, pause: Some(Pause { until_ms: 8, ms: 9 }), ..repeated.clone() }.encode();
+    assert_eq!(later, [&repeated.encode()[..], &[7, 1, 8, 9, 0]].concat());
+    assert_eq!(StoredTask::decode(&later).encode(), later);
     assert!(StoredTask::decode(&[9]).is_parked());
 }

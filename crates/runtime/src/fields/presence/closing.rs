@@ -3,8 +3,8 @@
 use loom_engine::{CallKind, Collection, End, FieldId, Scope};
 use smallvec::SmallVec;
 
-use super::{Inspect, Left, Presence, SHAPE, field_of};
-use crate::context::{FieldVisitor, enter};
+use super::{Inspect, Left, Presence, SHAPE, field_of, owed_leaves};
+use crate::context::{FieldVisitor, OWED_LEAVES, enter};
 use crate::encoding::encode;
 use crate::invocation::Mode;
 use crate::link::Link;
@@ -32,11 +32,14 @@ pub(crate) fn close<C: Context>(scope: &Scope) {
     let (own, foreign) = (field_of::<C>(), scope.foreign_visits(C::KIND));
     let others = foreign.iter().flat_map(|foreign| foreign.fields.keys()).map(|name| FieldId::of(name));
     // Only visits are worth an upgrade, so that a context whose upgrade fails can be deleted.
-    if own.into_iter().chain(others).any(|field| has_entries(scope, field)) {
+    if own.into_iter().flat_map(|own| [own, OWED_LEAVES]).chain(others).any(|field| has_entries(scope, field)) {
         enter::<C>(scope);
     }
     if let Some(field) = own {
         let presence = <Presence as Field<C>>::bind(scope, field);
+        for ((name, id), _) in owed_leaves(scope).entries() {
+            presence.end(&name, &id, &Left::Lapsed);
+        }
         for visit in presence.all() {
             presence.end(&visit.name, &visit.id, &Left::Deleted);
         }
