@@ -8,7 +8,7 @@
 
 **Cause.** It is a cost of the fix of admin-2. The undone history is taken to last until the restore, though a stopped world has done nothing since its rescue.
 
-**Fix.** None has been tried. The bug is open. The file can't tell whether the old nodes were started again, so the operator would have to.
+**Fix.** The bug is open. Ending the undone history at the rescue was rejected. The same file and the same empty nodes also meet after the old nodes have run again, or after the file has been restored elsewhere for a week, and the tasks would then pay twice. Only the operator can tell these apart, and `--even-if-applied` is how.
 
 **Tests.** `border_rescue_parks_new_tasks`, expected to fail.
 
