@@ -735,6 +735,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [vanishing-1: a test demanded a restart where a rebuild was right](bugs/6e0c0c2c-vanishing-1-a-test-that-demanded-a-restart.md)
 - [group-5: a revived cluster did not stop beside the real one](bugs/6e0c0c2c-group-5-a-revival-that-does-not-stop.md)
 - [flaky-1: a test took a dropped socket for closed](bugs/6e0c0c2c-flaky-1-a-closed-socket-that-was-still-open.md)
+- [seam-2: `loom keys --renew` replaces links, and leaves their files old](bugs/6e0c0c2c-seam-2-a-renewal-drops-links.md)
 - [shift-1: a restore asks about its owners only at its start](bugs/6e0c0c2c-shift-1-owners-change-during-a-restore.md)
 - [shift-6: the dashboard gives a deleted context's task to a namesake](bugs/6e0c0c2c-shift-6-the-dashboard-pays-a-stranger.md)
 - [shift-2: a refreshed copy runs a backup's overdue tasks](bugs/6e0c0c2c-shift-2-a-refreshed-copy-charges-again.md)
