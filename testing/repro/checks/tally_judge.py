@@ -5,10 +5,17 @@ import collections
 import graphlib
 import itertools
 
+LISTED_BYTES = 4096
+
 
 def deeds_of(call):
     args = call["args"]
     return args.get("deeds", [args["deed"]] if "deed" in args else [args] * ("id" in args))
+
+
+def names(*paths):
+    """What stays of paths through changes of owner."""
+    return tuple(path.rpartition("/")[2] for path in paths)
 
 
 class Judge:
@@ -148,11 +155,26 @@ class Judge:
                 )
             self.hold("P88", end["now"] - line["now"] - (periods + 1) * period < 20_000, line, end, periods)
 
+    def dead_letters(self):
+        """The ids of their follow-ups. A letter that is too large to be listed with its id must stand for a large
+        follow-up between the same names, which has ended in no other way."""
+        letters, unended = self.record["dead_letters"], collections.defaultdict(list)
+        ids = [letter["args"]["id"] for letter in letters if letter["args"]]
+        for line in self.all_of("send"):
+            order = self.deeds[line["id"]]
+            if order["c"] > LISTED_BYTES and line["id"] not in ids and not self.of(line["id"], "mail", "back"):
+                unended[names(line["path"], order["to"])].append(line["id"])
+        for letter in letters:
+            candidates = unended[names(letter["sender"], letter["to"])]
+            if not letter["args"] and self.hold("P89", candidates, letter):
+                ids.append(candidates.pop())
+        return ids
+
     def follow_ups(self):
-        last = {}
+        last, letters = {}, self.dead_letters()
         for line in self.all_of("send"):
             ends, order = self.of(line["id"], "mail", "back"), self.deeds[line["id"]]
-            dead = [it for it in self.record["dead_letters"] if line["id"] == it]
+            dead = [it for it in letters if line["id"] == it]
             if not self.hold("P89", len(ends + dead) == 1, line, ends, dead):
                 continue
             if dead:

@@ -148,7 +148,7 @@ class Run(record_rig.Run):
             self.everywhere("hush")
             self.everywhere("weigh", 0, 1 << 40)
             record["feed"], clients.is_watching = self.read_feed(), False
-            record["dead_letters"] = [it["args"]["id"] for it in self.listing("/v1/dead-letters", "dead_letters")]
+            record["dead_letters"] = self.listing("/v1/dead-letters", "dead_letters")
             record["parked"] = [it["input"]["id"] for it in self.listing("/v1/tasks", "tasks")]
             record["tries"] = [line.split() for line in (cluster.folder / "tries").read_text().splitlines()]
             record["logs"], record["notes"] = list(map(cluster.log, cluster.processes)), self.record
