@@ -1,0 +1,87 @@
+"""Known issues of calls and their values. Each check fails while its bug is open."""
+
+import lab
+from checks.clients_lab import Driver, Proxy, told
+from checks.record_known import FLAGS, run, world
+from checks.second_retries import program
+from lab import check, now_ms, outcome, require
+
+
+def count_after_a_retry(subject, role, later_ms):
+    """Ada adds one as a player, and the call is sent again."""
+    at = now_ms()
+    with lab.Cluster("clients_app", 1, 0, FLAGS) as cluster:
+        cluster.do("/", "add", token=cluster.token("ada"), client="phone", at=at)
+        cluster.call("/", "add", token=cluster.token(subject, role), client="phone", at=at + later_ms)
+        total = cluster.do("/", "total")
+    return total == 1, f"the call was applied {total} times"
+
+
+@check
+def shown_retry_by_another_subject(control):
+    """K14. A retry whose token has another subject must not be applied again. In the control it has the same."""
+    return count_after_a_retry("ada" if control else "ada-2", "player", 0)
+
+
+@check
+def shown_retry_in_another_role_dated_anew(control):
+    """K14. Nor must one that has another role and a new date. In the control only the date is new."""
+    return count_after_a_retry("ada", "player" if control else "server", 1)
+
+
+@check
+def shown_id_reused_at_another_home(control):
+    """K16. An id that is reused for a call to another room must get `expired`. In the control it is the same room."""
+    with world() as cluster:
+        run(cluster, "/", [["create", "room", name, []] for name in "ab"])
+        cluster.do("/room:a", "run", program(["add", 1]), client="phone")
+        got = outcome(cluster.call("/room:a" if control else "/room:b", "run", program(["add", 2]), client="phone"))
+        total = sum(int(run(cluster, f"/room:{name}", [["sum"]])) for name in "ab")
+    return (got, total) == ("expired", 1), f"the second call got {got!r}, and the rooms hold {total}"
+
+
+@check
+def shown_call_without_an_id(control):
+    """K140. A flush takes 15 s. An HTTP call without an id must not both be applied and get an error. In the control it
+    has an id, and is retried."""
+
+    def slow(cluster, _):
+        return cluster.slow_disk("fdatasync", cluster.folder / "slow", 15_000)
+
+    call = {"to": "/", "event": "add", "args": {}}
+    with lab.Cluster("clients_app", 1, 0, FLAGS, slow) as cluster:
+        call |= {"client": "phone", "seq": 1, "at": now_ms()} if control else {}
+        cluster.do("/", "total")
+        (cluster.folder / "slow").touch()
+        code, reply = cluster.http(0, "/v1/call", call, cluster.server, timeout=40)
+        (cluster.folder / "slow").unlink()
+        require(code, "the node did not answer")
+        got = outcome(cluster.call(**call) if control else reply)
+        total = cluster.do("/", "total")
+    return (got == 1) == (total == 1), f"the call got {got!r}, and was applied {total} times"
+
+
+@check
+def shown_typescript_drops_a_zeros_sign(control):
+    """clients-13. `-0` must reach a handler with its sign. The control sends -1."""
+    sent = -1.0 if control else -0.0
+    with (
+        lab.Cluster("forms_world", 1, 0, FLAGS) as cluster,
+        Proxy(cluster.address(0)) as proxy,
+        Driver("typescript", cluster, [proxy], [cluster.server]) as client,
+    ):
+        args = {"choice": {"t": "Single", "c": sent}}
+        require(cluster.do("/", "choose", args) == f"Single({sent})", "the node drops the sign itself")
+        client.do("call", "choice", event="choose", args=args)
+        report = client.report("choice", 15)
+        require(told(report) == "ok", f"the call got {told(report)}")
+    return report["ok"] == f"Single({sent})", f"{sent} reached the handler as {report['ok']}"
+
+
+@check
+def shown_wide_number_before_its_tag(control):
+    """types-6. A number of over 64 bits must be taken before its adjacent tag. In the control the tag comes first."""
+    choice = {"t": "Wide", "c": 2**70} if control else {"c": 2**70, "t": "Wide"}
+    with lab.Cluster("forms_world", 1, 0, FLAGS) as cluster:
+        got = outcome(cluster.call("/", "choose", {"choice": choice}))
+    return got == f"Wide({2**70})", f"the call got {got}"

@@ -1,0 +1,70 @@
+"""Known issues of guards and strangers. Each check fails while its bug is open."""
+
+import contextlib
+import signal
+
+import lab
+from checks.access_strangers import STRANGER, dial
+from checks.away_calls import rooms, travel
+from checks.second_retries import FLAGS
+from lab import check, outcome
+
+HERO, NOBODY = "/market:a/hero:0", "/market:a/hero:1"
+
+
+def ask_as_a_stranger(sign, is_apart, is_down=False):
+    """`sign` picks what to compare from the replies to a guarded event, at a hero and at an empty address."""
+    with lab.Cluster("types_market", 2, 0, FLAGS) as cluster:
+        cluster.do("/", "open", {"market": "a", "heroes": 1})
+        root, stranger = cluster.where("/"), cluster.token("mallory")
+        if is_apart:
+            cluster.pin(HERO, 1 - root)
+        if is_down:
+            cluster.stop(1 - root, signal.SIGKILL)
+        signs = [sign(cluster.call(to, "guarded", token=stranger, node=root, limit=5)) for to in (HERO, NOBODY)]
+    return signs[0] == signs[1], f"a stranger got {signs[0]} at a hero, and {signs[1]} where there is none"
+
+
+@check
+def shown_stamp_tells_of_a_context(control):
+    """K35. A hero is on a shard of its own. The stamp of a guard's refusal must not tell it from an empty address. In
+    the control it stays with its owner."""
+    return ask_as_a_stranger(lambda reply: f"a stamp that ends in {reply['stamp'][-16:]}", not control)
+
+
+@check
+def shown_outage_tells_of_a_context(control):
+    """K35. Nor must the answer while the other node is down. In the control the hero stays with its owner."""
+    return ask_as_a_stranger(outcome, not control, is_down=True)
+
+
+@check
+def shown_guarded_call_meets_a_namesake(control):
+    """away-1. Ada is told where her hero went. It goes on, and a stranger's namesake takes that address. Her guarded
+    call must still be told the way. The control has no namesake."""
+    with rooms("a", "b", "c") as cluster:
+
+        def spend(to):
+            return cluster.call(to, "spend", {"gold": 1}, token=cluster.token("ada"))["rejected"]
+
+        cluster.do("/room:a", "spawn", {"hero": "h", "account": "ada"})
+        travel(cluster, "h", "a", "b")
+        target = spend("/room:a/hero:h")["fields"]["follow"]
+        travel(cluster, "h", "b", "c")
+        if not control:
+            cluster.do("/room:b", "spawn", {"hero": "h", "account": "eve"})
+        rejection = spend(target)
+    way = rejection.get("moved_to")
+    return way == "/room:c/hero:h", f"Ada got `{rejection['code']}`, and was sent to {way}"
+
+
+@check
+def shown_stranger_behind_a_proxy(control):
+    """K39. A stranger without a token holds all connections of the address that a player has too, as behind a proxy.
+    The player must be served. In the control the stranger has an address of its own."""
+    flags = [*FLAGS, "--address-connections", "32"]
+    with lab.Cluster("clients_app", 1, 0, flags) as cluster, contextlib.ExitStack() as held:
+        for _ in range(64):
+            held.enter_context(dial(cluster.address(0), STRANGER if control else "127.0.0.1"))
+        got = outcome(cluster.call("/", "add", token=cluster.token("ada"), limit=2))
+    return got == 1, f"within 2 s the player got {got}"
