@@ -2,6 +2,7 @@
 
 import contextlib
 import signal
+import time
 
 import lab
 from checks.access_strangers import STRANGER, dial
@@ -66,5 +67,6 @@ def shown_stranger_behind_a_proxy(control):
     with lab.Cluster("clients_app", 1, 0, flags) as cluster, contextlib.ExitStack() as held:
         for _ in range(64):
             held.enter_context(dial(cluster.address(0), STRANGER if control else "127.0.0.1"))
+            time.sleep(0.02)  # Connections of the set-up may still be giving up their places.
         got = outcome(cluster.call("/", "add", token=cluster.token("ada"), limit=2))
     return got == 1, f"within 2 s the player got {got}"
