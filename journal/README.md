@@ -713,6 +713,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [X74: a task's try counted as failed at a build that could not read its input](bugs/6e0c0c2c-X74-an-unreadable-input-counted-as-a-failure.md)
 - [stress-10: `loom tasks retry --from` retried no large tasks](bugs/6e0c0c2c-stress-10-retrying-large-tasks.md)
 - [ops-4: the listing of parked tasks missed a traveller](bugs/6e0c0c2c-ops-4-a-listing-missed-a-traveller.md)
+- [later-3: `loom tasks retry --from` can report a failure while a context outside that subtree keeps changing owner with a parked task](bugs/6e0c0c2c-later-3-a-retry-fails-for-a-strangers-trade.md)
+- [later-1: `loom tasks discard --from` takes only one of two parked tasks that have one key](bugs/6e0c0c2c-later-1-a-discard-misses-a-twin.md)
 - [stress-8: findable contexts of one name cost quadratic time](bugs/6e0c0c2c-stress-8-many-findable-namesakes.md)
 - [border-4: a rescue parks tasks that never ran](bugs/6e0c0c2c-border-4-a-rescue-parks-new-tasks.md)
 - [gate-2: the simulator's check of stages asked for more than the manual](bugs/6e0c0c2c-gate-2-a-check-of-stages-asked-too-much.md)
@@ -736,6 +738,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [group-5: a revived cluster did not stop beside the real one](bugs/6e0c0c2c-group-5-a-revival-that-does-not-stop.md)
 - [flaky-1: a test took a dropped socket for closed](bugs/6e0c0c2c-flaky-1-a-closed-socket-that-was-still-open.md)
 - [seam-2: `loom keys --renew` replaces links, and leaves their files old](bugs/6e0c0c2c-seam-2-a-renewal-drops-links.md)
+- [later-2: A subtree's restore brings no bans into a cluster that was restored from a restored cluster's backup](bugs/6e0c0c2c-later-2-a-copy-of-a-copy-lacks-bans.md)
 - [shift-1: a restore asks about its owners only at its start](bugs/6e0c0c2c-shift-1-owners-change-during-a-restore.md)
 - [shift-6: the dashboard gives a deleted context's task to a namesake](bugs/6e0c0c2c-shift-6-the-dashboard-pays-a-stranger.md)
 - [shift-2: a refreshed copy runs a backup's overdue tasks](bugs/6e0c0c2c-shift-2-a-refreshed-copy-charges-again.md)

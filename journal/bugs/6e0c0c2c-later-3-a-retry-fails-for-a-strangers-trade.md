@@ -1,0 +1,15 @@
+# later-3: `loom tasks retry --from` can report a failure while a context outside that subtree keeps changing owner with a parked task
+
+2027-01-09 · timers, follow-ups, tasks and names · current
+
+**Who found it.** A model that wrote none of the code, on the real programs.
+
+**How it showed.** Two players traded a boat with a parked task about 150 times a second. A retry of a third player's 301 tasks retried all, but exited with 1 and said that some may have been missed. Before the fix of ops-4 it succeeded.
+
+**Cause.** `parked_arrivals` in `crates/engine/src/background/tasks/mod.rs` counts for the whole shard, whichever subtree is listed.
+
+**Fix.** Not fixed yet.
+
+**Tests.** `later_retry_fails_for_a_strangers_trade`, expected to fail.
+
+**Cost.** None yet.
