@@ -18,7 +18,7 @@ Three others were considered. To raise the clock to a mirror's `from` would let 
 To add the time since the backup fails when a later backup is restored after an earlier one.
 
 ## Test
-`a_mirror_of_a_restored_world_starts_above_the_stamps_of_the_worlds_before_it`.
+`a_mirror_of_a_restored_world_starts_above_the_stamps_of_the_worlds_before_it`, and the check `slice_stamps_fall_at_second_restore`, which failed with the first version.
 
 ## Cost
 After any restore a clock takes 8 bytes where it is stored or sent as a variable-length number, in place of 3 to 5.
