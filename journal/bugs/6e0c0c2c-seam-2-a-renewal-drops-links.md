@@ -8,8 +8,8 @@
 
 **Cause.** `write` in `crates/keys/src/folder.rs` renames a new file over the link itself.
 
-**Fix.** Not fixed yet.
+**Fix.** A link is resolved first, and its target is replaced.
 
-**Tests.** `seam_keys_renewal_drops_links`, expected to fail.
+**Tests.** `seam_keys_renewal_drops_links`, and `a_renewal_goes_through_a_link`.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -185,7 +185,9 @@ fn write(folder: &Path, files: &[(&str, String, u32)]) -> anyhow::Result<()> {
     let write_all = || {
         let mut written = Vec::new();
         for (name, text, mode) in files {
-            let (path, mut file) = (folder.join(name), NamedTempFile::new_in(folder)?);
+            let path = folder.join(name);
+            let path = if path.is_symlink() { path.canonicalize()? } else { path };
+            let mut file = NamedTempFile::new_in(path.parent().unwrap_or(folder))?;
             let earlier = path.metadata().ok();
             fchown(&file, earlier.as_ref().map(|it| it.uid()), earlier.as_ref().map(|it| it.gid()))?;
             file.as_file().set_permissions(earlier.map_or(Permissions::from_mode(*mode), |it| it.permissions()))?;
@@ -194,9 +196,10 @@ fn write(folder: &Path, files: &[(&str, String, u32)]) -> anyhow::Result<()> {
             written.push((file, path));
         }
         for (file, path) in written {
-            file.persist(path)?;
+            file.persist(&path)?;
+            File::open(path.parent().unwrap_or(folder))?.sync_all()?;
         }
-        File::open(folder)?.sync_all()
+        anyhow::Ok(())
     };
     write_all().with_context(|| format!("can't write the keys in {}", folder.display()))
 }
@@ -243,4 +246,17 @@ fn a_renewal_writes_into_no_file_that_is_in_use() {
     make(true);
     assert_eq!(std::io::read_to_string(opened).unwrap(), before);
     assert_eq!(folder.path().join(NODE_KEY).metadata().unwrap().mode() & 0o777, 0o640);
+}
+
+#[test]
+fn a_renewal_goes_through_a_link() {
+    let (folder, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let make = |renew| KeysArgs { keys: folder.path().into(), hosts: Vec::new(), renew }.make().unwrap();
+    make(false);
+    let (link, target) = (folder.path().join(NODE_KEY), elsewhere.path().join(NODE_KEY));
+    fs::rename(&link, &target).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    let before = fs::read(&target).unwrap();
+    make(true);
+    assert!(link.is_symlink() && fs::read(&target).unwrap() != before);
 }
