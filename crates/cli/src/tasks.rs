@@ -165,16 +165,19 @@ impl Choice {
         let is_chosen = |task: &Value| is_wanted(task) && self.task.as_ref().is_none_or(|kind| task["task"] == **kind);
         let query = [("context", subtree.as_str()), ("limit", "1")];
         let arrivals = async || anyhow::Ok(operator.get::<Value>(LISTING.endpoint, &query).await?["arrivals"].take());
-        let (mut found, mut keys) = (0, BTreeSet::new());
+        let (mut found, mut asked, mut keys) = (0, 0, BTreeSet::new());
         for round in 0..MAX_ROUNDS {
             tokio::time::sleep(PAUSE_PER_ROUND * round as u32).await;
             let before = arrivals().await?;
             let (mut ids, left) = LISTING.choose(operator, subtree, is_chosen, even_if_applied).await?;
             let is_whole = !before.is_null() && before == arrivals().await?;
-            ids.retain(|id| keys.insert(key_of(id).map(str::to_owned)));
+            // A restore in place can park one key at two addresses, so only earlier rounds count.
+            ids.retain(|id| !keys.contains(&key_of(id)));
+            keys.extend(ids.iter().map(|id| key_of(id)));
+            asked += ids.len();
             found += change(&ids).await?;
             if is_whole {
-                return Ok(Tally { found, asked: keys.len(), left });
+                return Ok(Tally { found, asked, left });
             }
         }
         bail!(
@@ -183,6 +186,6 @@ impl Choice {
     }
 }
 
-fn key_of(id: &str) -> Option<&str> {
-    id.rsplit_once('@')?.1.split('.').next()
+fn key_of(id: &str) -> Option<String> {
+    id.rsplit_once('@')?.1.split('.').next().map(str::to_owned)
 }

@@ -150,7 +150,8 @@ async fn load(
     let resumes = stage > Stage::Checking;
     // The note of an earlier release does not say.
     let (is_in_place, mut premises) = (was_in_place || is_in_place, premises.unwrap_or_default());
-    premises.has_had_bans |= !is_copy || earlier.iter().any(|other| !is_whole_world && other.stamp >= header.stamp);
+    let is_no_older = |other: &Source| other.cluster == header.cluster && other.stamp >= header.stamp;
+    premises.has_had_bans |= !is_copy || (!is_whole_world && earlier.iter().any(is_no_older));
     if !resumes {
         premises.owners = owners::survey(&session, &header.root, &build.kinds).await?;
     }
