@@ -774,3 +774,4 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [What the fixes for lost data cost](runs/2027-01-09-what-the-first-fixes-cost.md)
 - [What the second batch of fixes cost](runs/2027-01-09-what-the-second-fixes-cost.md)
 - [Where the documents narrow a promise](runs/2027-01-09-where-the-documents-narrow-a-promise.md)
+- [What the fixes of reads, views and clocks cost](runs/2027-01-09-cost-of-the-fixes-of-reads-views-and-clocks.md)

@@ -1,4 +1,4 @@
-# Made by deploy/helm/render, from the chart whose digest is 0b4ef9d69bd6a104.
+# Made by deploy/helm/render, from the chart whose digest is 5367980f533d5161.
 ---
 # Source: loom/templates/network-policy.yaml
 # Anyone may reach the client port, and only this release's nodes the peer port.

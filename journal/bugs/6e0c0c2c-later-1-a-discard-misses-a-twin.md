@@ -8,8 +8,8 @@
 
 **Cause.** `Choice::apply` in `crates/cli/src/tasks.rs` deals with each key once, even if one listing has it at two addresses.
 
-**Fix.** Not fixed yet.
+**Fix.** A key is passed over only if an earlier round had it.
 
-**Tests.** `later_discard_misses_a_tasks_twin`, expected to fail.
+**Tests.** `later_discard_misses_a_tasks_twin`.
 
-**Cost.** None yet.
+**Cost.** None.

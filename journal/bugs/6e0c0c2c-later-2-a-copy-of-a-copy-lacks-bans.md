@@ -8,8 +8,8 @@
 
 **Cause.** `has_had_bans` in `crates/cli/src/backup/restore.rs` compares the stamps of different clusters. A restored cluster's are above all that its original gives out.
 
-**Fix.** Not fixed yet.
+**Fix.** Only an earlier backup of the same cluster counts.
 
-**Tests.** `later_copy_of_a_copy_lacks_bans`, expected to fail.
+**Tests.** `later_copy_of_a_copy_lacks_bans`.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -65,7 +65,7 @@ pub(crate) struct RestoreArgs {
     #[arg(long, short)]
     yes: bool,
     /// Agree only that a restore in place doubles or loses what clients' events have paid across the subtree's border
-    #[arg(long, env = "LOOM_RESTORE_IN_PLACE")]
+    #[arg(long, env = "LOOM_RESTORE_IN_PLACE", value_parser = clap::builder::BoolishValueParser::new())]
     in_place: bool,
     /// If the restore founds the cluster: how many machines may be lost at once
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=2))]
