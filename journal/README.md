@@ -550,6 +550,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [again-3: a restored visit that did not lapse told the outside of its end again](bugs/6e0c0c2c-again-3-restored-visit-ends-early.md)
 - [again-4: a subtree's backup needs the root shard](bugs/6e0c0c2c-again-4-a-backup-needs-the-root.md)
 - [admin-1: a restored task paid the outside again](bugs/6e0c0c2c-admin-1-a-restored-task-pays-again.md)
+- [desk-1: A dead letter that a restore brings back can pay the outside again when it is retried](bugs/6e0c0c2c-desk-1-a-restored-dead-letter-pays-again.md)
+- [desk-2: A forgotten node is let in with its old build after a deploy has ended](bugs/6e0c0c2c-desk-2-a-forgotten-nodes-old-build.md)
 - [admin-2: a repeated task had another key](bugs/6e0c0c2c-admin-2-a-repeated-task-has-another-key.md)
 - [admin-3: a restore that was resumed after the upgrade paid twice](bugs/6e0c0c2c-admin-3-a-restore-resumed-after-the-upgrade.md)
 - [admin-4: a subtree's restore brought back a lifted ban](bugs/6e0c0c2c-admin-4-a-lifted-ban-returns.md)
