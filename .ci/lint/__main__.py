@@ -32,7 +32,8 @@ def covered_files() -> list[Path]:
 
 def is_test(file: Path) -> bool:
     """Tests need no type annotations."""
-    return bool({"test", "tests", "checks", "shims", "typed"} & set(file.parts)) or file.name.startswith("test_")
+    folders = {"test", "tests", "checks", "shims", "typed", "drivers"}
+    return bool(folders & set(file.parts)) or file.name.startswith("test_")
 
 
 def is_python(file: Path) -> bool:

@@ -12,9 +12,10 @@ using Loom;
 static class Driver
 {
     static readonly Thread GameThread = Thread.CurrentThread;
-    static readonly TextWriter Reports = new StreamWriter(Console.OpenStandardOutput()) { AutoFlush = true };
+    static readonly StreamWriter Reports = new StreamWriter(Console.OpenStandardOutput()) { AutoFlush = true };
     static readonly Dictionary<string, Session> Sessions = new Dictionary<string, Session>();
     static readonly Dictionary<string, IDisposable> Open = new Dictionary<string, IDisposable>();
+    static readonly Dictionary<string, Visit> Visits = new Dictionary<string, Visit>();
     static Client client;
 
     static void Main(string[] arguments)
@@ -61,6 +62,7 @@ static class Driver
             Token = given.Find("only_token")?.AsString(),
             Tls = !given["ca"].IsNull,
         };
+        if (!given["token_file"].IsNull) options.TokenSource = () => Task.Run(() => File.ReadAllText(given["token_file"].AsString()));
         if (given["tokens"].IsNull) return options;
         var tokens = new Queue<Json>(given["tokens"].Items);
         options.TokenSource = () => Task.FromResult(tokens.Dequeue().AsString());
@@ -80,7 +82,7 @@ static class Driver
         if (!Sessions.ContainsKey(text("session"))) Sessions[text("session")] = client.Session();
         var session = Sessions[text("session")];
         if (!command["deadline_ms"].IsNull) session = session.WithDeadline(TimeSpan.FromMilliseconds(command["deadline_ms"].AsInt32()));
-        var mirror = command["at"].IsNull ? null : (Mirror<Json>)Open[text("at")];
+        var mirror = command["at"].IsNull || text("do") == "leave" ? null : (Mirror<Json>)Open[text("at")];
         switch (text("do"))
         {
             case "call": return Describe(await session.Call(text("to"), text("event"), command["args"]));
@@ -90,9 +92,19 @@ static class Driver
             case "subscribe": return await Subscribe(label, text("to"), command.Find("from")?.AsInt64());
             case "mirror": return await Mirror(label, text("to"), command["changes"]);
             case "attend":
-                var visit = await client.Attend(text("to"), command["args"]);
+                var visit = Visits[label] = await client.Attend(text("to"), command["args"]);
                 Report(label, new JsonObject { { "visit", visit.Id } });
                 return new JsonObject { { "ended", await visit.Ended } };
+            case "leave":
+                await Visits[text("at")].Leave();
+                return new JsonObject { { "left", true } };
+            case "feed":
+                for (var consumer = client.Feed(text("name"), text("consumer")); ; await consumer.Ack())
+                {
+                    var batch = await consumer.Next();
+                    var records = Json.Array(batch.Records, it => new JsonObject { { "id", it.Id }, { "stamp", it.Stamp }, { "data", it.Data } });
+                    Report(label, new JsonObject { { "records", records }, { "missed", batch.Missed } });
+                }
             case "close":
                 Open[label].Dispose();
                 return null;
@@ -100,7 +112,7 @@ static class Driver
                 await mirror.Sync();
                 break;
             case "reflect":
-                await mirror.Reflect(session.Call(text("to"), text("event")));
+                await mirror.Reflect(session.Call(text("to"), text("event"), command["args"]));
                 break;
         }
         return new JsonObject { { "view", mirror.View }, { "stamp", mirror.Stamp } };

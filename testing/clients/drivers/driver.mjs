@@ -1,5 +1,6 @@
 // The TypeScript client, driven by lines of JSON. `README.md` describes them.
 
+import { readFile } from "node:fs/promises";
 import { createInterface } from "node:readline";
 import { Client, LoomError, nameOfSubject } from "../../../clients/typescript/dist/node.js";
 import { stringify } from "../../../clients/typescript/dist/json.js";
@@ -12,8 +13,9 @@ function failure(error) {
   return { failed, code: error.code, moved_to: error.movedTo, message: error.message };
 }
 
-const { addresses, silence_ms, max_connections, ca, tokens, only_token } = JSON.parse(process.argv[2]);
-const token = only_token ?? (tokens && (() => tokens.shift() ?? Promise.reject("no more tokens")));
+const { addresses, silence_ms, max_connections, ca, tokens, token_file, only_token } = JSON.parse(process.argv[2]);
+const nextToken = () => (tokens ? (tokens.shift() ?? Promise.reject("no more tokens")) : readFile(token_file, "utf8"));
+const token = only_token ?? ((tokens ?? token_file) && nextToken);
 const options = { addresses, silenceMs: silence_ms, maxConnections: max_connections, ca, token, tls: !!ca };
 const client = await Client.connect(options).catch((error) => {
   report("client", error instanceof TypeError ? { code: "bad_settings", message: error.message } : failure(error));
@@ -46,11 +48,6 @@ const commands = {
     report(label, { first: outputs.first });
     for await (const update of outputs) report(label, update.op === "gap" ? { gap: update.next } : update);
   },
-  async attend({ as: label, to, args }) {
-    const visit = await client.attend(to, args);
-    report(label, { visit: visit.id });
-    return { ended: await visit.ended };
-  },
   async mirror({ as: label, to, changes }) {
     const mirror = await client.mirror(to);
     open.set(label, mirror);
@@ -59,13 +56,30 @@ const commands = {
     const error = await mirror.ended;
     if (error) throw error;
   },
+  async attend({ as: label, to, args }) {
+    const visit = await client.attend(to, args);
+    open.set(label, visit);
+    report(label, { visit: visit.id });
+    return { ended: await visit.ended };
+  },
+  leave: ({ at }) =>
+    open
+      .get(at)
+      .leave()
+      .then(() => ({ left: true })),
+  async feed({ as: label, name, consumer }) {
+    for await (const { records, missed, ack } of client.feed(name, consumer)) {
+      report(label, { records, missed });
+      await ack();
+    }
+  },
   look: async ({ at }) => ({ view: open.get(at).view, stamp: open.get(at).stamp }),
   async sync(command) {
     await open.get(command.at).sync();
     return commands.look(command);
   },
   async reflect(command) {
-    await open.get(command.at).reflect(session(command).call(command.to, command.event, {}));
+    await open.get(command.at).reflect(session(command).call(command.to, command.event, command.args));
     return commands.look(command);
   },
   close: async (command) => void open.get(command.as).close(),

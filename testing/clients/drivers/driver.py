@@ -5,6 +5,7 @@ import collections
 import inspect
 import json
 import sys
+from pathlib import Path
 
 from loom_client import Client, Ended, Gap, LoomError, Refused, Rejected, name_of_subject
 
@@ -53,20 +54,32 @@ class Driver:
         async for update in outputs:
             report(label, {"gap": update.next} if isinstance(update, Gap) else vars(update))
 
-    async def attend(self, command):
-        visit = await self.client.attend(command["to"], command["args"])
-        report(command["as"], {"visit": visit.id})
-        return {"ended": await visit.ended()}
-
     async def mirror(self, command):
         label = command["as"]
         mirror = self.open[label] = await self.client.mirror(command["to"])
         report(label, {"mirrored": True})
         if "changes" in command:
-            tell = lambda now, before, keys: report("changes", {"keys": keys, "now": now, "before": before})
+
+            def tell(now, before, keys):
+                return report("changes", {"keys": keys, "now": now, "before": before})
+
             mirror.on_change(command["changes"], tell)
         async for _ in mirror:
             pass
+
+    async def attend(self, command):
+        visit = self.open[command["as"]] = await self.client.attend(command["to"], command["args"])
+        report(command["as"], {"visit": visit.id})
+        return {"ended": await visit.ended()}
+
+    async def leave(self, command):
+        await self.open[command["at"]].leave()
+        return {"left": True}
+
+    async def feed(self, command):
+        async for batch in self.client.feed(command["name"], command["consumer"]):
+            report(command["as"], {"records": [vars(it) for it in batch.records], "missed": batch.missed})
+            await batch.ack()
 
     def look(self, command):
         mirror = self.open[command["at"]]
@@ -77,7 +90,9 @@ class Driver:
         return self.look(command)
 
     async def reflect(self, command):
-        await self.open[command["at"]].reflect(self.session(command).call(command["to"], command["event"], {}))
+        await self.open[command["at"]].reflect(
+            self.session(command).call(command["to"], command["event"], command["args"])
+        )
         return self.look(command)
 
     def close(self, command):
@@ -99,9 +114,9 @@ async def main(given):
     options |= {"ca": given["ca"]} if "ca" in given else {"tls": False}
 
     async def next_token():
-        return given["tokens"].pop(0)
+        return given["tokens"].pop(0) if "tokens" in given else Path(given["token_file"]).read_text()
 
-    if "tokens" in given:
+    if "tokens" in given or "token_file" in given:
         options["token"] = next_token
     if "only_token" in given:
         options["token"] = given["only_token"]
