@@ -48,6 +48,10 @@ pub(crate) struct Clocks {
     agreed: Offset,
     /// Whether most of at least two clocks have ever agreed. Until then `agreed` is a guess, and counts for nothing.
     is_confirmed: bool,
+    /// Whether this node's clock alone has moved `agreed` since most clocks last agreed.
+    has_followed_own_step: bool,
+    /// The time of a peer that has seen most clocks agree, and when it said so.
+    testimony: Option<(Offset, Moment)>,
     /// The true time lies between these, unless most of the clocks that are heard are wrong.
     earliest: Offset,
     latest: Offset,
@@ -74,6 +78,8 @@ impl Clocks {
             readings: HashMap::default(),
             agreed: own,
             is_confirmed: false,
+            has_followed_own_step: false,
+            testimony: None,
             earliest: own,
             latest: own,
             ceiling: own,
@@ -109,6 +115,21 @@ impl Clocks {
         Some(recent.map(|(&node, &(offset, _))| (node, unix_ms(offset, now))).collect())
     }
 
+    /// The cluster's time, and the peers to tell: those whose clocks are ahead of it, if most clocks have confirmed it.
+    /// Such a peer may have just started, and can't tell its own fast clock from this node's slow one.
+    pub(crate) fn testify(&self, now: Moment) -> (u64, Vec<NodeId>) {
+        let knows = self.is_confirmed && !self.has_followed_own_step;
+        let ahead = self.readings.iter().filter(|(_, (offset, _))| knows && offset - self.agreed >= TOLERANCE);
+        let mut peers = Vec::from_iter(ahead.map(|(&node, _)| node));
+        peers.sort_unstable();
+        (unix_ms(self.agreed, now), peers)
+    }
+
+    /// Takes what a peer's [`Self::testify`] gave.
+    pub(crate) fn hear_testimony(&mut self, now: Moment, unix_ms: u64) {
+        self.testimony = Some((offset(unix_ms, now), now));
+    }
+
     pub(crate) fn handle_sleep_count(&mut self, count: Duration) {
         let earlier = self.sleep_count.unwrap_or(count);
         self.sleep_count = Some(earlier.max(count));
@@ -130,6 +151,7 @@ impl Clocks {
         }
         self.revise_at = now.moment + REVISE_EVERY;
         self.readings.retain(|_, &mut (_, heard)| now.moment - heard < READINGS_LAST);
+        self.testimony.take_if(|&mut (_, heard)| now.moment - heard >= READINGS_LAST);
         let own = offset(now.unix_ms, now.moment);
         if self.readings.is_empty() {
             self.revise_alone(now.moment, own);
@@ -154,6 +176,7 @@ impl Clocks {
             self.stepped_at = None;
         } else if now - *self.stepped_at.get_or_insert(now) >= STEP_BELIEVED_AFTER {
             self.agreed = own;
+            self.has_followed_own_step = true;
             self.stepped_at = None;
         }
         self.earliest = self.agreed.min(own);
@@ -176,7 +199,9 @@ impl Clocks {
 
         self.agreed = if self.is_confirmed { self.agreed.max(floor) } else { floor };
         let majority = offsets.len() / 2 + 1;
-        self.is_confirmed |= offsets.windows(majority).any(|most| most[majority - 1] - most[0] < TOLERANCE);
+        if offsets.windows(majority).any(|most| most[majority - 1] - most[0] < TOLERANCE) {
+            (self.is_confirmed, self.has_followed_own_step) = (true, false);
+        }
         if self.agreed - self.ceiling > self.plausible_lateness(now, own) {
             self.agreed = self.ceiling;
         }
@@ -222,7 +247,8 @@ impl Clocks {
         if self.is_confirmed || self.readings.is_empty() {
             0
         } else {
-            (self.ceiling - self.agreed).max(0) as u64 / 1000
+            let latest = self.testimony.map_or(self.ceiling, |(offset, _)| offset.min(self.ceiling));
+            (latest - self.agreed).max(0) as u64 / 1000
         }
     }
 
@@ -314,6 +340,34 @@ mod tests {
             assert_eq!(dispute(&[&[error, 0], &[error, 0, 0]]), 0);
             assert_eq!(dispute(&[&[0, 0], &[error, 0]]), 0);
             assert_eq!(dispute(&[&[0], &[error]]), 0);
+        }
+    }
+
+    #[test]
+    fn only_a_node_whose_time_is_confirmed_testifies_and_only_to_fast_clocks() {
+        let told = |phases: &[(i64, &[i64])]| {
+            let start = Now { moment: Moment(0), unix_ms: (START_MS + phases[0].1[0]) as u64 };
+            let (mut clocks, mut ms) = (Clocks::new(start), 0);
+            for (seconds, errors) in phases {
+                pass(&mut clocks, &mut ms, *seconds, errors);
+            }
+            let (time, peers) = clocks.testify(Moment(ms as u64 * 1_000_000));
+            (!peers.is_empty()).then_some(time as i64 - START_MS - ms)
+        };
+        assert_eq!(told(&[(1, &[0, 0]), (11, &[0, DAY])]), Some(0));
+        assert_eq!(told(&[(1, &[0, 0]), (11, &[0, -DAY])]), None);
+        assert_eq!(told(&[(11, &[-DAY, 0])]), None);
+        assert_eq!(told(&[(1, &[0, 0]), (11, &[-DAY, 0])]), None);
+        assert_eq!(told(&[(1, &[0, 0]), (700, &[-DAY]), (11, &[-DAY, 0])]), None);
+    }
+
+    #[test]
+    fn a_testimony_ends_the_dispute_for_as_long_as_a_reading_lasts() {
+        let (mut clocks, mut ms) = (Clocks::new(Now { moment: Moment(0), unix_ms: (START_MS + DAY) as u64 }), 0);
+        clocks.hear_testimony(Moment(0), START_MS as u64);
+        for (seconds, dispute) in [(1, 0), (10, DAY)] {
+            pass(&mut clocks, &mut ms, seconds, &[DAY, 0]);
+            assert_eq!(clocks.dispute_ms() as i64, dispute);
         }
     }
 

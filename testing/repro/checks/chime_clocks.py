@@ -93,9 +93,42 @@ def chime_slow_clock_admits_an_expired_token(control: bool) -> tuple[bool, str]:
     with world() as cluster, clock_behind(cluster, 0 if control else 7200):
         token = clients_lab.token(cluster, "mallory", "server", life=-3600)
         call = {"to": HALL, "event": "count", "args": {}}
-        is_refused = poll(lambda: cluster.http(0, "/v1/call", call, token)[0] in (401, 503), 5)
+        # The schema needs no shard, so only the token can get it refused. A call also gets 503 while leaders change.
+        is_refused = poll(lambda: cluster.http(0, "/v1/schema", None, token)[0] in (401, 503), 5)
         code = cluster.http(0, "/v1/call", call, token)[0]
     return bool(is_refused) and code in (401, 503), f"the expired token got {code}"
+
+
+def tokens_at_a_fast_clock(seconds: int, do_both_restart: bool) -> tuple[bool, str]:
+    with world() as cluster:
+        # Only a node that has seen the clocks agree can tell another.
+        cluster.pin(HALL, 1)
+        cluster.stop(2)
+        cluster.stop(0)
+        if do_both_restart:
+            cluster.stop(1)
+            cluster.start(1)
+        shift_clock(cluster, 0, seconds)
+        cluster.start(0)
+
+        def answer(life: int) -> int:
+            return cluster.http(0, "/v1/schema", None, clients_lab.token(cluster, "olga", "operator", life=life))[0]
+
+        require(poll(lambda: answer(3 * DAY_S) == 200, 20), "n0 does not answer")
+        is_served, expired = bool(poll(lambda: answer(3600) == 200, 20)), answer(-3600)
+    return is_served and expired == 401, f"a good token is served: {is_served}. An expired one got {expired}"
+
+
+@check
+def chime_fast_clock_turns_good_tokens_away(control: bool) -> tuple[bool, str]:
+    """A node restarts with its clock a day ahead, and hears only one other. It must take a token of an hour."""
+    return tokens_at_a_fast_clock(0 if control else DAY_S, do_both_restart=False)
+
+
+@check
+def chime_two_new_nodes_turn_good_tokens_away(control: bool) -> tuple[bool, str]:
+    """audit-1. So it must if that other has restarted too."""
+    return tokens_at_a_fast_clock(0 if control else DAY_S, do_both_restart=True)
 
 
 @check

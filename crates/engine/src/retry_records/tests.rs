@@ -436,7 +436,9 @@ fn at_its_bound_a_subject_gets_retries_answered_and_is_freed_by_its_ack() {
     assert!(has_code(&shard.call(call("fresh name", 1, 0, 0).to(1)), ErrorCode::Overloaded));
     assert_eq!(shard.call(call("c", 1, 0, 900)), first);
     assert!(is_ok(&shard.call(call("c", 1, 0, 900).by("another", Role::Player))));
-    shard.pile_up((1..1000).map(|seq| call("c", seq, 0, 900).by("someone", Role::Server).at(START_MS - 1)));
+    // Each differs from the player's call with its id, in its date or in its arguments, and so is no retry.
+    let unlike = |seq| if seq % 2 == 0 { call("c", seq, 0, 900).at(START_MS - 1) } else { call("c", seq, 0, 901) };
+    shard.pile_up((1..1000).map(|seq| unlike(seq).by("someone", Role::Server)));
 
     assert!(is_ok(&shard.call(call("c", refused, 50, 900))));
     assert!(has_code(&shard.call(call("c", 50, 0, 900)), ErrorCode::Expired));
@@ -558,14 +560,22 @@ fn a_subject_that_never_acknowledges_is_freed_by_time_and_no_sooner() {
 
 #[test]
 fn namesakes_in_other_roles_share_no_record() {
+    // Either the date or the arguments tell their calls apart. Results of 20,000 bytes spill.
+    for bytes in [1, 20_000] {
+        check_namesakes(|seq, ack, role| call("shop", seq, ack, bytes).by("game", role).at(START_MS - role as u64));
+        check_namesakes(|seq, ack, role| call("shop", seq, ack, bytes + role as usize).by("game", role).at(START_MS));
+    }
+}
+
+fn check_namesakes(sent: impl Fn(u64, u64, Role) -> Sent) {
     let mut shard = roomy();
-    let server = |seq| call("shop", seq, 0, 1).by("game", Role::Server).at(START_MS - 1);
+    let server = |seq| sent(seq, 0, Role::Server);
     let first = shard.call(server(1));
     for role in [Role::Player, Role::Operator] {
-        assert_ne!(shard.call(call("shop", 1, 0, 1).by("game", role)), first);
-        let taken = shard.call(call("shop", 2, 0, 1).by("game", role));
-        assert_ne!(shard.call(server(2)), taken);
-        shard.call(call("shop", 1001, 1000, 1).by("game", role));
+        let [own, taken, servers, acknowledging] =
+            [sent(1, 0, role), sent(2, 0, role), server(2), sent(1001, 1000, role)].map(|it| shard.call(it));
+        assert!(own != first && servers != taken);
+        assert!([own, taken, servers, acknowledging].iter().all(is_ok));
     }
     assert_eq!(shard.call(server(1)), first);
     assert!(is_ok(&shard.call(server(3))));
@@ -958,7 +968,10 @@ fn an_id_answers_only_its_own_call_also_after_a_failover_and_a_restore() {
 fn records_of_earlier_formats_answer_their_retries_and_no_other_call() {
     let answers = |digest: &[u8], args: &str, at| {
         let bytes = [&3u64.to_le_bytes()[..], &4u64.to_le_bytes(), digest, b"result"].concat();
-        let record = loom_pages::SeriesItem { number: 1, time: 2, bytes: &bytes };
+        let mut stored = Vec::new();
+        loom_pages::Series::default().encode(&mut stored);
+        loom_pages::SeriesItem { number: 1, time: 2, bytes: &bytes }.encode(&mut stored);
+        let record = super::parse_spilled(&stored).unwrap();
         let args = Payload { encoding: Encoding::Json, bytes: args.into() };
         let call = Call { client: "c".into(), seq: 1, at, ack: 0, to: Path::root(), event: "pay".into(), args };
         let known = super::read_record(record, Some(((&call).into(), &|| true)));

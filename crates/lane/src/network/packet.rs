@@ -61,6 +61,8 @@ pub(crate) enum Envelope {
     Multicast { shard: ShardId, leader: NodeId, multicast: Box<loom_engine::Multicast> },
     /// Between gateways, about a context's watchers.
     Census(Box<(loom_protocol::Path, crate::network::census::Census)>),
+    /// The cluster's time in Unix ms, which most clocks have confirmed, for the first lane of a node whose clock is ahead.
+    Testimony(u64),
 }
 
 /// A whole packet on a detour.
@@ -122,7 +124,7 @@ impl Envelope {
             Self::FromGateway(..) | Self::ToGateway(..) | Self::Served(_) | Self::Between { .. } => true,
             Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Multicast { .. } | Self::Census(_) => true,
             Self::Raft(..) | Self::Flushed { .. } | Self::Control(_) | Self::Clocks(_) => false,
-            Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => false,
+            Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) | Self::Testimony(_) => false,
         }
     }
 
@@ -136,6 +138,7 @@ impl Envelope {
             Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => Activity::Peers,
             Self::Raft(..) | Self::Flushed { .. } => Activity::Replication,
             Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Control(_) | Self::Clocks(_) => Activity::Control,
+            Self::Testimony(_) => Activity::Control,
         }
     }
 }
@@ -283,6 +286,7 @@ mod tests {
             (Envelope::LeaderInfo(Box::new(leader_info)), &[5, 5, 6, 1, 1, 7, 0]),
             (Envelope::Control(Box::new(crate::network::control_message::Message::EndProbation(shard))), &[6, 4, 5]),
             (Envelope::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
+            (Envelope::Testimony(6), &[15, 6]),
             (Envelope::Flushed { shard, index: LogIndex(6), stages }, &[8, 5, 6, 1, 9, 22, 7, 8, 0]),
             (Envelope::Served(Served::default()), &[9, 0]),
             (Envelope::Relay(Relay { node: NodeId(5), lane: LaneKey(6), packet: vec![7] }), &[10, 5, 6, 1, 7]),

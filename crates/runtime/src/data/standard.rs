@@ -47,8 +47,14 @@ impl Exact for () {
     }
 }
 
+/// A marker, which holds nothing.
+// Clients get it as they get any struct without members, and not as they get `()`.
+#[derive(Debug, schemars::JsonSchema)]
+#[schemars(rename = "PhantomData")]
+pub struct Marker;
+
 impl<T: ?Sized + 'static> Exact for PhantomData<T> {
-    type Schema = ();
+    type Schema = Marker;
 
     fn describe(_: &mut Types) -> Type {
         Type::Null

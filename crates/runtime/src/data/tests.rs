@@ -344,3 +344,15 @@ proptest! {
         prop_assert_eq!(encode(&table), encode(&tree));
     }
 }
+
+/// Bindings expect an empty list only where a definition is null.
+#[test]
+fn phantom_data_has_the_schema_of_a_struct_without_members() {
+    fn defined_type<T: Data>() -> Option<Json> {
+        let mut generator = schemars::SchemaGenerator::default();
+        generator.subschema_for::<T::Schema>().get("$ref")?;
+        generator.definitions().values().next().map(|definition| definition["type"].clone())
+    }
+    assert_eq!(defined_type::<Unit>(), Some("null".into()));
+    assert_eq!(defined_type::<PhantomData<u8>>(), defined_type::<Unit>());
+}
