@@ -521,6 +521,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [audit-1: a slow clock ends records, tasks and bans early](bugs/6e0c0c2c-audit-1-a-slow-clock-shortens-lives.md)
 - [A fast clock got good tokens turned away](bugs/dd14cff1-audit-1-a-fast-clock-turns-tokens-away.md) (audit-1)
 - [Bindings typed `PhantomData` as `null`](bugs/dd14cff1-phantom-data-in-bindings.md)
+- [Faults of calls and values that stay open](bugs/dd14cff1-calls-that-stay-open.md)
 - [audit-2: thousands of timers that write on other shards hardly advance](bugs/6e0c0c2c-audit-2-timers-collide-across-shards.md)
 - [audit-3: timers that sweep keep out clients and other contexts' timers](bugs/6e0c0c2c-audit-3-sweeping-timers-keep-others-out.md)
 - [surge-1: a lane with short stalls took a festival for catching up](bugs/6e0c0c2c-surge-1-hiccups.md)

@@ -143,3 +143,10 @@ fn json_schema_becomes_typescript() {
         assert!(module.ends_with(&format!("export type T = {expected};")), "{module}");
     }
 }
+
+#[test]
+#[should_panic(expected = "clients-13")]
+fn an_integer_that_may_arrive_as_a_bigint_is_typed_so() {
+    let written = Writer { name: "Game", root: None }.type_of(&Type::Integer("uint64".into()));
+    assert!(written.contains("bigint"), "clients-13: it is typed as {written}");
+}
