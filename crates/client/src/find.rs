@@ -33,7 +33,8 @@ impl Session {
         let queued = self.encode(args).and_then(|args| {
             self.send_errand(move |steps| async move { steps.reach((&kind, &name), &event, &args).await })
         });
-        Box::pin(async move { typed(queued?.await.unwrap_or(Err(Error::Stopped))?) })
+        let outcome = self.outcome_of(queued);
+        Box::pin(async move { typed(outcome.await?) })
     }
 
     async fn reach(&self, (kind, name): (&str, &str), event: &str, args: &Payload) -> Result<Outcome, Error> {

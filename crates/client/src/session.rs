@@ -178,6 +178,19 @@ impl Session {
         Ok(outcome)
     }
 
+    /// The outcome of a call that has been queued. The client keeps running for as long as this is kept.
+    pub(crate) fn outcome_of(
+        &self,
+        queued: Result<oneshot::Receiver<Result<Outcome, Error>>, Error>,
+    ) -> impl Future<Output = Result<Outcome, Error>> + use<> {
+        let keeps_running = self.shared.hub.clone();
+        async move {
+            let outcome = queued?.await.unwrap_or(Err(Error::Stopped));
+            drop(keeps_running);
+            outcome
+        }
+    }
+
     /// Sends an event whose arguments are already encoded. The outcome is never a retryable error.
     pub fn send(&self, to: &Path, event: &str, args: Payload) -> impl Future<Output = Result<Outcome, Error>> + use<> {
         let queued = self.sendable(event, args).and_then(|args| {
@@ -195,12 +208,7 @@ impl Session {
             self.shared.hub.send(command(self.shared.id, request));
             Ok(outcome)
         });
-        let keeps_running = self.shared.hub.clone();
-        async move {
-            let outcome = queued?.await.unwrap_or(Err(Error::Stopped));
-            drop(keeps_running);
-            outcome
-        }
+        self.outcome_of(queued)
     }
 
     pub(crate) fn encode(&self, args: &(impl Serialize + ?Sized)) -> Result<Payload, Error> {
