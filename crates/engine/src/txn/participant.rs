@@ -121,8 +121,9 @@ impl Participant {
     }
 
     /// The cells of the contexts that the intents would attach.
-    pub(crate) fn arriving_cells(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let effects = self.attempts.values().flat_map(|prepared| &prepared.intents).flat_map(|intent| &intent.effects);
+    pub(crate) fn arriving_cells(&self, subtree: &Path) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let intents = self.attempts.values().flat_map(|prepared| &prepared.intents);
+        let effects = intents.flat_map(|it| it.effects.iter().filter(|(page, ..)| subtree.contains(&it.pages[*page])));
         effects.filter(|(_, kind, ..)| *kind == Kind::Fill).flat_map(|(.., cells)| puts(cells))
     }
 

@@ -57,7 +57,7 @@ pub struct TaskListing {
     pub tasks: Vec<ParkedTask>,
     /// How far the listing got, if there may be more.
     pub stopped_at: Option<TaskRef>,
-    /// Changes whenever a parked task comes to an address of the shard. None while one is on its way.
+    /// Changes whenever a parked task comes to the shard's part of the subtree. None while one is on its way.
     pub arrivals: Option<u64>,
 }
 

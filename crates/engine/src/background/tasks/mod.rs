@@ -7,6 +7,7 @@
 //! All else is derived from the cells, and ends with the term: which tasks are running, and which are pausing after a
 //! failure, unless a try has asked for that pause. A new leader finds the cells through the shard's index of the contexts that have any. Its entries are hints.
 
+mod arrivals;
 mod forwarding;
 mod listing;
 mod queue;
@@ -21,6 +22,7 @@ use loom_pages::Write;
 use loom_protocol::Path;
 use loom_units::{Moment, Random, stable_hash};
 
+use self::arrivals::Arrivals;
 use self::forwarding::ResultToForward;
 pub use self::listing::{ParkedTask, TaskListing};
 use self::queue::Queue;
@@ -101,8 +103,7 @@ pub(crate) struct Tasks {
     map_version: u32,
     ignores_concurrency: bool,
     next_warning: Moment,
-    /// How often a task has come here that was parked already.
-    parked_arrivals: u64,
+    parked_arrivals: Arrivals,
 }
 
 struct Entry {
@@ -198,7 +199,7 @@ impl Tasks {
         if unknown.any(|context| subtree.contains(context) && state.map.owns(context)) {
             return None;
         }
-        let arrivals = Some(state.reign.wrapping_add(self.parked_arrivals));
+        let arrivals = Some(state.reign.wrapping_add(self.parked_arrivals.latest_in(subtree)));
         Some(TaskListing { arrivals, ..listing::list(&self.parked, state, subtree, after, limit) })
     }
 
@@ -376,7 +377,9 @@ impl Tasks {
         self.forget(&task);
         let Some(stored) = stored else { return };
         if stored.is_parked() {
-            self.parked_arrivals += u64::from(has_arrived);
+            if has_arrived {
+                self.parked_arrivals.note(&task.context);
+            }
             self.parked.insert(task);
         } else {
             let (kind, need, ordinal) = (stored.kind.into(), stored.need(), stored.ordinal);
