@@ -22,7 +22,7 @@ const MAGIC: [u8; 4] = *b"LOOM";
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
 ///
 /// There have been no even versions. Skipping one keeps out the version before it, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 27;
+pub(crate) const VERSION: u16 = 29;
 const MAX_HELLO_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -177,7 +177,7 @@ mod tests {
     fn the_format_is_pinned() {
         let header = [20, 0, 0, 0, 2, 243, 159, 94, 0, 0];
         let body = b"\x02n1\x09\x03a:1\x01\x01\x05\0\x01\x01\x07\0\x01\0\x02\x08";
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x1b\0"[..], &header, body].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x1d\0"[..], &header, body].concat());
     }
 
     #[tokio::test]
