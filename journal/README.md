@@ -782,3 +782,4 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [What the second batch of fixes cost](runs/2027-01-09-what-the-second-fixes-cost.md)
 - [Where the documents narrow a promise](runs/2027-01-09-where-the-documents-narrow-a-promise.md)
 - [What the fixes of reads, views and clocks cost](runs/2027-01-09-cost-of-the-fixes-of-reads-views-and-clocks.md)
+- [What all fixes since 6e0c0c2c cost](runs/2027-01-09-cost-of-all-fixes.md)
