@@ -18,6 +18,19 @@ In a group test on a busy machine, it took 0.55 s of CPU for 400,000 small runs 
 - The checkpoint lasts longer, and a shard stops events while its checkpoints are behind.
 - It does not cover what the rewriter squashes or copies.
 
-**Tests.** `a_wrong_image_reaches_no_page_store`, which is expected to fail, and passes with the prototype.
+**Second attempt.** [A patch of 36f9d150](../runs/2027-01-09-verified-checkpoints.patch) compares every page that was written, or is in a segment that comes or goes, so it covers the rewriter too.
+It holds about one period's writes at a time, and reads no old image for a delta. A checkpoint that differs is made again of the log's deltas alone, and then the term ends. So a shard goes on even if every checkpoint differs, as a test shows with one replica and with five.
+
+All the replica's tests passed with its first version, and no seed of the simulator reported a false alarm. But a checkpoint now waits for a commit, a write and further side jobs before its manifest, and other tests failed:
+
+| version | what failed in the simulator |
+| --- | --- |
+| 32 messages' worth in each side job | five of the 16 tests of seeds; a change read 107 bytes, where 100 are allowed |
+| 8 MiB in each, and shared segments read once | `waits` with seeds 853 and 7000051136, and `follow_ups` with 141. The scripts were not run. |
+
+Seed 7000051136 is from the test in which every leader waits for its checkpoint, so the longer checkpoints are the likely cause, though no trace was read. In 141 a timer did not ring. It was set while two clocks, its leader's among them, were a year ahead.
+The patch is not merged, since waits of over 10 s would be the price for a fault that has never been seen. Its CPU was not measured. What is left to try is to compare each part while the later ones are being made.
+
+**Tests.** `a_wrong_image_reaches_no_page_store`, which is expected to fail, and passes with either attempt.
 
 **Cost.** None yet.
