@@ -558,6 +558,10 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [keeper-1: Lists of dead letters and parked tasks leave out a subtree that is moving](bugs/6e0c0c2c-keeper-1-lists-miss-a-moving-subtree.md)
 - [bind-1: the Rust client dropped a queued call by name](bugs/6e0c0c2c-bind-1-an-answer-by-name-outlives-its-client.md)
 - [bind-2: a subscriber that returns late gets a namesake's outputs](bugs/6e0c0c2c-bind-2-a-late-subscriber-meets-a-namesake.md)
+- [wire-10: a late body is a bad request](bugs/d23c3c46-wire-10-a-late-body-is-a-bad-request.md)
+- [wire-11: a retryable end](bugs/d23c3c46-wire-11-a-retryable-end.md)
+- [wire-12: a phantom member](bugs/d23c3c46-wire-12-a-phantom-member.md)
+- [wire-13: a tagged empty struct](bugs/d23c3c46-wire-13-a-tagged-empty-struct.md)
 - [admin-2: a repeated task had another key](bugs/6e0c0c2c-admin-2-a-repeated-task-has-another-key.md)
 - [admin-3: a restore that was resumed after the upgrade paid twice](bugs/6e0c0c2c-admin-3-a-restore-resumed-after-the-upgrade.md)
 - [admin-4: a subtree's restore brought back a lifted ban](bugs/6e0c0c2c-admin-4-a-lifted-ban-returns.md)

@@ -1,6 +1,7 @@
 //! Values whose JSON differs from what Serde would read, for the checks of what clients make of them.
 
 use std::collections::BTreeMap;
+use std::marker::PhantomData;
 
 use loom::prelude::*;
 
@@ -35,8 +36,38 @@ struct Badge {
     clan: Option<String>,
 }
 
+#[loom::data]
+struct Ticket {
+    kind: PhantomData<Badge>,
+}
+
+#[loom::data]
+struct Pause {}
+
+#[loom::data]
+#[serde(tag = "type")]
+enum Order {
+    Rest(Pause),
+    Wear(Badge),
+}
+
 #[loom::events]
 impl World {
+    #[query]
+    fn ticket(&self) -> Ticket {
+        Ticket { kind: PhantomData }
+    }
+
+    #[query]
+    fn marker(&self) -> PhantomData<Badge> {
+        PhantomData
+    }
+
+    #[query]
+    fn order(&self, is_tired: bool) -> Order {
+        if is_tired { Order::Rest(Pause {}) } else { Order::Wear(self.badge.get()) }
+    }
+
     #[event]
     fn prepare(&self, deaths: u32) {
         self.ratio.set(3.0 / f64::from(deaths));

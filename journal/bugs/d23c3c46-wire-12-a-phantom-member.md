@@ -1,0 +1,15 @@
+# wire-12: a phantom member
+
+2027-01-10 · clients · current
+
+**Who found it.** A model that wrote none of the code, on real nodes.
+
+**How it showed.** The TypeScript compiler refused a node's result for its generated type. [An earlier fix](dd14cff1-phantom-data-in-bindings.md) had mended only a `PhantomData` that is no member.
+
+**Cause.** `name_schemas` in `crates/macros/src/data.rs` leaves such members to `schemars`, which takes them for `()`.
+
+**Fix.** Not fixed yet.
+
+**Tests.** `wire_phantom_member_is_typed_null`, expected to fail.
+
+**Cost.** None yet.
