@@ -609,6 +609,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [K55: good calls expire after most clocks were ahead](bugs/6e0c0c2c-K55-dates-that-were-forgotten-early.md)
 - [K57: a root whose upgrade has created children is not empty](bugs/6e0c0c2c-K57-root-with-children-from-its-upgrade.md)
 - [K72: a whole world's restore could not be resumed](bugs/6e0c0c2c-K72-whole-restore-not-resumed.md)
+- [K130: the runner's players were more patient than real ones](bugs/6e0c0c2c-K130-the-runners-patient-players.md)
 - [K73, K74, K76: a busy evening breaks the promises about time](bugs/6e0c0c2c-K73-K74-K76-a-busy-evening.md)
 - [A detour was probed through a replica that was cut off too](bugs/6e0c0c2c-a-relay-that-is-cut-off-too.md)
 - [backup-13: many backups of one shard failed](bugs/6e0c0c2c-backup-13-many-backups-at-once.md)
@@ -783,6 +784,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The figures, by one command](runs/2027-01-09-figures-by-one-command.md): with a profile, and beside older builds and Aeron.
 - [The evening again](runs/2027-01-09-the-evening-again.md)
 - [After the balancer's rule](runs/2027-01-09-after-the-balancers-rule.md)
+- [The promises about time, judged again](runs/2027-01-09-times-judged-again.md)
 - [What the fixes for lost data cost](runs/2027-01-09-what-the-first-fixes-cost.md)
 - [What the second batch of fixes cost](runs/2027-01-09-what-the-second-fixes-cost.md)
 - [Where the documents narrow a promise](runs/2027-01-09-where-the-documents-narrow-a-promise.md)

@@ -18,4 +18,4 @@ The change has unit tests, and was not timed.
 
 **Why the other three did not get the rule (H31).** This is from reading. The rule needs a second link to the same node as its witness, so a Rust client with one link is as hasty as they are, and the common scripts hold all four to that.
 They could dial a witness when a link falls silent. But a node also answers a new dial when only the old connection is dead, as after a change of network. The client would then wait 4 s, where it is to be back within 2 s.
-So a player's own socket in the runner is more patient than any of the four. That stays a known issue.
+So a player's own socket in the runner is more patient than any of the four. It has since [been given the clients' watch](../bugs/6e0c0c2c-K130-the-runners-patient-players.md).

@@ -10,7 +10,7 @@ use loom_protocol::ClientMessage;
 use loom_protocol::timing::Cause;
 use rand::RngExt;
 
-use super::{Link, LinkId, Network, NodeIndex, PONG_WITHIN};
+use super::{Link, LinkId, Network, NodeIndex, SILENCE, moment_of};
 use crate::clock;
 use crate::load::socket::Socket;
 
@@ -28,6 +28,8 @@ pub(super) struct Search {
     next_dial: Time,
     /// Its node answers, but does not serve it.
     is_suspect: bool,
+    /// Its node has been called silent, and has not been heard since.
+    pub(super) is_silent: bool,
     /// It has had a connection, on which something may have been lost.
     has_opened: bool,
 }
@@ -47,18 +49,22 @@ pub(in crate::load) struct Carried {
 }
 
 impl Link {
-    fn is_in_trouble(&self, now: Time) -> bool {
-        !self.greeted || self.search.is_suspect || self.is_silent(now)
+    fn is_in_trouble(&self) -> bool {
+        !self.greeted || self.search.is_suspect || self.search.is_silent
     }
 
-    fn is_silent(&self, now: Time) -> bool {
-        self.pinged.is_some_and(|pinged| now.since(pinged) > PONG_WITHIN)
+    /// Finds out whether the node is silent. A player is hasty only if it `has_choice` of nodes.
+    pub(super) fn keep_own_vigil(&mut self, now: Time, has_choice: bool) {
+        if self.greeted && self.keep_vigil(now, has_choice && self.haste.is_on(moment_of(now), SILENCE)) {
+            self.haste.note_silence(moment_of(now));
+            self.search.is_silent = true;
+        }
     }
 
     /// Ends the dials that have taken too long, and returns whether another is due.
     pub(super) fn review_dials(&mut self, now: Time) -> bool {
         self.search.dials.retain(|dial| now.since(dial.since) < MAX_DIAL);
-        self.is_in_trouble(now) && now >= self.search.next_dial
+        self.is_in_trouble() && now >= self.search.next_dial
     }
 }
 
@@ -153,8 +159,8 @@ impl Network {
                 link.search.next_dial = clock::after(now, link.search.hedge() / self.nodes.len().min(8) as u32);
             } else if frames.is_empty() {
                 link.search.dials.push(dial);
-            } else if dial.is_advised || link.is_in_trouble(now) {
-                if link.greeted && link.is_silent(now) {
+            } else if dial.is_advised || link.is_in_trouble() {
+                if link.greeted && link.search.is_silent {
                     self.connections_lost += 1;
                     self.nodes[usize::from(link.node)].cause_of_loss = Cause::SilentNode;
                 }

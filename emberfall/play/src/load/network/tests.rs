@@ -93,3 +93,15 @@ fn a_lanes_link_that_never_opens_leaves_the_others_alone() {
     stage.run_until(|network| network.broken.contains(&lane));
     assert_eq!(stage.network.link_to(0), whole);
 }
+
+#[test]
+fn a_player_with_a_call_open_dials_elsewhere_as_soon_as_a_client_would() {
+    let mut stage = Stage::new();
+    let own = stage.network.open_own(Some(0));
+    let _silent = stage.greet();
+    stage.run_until(|network| network.links[&own].greeted);
+    stage.network.send_call(own, &Call::default());
+    let began = clock::now();
+    (1..=20).for_each(|sweep| stage.network.flush(clock::after(began, SWEEP_EVERY * sweep)));
+    assert!(stage.network.redials > 0, "it has borne half a second of silence");
+}
