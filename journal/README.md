@@ -785,6 +785,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The evening again](runs/2027-01-09-the-evening-again.md)
 - [After the balancer's rule](runs/2027-01-09-after-the-balancers-rule.md)
 - [The promises about time, judged again](runs/2027-01-09-times-judged-again.md)
+- [Leads that nobody has followed](runs/2027-01-09-leads-that-nobody-has-followed.md)
 - [What the fixes for lost data cost](runs/2027-01-09-what-the-first-fixes-cost.md)
 - [What the second batch of fixes cost](runs/2027-01-09-what-the-second-fixes-cost.md)
 - [Where the documents narrow a promise](runs/2027-01-09-where-the-documents-narrow-a-promise.md)
