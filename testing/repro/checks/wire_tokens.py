@@ -1,0 +1,43 @@
+"""Expired tokens on WebSockets, while clocks disagree."""
+
+import contextlib
+import os
+
+from checks.clients_lab import token
+from checks.libs_lab import cluster_of
+from checks.wrong_clock import environment, shift_clock
+from lab import Socket, check, poll, require
+
+ZONE = "/zone:a"
+
+
+@check
+def wire_right_clock_admits_an_expired_token(control: bool) -> tuple[bool, str]:
+    """wire-14. Of three nodes one is down, and one has restarted with a clock that is two hours behind. The third,
+    whose clock is right, starts while a client keeps dialling it with a token that expired an hour ago. None of that
+    client's calls may be applied (P35). In the control all clocks are right."""
+    cluster = cluster_of(3, 1)
+    cluster.environment = environment
+    with cluster:
+        cluster.do("/", "open", {"zone": "a"})
+        cluster.stop_all()
+        shift_clock(cluster, 0, 0 if control else -7200)
+        cluster.start(0)
+        expired = token(cluster, "mallory", life=-3600)
+
+        def is_settled() -> bool:
+            with contextlib.suppress(OSError), Socket(cluster, 1, None, "json") as socket:
+                call = {"op": "call", "client": os.urandom(8).hex(), "seq": 1, "at": socket.ask({"op": "ping"})["time"]}
+                call |= {"to": ZONE, "event": "step", "args": {"who": "mallory", "n": 1}}
+                answer = socket.ask([{"op": "auth", "token": expired}, {"op": "ping"}, call])
+                if control:
+                    return cluster.http(1, "/healthz")[0] == 200
+                return "error" in answer and answer["error"]["code"] == "unavailable"
+            return False
+
+        for _ in range(3):
+            cluster.start(1)
+            require(poll(is_settled, 30, 0.01), "the nodes have not compared their clocks")
+            steps = cluster.do(ZONE, "look", node=1)
+            cluster.stop(1)
+    return steps == 0, f"{steps} calls with the expired token were applied"
