@@ -5,12 +5,12 @@ import pathlib
 import random
 import shutil
 import signal
-import socket
 import subprocess
 import tempfile
 import time
 
 from testing.harness.launcher import NodeCommand
+from testing.harness.ports import claim_address
 
 from .caravan import PLAYER_RECORDS_MIB
 from .wire import BROKEN, http, securing
@@ -19,20 +19,9 @@ CALM = 12  # Seconds before the first fault, and the least between the starts of
 HEALING = 60
 
 
-def free_address():
-    """A port below those that the system hands to clients, so that it is still free at a restart."""
-    while True:
-        with socket.socket() as probe:
-            try:
-                probe.bind(("127.0.0.1", random.SystemRandom().randrange(10_000, 30_000)))
-                return "%s:%d" % probe.getsockname()
-            except OSError:
-                pass
-
-
 class Node:
     def __init__(self, name, folder):
-        self.name, self.address, self.peer_address, self.process = name, free_address(), free_address(), None
+        self.name, self.address, self.peer_address, self.process = name, claim_address(), claim_address(), None
         self.data, self.old_data, self.guard = (folder / f"{name}.{part}" for part in ("data", "old", "guard"))
         self.labels = ["--machine", name]
 

@@ -19,8 +19,10 @@ import urllib.request
 from http import HTTPStatus
 from pathlib import Path
 
+from testing.harness.ports import claim_address
+
 from .driving import LOOM, MAX_WAIT, Driver, Failure, driver, expect, run
-from .real import EMBERFALL, TURNS, check_play, free_address, once_up, trust_in
+from .real import EMBERFALL, TURNS, check_play, once_up, trust_in
 
 NODES = 5
 ROOM = "/region:0/room:0"
@@ -77,7 +79,7 @@ class Site:
         self._stack = stack
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.keys = self.folder / "keys"
-        self._address = free_address()
+        self._address = claim_address()
         self.url = f"https://{self._address}/loom"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.loom: list[str | Path] = [LOOM, "--address", self.url, "--ca", self.keys / "ca.pem"]
@@ -87,9 +89,9 @@ class Site:
         self.publish(key)
         self.loom += ["--token", await run(LOOM, "token", "--keys", self.keys, "--subject", "a", "--role", "operator")]
         configuration = CONFIGURATION.format(address=self._address, folder=self.folder)
-        peers = [free_address() for _ in range(NODES)]
+        peers = [claim_address() for _ in range(NODES)]
         for number, peer in enumerate(peers):
-            name, address = f"n{number}", free_address()
+            name, address = f"n{number}", claim_address()
             flags = f"--name {name} --machine {name} --listen {address} --peer-listen {peer} --seeds {','.join(peers)}"
             flags += f" --cores 1 --public-address none --token-issuer {ISSUER} --token-audience {AUDIENCE}"
             self._start(name, EMBERFALL, "node", *flags.split(), "--keys", self.keys, "--data", self.folder / name)

@@ -7,11 +7,12 @@ import json
 import os
 import re
 import signal
-import socket
 import tempfile
 import time
 import urllib.request
 from pathlib import Path
+
+from testing.harness.ports import claim_address
 
 from . import bindings
 from .driving import BINARIES, LOOM, Failure, driver, expect, run
@@ -117,11 +118,6 @@ async def through_faults(languages):
         await fail_under_play(languages, nodes, signal.SIGSTOP)
 
 
-def free_address():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return "%s:%d" % listener.getsockname()
-
-
 async def with_tls_and_tokens(languages):
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
@@ -131,7 +127,7 @@ async def with_tls_and_tokens(languages):
         operator = (await run(LOOM, "token", "--keys", keys, "--subject", "root", "--role", "operator")).strip()
         player = (await run(LOOM, "token", "--keys", keys, "--subject", "auth0|5f7c")).strip()
         forged = (await run(LOOM, "token", "--keys", folder / "other", "--subject", "mallory")).strip()
-        address, peer = free_address(), free_address()
+        address, peer = claim_address(), claim_address()
         flags = ["--name", "n0", "--data", folder / "data", "--listen", address, "--peer-listen", peer, "--seeds", peer]
         node = await asyncio.create_subprocess_exec(
             EMBERFALL, "node", *flags, "--cores", "1", "--keys", keys, stderr=asyncio.subprocess.DEVNULL

@@ -7,8 +7,10 @@ import sys
 import tempfile
 from pathlib import Path
 
+from testing.harness.ports import claim_address
+
 from .driving import HERE, LOOM, driver, expect, run
-from .real import EMBERFALL, free_address, once_up
+from .real import EMBERFALL, once_up
 
 RETRY_WINDOW = 3
 SLEEP = 12
@@ -21,7 +23,7 @@ async def past_the_retry_window(languages: list[str]) -> None:
         slept = stack.enter_context((folder / "slept").open("wb", buffering=0))
         slept.truncate(8)
 
-        address = free_address()
+        address = claim_address()
         flags = ["--name", "n0", "--data", f"{folder}/data", "--listen", address, "--peer-listen", "127.0.0.1:0"]
         flags += ["--cores", "1", "--insecure", "--retry-window", str(RETRY_WINDOW)]
         node = await asyncio.create_subprocess_exec(EMBERFALL, "node", *flags, stderr=asyncio.subprocess.DEVNULL)

@@ -3,7 +3,6 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { chmodSync, closeSync, mkdtempSync, openSync, readdirSync, readFileSync, rmSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -94,14 +93,13 @@ async function startDatabase() {
   // Another user may not be able to enter `TMPDIR`.
   const folder = mkdtempSync("/tmp/warehouse-");
   chmodSync(folder, 0o777);
-  const listener = createServer().listen(0, "127.0.0.1");
-  await once(listener, "listening");
-  const port = `${(listener.address() as AddressInfo).port}`;
-  await once(listener.close(), "close");
-  const env = { ...process.env, PGDATA: join(folder, "data"), PGHOST: "127.0.0.1", PGPORT: port, PGUSER: "postgres" };
+  // At an address of this process's own, nobody takes its port before it starts, or while it is down.
+  const host = `127.${128 + (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
+  const env = { ...process.env, PGDATA: join(folder, "data"), PGHOST: host, PGPORT: "15432", PGUSER: "postgres" };
   const options = { env, cwd: folder, uid: process.getuid!() || 65534 };
   const run = (program: string, ...words: string[]) => `${execFileSync(join(programs, program), words, options)}`;
-  const control = (verb: string) => run("pg_ctl", verb, "--mode=immediate", "--log=log", "--options", `-k ${folder}`);
+  const listening = `-k ${folder} -h ${host}`;
+  const control = (verb: string) => run("pg_ctl", verb, "--mode=immediate", "--log=log", "--options", listening);
   run("initdb", "--username=postgres", "--auth=trust", "--no-sync");
   control("start");
   onTestFinished(() => {

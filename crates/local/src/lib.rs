@@ -30,4 +30,5 @@ pub use faults::DiskCopy;
 pub use loom_protocol::operator::{NodeStatus, Placement, Status};
 pub use operator::{Access, Operator};
 pub use options::{CpuList, Options};
+pub use ports::Port;
 pub use process::{Usage, allow_many_sockets};

@@ -13,14 +13,16 @@ const RANGE: Range<u16> = 10_000..32_000;
 /// Linux's setting. By default it begins above [`RANGE`], as other systems' do.
 const OUTGOING_RANGE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 
-/// A claim on one loopback port.
-pub(crate) struct Port {
+/// A claim on one loopback port, for a node or for a server that is to run beside the nodes. It lasts until it is dropped.
+#[derive(Debug)]
+pub struct Port {
     number: u16,
     _claim: UdpSocket,
 }
 
 impl Port {
-    pub(crate) fn any() -> Result<Self> {
+    /// Claims one that nothing listens on.
+    pub fn any() -> Result<Self> {
         let mut candidates = usable(&std::fs::read_to_string(OUTGOING_RANGE).unwrap_or_default());
         let start = RandomState::new().hash_one(()) as usize % candidates.len();
         candidates.rotate_left(start);
@@ -35,7 +37,13 @@ impl Port {
         Ok(Self { number, _claim: claim.with_context(|| format!("port {number} is in use; choose another"))? })
     }
 
-    pub(crate) fn address(&self) -> String {
+    /// Its number.
+    pub fn number(&self) -> u16 {
+        self.number
+    }
+
+    /// Its `host:port`.
+    pub fn address(&self) -> String {
         format!("127.0.0.1:{}", self.number)
     }
 }

@@ -4,6 +4,7 @@
 mod support;
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -19,7 +20,16 @@ const MANIFEST: &str = "data/pages/0000000000000100/manifest";
 
 type Mishap = fn(&Path);
 
-const REMOVE: Mishap = |path| fs::remove_dir_all(path).or_else(|_| fs::remove_file(path)).unwrap();
+/// A directory goes file by file, and the storage puts back those of the log for as long as their directory is there.
+const REMOVE: Mishap = |path| {
+    if path.is_file() {
+        return fs::remove_file(path).unwrap();
+    }
+    eventually("the removal", || match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty => false,
+        removal => removal.map(|()| true).unwrap(),
+    });
+};
 const RENAME: Mishap = |path| fs::rename(path, path.with_extension("moved")).unwrap();
 const REPLACE: Mishap = |path| {
     fs::write(path.with_extension("other"), vec![7; fs::metadata(path).unwrap().len() as usize]).unwrap();

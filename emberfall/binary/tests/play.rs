@@ -6,7 +6,7 @@ use std::process::{Command, Output, Stdio};
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
-use loom_local::{LocalCluster, Operator, Options};
+use loom_local::{LocalCluster, Operator, Options, Port};
 use serde_json::{Value, json};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_emberfall");
@@ -130,8 +130,8 @@ fn an_audience_is_dealt_over_all_parts_and_judged_by_the_one_that_plays_its_room
     std::fs::write(folder.path().join("talk.toml"), scenario).unwrap();
     let cluster = LocalCluster::start(Options::new(BINARY)).unwrap();
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs() + 6;
-    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let meet = listeners.map(|listener| listener.local_addr().unwrap().to_string()).join(",");
+    let ports = [(); 2].map(|()| Port::any().unwrap());
+    let meet = ports.each_ref().map(Port::address).join(",");
     let parts = [0, 1].map(|part| {
         let address = cluster.address(0);
         let words = format!(
@@ -190,8 +190,8 @@ fn parts_that_meet_split_regions_and_each_judges_a_fault_that_was_made_from_outs
     let mut cluster = LocalCluster::start(Options::new(BINARY)).unwrap();
     let now = || SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
     let start = now() as u64 + 6;
-    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
-    let meet = listeners.map(|listener| listener.local_addr().unwrap().to_string()).join(",");
+    let ports = [(); 2].map(|()| Port::any().unwrap());
+    let meet = ports.each_ref().map(Port::address).join(",");
     let parts = [0, 1].map(|part| {
         let flags = format!(
             "--cluster {} --part {part}/2 --meet {meet} --faults faults --start-at {start} --seconds 8 \

@@ -3,9 +3,10 @@
 import contextlib
 import http.client
 import os
-import socket
+import re
 import subprocess
 import tempfile
+from pathlib import Path
 
 import lab
 from lab import check, end_with_parent, poll, require
@@ -21,14 +22,14 @@ def status(port, headers):
 
 @check
 def access_dev_answers_any_page(control):
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        port = free.getsockname()[1]
-    with tempfile.TemporaryDirectory() as folder:
-        command = [lab.programs / "cluster_game", "dev", "--nodes", "1", "--port", str(port)]
-        quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+    with tempfile.TemporaryDirectory() as folder, tempfile.NamedTemporaryFile() as output:
+        command = [lab.programs / "cluster_game", "dev", "--nodes", "1", "--port", "0"]
+        quiet = {"stdout": output, "stderr": subprocess.DEVNULL}
         with subprocess.Popen(command, env={**os.environ, "TMPDIR": folder}, preexec_fn=end_with_parent, **quiet) as dev:
             try:
-                require(poll(lambda: status(port, {}), 20), "`dev` did not start")
+                ready = poll(lambda: re.search(r"ws://127.0.0.1:(\d+)/", Path(output.name).read_text()), 20)
+                require(ready, "`dev` did not start")
+                port = int(ready[1])
                 answer = status(port, {} if control else {"Origin": "https://other.example", "Host": "other.example"})
             finally:
                 dev.terminate()

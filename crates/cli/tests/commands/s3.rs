@@ -1,10 +1,11 @@
 //! A real S3 server on loopback: SeaweedFS, which `.ci/install conda` installs.
 
-use std::net::{TcpListener, TcpStream};
+use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use loom_local::Port;
 use object_store::ObjectStoreExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use tempfile::TempDir;
@@ -22,13 +23,14 @@ const PORTS: [&str; 8] = [
     "filer.port",
     "filer.port.grpc",
 ];
+const LOG: &str = "weed.log";
 
 /// It has the bucket `backups`.
 pub(crate) struct Server {
     process: Child,
     endpoint: String,
-    ports: [u16; PORTS.len()],
-    _folder: TempDir,
+    ports: [Port; PORTS.len()],
+    folder: TempDir,
 }
 
 impl Server {
@@ -41,19 +43,23 @@ impl Server {
         }
         let (folder, mut command) = (tempfile::tempdir().unwrap(), Command::new(program));
         command.args(ARGUMENTS).current_dir(&folder).env_clear().envs(KEYS);
-        let ports = PORTS.map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).map(|it| it.local_addr().unwrap().port());
-        command.args(PORTS.iter().zip(ports).map(|(name, port)| format!("-{name}={port}")));
-        let process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
-        let server = Self { process, endpoint: format!("http://127.0.0.1:{}", ports[0]), ports, _folder: folder };
-        let began = Instant::now();
-        while TcpStream::connect(("127.0.0.1", ports[0])).is_err() {
-            assert!(began.elapsed() < Duration::from_secs(120), "the S3 server did not start");
+        let ports = PORTS.map(|_| Port::any().unwrap());
+        command.args(PORTS.iter().zip(&ports).map(|(name, port)| format!("-{name}={}", port.number())));
+        let log = File::create(folder.path().join(LOG)).unwrap();
+        let process = command.stdout(Stdio::null()).stderr(log).spawn().unwrap();
+        let mut server = Self { process, endpoint: format!("http://{}", ports[0].address()), ports, folder };
+        // It listens before all its parts have met, so only a stored object shows it ready. That creates the bucket.
+        let (began, bucket, runtime) = (Instant::now(), server.bucket(), tokio::runtime::Runtime::new().unwrap());
+        while let Err(error) = runtime.block_on(bucket.put(&"first".into(), "object".into())) {
+            let may_start = server.process.try_wait().unwrap().is_none() && began.elapsed() < Duration::from_secs(120);
+            assert!(may_start, "the S3 server did not start: {error}\n{}", server.log());
             std::thread::sleep(Duration::from_millis(100));
         }
-        // The first object creates its bucket.
-        let bucket = server.bucket();
-        tokio::runtime::Runtime::new().unwrap().block_on(bucket.put(&"first".into(), "object".into())).unwrap();
         Some(server)
+    }
+
+    fn log(&self) -> String {
+        fs::read_to_string(self.folder.path().join(LOG)).unwrap()
     }
 
     pub(crate) fn bucket(&self) -> AmazonS3 {
@@ -74,11 +80,9 @@ impl Drop for Server {
         let _ = self.process.kill();
         let _ = self.process.wait();
         // It has put a socket there for most of its ports.
-        for (name, port) in PORTS.iter().zip(self.ports) {
-            let _ = std::fs::remove_file(format!(
-                "/tmp/seaweedfs-{}-{port}.sock",
-                name.replace(".port", "").replace('.', "-")
-            ));
+        for (name, port) in PORTS.iter().zip(self.ports.iter().map(Port::number)) {
+            let _ =
+                fs::remove_file(format!("/tmp/seaweedfs-{}-{port}.sock", name.replace(".port", "").replace('.', "-")));
         }
     }
 }

@@ -4,11 +4,12 @@
 
 use std::fs;
 use std::io::Write;
-use std::net::{TcpListener, TcpStream};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use loom_local::Port;
 use loom_protocol::Role;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -230,7 +231,7 @@ fn promtool(arguments: &[&str], input: &str) {
 
 struct Prometheus {
     process: Child,
-    address: String,
+    port: Port,
     folder: TempDir,
 }
 
@@ -250,11 +251,11 @@ impl Prometheus {
         let config = format!("global:\n  evaluation_interval: 1s\n{config}targets: {targets}\n");
         fs::write(file("prometheus.yml"), config).unwrap();
 
-        let address = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+        let port = Port::any().unwrap();
         let mut command = Command::new("prometheus");
         command.args(["--config.file=prometheus.yml", "--storage.tsdb.path=data", "--log.level=warn"]);
-        command.arg(format!("--web.listen-address={address}")).current_dir(&folder);
-        let prometheus = Self { process: command.spawn().expect("`prometheus` is installed"), address, folder };
+        command.arg(format!("--web.listen-address={}", port.address())).current_dir(&folder);
+        let prometheus = Self { process: command.spawn().expect("`prometheus` is installed"), port, folder };
         eventually("Prometheus to start", || {
             prometheus.fetch("/-/ready").is_some_and(|response| response.starts_with("HTTP/1.0 200"))
         });
@@ -275,7 +276,7 @@ impl Prometheus {
     }
 
     fn fetch(&self, target: &str) -> Option<String> {
-        let stream = Box::new(TcpStream::connect(&self.address).ok()?);
+        let stream = Box::new(TcpStream::connect(self.port.address()).ok()?);
         String::from_utf8(exchange(stream, format!("GET {target} HTTP/1.0\r\n\r\n").as_bytes())).ok()
     }
 }
