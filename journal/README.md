@@ -560,6 +560,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [desk-2: A forgotten node is let in with its old build after a deploy has ended](bugs/6e0c0c2c-desk-2-a-forgotten-nodes-old-build.md)
 - [keeper-1: Lists of dead letters and parked tasks leave out a subtree that is moving](bugs/6e0c0c2c-keeper-1-lists-miss-a-moving-subtree.md)
 - [keeper-2: A dead letter of an earlier release reaches a namesake](bugs/6e0c0c2c-keeper-2-an-old-letter-pays-a-namesake.md)
+- [keeper-3: A node that is cut off forgets one that is up](bugs/6e0c0c2c-keeper-3-forget-at-a-cut-off-node.md)
 - [bind-1: the Rust client dropped a queued call by name](bugs/6e0c0c2c-bind-1-an-answer-by-name-outlives-its-client.md)
 - [bind-2: a subscriber that returns late gets a namesake's outputs](bugs/6e0c0c2c-bind-2-a-late-subscriber-meets-a-namesake.md)
 - [wire-10: a late body is a bad request](bugs/d23c3c46-wire-10-a-late-body-is-a-bad-request.md)
