@@ -1,4 +1,4 @@
-"""Expired tokens on WebSockets, while clocks disagree."""
+"""Expired tokens, while clocks disagree."""
 
 import contextlib
 import os
@@ -6,7 +6,7 @@ import os
 from checks.clients_lab import token
 from checks.libs_lab import cluster_of
 from checks.wrong_clock import environment, shift_clock
-from lab import Socket, check, poll, require
+from lab import Socket, check, now_ms, poll, require
 
 ZONE = "/zone:a"
 
@@ -40,4 +40,29 @@ def wire_right_clock_admits_an_expired_token(control: bool) -> tuple[bool, str]:
             require(poll(is_settled, 30, 0.01), "the nodes have not compared their clocks")
             steps = cluster.do(ZONE, "look", node=1)
             cluster.stop(1)
+    return steps == 0, f"{steps} calls with the expired token were applied"
+
+
+@check
+def wire_starting_node_admits_an_expired_token(control: bool) -> tuple[bool, str]:
+    """wire-16. One node of three restarts with a clock that is two hours behind, while the others run. A client keeps
+    calling it over HTTP with a token that expired an hour ago. None of those calls may be applied (P35). In the control
+    the clock is right."""
+    cluster = cluster_of(3, 1)
+    cluster.environment = environment
+    with cluster:
+        cluster.do("/", "open", {"zone": "a"})
+        expired = token(cluster, "mallory", life=-3600)
+
+        def is_refused() -> bool:
+            call = {"client": os.urandom(8).hex(), "seq": 1, "at": now_ms(), "to": ZONE, "event": "step"}
+            return cluster.http(0, "/v1/call", call | {"args": {"who": "mallory", "n": 1}}, expired)[0] == 401
+
+        for _ in range(3):
+            cluster.stop(0)
+            shift_clock(cluster, 0, 0 if control else -7200)
+            cluster.start(0)
+            require(poll(is_refused, 30, 0.01), "the token was never refused")
+            cluster.await_health()
+        steps = cluster.do(ZONE, "look", node=1)
     return steps == 0, f"{steps} calls with the expired token were applied"
