@@ -227,6 +227,8 @@ fn main() -> ExitCode {
         old_backup::one_of_format_7_is_restored_with_all_that_it_held,
         old_backup::one_of_format_8_is_restored_with_all_that_it_held,
         old_backup::a_series_of_format_8_is_restored_with_its_visits_feed_tables_and_travelling_mail,
+        old_backup::one_of_format_9_is_restored_with_all_that_it_held,
+        old_backup::a_series_of_format_9_is_restored_with_its_visits_feed_tables_and_travelling_mail,
         old_backup::a_backup_of_format_8_shows_its_published_tables_apart_from_their_drafts,
         old_backup::values_of_every_form_come_back_from_a_salvaged_world,
         old_backup::a_set_of_regions_is_restored_once_the_operator_has_been_told_of_its_stamps,

@@ -74,9 +74,22 @@ pub(crate) fn one_of_format_8_is_restored_with_all_that_it_held() {
 }
 
 pub(crate) fn a_series_of_format_8_is_restored_with_its_visits_feed_tables_and_travelling_mail() {
+    check_tavern("format-8");
+}
+
+pub(crate) fn one_of_format_9_is_restored_with_all_that_it_held() {
+    check_archive("format-9/archive.backup");
+}
+
+pub(crate) fn a_series_of_format_9_is_restored_with_its_visits_feed_tables_and_travelling_mail() {
+    check_tavern("format-9");
+}
+
+fn check_tavern(folder: &str) {
+    let folder = old_file(folder);
     let (cluster, shell) = start("tavern");
-    shell.says(&format!("restore {}", old_file("format-8/tavern-backups")), "Restored");
-    let unpacked = Command::new("tar").args(["-xzOf", &old_file("format-8/tavern.tar.gz"), "./answers.json"]).output();
+    shell.says(&format!("restore {folder}/tavern-backups"), "Restored");
+    let unpacked = Command::new("tar").args(["-xzOf", &format!("{folder}/tavern.tar.gz"), "./answers.json"]).output();
     let answers: Value = serde_json::from_slice(&unpacked.unwrap().stdout).unwrap();
     tavern::assert_all_is_there(answers["calls"].as_array().unwrap(), |to, event, args, is_right| {
         let began = Instant::now();

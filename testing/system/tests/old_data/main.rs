@@ -24,6 +24,17 @@ fn unpack(name: &str) -> TempDir {
     folder
 }
 
+/// A fork dials none of the addresses that its directories record.
+fn unpack_forked(name: &str, nodes: usize) -> TempDir {
+    let folder = unpack(name);
+    for node in 0..nodes {
+        let mut fork = Command::new(env!("CARGO_BIN_EXE_test-app"));
+        fork.args(["fork", "--label=test", "--data"]).arg(folder.path().join(format!("n{node}")));
+        assert!(fork.env("LOOM_TEST_APP", "archive").output().unwrap().status.success());
+    }
+    folder
+}
+
 fn options(folder: &TempDir, nodes: usize, application: &str) -> Options {
     Options {
         nodes,
@@ -141,9 +152,12 @@ fn assert_all_is_there(cluster: &LocalCluster, answers: &[Value]) {
 }
 
 fn assert_it_opens(name: &str, nodes: usize) {
-    let folder = unpack(name);
-    let answers = answers(&folder);
-    let mut cluster = LocalCluster::start_unfounded(options(&folder, nodes, "archive")).unwrap();
+    assert_archive_opens(&unpack(name), nodes);
+}
+
+fn assert_archive_opens(folder: &TempDir, nodes: usize) {
+    let answers = answers(folder);
+    let mut cluster = LocalCluster::start_unfounded(options(folder, nodes, "archive")).unwrap();
     cluster.await_health().unwrap();
     assert_all_is_there(&cluster, &answers);
 
@@ -211,9 +225,27 @@ fn five_nodes_of_format_8_open_with_all_that_they_held() {
 
 #[test]
 fn the_visits_feed_tables_and_travelling_mail_of_format_8_go_on() {
-    let folder = unpack("format-8/tavern.tar.gz");
-    let answers = answers(&folder);
-    let mut cluster = LocalCluster::start_unfounded(options(&folder, 5, "tavern")).unwrap();
+    assert_tavern_goes_on(&unpack("format-8/tavern.tar.gz"));
+}
+
+#[test]
+fn a_lone_node_of_format_9_opens_with_all_that_it_held() {
+    assert_archive_opens(&unpack_forked("format-9/one-node.tar.gz", 1), 1);
+}
+
+#[test]
+fn five_nodes_of_format_9_open_with_all_that_they_held() {
+    assert_archive_opens(&unpack_forked("format-9/five-nodes.tar.gz", 5), 5);
+}
+
+#[test]
+fn the_visits_feed_tables_and_travelling_mail_of_format_9_go_on() {
+    assert_tavern_goes_on(&unpack_forked("format-9/tavern.tar.gz", 5));
+}
+
+fn assert_tavern_goes_on(folder: &TempDir) {
+    let answers = answers(folder);
+    let mut cluster = LocalCluster::start_unfounded(options(folder, 5, "tavern")).unwrap();
     cluster.await_health().unwrap();
     answers.iter().for_each(|answer| assert_retry_gets_first_reply(&cluster, answer));
     tavern::assert_all_is_there(&answers, |to, event, args, is_right| {
