@@ -534,6 +534,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [tally-6: former keepers answered a ban](bugs/6e0c0c2c-tally-6-former-keepers.md)
 - [tally-7: a keeper without its disk counted](bugs/6e0c0c2c-tally-7-a-wiped-keeper.md)
 - [tally-8: a visit outlasted its client while its context kept moving](bugs/6e0c0c2c-tally-8-a-visit-outlasts-moves.md)
+- [tally-9: a step of one clock decided on tokens](bugs/d23c3c46-tally-9-a-step-of-one-clock.md)
 - [time-1: a festival whose calls create contexts did not spread](bugs/6e0c0c2c-time-1-festival-that-creates.md)
 - [time-2: a lost node's hot context stayed on a full lane](bugs/6e0c0c2c-time-2-two-hot-halls.md)
 - [time-3: a busy owner kept all its children on its lane](bugs/6e0c0c2c-time-3-busy-owner.md)
