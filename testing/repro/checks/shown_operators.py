@@ -33,19 +33,32 @@ def shown_subtree_returns_through_two_clusters(control):
 
 @check
 def shown_late_lift_without_a_version(control):
-    """late-1. A lift over HTTP is repeated late, after its subject has been banned again. That ban must hold. In the
-    control the lift has the first ban's `version`."""
+    """late-1. A lift over HTTP comes late, after its subject has been banned again. That ban must hold. In the control
+    the lift has the first ban's `version`."""
     with Game() as game:
         town = game.town("east", "a")
         game.must("ban", "mallory")
         lift = {"subject": "mallory"}
         if control:
             lift["version"] = game.http(0, "/v1/bans?subject=mallory")[1]["version"]
-        require(game.http(0, "/v1/bans/lift", lift)[0] == 200, "the ban was not lifted")
+        game.must("unban", "mallory")
         game.must("ban", "mallory")
         code, _ = game.http(0, "/v1/bans/lift", lift)
         is_served = poll(lambda: is_ok(game.call(town, "donate", token=game.token("mallory"))), 3)
     return not is_served, f"the late lift got {code}, and Mallory is {'served' if is_served else 'refused'}"
+
+
+@check
+def shown_late_rule_without_a_version(control):
+    """late-1. A rule over HTTP is repeated late, after another has replaced it. That one must stay. In the control the
+    first has a `version`."""
+    with Game() as game:
+        rule = {"target": "town", "place": "apart"} | ({"version": 0} if control else {})
+        require(game.http(0, "/v1/rules", rule)[0] == 200, "the rule was refused")
+        game.must("rules", "town", "with_owner")
+        code, _ = game.http(0, "/v1/rules", rule)
+        place = game.http(0, "/v1/rules")[1]["rules"][0]["place"]
+    return place == "with_owner", f"the late rule got {code}, and the place is {place}"
 
 
 def survives_a_restart(cluster, path, field, key, control):

@@ -8,8 +8,11 @@ use crate::stage::*;
 /// Of the promised 2 s, a real node takes up to one more to come round to an idle connection.
 const SPREADS_WITHIN_MS: u64 = 900;
 
+/// A change with this version may replace any other.
+const ANY: u64 = u64::MAX;
+
 fn ask(stage: &mut Stage, node: usize, endpoint: &'static str, subject: &str) -> Result<u16, Violation> {
-    let request = stage.ask(node, endpoint, json!({"subject": subject}));
+    let request = stage.ask(node, endpoint, json!({"subject": subject, "version": ANY}));
     stage.run_until("an answer", |stage| stage.answer(request).is_some())?;
     Ok(stage.answer(request).unwrap().status)
 }
@@ -80,7 +83,7 @@ fn a_banned_operator_lifts_no_ban_through_a_node_that_has_yet_to_hear_of_it() ->
         stage.cluster.harm(GATEWAY, harm);
         stage.cluster.start(GATEWAY);
         for _ in 0..200 {
-            stage.ask(GATEWAY, "bans/lift", json!({"subject": eve}));
+            stage.ask(GATEWAY, "bans/lift", json!({"subject": eve, "version": ANY}));
             stage.run_for(ms(5))?;
         }
         stage.run_for(ms(SPREADS_WITHIN_MS))?;
@@ -93,11 +96,11 @@ fn a_banned_operator_lifts_no_ban_through_a_node_that_has_yet_to_hear_of_it() ->
 #[test]
 fn a_lift_that_has_timed_out_at_a_paused_node_does_not_outrank_a_later_ban() -> Verdict {
     let mut stage = stage()?;
-    let cases = (100..3000).step_by(400).flat_map(|micros| [(micros, None), (micros, Some(0))]);
+    let cases = (100..3000).step_by(400).flat_map(|micros| [(micros, Some(ANY)), (micros, Some(0)), (micros, None)]);
     for (number, (micros, version)) in cases.enumerate() {
         let subject = format!("p{number}");
         stage.ask(GATEWAY, "bans/lift", json!({"subject": subject, "version": version}));
-        if version.is_none() {
+        if version == Some(ANY) {
             // Nothing tells the age of such a request but its node's deadline, so the node gets to take it, and no further.
             stage.cluster.set_isolated(GATEWAY, true);
             stage.run_for(ms(24))?;

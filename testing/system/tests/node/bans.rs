@@ -14,6 +14,35 @@ fn post(fixture: &Fixture, endpoint: &str, body: Value) -> Value {
     answer.unwrap()
 }
 
+fn version(fixture: &Fixture, subject: &str) -> Value {
+    let (path, mut listed) = (format!("/v1/bans?subject={subject}"), None::<Value>);
+    eventually("a version", || {
+        listed = fixture.cluster.operator().get(&fixture.cluster.address(0), &path).ok();
+        listed.is_some()
+    });
+    listed.unwrap()["version"].take()
+}
+
+#[test]
+fn a_ban_or_a_lift_without_a_version_replaces_no_other() {
+    let fixture = Fixture::secure(1, &[]);
+    let [operator, player] =
+        [Role::Operator, Role::Player].map(|role| fixture.keys().token(&format!("{role:?}"), role));
+    let status = |request, body: Value| fixture.http(request, Some(&operator), &body.to_string()).status;
+    let is_served = || fixture.try_socket(0, Some(&player)).is_ok();
+
+    post(&fixture, "/v1/bans", json!({"subject": "Player"}));
+    eventually("the ban", || !is_served());
+    assert_eq!(status("POST /v1/bans/lift", json!({"subject": "Player"})), 409);
+    assert_eq!(status("POST /v1/bans", json!({"subject": "Player", "seconds": 1})), 409);
+    assert!(!is_served());
+
+    post(&fixture, "/v1/bans/lift", json!({"subject": "Player", "version": version(&fixture, "Player")}));
+    eventually("the lift", is_served);
+    assert_eq!(status("POST /v1/bans", json!({"subject": "Player"})), 409);
+    assert!(is_served());
+}
+
 #[test]
 fn a_ban_ends_idle_connections_at_every_node_and_outlasts_a_restart_of_all_until_it_is_lifted() {
     let mut fixture = Fixture::secure_with_cores(3, 2, &[]);
@@ -37,7 +66,7 @@ fn a_ban_ends_idle_connections_at_every_node_and_outlasts_a_restart_of_all_until
     (0..3).for_each(|node| fixture.cluster.restart(node).unwrap());
     fixture.cluster.await_health().unwrap();
     (0..3).for_each(|node| assert_eq!(fixture.try_socket(node, Some(&token)).err(), Some(401)));
-    post(&fixture, "/v1/bans/lift", json!({"subject": "mallory"}));
+    post(&fixture, "/v1/bans/lift", json!({"subject": "mallory", "version": version(&fixture, "mallory")}));
     (0..3).for_each(|node| eventually("the end of the ban", || fixture.try_socket(node, Some(&token)).is_ok()));
 }
 
@@ -54,7 +83,7 @@ fn a_ban_ends_by_itself_and_only_an_operator_makes_one() {
     let ban = post(&fixture, "/v1/bans", json!({"subject": "ada", "seconds": 3600}));
     assert!(fixture.http("GET /v1/schema", Some(&token), "").body.contains("banned until"));
     assert_eq!(listed().json(), json!({"bans": [ban]}));
-    post(&fixture, "/v1/bans", json!({"subject": "ada", "seconds": 1}));
+    post(&fixture, "/v1/bans", json!({"subject": "ada", "seconds": 1, "version": version(&fixture, "ada")}));
     eventually("the end of the ban", || fixture.try_socket(0, Some(&token)).is_ok());
     eventually("an empty list", || listed().json() == json!({"bans": []}));
 }

@@ -70,6 +70,12 @@ impl Consultation {
             Wish::Read(_) | Wish::ReadRule(_) => return Ok(None),
             Wish::Direct(directive, version) if directive.is_overtaken(*version, membership.directory()) => {
                 return Err(match directive {
+                    Directive::Ban { .. } if *version == 0 => ApiError::new(
+                        409,
+                        "changed_meanwhile",
+                        "the subject has had a ban or a lift, which stays. To replace it, give the `version` from \
+                         `GET /v1/bans?subject=…`",
+                    ),
                     Directive::Ban { until_ms: 0, .. } => ApiError::new(
                         409,
                         "banned_again",
