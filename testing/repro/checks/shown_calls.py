@@ -40,25 +40,35 @@ def shown_id_reused_at_another_home(control):
     return (got, total) == ("expired", 1), f"the second call got {got!r}, and the rooms hold {total}"
 
 
-@check
-def shown_call_without_an_id(control):
-    """K140. A flush takes 15 s. An HTTP call without an id must not both be applied and get an error. In the control it
-    has an id, and is retried."""
+def call_during_a_slow_flush(has_id, flags):
+    """A flush takes 15 s. The call must not both be applied and get an error."""
 
     def slow(cluster, _):
         return cluster.slow_disk("fdatasync", cluster.folder / "slow", 15_000)
 
     call = {"to": "/", "event": "add", "args": {}}
-    with lab.Cluster("clients_app", 1, 0, FLAGS, slow) as cluster:
-        call |= {"client": "phone", "seq": 1, "at": now_ms()} if control else {}
+    with lab.Cluster("clients_app", 1, 0, [*FLAGS, *flags], slow) as cluster:
+        call |= {"client": "phone", "seq": 1, "at": now_ms()} if has_id else {}
         cluster.do("/", "total")
         (cluster.folder / "slow").touch()
         code, reply = cluster.http(0, "/v1/call", call, cluster.server, timeout=40)
         (cluster.folder / "slow").unlink()
         require(code, "the node did not answer")
-        got = outcome(cluster.call(**call) if control else reply)
+        got = outcome(cluster.call(**call) if has_id else reply)
         total = cluster.do("/", "total")
     return (got == 1) == (total == 1), f"the call got {got!r}, and was applied {total} times"
+
+
+@check
+def shown_call_without_an_id(control):
+    """K140. An HTTP call without an id waits for a slow flush. In the control it has an id, and is retried."""
+    return call_during_a_slow_flush(control, [])
+
+
+@check
+def shown_doubt_outlasts_the_retry_window(control):
+    """K140. The same, but the retry window is shorter than the flush. In the control it is longer."""
+    return call_during_a_slow_flush(False, ["--retry-window", "600" if control else "8"])
 
 
 @check

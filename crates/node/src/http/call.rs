@@ -5,19 +5,25 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use compact_str::{CompactString, format_compact};
-use loom_protocol::{CallError, Caller, ErrorCode, EventId, MAX_CALL_BYTES, Outcome, Refusal, Reply};
+use loom_protocol::{Call, CallError, Caller, ErrorCode, EventId, MAX_CALL_BYTES, Outcome, Refusal, Reply};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{JSON, Request, Response, Sender, Unsent, read_body, respond};
 use crate::inbox::Input;
+use crate::limits::cost;
 use crate::node::Node;
+use crate::os::clock;
+use crate::transport::hang_up::HangUp;
 
 /// Well over the limit for a call, so that one that is too large can be told so by its id.
 const MAX_BODY_BYTES: usize = 4 * MAX_CALL_BYTES;
 /// Keeps the promise of an answer within five seconds even if the lane is stuck in a handler.
 const ANSWER_LIMIT: Duration = loom_protocol::Timeouts::STANDARD.http_wait();
+/// The pauses between the copies of a call without an id double from the first to the longest.
+const FIRST_PAUSE: Duration = Duration::from_millis(25);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 /// How many idle names are kept. The one that has been idle for longest makes room for another.
 const MAX_IDLE_NAMES: usize = 1024;
 
@@ -60,14 +66,15 @@ pub(super) async fn answer(
     node: &Node,
     names: &Names,
     sender: &Sender,
+    hang_up: HangUp,
     request: Request,
 ) -> Result<Response, CallError> {
-    let caller = sender.grant.caller.clone();
+    let caller = &sender.grant.caller;
     let (body, arguments_memory) = read_body(sender, request, MAX_BODY_BYTES).await?;
     let mut is_minted = false;
     let decoded = loom_protocol::decode_http_call(&body, || {
         is_minted = true;
-        names.take(&caller, node.cluster_time())
+        names.take(caller, node.cluster_time())
     });
     let mut call = match decoded {
         Ok(call) => call,
@@ -76,45 +83,112 @@ pub(super) async fn answer(
             return Ok(refuse(client, seq, error));
         }
     };
-    if is_minted {
-        call.ack = call.seq - 1;
-    }
     drop(body);
 
     let (client, seq) = (call.client.clone(), call.seq);
-    // Sent again, a call without an id would be a second event, so it must not be told to retry if it may have run.
-    let refuse_in_doubt =
-        |error: CallError| refuse(client.clone(), seq, if is_minted { outcome_unknown(&error.message) } else { error });
+    let answered = if is_minted {
+        call.ack = call.seq - 1;
+        let _arguments_memory = arguments_memory.keep_until_answered();
+        let answered = ask_until_settled(node, sender, hang_up, &call).await;
+        answered.inspect(|(reply, _)| names.give_back(caller.clone(), reply))
+    } else {
+        let reply = ask(node, caller, call).await;
+        drop(arguments_memory);
+        reply.and_then(|reply| make_room(sender, reply)).map_err(|doubt| doubt.error)
+    };
+    Ok(match answered {
+        Ok((reply, body)) => respond(reply.outcome.http_status(), JSON, body),
+        Err(error) => refuse(client, seq, error),
+    })
+}
+
+/// A copy of a call has had no reply that can be sent, and may have been applied.
+struct Doubt {
+    error: CallError,
+    /// The size of the reply, if its caller had no memory left for it.
+    withheld_bytes: usize,
+}
+
+impl Doubt {
+    fn new(why: &str, withheld_bytes: usize) -> Self {
+        Self { error: CallError::new(ErrorCode::Unavailable, why), withheld_bytes }
+    }
+}
+
+/// Has a lane send one copy of the call.
+async fn ask(node: &Node, caller: &Caller, call: Call) -> Result<Reply, Doubt> {
     let (answer, answered) = oneshot::channel();
     node.next_inbox().push(Input::HttpCall(Box::new((caller.clone(), call)), answer));
     let Ok(Ok(reply)) = timeout(ANSWER_LIMIT, answered).await else {
-        return Ok(refuse_in_doubt(CallError::new(ErrorCode::Unavailable, "this node has no answer yet")));
+        return Err(Doubt::new("this node has no answer yet", 0));
     };
-    if let Outcome::Error(error) = &reply.outcome
-        && error.is_in_doubt
-        && is_minted
-    {
-        return Ok(refuse_in_doubt(CallError::clone(error)));
-    }
-    drop(arguments_memory);
     // A retry's body is the same as the first one, byte for byte, and stages and windows differ from one to the next.
-    let reply = Reply { stages: None, window: None, ..reply };
+    Ok(Reply { stages: None, window: None, ..reply })
+}
+
+/// Adds the reply's body, which counts against its caller's memory until it is sent.
+fn make_room(sender: &Sender, reply: Reply) -> Result<(Reply, Bytes), Doubt> {
     let body = encode(&reply);
     let Some(memory) = sender.permit.reserve_response(body.len()) else {
         let why = "this caller has too much waiting at this node to be sent the reply, and must read the others first";
-        return Ok(refuse_in_doubt(CallError::new(ErrorCode::Unavailable, why)));
+        return Err(Doubt::new(why, body.len()));
     };
-    if is_minted {
-        names.give_back(caller, &reply);
+    Ok((reply, Bytes::from_owner(Unsent { body, _kept: memory })))
+}
+
+/// Sent again by its caller, a call without an id would be a second event. So once it may have been applied, this node
+/// retries it under the id that it has made, as a client would.
+async fn ask_until_settled(
+    node: &Node,
+    sender: &Sender,
+    hang_up: HangUp,
+    call: &Call,
+) -> Result<(Reply, Bytes), CallError> {
+    let caller = &sender.grant.caller;
+    let give_up_at = clock::moment() + node.config.settings.tuning.retry_window;
+    let is_over = || {
+        clock::moment() >= give_up_at
+            || hang_up.has_happened()
+            || node.is_stopping()
+            || node.banned_subjects.check(&caller.subject, node.cluster_time()).is_err()
+    };
+    let (mut is_retry, mut pause) = (false, FIRST_PAUSE);
+    loop {
+        let answered = ask(node, caller, call.clone()).await.and_then(|reply| match &reply.outcome {
+            Outcome::Error(error) if error.is_in_doubt || is_retry && !holds_for_every_copy(error.code) => {
+                Err(Doubt { error: CallError::clone(error), withheld_bytes: 0 })
+            }
+            _ => make_room(sender, reply),
+        });
+        let Doubt { error, withheld_bytes } = match answered {
+            Ok(answered) => return Ok(answered),
+            Err(doubt) => doubt,
+        };
+        loop {
+            if !error.code.is_retryable() || is_over() {
+                return Err(outcome_unknown(&error.message, call.at));
+            }
+            sleep(pause.max(Duration::from_millis(error.after_ms.unwrap_or(0).into()))).await;
+            pause = (2 * pause).min(LONGEST_PAUSE);
+            if !is_over() && sender.permit.reserve_response(withheld_bytes).is_some() {
+                break;
+            }
+        }
+        sender.permit.account().pay(cost::FRAME + call.args.bytes.len() as u64).await;
+        is_retry = true;
     }
-    Ok(respond(reply.outcome.http_status(), JSON, Bytes::from_owner(Unsent { body, _kept: memory })))
+}
+
+/// Whether a call that gets this error has never been applied.
+fn holds_for_every_copy(code: ErrorCode) -> bool {
+    matches!(code, ErrorCode::BadRequest | ErrorCode::UnknownEvent | ErrorCode::TooLarge)
 }
 
 /// `expired` is the final error that says nothing of whether a call was applied.
-fn outcome_unknown(why: &str) -> CallError {
+fn outcome_unknown(why: &str, at: u64) -> CallError {
     let message = format!(
         "{why}. The call may have been applied, or may yet be, and it has no id, so sending it again could apply it \
-         twice. A call with `client`, `seq` and `at` can be retried safely"
+         twice. It can be retried safely with this reply's `client` and `seq`, and with `at` {at}"
     );
     CallError::new(ErrorCode::Expired, message)
 }

@@ -40,6 +40,7 @@ use crate::limits::{BodyMemory, ByteMeter, Permit, cost};
 use crate::logging::Throttle;
 use crate::node::Node;
 use crate::os::clock;
+use crate::transport::hang_up::HangUp;
 use crate::transport::stream;
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
@@ -63,6 +64,7 @@ struct Visit {
     names: Arc<Names>,
     handshakes: Arc<Handshakes>,
     from: IpAddr,
+    hang_up: HangUp,
     /// Absent on an insecure node.
     by_address: Option<Permit>,
     /// Likewise.
@@ -110,6 +112,7 @@ pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
                 names: names.clone(),
                 handshakes: handshakes.clone(),
                 from,
+                hang_up: HangUp::of(&socket),
                 by_address,
                 meter,
                 has_had_request,
@@ -265,7 +268,7 @@ impl Visit {
             Ok(probes::answer(verdict))
         };
         match (request.method().clone(), uri.path()) {
-            (Method::POST, "/v1/call") => call::answer(node, &self.names, sender?, request).await,
+            (Method::POST, "/v1/call") => call::answer(node, &self.names, sender?, self.hang_up, request).await,
             (Method::GET, "/v1/ws") => {
                 // Browsers can't set headers on a WebSocket, and send `auth` instead.
                 if request.headers().contains_key(header::AUTHORIZATION) {

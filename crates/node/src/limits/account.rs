@@ -55,13 +55,22 @@ pub(crate) struct Account {
     /// The [`Moment`] by which its rate will have paid for all that it has used.
     paid_at: AtomicU64,
     memory_bytes: AtomicUsize,
+    /// The part of that which is freed only once a response has been let in, and so must keep none out.
+    pub(super) waiting_bytes: AtomicUsize,
     connections: AtomicUsize,
     pub(super) seats: Seats,
 }
 
 impl Account {
     pub(super) fn new(quota: Quota) -> Self {
-        Self { quota, paid_at: 0.into(), memory_bytes: 0.into(), connections: 0.into(), seats: Seats::default() }
+        Self {
+            quota,
+            paid_at: 0.into(),
+            memory_bytes: 0.into(),
+            waiting_bytes: 0.into(),
+            connections: 0.into(),
+            seats: Seats::default(),
+        }
     }
 
     pub(crate) fn quota(&self) -> Quota {
@@ -140,7 +149,7 @@ impl Account {
     }
 
     pub(super) fn is_memory_used_up(&self) -> bool {
-        self.memory_bytes.load(Relaxed) >= self.quota.memory_bytes
+        self.memory_bytes().saturating_sub(self.waiting_bytes.load(Relaxed)) >= self.quota.memory_bytes
     }
 
     /// Whether a connection with this much must go. Only those with more than an even share do, so that a modest one is

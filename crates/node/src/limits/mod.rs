@@ -9,6 +9,7 @@ mod strangers;
 use std::collections::{HashMap, VecDeque};
 use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use compact_str::CompactString;
 use loom_protocol::{CallError, Caller, Overload, Role, Timeouts};
@@ -245,6 +246,21 @@ impl BodyMemory {
     /// An error says that the request must be refused for it.
     pub(crate) fn set(&mut self, bytes: usize) -> Result<(), CallError> {
         set_memory(&self.account, &mut self.bytes, bytes)
+    }
+
+    /// For a body that is kept until its response has room. Several of those would otherwise wait for each other for ever.
+    pub(crate) fn keep_until_answered(self) -> WaitingBody {
+        self.account.waiting_bytes.fetch_add(self.bytes, Relaxed);
+        WaitingBody(self)
+    }
+}
+
+/// A body that still counts against its caller's memory, but keeps no response out.
+pub(crate) struct WaitingBody(BodyMemory);
+
+impl Drop for WaitingBody {
+    fn drop(&mut self) {
+        self.0.account.waiting_bytes.fetch_sub(self.0.bytes, Relaxed);
     }
 }
 

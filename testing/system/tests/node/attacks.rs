@@ -526,12 +526,34 @@ fn a_players_unread_replies_count_against_its_memory() {
     eventually("the second, once the first is read", || begin_reply("ann", 2).is_some());
 }
 
+#[test]
+fn a_call_without_an_id_waits_until_its_caller_has_memory_for_the_reply() {
+    let fixture = Fixture::secure(1, &["--player-mib=4", "--player-rate=0", "--handler-limit-ms=20000"]);
+    let call = |bytes: u64| json!({"to": "/", "event": "answer", "args": {"bytes": bytes}}).to_string();
+    let mut unread = None;
+    eventually("a reply that is larger than the limit", || {
+        let (mut stream, mut start) = (begin_call(&fixture, "ann", &call(20 << 20)), [0; 12]);
+        unread = (stream.read_exact(&mut start).is_ok() && count_of(200, &start) == 1).then_some(stream);
+        unread.is_some()
+    });
+    let results = || fixture.metric(r#"loom_replies_total{outcome="ok"}"#);
+    eventually("the first result to be counted", || results() > 0.0);
+    let (before, second) = (results(), begin_call(&fixture, "ann", &call(100_000)));
+    eventually("the second to be applied", || results() > before);
+    exchange(unread.unwrap(), b"");
+    assert_eq!(count_of(200, &exchange(second, b"")), 1);
+}
+
 /// With two of three nodes paused, each call stays open for seconds.
 #[test]
 fn a_players_open_calls_count_against_its_limits_even_if_it_hangs_up() {
     let mut fixture = Fixture::secure(3, &["--player-mib=1", "--player-connections=4", "--player-rate=0"]);
+    let at = fixture.player("cyd").hello["time"].clone();
     [1, 2].into_iter().for_each(|node| fixture.cluster.pause(node));
-    let open: Vec<_> = (0..3).map(|_| begin_call(&fixture, "ann", &body_of_call(600_000))).collect();
+    // Without an id, it would be answered only once the nodes were back.
+    let call = |client: u8| json!({"client": client.to_string(), "seq": 1, "at": at, "to": "/", "event": "whoami"});
+    let begin = |client| begin_call(&fixture, "ann", &(" ".repeat(600_000) + &call(client).to_string()));
+    let open: Vec<_> = (0..3).map(begin).collect();
     assert!(open.into_iter().map(|stream| count_of(429, &exchange(stream, b""))).sum::<usize>() > 0);
 
     let token = fixture.keys().token("bob", Role::Player);
@@ -539,4 +561,15 @@ fn a_players_open_calls_count_against_its_limits_even_if_it_hangs_up() {
         let _closed_after_the_next_request = begin_call(&fixture, "bob", &body_of_call(100));
         fixture.http("GET /v1/schema", Some(&token), "").status == 429
     });
+    eventually("the node to stop retrying them", || {
+        Vec::from_iter((0..4).map(|_| fixture.try_socket(0, Some(&token)))).iter().all(Result::is_ok)
+    });
+}
+
+#[test]
+fn the_body_of_a_call_without_an_id_does_not_keep_its_reply_out() {
+    let fixture = Fixture::secure(1, &["--player-mib=1", "--player-rate=0"]);
+    let call = json!({"to": "/", "event": "answer", "args": {"bytes": 100_000}}).to_string();
+    let body = " ".repeat((1 << 20) - call.len()) + &call;
+    assert_eq!(count_of(200, &exchange(begin_call(&fixture, "ann", &body), b"")), 1);
 }

@@ -172,11 +172,36 @@ fn a_call_without_an_id_is_told_to_retry_only_if_it_had_no_effect() {
 
     let mut fixture = Fixture::insecure(3);
     assert_eq!(fixture.socket(0, "c").count(), 1);
-    // With its followers paused, the leader logs the call, and can neither commit it nor take it back.
-    let leader = fixture.cluster.host_of("/").unwrap();
-    let followers = Vec::from_iter(fixture.cluster.all().filter(|&node| node != leader));
+    let mut answer = (503, String::new());
+    // A leader that has stepped down before the call comes does not take it.
+    for _ in 0..5 {
+        if answer.0 == 503 {
+            answer = call_during_an_outage(&mut fixture, &count);
+        }
+    }
+    assert!(answer.0 == 200 && answer.1.contains(r#""ok":2"#), "{answer:?}");
+    assert_eq!(fixture.socket(0, "d").count(), 3);
+}
+
+/// With its followers paused, the leader logs the call, and can neither commit it nor take it back until its gateway has given up.
+fn call_during_an_outage(fixture: &mut Fixture, call: &serde_json::Value) -> (u16, String) {
+    let mut leader = None;
+    eventually("a leader", || {
+        leader = fixture.cluster.host_of("/").ok();
+        leader.is_some()
+    });
+    let followers = Vec::from_iter(fixture.cluster.all().filter(|&node| Some(node) != leader));
+    let (operator, address) = (fixture.cluster.operator().clone(), fixture.cluster.address(leader.unwrap()));
+    let retryable_replies = || {
+        let page = operator.request(&address, "/metrics", None).unwrap().1;
+        page.lines().find(|line| line.starts_with(r#"loom_replies_total{outcome="retryable"}"#)).unwrap().to_owned()
+    };
+    let before = retryable_replies();
     followers.iter().for_each(|&node| fixture.cluster.pause(node));
-    let cluster = &fixture.cluster;
-    let (status, body) = cluster.operator().request(&cluster.address(leader), "/v1/call", Some(&count)).unwrap();
-    assert!(status == 410 && body.contains(r#""retry":false"#) && body.contains("may have been applied"), "{body}");
+    std::thread::scope(|scope| {
+        let answer = scope.spawn(|| operator.request(&address, "/v1/call", Some(call)).unwrap());
+        eventually("the first copy to end without an outcome", || retryable_replies() != before);
+        followers.iter().for_each(|&node| fixture.cluster.resume(node));
+        answer.join().unwrap()
+    })
 }
