@@ -21,7 +21,7 @@ from .driving import HERE, MAX_WAIT, Failure, driver, expect
 # The nodes' clock is this far ahead of the machine's, so a client that uses its own is caught.
 CLOCK_OFFSET = 86_400
 # A client may send these when it likes, so they count only where a script waits for one.
-OPTIONAL = ("auth", "guide", "sync", "unsubscribe", "unmirror")
+OPTIONAL = ("auth", "guide", "sync", "unsubscribe", "withdraw", "unmirror")
 # A node closes the connection at a larger frame, until it has had a token.
 ANONYMOUS_FRAME_BYTES = 64 << 10
 # Unless a script is about silence, a busy machine must not look like a silent node.

@@ -100,12 +100,12 @@ namespace Loom
 
     /// <summary>The node's end of a subscription.</summary>
     /// <remarks>
-    /// Messages do not say which request they answer. So there is one request at a time, and it is never withdrawn before its
+    /// Messages do not say which request they answer. So there is one request at a time, and even one that is withdrawn has its
     /// answer: then whatever comes before that answer belongs to an earlier one.
     /// </remarks>
     sealed class Watch
     {
-        /// <summary><c>Superseded</c> means asked, for a subscription that has since been replaced.</summary>
+        /// <summary><c>Superseded</c> means asked, for a subscription that has since been closed.</summary>
         enum State { Unasked, Asked, Superseded, Flowing }
 
         /// <summary>This keeps a node that refuses for now from being asked at every poll.</summary>
@@ -204,7 +204,11 @@ namespace Loom
         /// <summary>Tells the node at once, since a subscription counts against its limit until then.</summary>
         void WithdrawIfClosed()
         {
-            if (Subscription.IsClosed && state == State.Flowing) Withdraw();
+            if (!Subscription.IsClosed) return;
+            if (state == State.Flowing) Withdraw();
+            if (state != State.Asked) return;
+            link.Send(new JsonObject { { "op", "withdraw" }, { "context", context } });
+            state = State.Superseded;
         }
 
         void Withdraw()

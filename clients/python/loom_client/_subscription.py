@@ -104,8 +104,8 @@ class Subscription(Generic[Data]):
 class Watch:
     """The node's end of a subscription.
 
-    Messages do not say which request they answer. So there is one request at a time, and it is never withdrawn before
-    its answer: then whatever comes before that answer belongs to an earlier one.
+    Messages do not say which request they answer. So there is one request at a time, and even one that is
+    withdrawn has its answer: then whatever comes before that answer belongs to an earlier one.
     """
 
     def __init__(self, context: str, reader: Reader, pool: Pool) -> None:
@@ -113,7 +113,7 @@ class Watch:
         reader.on_end = self._withdraw_if_closed
         self._context = context
         self._pool = pool
-        # `superseded` means asked, for a reader that has since been replaced.
+        # `superseded` means asked, for a reader that has since left.
         self._state: Literal["unasked", "asked", "superseded", "flowing"] = "unasked"
         self._link: Link | None = None
         self._asked_at = 0.0
@@ -204,6 +204,9 @@ class Watch:
         """Tells the node at once, since a subscription counts against its limit until then."""
         if self.reader.is_closed and self._state == "flowing":
             self._withdraw()
+        elif self.reader.is_closed and self._state == "asked" and self._link:
+            self._link.send({"op": "withdraw", "context": self._context})
+            self._state = "superseded"
 
     def _withdraw(self) -> None:
         if self._link:

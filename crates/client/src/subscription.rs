@@ -40,14 +40,17 @@ impl Drop for Subscription {
 
 impl Subscription {
     pub(crate) async fn open(hub: Handle, context: &Path, from: Option<u64>) -> Result<Self, Error> {
-        let (sender, mut updates) = mpsc::channel(UNREAD_UPDATES);
+        let (sender, updates) = mpsc::channel(UNREAD_UPDATES);
         let (confirmed, confirmation) = oneshot::channel();
         let subscriber = Subscriber { next: from.map(|n| n.max(1)), confirmed: Some(confirmed), updates: sender };
         hub.send(Command::Subscribe(context.clone(), subscriber));
+        // It is made first, so that it is dropped if its caller stops waiting.
+        let mut subscription = Self { first: 0, updates, context: context.clone(), hub };
         match confirmation.await {
-            Ok(first) => Ok(Self { first, updates, context: context.clone(), hub }),
-            Err(_) => Err(updates.recv().await.and_then(Result::err).unwrap_or(Error::Stopped)),
+            Ok(first) => subscription.first = first,
+            Err(_) => return Err(subscription.next().await.err().unwrap_or(Error::Stopped)),
         }
+        Ok(subscription)
     }
 
     /// The number of the output at which this subscription began.

@@ -44,6 +44,8 @@ pub enum ClientMessage {
     },
     /// Ends a subscription.
     Unsubscribe(Path),
+    /// The same, but a request that has had no answer gets a retryable error. So its client knows when nothing more will come.
+    Withdraw(Path),
     /// Asks for a copy of a context's view, and for every change to it.
     Mirror {
         /// The client's name for the mirror, which it never uses again on this connection.

@@ -87,6 +87,7 @@ fn client_message(encoding: Encoding) -> impl Strategy<Value = ClientMessage> {
             ClientMessage::Subscribe { cluster, context, from, incarnation }
         }),
         path().prop_map(ClientMessage::Unsubscribe),
+        path().prop_map(ClientMessage::Withdraw),
         ".*".prop_map(ClientMessage::Auth),
         (1..=MAX_MIRROR_ID, ".*", option::of(stamp()), any::<Option<u64>>())
             .prop_map(|(id, context, from, identity)| ClientMessage::Mirror { identity, id, context, from }),

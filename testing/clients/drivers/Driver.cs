@@ -106,7 +106,9 @@ static class Driver
                     Report(label, new JsonObject { { "records", records }, { "missed", batch.Missed } });
                 }
             case "close":
-                Open[label].Dispose();
+                var open = Open[label];
+                Open.Remove(label);
+                open.Dispose();
                 return null;
             case "sync":
                 await mirror.Sync();
@@ -124,7 +126,9 @@ static class Driver
             Report(label, new JsonObject { { "n", output.N }, { "stamp", output.Stamp }, { "data", output.Data } });
         var outputs = client.Subscribe(context, hear, from);
         Open[label] = outputs;
-        var first = await outputs.Confirmed;
+        long first;
+        try { first = await outputs.Confirmed; }
+        catch (LoomException) when (!Open.ContainsKey(label)) { return null; }
         outputs.Gap += next => Report(label, new JsonObject { { "gap", next } });
         outputs.Ended += error => Report(label, Describe(error));
         return new JsonObject { { "first", first } };

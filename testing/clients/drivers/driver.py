@@ -5,6 +5,7 @@ import collections
 import inspect
 import json
 import sys
+import types
 from pathlib import Path
 
 from loom_client import Client, Ended, Gap, LoomError, Refused, Rejected, name_of_subject
@@ -49,6 +50,7 @@ class Driver:
 
     async def subscribe(self, command):
         label = command["as"]
+        self.open[label] = types.SimpleNamespace(close=asyncio.current_task().cancel)
         outputs = self.open[label] = await self.client.subscribe(command["to"], command.get("from"))
         report(label, {"first": outputs.first})
         async for update in outputs:

@@ -63,8 +63,8 @@ struct Watch {
     was_put_off: bool,
 }
 
-/// Messages do not say which request they answer. So there is one request at a time, and it is never withdrawn before
-/// its answer: then whatever comes before that answer belongs to an earlier one.
+/// Messages do not say which request they answer. So there is one request at a time, and even one that is withdrawn
+/// has its answer: then whatever comes before that answer belongs to an earlier one.
 #[derive(Clone, Copy, PartialEq)]
 enum State {
     Unasked,
@@ -72,7 +72,7 @@ enum State {
         node: NodeIndex,
         at: Moment,
     },
-    /// Asked for a subscriber that has since been replaced.
+    /// Asked for a subscriber that has since left.
     Superseded {
         node: NodeIndex,
         at: Moment,
@@ -108,11 +108,14 @@ impl Watches {
     }
 
     pub(super) fn handle_end(&mut self, context: &Path, nodes: &mut Nodes) {
-        if let Some(watch) = self.0.get_mut(context)
-            && watch.subscriber.updates.is_closed()
-            && matches!(watch.state, State::Flowing { .. })
-        {
-            watch.withdraw(context, nodes);
+        let Some(watch) = self.0.get_mut(context).filter(|watch| watch.subscriber.updates.is_closed()) else { return };
+        match watch.state {
+            State::Flowing { .. } => watch.withdraw(context, nodes),
+            State::Asked { node, at } => {
+                nodes.send(node, &ClientMessage::Withdraw(context.clone()));
+                watch.state = State::Superseded { node, at };
+            }
+            State::Unasked | State::Superseded { .. } => {}
         }
     }
 

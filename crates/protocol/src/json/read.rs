@@ -31,6 +31,7 @@ impl Fields<'_> {
                     (optional("from", self.from, number)?, optional("cluster", self.cluster, number)?);
                 Ok(ClientMessage::Subscribe { context, from, incarnation, cluster })
             }),
+            Ok("withdraw") => path("context", self.context).map(ClientMessage::Withdraw),
             Ok("unsubscribe") => path("context", self.context).map(ClientMessage::Unsubscribe),
             Ok("mirror") => self.id().and_then(|id| {
                 Ok(ClientMessage::Mirror {
@@ -47,7 +48,7 @@ impl Fields<'_> {
             Ok("ping") => Ok(ClientMessage::Ping),
             Ok("auth") => string("token", self.token).map(|token| ClientMessage::Auth(token.into())),
             _ => Err("a message is an object whose `op` is `call`, `subscribe`, `unsubscribe`, `mirror`, `sync`, \
-                     `unmirror`, `guide`, `auth` or `ping`"
+                     `unmirror`, `withdraw`, `guide`, `auth` or `ping`"
                 .into()),
         };
         Found::Other(Box::new(message.map_err(Refusal::of_frame)))

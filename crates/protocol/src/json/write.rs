@@ -23,6 +23,7 @@ pub(crate) fn write_client_message(message: &ClientMessage, out: &mut Vec<u8>) {
                 text.number(r#","cluster":"#, *cluster);
             }
         }
+        ClientMessage::Withdraw(context) => text.path(r#"{"op":"withdraw","context":"#, context),
         ClientMessage::Unsubscribe(context) => text.path(r#"{"op":"unsubscribe","context":"#, context),
         ClientMessage::Mirror { id, context, from, identity } => {
             text.number(r#"{"op":"mirror","id":"#, (*id).into());

@@ -245,6 +245,7 @@ impl Core {
                     ClientMessage::Subscribe { context, from, incarnation, cluster } => {
                         lane.handle_subscribe(now, connection, &caller, context, Start { from, incarnation, cluster })
                     }
+                    ClientMessage::Withdraw(context) => lane.handle_withdrawal(connection, context),
                     ClientMessage::Unsubscribe(context) => lane.handle_unsubscribe(connection, &context),
                     ClientMessage::Mirror { id, context, from, identity } => {
                         let caller = match id % VIEWERS {

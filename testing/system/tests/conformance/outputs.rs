@@ -79,6 +79,21 @@ fn unsubscribing_ends_only_that_subscription() {
 }
 
 #[test]
+fn a_request_that_is_withdrawn_has_one_answer() {
+    let room = Region::open(shared()).rooms[0].clone();
+    let mut socket = Socket::open(&shared().address(1));
+    socket.send(&json!([{"op": "subscribe", "context": room, "from": 1}, {"op": "withdraw", "context": room}]));
+    let answer = socket.receive();
+    assert!(
+        answer["context"] == room && (answer["error"]["retry"] == true || answer["op"] == "subscribed"),
+        "{answer}"
+    );
+    socket.send(&json!({"op": "withdraw", "context": room}));
+    let missing = "/region:nowhere/room:0";
+    assert_eq!(socket.ask(&json!({"op": "subscribe", "context": missing}))["context"], missing);
+}
+
+#[test]
 fn a_missing_context_is_refused() {
     let context = "/region:nowhere/room:0";
     let answer = Socket::open(&shared().address(2)).ask(&json!({"op": "subscribe", "context": context}));
