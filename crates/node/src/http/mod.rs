@@ -369,7 +369,8 @@ async fn read_body(sender: &Sender, request: Request, limit: usize) -> Result<(V
     match timeout(BODY_LIMIT, read).await {
         Ok(Some((body, length))) if length <= limit => body,
         Ok(Some(_)) => Err(CallError::new(ErrorCode::TooLarge, "the request's body is too large")),
-        _ => Err(CallError::new(ErrorCode::BadRequest, "the request's body did not arrive whole")),
+        // A pause of this node or of the network does that to a good request.
+        _ => Err(CallError::new(ErrorCode::Unavailable, "the request's body did not arrive whole")),
     }
 }
 

@@ -205,3 +205,14 @@ fn call_during_an_outage(fixture: &mut Fixture, call: &serde_json::Value) -> (u1
         answer.join().unwrap()
     })
 }
+
+#[test]
+fn a_call_whose_body_does_not_arrive_whole_may_be_retried() {
+    let fixture = Fixture::insecure(1);
+    let mut socket = std::net::TcpStream::connect(fixture.cluster.address(0)).unwrap();
+    std::io::Write::write_all(&mut socket, b"POST /v1/call HTTP/1.1\r\nHost: node\r\nContent-Length: 9\r\n\r\n{")
+        .unwrap();
+    socket.shutdown(std::net::Shutdown::Write).unwrap();
+    let answer = String::from_utf8(exchange(crate::support::wrap(socket, None), b"")).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 503") && answer.contains(r#""retry":true"#), "{answer}");
+}
