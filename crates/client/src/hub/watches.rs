@@ -134,7 +134,9 @@ impl Watches {
             (NodeMessage::Subscribed { .. } | NodeMessage::Error { .. }, State::Superseded { .. }) => {
                 watch.withdraw(context, nodes);
             }
-            (NodeMessage::Error { error, .. }, _) if error.code.is_retryable() => {
+            (NodeMessage::Error { error, .. }, _) | (NodeMessage::Ended { error, .. }, State::Flowing { .. })
+                if error.code.is_retryable() =>
+            {
                 watch.state = State::Unasked;
                 if std::mem::replace(&mut watch.was_put_off, true) {
                     nodes.shun(now, node);
