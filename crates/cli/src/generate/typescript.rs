@@ -10,8 +10,8 @@ pub(super) fn write(application: &Application, name: &str) -> Result<String> {
     let is_free = application.definitions.keys().all(|defined| identifier(defined) != name);
     ensure!(is_free, "the application has a type called {name}; choose another name for the interface");
     let root = application.contexts.iter().find(|context| context.is_root).map(|root| root.kind.as_str());
-    let writer = Writer { name, root };
-    let contexts = application.contexts.iter().map(|context| writer.context(application, context));
+    let writer = Writer { name, root, application };
+    let contexts = application.contexts.iter().map(|context| writer.context(context));
     let mut parts = vec![format!("export interface {name} {}", block(contexts.collect()))];
     for (name, definition) in &application.definitions {
         let content = writer.type_of(&application.without_circle(name));
@@ -24,10 +24,12 @@ struct Writer<'a> {
     name: &'a str,
     /// The root's kind.
     root: Option<&'a str>,
+    application: &'a Application,
 }
 
 impl Writer<'_> {
-    fn context(&self, application: &Application, context: &Context) -> String {
+    fn context(&self, context: &Context) -> String {
+        let application = self.application;
         let mut members = vec![
             format!("events: {};", block(context.events.iter().map(|event| self.event(event)).collect())),
             format!("output: {};", self.type_of(&context.output)),
@@ -69,9 +71,24 @@ impl Writer<'_> {
             Type::OpenObject(fields) => block([self.members(fields), vec!["[key: string]: unknown;".into()]].concat()),
             Type::Union(choices) if choices.is_empty() => "never".into(),
             Type::Union(choices) => self.joined(choices, " | ", Self::type_of),
-            Type::Intersection(parts) => self.joined(parts, " & ", Self::operand),
+            Type::Intersection(parts) => {
+                let parts = Vec::from_iter(parts.iter().filter(|part| !self.has_no_members(part)).cloned());
+                if parts.is_empty() {
+                    self.type_of(&Type::Object(Vec::new()))
+                } else {
+                    self.joined(&parts, " & ", Self::operand)
+                }
+            }
             Type::Defined(name) => identifier(name),
             Type::View(kind) => format!("{}[{}][\"view\"]", self.name, quoted(kind)),
+        }
+    }
+
+    /// The type of such a struct admits no other member, not even the tag of the variant that holds it.
+    fn has_no_members(&self, content: &Type) -> bool {
+        match self.application.resolve(content) {
+            Type::Object(fields) => fields.is_empty(),
+            other => other == Type::Union(vec![Type::Tuple(Vec::new()), Type::Null]),
         }
     }
 
@@ -145,8 +162,22 @@ fn json_schema_becomes_typescript() {
 }
 
 #[test]
+fn a_tagged_variant_that_holds_an_empty_struct_has_only_its_tag() {
+    use serde_json::json;
+
+    for empty in [json!({"type": "object"}), json!({"type": "null"})] {
+        let tagged =
+            json!({"type": "object", "properties": {"tag": {"const": "x"}}, "required": ["tag"], "$ref": "#/$defs/E"});
+        let application = Application::read(&json!({"root": "world", "$defs": {"E": empty, "T": tagged}})).unwrap();
+        let module = write(&application, "Game").unwrap().split_whitespace().collect::<Vec<_>>().join(" ");
+        assert!(module.ends_with(r#"export type T = { tag: "x"; };"#), "{module}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "clients-13")]
 fn an_integer_that_may_arrive_as_a_bigint_is_typed_so() {
-    let written = Writer { name: "Game", root: None }.type_of(&Type::Integer("uint64".into()));
+    let application = &Application::read(&serde_json::json!({"root": "world"})).unwrap();
+    let written = Writer { name: "Game", root: None, application }.type_of(&Type::Integer("uint64".into()));
     assert!(written.contains("bigint"), "clients-13: it is typed as {written}");
 }
