@@ -14,3 +14,12 @@ A bare HTTP request without a `version` can't be mended: nothing in it tells a l
 **Tests.** `bans::a_ban_or_a_rule_that_was_held_up_replaces_no_later_one`.
 
 **Cost.** One more request for each `loom ban` and each change of a rule.
+
+## Without a version
+
+That reason holds only for rules, since 0.1.0 has no bans. So a ban or a lift without a `version` now has the version 0: it can be a subject's first, and replaces no other.
+A script must read the version before a lift or a second ban, and the refusal says how.
+
+`a_ban_or_a_lift_without_a_version_replaces_no_other` shows it, and so does `shown_late_lift_without_a_version`, whose first lift is now made by `loom`. The tests of banned operators give the highest version, so that this rule does not shield them.
+
+A late rule is the same bytes as a new one, and the released manual says that such a request replaces any. It changes only where contexts live. `shown_late_rule_without_a_version` is expected to fail.

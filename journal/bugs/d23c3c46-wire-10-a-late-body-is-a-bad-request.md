@@ -8,8 +8,8 @@
 
 **Cause.** `read_body` in `crates/node/src/http/mod.rs` gives `bad_request` for a body that times out or breaks off. Neither says anything about the call.
 
-**Fix.** Not fixed yet.
+**Fix.** It gets `unavailable`. Operators' requests are read by the same function.
 
-**Tests.** `wire_paused_node_refuses_a_good_call`, expected to fail.
+**Tests.** `wire_paused_node_refuses_a_good_call`, and `a_call_whose_body_does_not_arrive_whole_may_be_retried`.
 
-**Cost.** None yet.
+**Cost.** Malformed chunks get a retryable error too.

@@ -8,8 +8,8 @@
 
 **Cause.** `Watches::handle_message` in `crates/client/src/hub/watches.rs` looks at whether a refusal is retryable, but not whether an end is.
 
-**Fix.** Not fixed yet.
+**Fix.** An end is asked whether it may be retried, as a refusal is. Mirrors already had one rule for both.
 
-**Tests.** `wire_rust_subscription_ends_at_a_retryable_error`, expected to fail.
+**Tests.** `wire_rust_subscription_ends_at_a_retryable_error`, and the script "a subscription that ends with a retryable error resumes", for all four clients.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -8,8 +8,8 @@
 
 **Cause.** `name_schemas` in `crates/macros/src/data.rs` leaves such members to `schemars`, which takes them for `()`.
 
-**Fix.** Not fixed yet.
+**Fix.** The macro describes such a member as Loom's marker.
 
-**Tests.** `wire_phantom_member_is_typed_null`, expected to fail.
+**Tests.** `wire_phantom_member_is_typed_null`, and `a_member_of_phantom_data_is_described_as_a_struct_without_members`.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -8,8 +8,8 @@
 
 **Cause.** `crates/cli/src/generate/typescript.rs` intersects the tag with the struct's type, which forbids every member.
 
-**Fix.** Not fixed yet.
+**Fix.** A struct without members is left out of an intersection.
 
-**Tests.** `wire_tagged_empty_struct_fits_no_value`, expected to fail.
+**Tests.** `wire_tagged_empty_struct_fits_no_value`, and `a_tagged_variant_that_holds_an_empty_struct_has_only_its_tag`.
 
-**Cost.** None yet.
+**Cost.** None.

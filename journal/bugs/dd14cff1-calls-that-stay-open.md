@@ -11,7 +11,7 @@ Nodes could be taught to read it as an integer, but not within a `serde_json::Va
 
 ## Only reasoned about
 
-Nothing was built for these, and only late-1 and K14 are held to be impossible.
+Nothing was built for these, and only late-1 and K14 are held to be impossible. [K140](d23c3c46-K140-a-call-without-an-id.md), [pipe-3](6e0c0c2c-pipe-3-closed-subscriptions-still-count.md) and [late-1 for bans](6e0c0c2c-late-1-a-late-ban-or-rule.md) have been fixed since.
 
 | Bug | What a fix would take | Test that is expected to fail |
 |---|---|---|

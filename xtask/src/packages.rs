@@ -166,3 +166,9 @@ impl Drop for Cluster {
         let _ = self.dev.wait();
     }
 }
+
+#[test]
+#[should_panic(expected = "K47")]
+fn no_dependency_has_an_advisory() {
+    assert!(!include_str!("../../deny.toml").contains("RUSTSEC"), "K47: `cargo deny` passes only by exceptions");
+}

@@ -218,3 +218,34 @@ fn tags_within_tags_do_not_multiply_the_work() {
     };
     assert!(fastest(60) < 15 * fastest(1));
 }
+
+#[test]
+#[should_panic(expected = "that a JSON client sends back")]
+fn an_option_that_holds_none_comes_back_from_a_client() {
+    comes_back(Some(None::<u8>));
+}
+
+#[test]
+#[should_panic(expected = "types-6")]
+fn a_tagged_enum_that_is_not_looms_reads_the_forms_of_json() {
+    #[derive(Debug, loom::serde::Deserialize)]
+    #[serde(crate = "loom::serde", tag = "is")]
+    enum Foreign {
+        Costs { items: BTreeMap<u32, u32> },
+    }
+
+    let shown = Payload { encoding: Encoding::Json, bytes: br#"{"is":"Costs","items":{"5":1}}"#.to_vec() };
+    let Foreign::Costs { items } = shown.to_value().expect("types-6: the key is refused");
+    assert_eq!(items, BTreeMap::from([(5, 1)]));
+}
+
+#[test]
+fn a_member_of_phantom_data_is_described_as_a_struct_without_members() {
+    #[loom::data]
+    struct Ticket {
+        kind: PhantomData<Instant>,
+    }
+
+    let schema = loom::schemars::schema_for!(Ticket);
+    assert_eq!(schema.pointer("/properties/kind/$ref"), Some(&json!("#/$defs/PhantomData")));
+}

@@ -573,3 +573,26 @@ fn the_body_of_a_call_without_an_id_does_not_keep_its_reply_out() {
     let body = " ".repeat((1 << 20) - call.len()) + &call;
     assert_eq!(count_of(200, &exchange(begin_call(&fixture, "ann", &body), b"")), 1);
 }
+
+#[test]
+#[should_panic(expected = "K44")]
+fn the_time_that_a_players_calls_take_counts_against_its_rate() {
+    let fixture = Fixture::secure(1, &["--handler-limit-ms=20000"]);
+    let mut player = fixture.player("ann");
+    (0..10).for_each(|_| _ = player.call("drone", json!({"ms": 200})));
+    assert!(fixture.metric("loom_clients_throttled_total") > 0.0, "K44: it has had a whole core for 2 s");
+}
+
+#[test]
+#[should_panic(expected = "K43")]
+fn a_node_holds_no_reply_that_is_beyond_its_callers_memory() {
+    let fixture = Fixture::secure(1, &["--player-mib=1", "--player-rate=0", "--handler-limit-ms=20000"]);
+    let call = json!({"to": "/", "event": "answer", "args": {"bytes": 3 << 20}}).to_string();
+    let (token, mut head) = (fixture.keys().token("ann", Role::Player), None);
+    eventually("an answer", || {
+        head = Some(fixture.http("POST /v1/call", Some(&token), &call)).filter(|it| it.status == 200).map(|it| it.head);
+        head.is_some()
+    });
+    // A body that is made while it is sent has no length.
+    assert!(!head.unwrap().contains("content-length"), "K43: the node has held all 3 MiB at once");
+}

@@ -380,6 +380,24 @@ fn a_destructor_that_finds_no_room_for_its_task_has_its_call_refused() {
 }
 
 #[test]
+#[should_panic(expected = "K42")]
+fn one_event_of_a_player_does_not_fill_a_shared_contexts_pending_follow_ups() {
+    let mut world = world_of(|scope, method, count| match method {
+        "send" => (0..count).for_each(|_| scope.send(&Path::root(), "start", args(&0).bytes, false)),
+        _ => _ = scope.start_task("task", &[]),
+    });
+    // The follow-ups wait for room for their tasks.
+    set_task_capacity(&mut world, 1);
+    commit(&mut world, "start", 0);
+    let mut send = |player, count| {
+        world.call(&Caller::new(player, loom_protocol::Role::Player), &Path::root(), "send", args(&count))
+    };
+    send("greedy", crate::limits::PENDING_FOLLOW_UPS as u64);
+    let outcome = send("other", 1);
+    assert!(matches!(outcome, Outcome::Ok(..)), "K42: {outcome:?}");
+}
+
+#[test]
 fn a_player_who_fills_a_shared_contexts_pending_follow_ups_keeps_no_other_out() {
     for method in ["many", "large"] {
         let mut world = world_of(|scope, method, _| match method {
