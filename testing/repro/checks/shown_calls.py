@@ -1,5 +1,8 @@
 """Known issues of calls and their values. Each check fails while its bug is open."""
 
+import contextlib
+import threading
+
 import lab
 from checks.clients_lab import Driver, Proxy, told
 from checks.record_known import FLAGS, run, world
@@ -40,19 +43,27 @@ def shown_id_reused_at_another_home(control):
     return (got, total) == ("expired", 1), f"the second call got {got!r}, and the rooms hold {total}"
 
 
-def call_during_a_slow_flush(has_id, flags):
-    """A flush takes 15 s. The call must not both be applied and get an error."""
+@contextlib.contextmanager
+def slow_flushes(ms, flags=()):
+    """A node each of whose flushes takes so long, until the file `slow` is removed."""
 
     def slow(cluster, _):
-        return cluster.slow_disk("fdatasync", cluster.folder / "slow", 15_000)
+        return cluster.slow_disk("fdatasync", cluster.folder / "slow", ms)
 
-    call = {"to": "/", "event": "add", "args": {}}
     with lab.Cluster("clients_app", 1, 0, [*FLAGS, *flags], slow) as cluster:
-        call |= {"client": "phone", "seq": 1, "at": now_ms()} if has_id else {}
         cluster.do("/", "total")
         (cluster.folder / "slow").touch()
+        yield cluster
+
+
+def call_during_a_slow_flush(has_id, flags):
+    """A flush takes 15 s. The call must not both be applied and get an error."""
+    with slow_flushes(15_000, flags) as cluster:
+        call = {"to": "/", "event": "add", "args": {}}
+        call |= {"client": "phone", "seq": 1, "at": now_ms()} if has_id else {}
+        (recovery := threading.Timer(10, (cluster.folder / "slow").unlink)).start()
         code, reply = cluster.http(0, "/v1/call", call, cluster.server, timeout=40)
-        (cluster.folder / "slow").unlink()
+        recovery.join()
         require(code, "the node did not answer")
         got = outcome(cluster.call(**call) if has_id else reply)
         total = cluster.do("/", "total")
@@ -69,6 +80,15 @@ def shown_call_without_an_id(control):
 def shown_doubt_outlasts_the_retry_window(control):
     """K140. The same, but the retry window is shorter than the flush. In the control it is longer."""
     return call_during_a_slow_flush(False, ["--retry-window", "600" if control else "8"])
+
+
+@check
+def shown_slow_flushes_starve_retries(control):
+    """flush-1. Every flush takes 15 s. A call that is retried must get its outcome within 50 s. In the control a flush
+    takes 1 s."""
+    with slow_flushes(1000 if control else 15_000) as cluster:
+        got = outcome(cluster.call("/", "add", limit=50))
+    return got == 1, f"the call got {got!r}"
 
 
 @check
