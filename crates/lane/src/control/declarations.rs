@@ -1,10 +1,10 @@
 //! Hands an operator's declaration that nodes are lost to this lane's replicas, and says how they stand.
 
-use loom_replica::{Occasion, Position};
+use loom_replica::Occasion;
 use loom_units::{Moment, NodeId, ShardId};
 
 use crate::Lane;
-use crate::network::control_message::{Stance, Stances, Testimony};
+use crate::network::control_message::{Latest, Stance, Stances, Testimony};
 
 impl Lane {
     /// Only the replicas that have an occasion are told.
@@ -13,12 +13,12 @@ impl Lane {
         now: Moment,
         nodes: &[NodeId],
         old: &[NodeId],
-        occasions: &[(ShardId, Occasion, Position)],
+        occasions: &[(ShardId, Occasion, Latest)],
     ) -> Stances {
-        for (shard, occasion, committed) in occasions {
+        for (shard, occasion, latest) in occasions {
             if let Some(hosted) = self.hosted.get_mut(shard) {
-                hosted.replica.hear_of_commit(*committed);
-                if hosted.replica.can_spare(now, nodes, old) {
+                hosted.replica.hear_of_commit(latest.committed);
+                if hosted.replica.can_spare(now, &latest.members, nodes, old) {
                     hosted.replica.declare_lost(now, *occasion, nodes);
                 }
             }
@@ -36,7 +36,7 @@ impl Lane {
             Testimony {
                 shard: replica.shard(),
                 stance,
-                committed: replica.history().end(),
+                latest: Latest { committed: replica.history().end(), members: view.members.clone() },
                 unverified_mark: replica.unverified_mark(),
                 sightings: replica.sightings().clone(),
                 fellows: view.members.all().filter(|node| nodes.contains(node)).collect(),

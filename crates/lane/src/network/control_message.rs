@@ -9,7 +9,7 @@ use loom_engine::{
 };
 use loom_protocol::Path;
 use loom_protocol::backup::{Keep, Read};
-use loom_replica::{Occasion, Position, ShortMark, Sightings};
+use loom_replica::{Members, Occasion, Position, ShortMark, Sightings};
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
@@ -40,8 +40,8 @@ pub(crate) enum Message {
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
     /// An operator declares these nodes lost to the replicas that still stand as they did, and asks how all of the lane's stand.
-    /// Each is also told the last entry that any replica of its shard knows to be committed, and whose disks are `old`.
-    DeclareLost { task_id: TaskId, nodes: Vec<NodeId>, old: Vec<NodeId>, occasions: Vec<(ShardId, Occasion, Position)> },
+    /// Each is also told the latest that any replica of its shard knows, and whose disks are `old`.
+    DeclareLost { task_id: TaskId, nodes: Vec<NodeId>, old: Vec<NodeId>, occasions: Vec<(ShardId, Occasion, Latest)> },
     /// That answer.
     Stances { task_id: TaskId, stances: Stances },
     /// A replica of the sender's waits for its disk to take writes again. This is repeated for as long as that lasts.
@@ -75,12 +75,27 @@ pub(crate) type Stances = Vec<Testimony>;
 pub(crate) struct Testimony {
     pub(crate) shard: ShardId,
     pub(crate) stance: Stance,
-    /// The last entry that it knows to be committed.
-    pub(crate) committed: Position,
+    pub(crate) latest: Latest,
     pub(crate) unverified_mark: Option<ShortMark>,
     pub(crate) sightings: Sightings,
     /// Those of the declared nodes that are its members.
     pub(crate) fellows: Vec<NodeId>,
+}
+
+/// The last entry and the last membership that are known to be committed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Latest {
+    pub(crate) committed: Position,
+    pub(crate) members: Members,
+}
+
+impl Latest {
+    pub(crate) fn learn(&mut self, other: &Self) {
+        self.committed = self.committed.max(other.committed);
+        if other.members.version > self.members.version {
+            self.members.clone_from(&other.members);
+        }
+    }
 }
 
 /// How a replica stands towards an operator's declaration that nodes are lost.

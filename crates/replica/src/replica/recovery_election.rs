@@ -15,7 +15,7 @@ use super::Replica;
 use crate::log::{FOUNDING, Position};
 use crate::message::{Body, Status, Succession, Voice};
 use crate::outbox::LastStatus;
-use crate::{RecoveryElectionView, RecoveryStatus, payload};
+use crate::{Members, RecoveryElectionView, RecoveryStatus, payload};
 
 /// A recovery election in progress.
 pub(super) struct RecoveryElection {
@@ -182,6 +182,10 @@ impl Replica {
     }
 
     fn tally(&self, now: Moment) -> Tally {
+        self.tally_of(now, &self.members)
+    }
+
+    fn tally_of(&self, now: Moment, members: &Members) -> Tally {
         let (floor, probed) = (self.recovery_floor(), self.following.probed);
         let own = LastStatus {
             at: now,
@@ -192,7 +196,7 @@ impl Replica {
             voice: self.voice(),
         };
         let mut tally = Tally::default();
-        for &node in &self.members.voters {
+        for &node in &members.voters {
             let known = match self.outbox.contact(node) {
                 _ if node == self.host.node => Some((self.recovery_status, own)),
                 contact => contact.and_then(|contact| contact.recovery_status.zip(self.recent_status(now, node))),
@@ -230,11 +234,13 @@ impl Replica {
     }
 
     /// False if the nodes that are known to have `old` disks, beside the `lost` ones, are more than the group tolerates.
-    pub fn can_spare(&self, now: Moment, lost: &[NodeId], old: &[NodeId]) -> bool {
-        let Tally { stale, voting, .. } = self.tally(now);
+    /// It goes by the `latest` membership that another replica knows of, if its own is older: a former member is no loss.
+    pub fn can_spare(&self, now: Moment, latest: &Members, lost: &[NodeId], old: &[NodeId]) -> bool {
+        let members = if latest.version > self.members.version { latest } else { &self.members };
+        let Tally { stale, voting, .. } = self.tally_of(now, members);
         let is_old = |node| old.contains(&node) && !voting.contains(&node);
-        !self.members.all().any(is_old)
-            || self.members.tolerates(|node| is_old(node) || lost.contains(&node) || stale.contains(&node))
+        !members.all().any(is_old)
+            || members.tolerates(|node| is_old(node) || lost.contains(&node) || stale.contains(&node))
     }
 
     /// The recovery election that this replica can hold now, if any.

@@ -86,6 +86,16 @@ fn a_deleted_context_leaves_an_idle_shard_and_the_rest_stays() -> Verdict {
     stage.finish()
 }
 
+/// A known issue. The page that records its end has its path for a key.
+#[test]
+#[should_panic(expected = "P146")]
+fn a_deleted_contexts_name_goes_as_soon_as_its_state() {
+    let mut stage = forgetful_stage().unwrap();
+    let [player, _] = erase_a_player(&mut stage, |_| {}).unwrap();
+    stage.run_for(ms(ERASE_WITHIN_MS + 3 * RETRY_WINDOW_MS)).unwrap();
+    assert_eq!(holders(&stage, &player), NOWHERE, "P146: its address remembers its end");
+}
+
 #[test]
 fn a_deleted_context_leaves_a_busy_shard_whose_leader_keeps_restarting() -> Verdict {
     let mut stage = forgetful_stage()?;

@@ -106,6 +106,27 @@ fn a_declaration_is_refused_beside_a_disk_that_another_node_knows_to_be_old() ->
     declare_among_founders(stage)
 }
 
+/// Seed 930273. The old disk still counts the retired node, and so sees three losses in a group that has two.
+#[test]
+fn an_old_disk_does_not_refuse_a_declaration_for_a_former_members_sake() -> Verdict {
+    let mut stage = Stage::found(&Shape::of(5), 1)?;
+    stage.run_for(ms(3000))?;
+    stage.cluster.back_up(RESTORED);
+    let later = stage.cluster.add_node(1);
+    stage.cluster.start(later);
+    stage.run_for(ms(3000))?;
+    stage.insist("drain", json!({"node": node_name(RETIRED)}), |answer| answer.status == 200)?;
+    grant(&mut stage)?;
+    stage.run_for(ms(3000))?;
+    (0..6).for_each(|node| stage.cluster.power_off(node));
+    restore_image(&mut stage);
+    LATER.into_iter().for_each(|node| stage.cluster.start(node));
+    stage.run_for(ms(5000))?;
+    let lost = json!({"nodes": [node_name(AWAY), node_name(RETIRED)]});
+    stage.insist("lost", lost, |answer| answer.body["serving"] == true)?;
+    grant(&mut stage)
+}
+
 /// Both disks are then just as they would be had the cluster never grown.
 #[test]
 #[should_panic(expected = "`succession` failed")]

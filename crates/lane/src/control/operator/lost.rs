@@ -12,13 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Directory, Membership, ShardRecord};
-use loom_replica::Position;
 use loom_units::{LaneKey, Moment, NodeId, ShardId};
 use serde_json::json;
 
 use super::{ApiError, Progress, known_node};
 use crate::control::{Effect, name_of};
-use crate::network::control_message::{Message, Stance, Stances, TaskId, Testimony};
+use crate::network::control_message::{Latest, Message, Stance, Stances, TaskId, Testimony};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// Lanes are asked less often in a large cluster.
@@ -175,16 +174,13 @@ impl Declaration {
         self.rounds += 1;
         let may_tell = self.unheard_quorum(directory).is_none() && self.check_names(directory).is_ok();
         let old = Vec::from_iter(self.old_disks());
-        let mut commits = BTreeMap::<ShardId, Position>::new();
-        for (_, &Testimony { shard, committed, .. }) in self.testimonies() {
-            let latest = commits.entry(shard).or_default();
-            *latest = committed.max(*latest);
-        }
+        let mut latest = BTreeMap::<ShardId, Latest>::new();
+        self.testimonies().for_each(|(_, it)| latest.entry(it.shard).or_default().learn(&it.latest));
         for (node, record) in directory.nodes().filter(|(node, _)| !self.nodes.contains(node)) {
             for lane in (0..record.lanes).map(|lane| LaneKey(lane as u8)) {
                 let stances = self.answers.get(&(node, lane)).into_iter().flatten();
                 let lacking = |&Testimony { shard, stance, .. }| match stance {
-                    Stance::Lacks(occasion) if may_tell => Some((shard, occasion, commits[&shard])),
+                    Stance::Lacks(occasion) if may_tell => Some((shard, occasion, latest[&shard].clone())),
                     _ => None,
                 };
                 let (nodes, occasions) = (self.nodes.clone(), stances.filter_map(lacking).collect());
