@@ -648,6 +648,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [guard-6: a player wrote lines of the log](bugs/6e0c0c2c-guard-6-forged-log-lines.md)
 - [image-1: an image with the machine's memory passed for an intact disk](bugs/6e0c0c2c-image-1-an-image-with-memory.md)
 - [K10: a wrong page image would reach every replica](bugs/6e0c0c2c-k10-comparing-images.md)
+- [seeds-2: an old disk refused `loom lost` for a former member's sake](bugs/dd14cff1-seeds-2-an-old-disk-counts-a-former-member.md)
+- [P146: a deleted context's name outlasts a short `--erase-within`](bugs/dd14cff1-p146-a-name-outlasts-its-context.md)
 - [K117: gossip still called a node lost after it had returned](bugs/6e0c0c2c-k117-lost-outlives-a-return.md)
 - [K29: a fork's wiped node made its namesake's disk look old](bugs/6e0c0c2c-k29-a-forks-wiped-node.md)
 - [K3: a log of format 4 that had lost a file is taken for whole](bugs/6e0c0c2c-k3-a-file-lost-in-format-4.md)
