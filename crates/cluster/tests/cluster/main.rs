@@ -1,6 +1,7 @@
 //! The cluster layer against small models of what surrounds it, on a virtual clock.
 
 mod balancer;
+mod deploys;
 mod disorder;
 mod evening;
 mod loads;
