@@ -174,6 +174,23 @@ fn two_wrong_clocks_that_outvote_a_third_as_the_cluster_starts_make_no_later_tim
 }
 
 #[test]
+fn a_timer_that_is_set_while_two_fast_clocks_outvote_a_third_is_late_by_their_error_and_not_lost() -> Verdict {
+    let mut town = town(&Shape::of(5), &[NORTH])?;
+    (0..5).for_each(|node| town.cluster.kill(node));
+    (1..3).for_each(|node| town.cluster.skew_clock(node, 40_000));
+    (0..3).for_each(|node| town.cluster.start(node));
+    town.run_for(ms(1500))?;
+    result(&mut town, NORTH, "arm", json!({"method": "late", "ms": 10_000}))?;
+    (1..3).for_each(|node| town.cluster.skew_clock(node, 0));
+    (3..5).for_each(|node| town.cluster.start(node));
+    town.run_for(ms(45_000))?;
+    assert_eq!(diary(&mut town, NORTH)?, json!([]));
+    town.run_for(ms(7000))?;
+    assert_eq!(diary(&mut town, NORTH)?, json!(["late"]));
+    Ok(())
+}
+
+#[test]
 fn no_later_timer_is_late_if_most_clocks_were_ahead_for_a_moment_of_a_long_run() -> Verdict {
     let mut town = town(&Shape { tolerate: 1, ..Shape::of(3) }, &[NORTH, SOUTH])?;
     town.run_for(ms(60_000))?;

@@ -1,7 +1,7 @@
 //! Nodes that are destroyed before the cluster has got used to them.
 
-use loom_sim::{Shape, node_name};
-use serde_json::json;
+use loom_sim::{Shape, Violation, node_name};
+use serde_json::{Value, json};
 
 use crate::found::is_gossip;
 use crate::stage::*;
@@ -12,18 +12,34 @@ fn declare_and_await_service(stage: &mut Stage, lost: &[usize]) -> Verdict {
     stage.insist("status", json!({}), |answer| answer.body["ready"] == true).map(drop)
 }
 
+/// These nodes are destroyed at this step of `init`. Gives the status of 5 s later.
+fn founding_without(lost: &[usize], step: u64) -> Result<(Stage, Value), Violation> {
+    let mut stage = Stage::unfounded(&Shape::of(5), step)?;
+    stage.run_for(ms(1000))?;
+    stage.ask(0, "init", json!({"tolerate": 2}));
+    stage.run_for(ms(step * step / 8))?;
+    lost.iter().for_each(|&node| stage.destroy(node));
+    stage.run_for(ms(5000))?;
+    let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+    Ok((stage, status))
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "founding-1")]
+fn a_founding_needs_no_operator_if_one_node_is_destroyed() {
+    for step in 0..40 {
+        let (_, status) = founding_without(&[3], step).unwrap();
+        assert!(!status["advice"].to_string().contains("The founding waits"), "founding-1: at step {step}");
+    }
+}
+
 #[test]
 fn a_founding_goes_on_without_nodes_that_are_destroyed_at_any_moment_of_it() -> Verdict {
     let mut waits = 0;
     for lost in [&[0][..], &[3], &[0, 4]] {
         for step in 0..40 {
-            let mut stage = Stage::unfounded(&Shape::of(5), step)?;
-            stage.run_for(ms(1000))?;
-            stage.ask(0, "init", json!({"tolerate": 2}));
-            stage.run_for(ms(step * step / 8))?;
-            lost.iter().for_each(|&node| stage.destroy(node));
-            stage.run_for(ms(5000))?;
-            let status = stage.insist("status", json!({}), |answer| answer.status == 200)?;
+            let (mut stage, status) = founding_without(lost, step)?;
             if status["founded"] == true {
                 waits += usize::from(status["advice"].to_string().contains("The founding waits"));
                 declare_and_await_service(&mut stage, lost)?;

@@ -159,3 +159,21 @@ fn a_wiped_former_member_refuses_its_old_group_whatever_a_left_over_node_gossips
     restore_image(&mut stage);
     assert_nobody_is_elected(&mut stage)
 }
+
+/// A known issue. The founders are then just as they would be after a blackout that had cost one disk.
+#[test]
+#[should_panic(expected = "`succession` failed")]
+fn an_old_disk_is_tolerated_although_a_former_member_has_been_wiped() {
+    let mut stage = founders().unwrap();
+    stage.cluster.kill(AWAY);
+    stage.cluster.back_up(RESTORED);
+    move_on(&mut stage, &[RETIRED]).unwrap();
+    stage.cluster.power_off(RETIRED);
+    stage.cluster.harm(RETIRED, Harm::Wipe);
+    stage.run_for(ms(3000)).unwrap();
+    stage.insist("status", json!({}), |answer| answer.body["tolerates"] == 1).unwrap();
+    (0..6).for_each(|node| stage.cluster.power_off(node));
+    restore_image(&mut stage);
+    [AWAY, RETIRED].into_iter().for_each(|node| stage.cluster.start(node));
+    assert_nobody_is_elected(&mut stage).unwrap();
+}
