@@ -8,8 +8,10 @@
 
 **Cause.** A restarted node gives the shards' records that it has saved the counter 0 (`restore` in `crates/cluster/src/membership/saved.rs`). The replaced node's older record of the same term outranks that. `Round::advance` in `crates/lane/src/control/keepers.rs` counts its majority by that record, in which the two are most of the members.
 
-**Fix.** Not fixed.
+**Fix.** The directory now only says whom to ask first. Each keeper's answer has the members that its replica of the root shard has applied, and a round needs a quorum of the latest of those: of both sides, while they are joint. A replica that has just started gives none until it has replayed what it knew to be committed.
 
-**Tests.** `tally_keeper_of_old_answers`, expected to fail. In its control the second follower is only paused, and both requests are refused.
+To answer only while the replica has a leader was the other way. It rests on a timer, and would make a ban wait for each failover.
 
-**Cost.** None yet.
+**Tests.** `tally_keeper_of_old_answers`, and the simulator's `a_former_keeper_and_a_restarted_one_are_no_majority`.
+
+**Cost.** About 50 bytes in each answer, under peer protocol 29.

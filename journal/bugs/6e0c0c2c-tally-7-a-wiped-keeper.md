@@ -8,8 +8,13 @@
 
 **Cause.** A keeper answers `Consult` as soon as its directory is settled (`crates/lane/src/control/mod.rs`). Any node's gossip settles an empty directory, and a timer settles an old one. Neither shows that the node has again what it once saved.
 
-**Fix.** Not fixed.
+**Fix.** A keeper counts only while its replica of the root shard is a trusted voter. An empty, old or rebooted one must first rejoin, which takes the other keepers.
 
-**Tests.** `tally_keeper_is_wiped` and `tally_keeper_is_rewound`, expected to fail. In their controls the node keeps its disk.
+The rollback guard knew only of replicas' flushes, so an image from just before a ban would still have been trusted if the root shard was idle. So that replica now flushes a new mark after the directory is saved, and the keeper's receipt waits for it.
 
-**Cost.** None yet.
+**Still open.** A replica rejoins by its shard's messages, but only gossip brings its node the bans. If gossip from every other holder is lost for all that time while the shard's own messages arrive, the node counts without them. A new member is no different. Only a filter in the simulator has shown that.
+A rejoined keeper could first read all topics from a majority. But after a blackout all have rejoined, and none can tell which of them has lost something, so that needs a protocol of its own, or the records in the root shard's log.
+
+**Tests.** `tally_keeper_is_wiped`, `tally_keeper_is_rewound`, and the simulator's `keepers::`, in which `a_wiped_keeper_counts_only_once_it_has_the_bans_though_gossip_is_lost` is expected to fail.
+
+**Cost.** A ban or a rule takes one more flush. After most of the root shard's machines have rebooted, bans, rules and stored schemas get 503 until that shard has a leader again.

@@ -3,11 +3,15 @@
 //! Gossip alone would do neither, since it takes time and starts from one node's memory. So the nodes of the root shard's
 //! replicas are the *keepers*. A reader asks a majority of them what they have. A writer does that too, and then has a majority
 //! save its records. Gossip tells all other nodes, and so those that get such a replica later.
+//!
+//! A directory may name former keepers, and a disk may have lost what it saved. So a node counts only while its replica is a trusted
+//! voter, and the majority is one of the latest members that any such replica has applied.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Directory, Record, ShardRecord, Topic};
+use loom_replica::Members;
 use loom_units::{LaneKey, Moment, NodeId, ShardId, stable_hash};
 
 use super::Effect;
@@ -22,6 +26,10 @@ const LONG_PAUSE: Duration = Duration::from_millis(500);
 pub(super) struct Round {
     errand: Errand,
     answered: BTreeSet<NodeId>,
+    /// Those of them that count as keepers.
+    counted: BTreeSet<NodeId>,
+    /// The latest members that any of those has told of.
+    keepers: Members,
     ask_at: BTreeMap<NodeId, Moment>,
 }
 
@@ -35,19 +43,34 @@ pub(super) enum Errand {
     WriteEverywhere(Vec<Record>),
 }
 
+/// A node has saved the records, or else the directory has taken in what it has told.
+pub(super) struct Answer {
+    pub(super) node: NodeId,
+    pub(super) has_saved: bool,
+    /// The root shard's members, if the node is a trusted voter among them.
+    pub(super) keepers: Option<Members>,
+}
+
 impl Round {
     pub(super) fn new(errand: Errand) -> Self {
-        Self { errand, answered: BTreeSet::new(), ask_at: BTreeMap::new() }
+        let (answered, counted, keepers, ask_at) = Default::default();
+        Self { errand, answered, counted, keepers, ask_at }
     }
 
     pub(super) fn writes(&self) -> bool {
         !matches!(self.errand, Errand::Read(_) | Errand::ReadAt(..))
     }
 
-    /// `node` has saved the records, or else the directory has taken in what it has told.
-    pub(super) fn handle_answer(&mut self, node: NodeId, has_saved: bool) {
-        if has_saved == self.writes() {
-            self.answered.insert(node);
+    pub(super) fn handle_answer(&mut self, Answer { node, has_saved, keepers }: Answer) {
+        if has_saved != self.writes() {
+            return;
+        }
+        self.answered.insert(node);
+        if let Some(keepers) = keepers {
+            self.counted.insert(node);
+            if keepers.version > self.keepers.version {
+                self.keepers = keepers;
+            }
         }
     }
 
@@ -70,14 +93,19 @@ impl Round {
             Errand::WriteEverywhere(_) => directory.nodes().filter(|(_, it)| it.is_up()).map(|(id, _)| id).collect(),
             _ => Vec::new(),
         };
-        let is_awaited = |node: &&NodeId| !self.answered.contains(node);
+        let is_silent = |node: &&NodeId| !self.answered.contains(node);
         let has_answered =
-            |group: &&ShardRecord| group.members.iter().filter(is_awaited).count() * 2 < group.members.len();
-        if groups.iter().all(has_answered) && !needed.iter().any(|it| is_awaited(&it)) {
+            |group: &&ShardRecord| group.members.iter().filter(is_silent).count() * 2 < group.members.len();
+        let (has_majority, done, keepers) = match self.errand {
+            Errand::ReadAt(..) => (groups.iter().all(has_answered), &self.answered, &[][..]),
+            _ => (self.keepers.is_quorum(|node| self.counted.contains(&node)), &self.counted, &self.keepers.voters[..]),
+        };
+        if has_majority && !needed.iter().any(|it| is_silent(&it)) {
             return true;
         }
         let mut own_digest = None;
-        for &node in groups.iter().flat_map(|group| &group.members).chain(&needed).filter(is_awaited) {
+        let members = groups.iter().flat_map(|group| &group.members).chain(keepers);
+        for &node in members.filter(|node| !done.contains(node)).chain(needed.iter().filter(is_silent)) {
             if self.ask_at.get(&node).is_some_and(|&at| now < at) {
                 continue;
             }

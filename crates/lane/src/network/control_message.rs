@@ -35,8 +35,8 @@ pub(crate) enum Message {
     Staying(TaskId),
     /// Asks a node for its records of a topic, unless they have this digest.
     Consult { task_id: TaskId, topic: Topic, digest: u64 },
-    /// That answer, which also has the root shard's record.
-    Told { task_id: TaskId, records: Vec<Record> },
+    /// That answer, which also has the root shard's record. A node that counts as a keeper says who the `keepers` are.
+    Told { task_id: TaskId, records: Vec<Record>, keepers: Option<Members> },
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
     /// An operator declares these nodes lost to the replicas that still stand as they did, and asks how all of the lane's stand.
@@ -53,7 +53,7 @@ pub(crate) enum Message {
     /// Asks a node to take in these records, and to answer once its disk has them.
     Save { task_id: TaskId, records: Vec<Record> },
     /// That answer.
-    Saved(TaskId),
+    Saved { task_id: TaskId, keepers: Option<Members> },
 }
 
 impl Message {

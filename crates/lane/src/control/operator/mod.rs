@@ -215,9 +215,9 @@ impl OperatorApi {
         }
     }
 
-    pub(super) fn handle_keeper(&mut self, now: Moment, task_id: TaskId, node: NodeId, has_saved: bool) {
+    pub(super) fn handle_keeper(&mut self, now: Moment, task_id: TaskId, answer: keepers::Answer) {
         if let Some(Task { work: Work::Consult(consultation), .. }) = self.tasks.get_mut(&task_id) {
-            consultation.round.handle_answer(node, has_saved);
+            consultation.round.handle_answer(answer);
             self.next_review = now;
         }
     }
