@@ -501,7 +501,7 @@ impl Tasks {
     }
 
     /// Forgets the tasks of contexts that have moved to another shard. Examining those clears them from the index.
-    fn forget_departed(&mut self, state: &State) {
+    pub(crate) fn forget_departed(&mut self, state: &State) {
         if std::mem::replace(&mut self.map_version, state.map.version) == state.map.version {
             return;
         }

@@ -323,6 +323,29 @@ fn world_with_tasks_started_by_results(layout: Layout) -> Standalone {
     world
 }
 
+/// A simulated cluster once counted such tasks for good, since their context came back without them.
+#[test]
+fn a_shard_that_may_start_no_event_forgets_the_tasks_that_move_away() {
+    let mut world = world_of(|scope, _, _| {
+        assert!(scope.create_child("kind", "0"));
+        let Some(Reach::Here(child)) = scope.child("kind", "0") else { panic!("it is missing") };
+        child.call_here(CallKind::Returning, || _ = child.start_task(TRIED_TASK, &[]));
+    });
+    commit(&mut world, "order", 0);
+    let id = world.tries()[0].id.clone();
+    world.end_try(&id, TryEnding::GaveUp("it is refused".into()));
+    let counts = |world: &Standalone| Vec::from_iter(world.shards.iter().map(|shard| shard.engine.parked_tasks()));
+    assert_eq!(counts(&world), [1]);
+
+    let purpose = Purpose::Admin(Box::new(AdminOp::Move { to: COORDINATOR, why: String::new() }));
+    world.submit((purpose, None), &Caller::new("", Role::Operator), &id.task.context, "", args(&0));
+    world.turn(0);
+    world.shards[0].engine.handle_log_limits(LogLimits { may_start: false, ..LogLimits::NONE });
+    settle(&mut world);
+    world.advance(Duration::from_secs(1));
+    assert_eq!(counts(&world), [0, 1]);
+}
+
 /// Only results make room, so if they waited for it they could wait for ever.
 #[test]
 fn a_tasks_result_waits_for_no_room_on_any_shard() {
