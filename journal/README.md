@@ -649,6 +649,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [image-1: an image with the machine's memory passed for an intact disk](bugs/6e0c0c2c-image-1-an-image-with-memory.md)
 - [K10: a wrong page image would reach every replica](bugs/6e0c0c2c-k10-comparing-images.md)
 - [seeds-2: an old disk refused `loom lost` for a former member's sake](bugs/dd14cff1-seeds-2-an-old-disk-counts-a-former-member.md)
+- [seeds-3: a shard went on counting parked tasks that had left](bugs/d23c3c46-seeds-3-parked-tasks-that-are-counted-for-good.md)
 - [P146: a deleted context's name outlasts a short `--erase-within`](bugs/dd14cff1-p146-a-name-outlasts-its-context.md)
 - [K117: gossip still called a node lost after it had returned](bugs/6e0c0c2c-k117-lost-outlives-a-return.md)
 - [K29: a fork's wiped node made its namesake's disk look old](bugs/6e0c0c2c-k29-a-forks-wiped-node.md)

@@ -31,6 +31,7 @@ All the replica's tests passed with its first version, and no seed of the simula
 Seed 7000051136 is from the test in which every leader waits for its checkpoint, so the longer checkpoints are the likely cause, though no trace was read.
 In 141 a timer did not ring, which is no fault of the patch. Two clocks were a year ahead. Their nodes restarted with a third, and for 0.35 s those three heard no other, so they believed them. A timer that is set then is a year late, as the guarantees say.
 `a_timer_that_is_set_while_two_fast_clocks_outvote_a_third_is_late_by_their_error_and_not_lost` shows that without the patch. The simulator's faults allow two wrong clocks, and its check allows no late timer, so another seed can fail in this way.
+Seed 6500000035 with `--backups` failed with the first version, for [a bug of the engine](d23c3c46-seeds-3-parked-tasks-that-are-counted-for-good.md) that is now fixed.
 The patch is not merged, since waits of over 10 s would be the price for a fault that has never been seen. Its CPU was not measured. What is left to try is to compare each part while the later ones are being made.
 
 **Tests.** `a_wrong_image_reaches_no_page_store`, which is expected to fail, and passes with either attempt.
