@@ -16,5 +16,6 @@ The rollback guard knew only of replicas' flushes, so an image from just before 
 A rejoined keeper could first read all topics from a majority. But after a blackout all have rejoined, and none can tell which of them has lost something, so that needs a protocol of its own, or the records in the root shard's log.
 
 **Tests.** `tally_keeper_is_wiped`, `tally_keeper_is_rewound`, and the simulator's `keepers::`, in which `a_wiped_keeper_counts_only_once_it_has_the_bans_though_gossip_is_lost` is expected to fail.
+`a_rule_outlasts_a_loss_of_power_straight_after_its_answer_and_the_loss_of_the_node_that_took_it` read its list from rebooted keepers, which may have old disks. It now expects a refusal, declares the missing node lost, and then demands the same list.
 
 **Cost.** A ban or a rule takes one more flush. After most of the root shard's machines have rebooted, bans, rules and stored schemas get 503 until that shard has a leader again.

@@ -41,6 +41,9 @@ fn a_rule_outlasts_a_loss_of_power_straight_after_its_answer_and_the_loss_of_the
     (0..7).for_each(|node| stage.cluster.power_off(node));
     (0..7).filter(|&node| node != GATEWAY).for_each(|node| stage.cluster.start(node));
     stage.run_for(ms(3000))?;
+    // Until the root shard has a leader, nothing shows that the rebooted disks are not old.
+    assert_eq!(ask(&mut stage, FIRST, json!({}))?.0, 503);
+    stage.insist("lost", json!({"node": node_name(GATEWAY)}), |answer| answer.body["serving"] == true)?;
     assert_eq!(ask(&mut stage, FIRST, json!({}))?.1, json!({"rules": [pin(10), pin(11)]}));
     Ok(())
 }
