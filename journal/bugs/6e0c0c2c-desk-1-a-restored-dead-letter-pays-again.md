@@ -8,8 +8,12 @@
 
 **Cause.** `marked_within` in `crates/engine/src/run/restore/pending_work.rs` gives a `Replay` to timers, follow-ups and tasks, but none to dead letters. `apply_remedy` also drops a letter's `Replay` under `--even-if-applied`, even if its receiver is within the border.
 
-**Fix.** Not fixed yet.
+**Fix.** A restored letter gets a `Replay` like all other pending work, except in place where the address still has it, since then it was never retried. `--even-if-applied` drops the mark only for a receiver beyond the border. So the handler's tasks are parked, and its follow-ups to outsiders held.
 
-**Tests.** `desk_restored_letter_charges_again` and `desk_restored_letter_pays_again`, expected to fail.
+The manual also said to retry every marked letter that its receiver never had. That doubles what a letter carries if the restore has undone its sending. It now says how to tell those, and to discard them. The command does not tell them apart.
 
-**Cost.** None yet.
+**Still open.** If sender and receiver are restored in place one by one, the receiver is beyond the letter's border, and its handler runs unmarked. The receiver would have to remember its own restore's border. That was not tried, for lack of time.
+
+**Tests.** `desk_restored_letter_charges_again` and `desk_restored_letter_pays_again`, which failed before the fix. `desk_letter_between_restored_rooms` is expected to fail.
+
+**Cost.** A restored letter grows by its border's path and a few bytes. The tasks that its retry starts need an operator, even if it was never retried before.

@@ -1,7 +1,7 @@
 //! Keeps the work that a restore runs again from crossing the restore's *border*, beyond which it may have had its effects.
 //!
 //! The border is that of the subtree in a restore in place, and otherwise that of the world. All that a backup has pending gets a
-//! [`Replay`]: timers, and so visits, follow-ups, tasks and upgrades. A run that has one passes it on to all that it leaves pending.
+//! [`Replay`]: timers, and so visits, follow-ups, dead letters, tasks and upgrades. A run that has one passes it on to all that it leaves pending.
 //! What it sends across the border waits for an operator: follow-ups and facts as dead letters, and tasks parked.
 
 use loom_protocol::Path;

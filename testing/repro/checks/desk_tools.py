@@ -63,6 +63,32 @@ def desk_restored_letter_pays_again(control):
 
 
 @check
+def desk_letter_between_restored_rooms(control):
+    """A backup has a timer that sends an order to a second room, which sends 7 coins to a third. The first two are
+    deleted and restored one by one, and the order, which is held, is retried with --even-if-applied. The third must
+    have 7 coins. In the control the owner of the two is restored instead."""
+    with Upgradable("record_world") as world:
+        file, till = world.folder / "world", "/room:a/room:till"
+        open_world(world)
+        run(world, "/room:a", ["create", "room", "till", []])
+        run(world, SHOP, ["timer", "t", 3000, "order", [[PAY[0], till, "order", [PAY], *PAY[4:]]]])
+        world.must("backup", file)
+        require(not coins(world), "the backup came too late")
+        require(poll(lambda: coins(world), 30), "the payment did not arrive")
+        for room in ["/room:a"] if control else [till, SHOP]:
+            owner, name = room.rsplit("/room:", 1)
+            run(world, owner or "/", ["delete", "room", name])
+            world.must("restore", file, "--context", room, "--in-place")
+        require(poll(lambda: world.listed("dead-letters"), 30), "nothing was held")
+        for letter in world.listed("dead-letters"):
+            if letter["to"] == till:
+                world.must("dead-letters", "retry", letter["id"], "--even-if-applied")
+        poll(lambda: coins(world) > 7, 3)
+        got = coins(world)
+    return got == 7, f"one payment of 7 coins brought {got}"
+
+
+@check
 def desk_forgotten_node_brings_an_old_build(control):
     """A node is drained, stopped and forgotten. A deploy reaches every other node, and `loom upgrade` succeeds. The
     node starts again with its old build, which must be refused. In the control its directory has been emptied."""

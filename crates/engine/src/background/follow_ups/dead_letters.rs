@@ -140,6 +140,10 @@ struct Stored {
 }
 
 impl Stored {
+    fn encode(&self) -> Vec<u8> {
+        encode(&(self, self.pending.caller, &self.pending.ties)).into_vec()
+    }
+
     fn ties_of_earlier_release(&self) -> Ties {
         let mut ties = Ties::of_earlier_release(&self.pending.follow_up, None);
         // It found nobody at that time, so it is not for a context that had long been deleted.
@@ -254,8 +258,7 @@ impl DeadLetters {
         rejection.message.truncate(rejection.message.floor_char_boundary(most));
         rejection.fields = None;
         let why = why[..why.floor_char_boundary(most)].to_owned();
-        let (caller, ties) = (pending.caller, pending.ties.clone());
-        let stored = encode(&(Stored { pending, rejection, why, at_ms: core.now.unix_ms }, caller, ties));
+        let stored = Stored { pending, rejection, why, at_ms: core.now.unix_ms }.encode();
         self.write(&mut core.state, slot, number, Some(&stored));
     }
 
@@ -397,6 +400,17 @@ pub(crate) fn dead_letter_of(follow_up: &[u8]) -> Key {
 /// The [`DOUBT`] cell of the dead letter or the follow-up with this key.
 pub(crate) fn doubt_about(letter: &[u8]) -> Key {
     join(&[DOUBT, &split_key(letter).1.to_be_bytes()])
+}
+
+/// The cell of a dead letter that may have been retried, in a history that a restore has undone.
+pub(crate) fn marked_letter(cell: &[u8], replay: Box<Replay>) -> Option<Vec<u8>> {
+    let mut stored = parse(cell)?;
+    stored.pending.ties.replay = Replay::join(stored.pending.ties.replay.take(), Some(replay));
+    Some(stored.encode())
+}
+
+pub(crate) fn replay_of_letter(cell: &[u8]) -> Option<Box<Replay>> {
+    parse(cell)?.pending.ties.replay
 }
 
 fn share_key(caller: u64) -> Key {

@@ -183,6 +183,13 @@ impl Pending {
         self.restored_by(&Restore { extent: Extent::subtree(replay.root.clone()), ..Restore::default() })
     }
 
+    /// An operator says that its receiver, or else `to`, has not had it. Within the border that is true even of one that was
+    /// applied in the history that is undone, so there it keeps its mark. So it does if only its receiver's name is known.
+    pub(in crate::background) fn let_across_border(&mut self, to: Option<&Path>) {
+        let next = to.or(self.redirect.as_ref().map(|redirect| &redirect.to)).unwrap_or(&self.follow_up.to);
+        self.ties.replay.take_if(|replay| !replay.root.contains(next) && !next.as_str().starts_with(DIRECTORY_PREFIX));
+    }
+
     pub(crate) fn without_arguments(mut self) -> Self {
         self.follow_up.args.bytes = Vec::new();
         self

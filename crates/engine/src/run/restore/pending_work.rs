@@ -7,7 +7,8 @@ use loom_protocol::Path;
 use loom_protocol::backup::{self, Extent, Import, Restore};
 
 use crate::background::{
-    Pending, StoredTask, Timer, dead_letter_of, doubt_about, restored_forwarding, shares_after_write, time_of_deletion,
+    Pending, StoredTask, Timer, dead_letter_of, doubt_about, marked_letter, replay_of_letter, restored_forwarding,
+    shares_after_write, time_of_deletion,
 };
 use crate::replay::Replay;
 use crate::run::Run;
@@ -76,6 +77,13 @@ impl Run {
             let mut task = StoredTask::decode(cell);
             task.replay = Replay::join(task.replay, replay);
             Some(task.encode())
+        } else if key.starts_with(DEAD_LETTER) {
+            let cells = &self.state.pages[slot].cells;
+            // One that is still here has not been retried, unless a restore has brought it back.
+            let kept = cells.get(key).filter(|_| undone.is_in_place());
+            let is_untouched = kept.is_some() && cells.get(&doubt_about(key)).is_none();
+            let replay = self.replay_since_backup(undone).filter(|_| !is_untouched);
+            marked_letter(cell, Replay::join(kept.and_then(replay_of_letter), replay)?)
         } else {
             None
         }
@@ -110,7 +118,9 @@ impl Run {
         if cells.get(DORMANT).is_none() {
             return;
         }
-        let pending = [TIMER, TASK, FOLLOW_UP].into_iter().flat_map(|prefix| cells.scan(prefix));
+        self.doubt_later_dead_letters(slot, 0);
+        let cells = &self.state.pages[slot].cells;
+        let pending = [TIMER, TASK, FOLLOW_UP, DEAD_LETTER].into_iter().flat_map(|prefix| cells.scan(prefix));
         let pending = Vec::from_iter(pending.map(|(key, cell)| (key.to_vec(), cell.to_vec())));
         for (key, cell) in pending {
             if let Some(marked) = self.marked(slot, &key, &cell, undone) {
@@ -118,7 +128,6 @@ impl Run {
             }
         }
         self.mark_upgrade(slot, undone);
-        self.doubt_later_dead_letters(slot, 0);
     }
 
     pub(super) fn import_follow_up(&mut self, slot: Slot, key: &[u8], cell: &[u8], restore: &Restore) {
