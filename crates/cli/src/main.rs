@@ -214,7 +214,7 @@ async fn run(command: Command, cluster: &Connection, screen: Screen) -> Result<(
         Command::Token(args) => args.run(),
         Command::Backup(args) => backup::backup(args, cluster, screen).await,
         Command::Restore(args) => backup::restore(args, cluster, screen).await,
-        Command::Rescue(args) => backup::rescue(&args, screen),
+        Command::Rescue(args) => backup::rescue(&args, screen).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "loom", &mut script);

@@ -3,6 +3,9 @@
 use crate::refusal::too_large;
 use crate::{BadFrame, Call, ErrorCode, EventId, MAX_CALL_BYTES, Outcome, Refusal, Reply, json};
 
+/// A request for `/livez` may name a cluster in this header. A node of that cluster repeats it.
+pub const CLUSTER_HEADER: &str = "loom-cluster";
+
 /// Reads a request's body. `mint` is asked for an id if the body has none of `client`, `seq` and `at`.
 pub fn decode_http_call(body: &[u8], mint: impl FnOnce() -> EventId) -> Result<Call, Refusal> {
     match json::read_message(body) {

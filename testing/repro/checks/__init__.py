@@ -3,3 +3,5 @@
 import os
 
 os.environ["LOOM_RESTORE_IN_PLACE"] = "true"
+# Many keep a backup's own cluster running, to compare the two.
+os.environ["LOOM_RESTORE_AS_COPY"] = "true"

@@ -1,7 +1,9 @@
 """What no node can tell from its disk and its peers. Each docstring begins with the bug's id."""
 
+import os
 import shutil
 import signal
+from unittest import mock
 
 from checks.backup_common import offline
 from checks.restore_common import Game
@@ -24,18 +26,42 @@ def rescue_known_old_copy_passes_for_the_latest(control):
     return code == 4, f"the rescue ended with {code}"
 
 
+def both_confirm(stops, rescues=False, flags=()):
+    """Whether an old cluster confirms an event after a new one is made of its backup, or of a copy of its disk."""
+    with (
+        Game(flags=flags) as old,
+        Game(founded=False) as new,
+        mock.patch.dict(os.environ, LOOM_RESTORE_AS_COPY="false"),
+    ):
+        town, file = old.town("east", "a"), old.folder / "world"
+        if rescues:
+            old.stop_all()
+            shutil.copytree(old.data(0), old.folder / "copy")
+            old.start_all()
+            old.await_health()
+        else:
+            old.must("backup", file)
+        if stops:
+            old.stop_all()
+        code, said = offline("rescue", file, old.folder / "copy") if rescues else (0, "")
+        restored, said = (False, said) if code else new.restore(file)
+        require(restored or (not stops and "has not been stopped" in said), said)
+        return all(is_ok(it.call(town, "donate", limit=3)) for it in (new, old))
+
+
 @check
 def rescue_known_old_nodes_go_on(control):
-    """K6. A backup is restored into new nodes, while the old ones run. They must confirm no further event. In the
-    control they are stopped."""
-    with Game() as old, Game(founded=False) as new:
-        town = old.town("east", "a")
-        old.must("backup", old.folder / "world")
-        if control:
-            old.stop_all()
-        require(*new.restore(old.folder / "world"))
-        reply = old.call(town, "donate", limit=3)
-    return not is_ok(reply), f"the old nodes confirmed {int(is_ok(reply))} events"
+    """K6. A backup or a rescue is restored into new nodes, while the old ones run. Only one of the clusters may confirm
+    further events. In the control they are stopped, and the restore must succeed."""
+    both = [both_confirm(control, rescues) for rescues in (False, True)]
+    return not any(both), f"whether both clusters confirmed events, after a backup and after a rescue: {both}"
+
+
+@check
+def rescue_known_old_nodes_out_of_reach(control):
+    """K6. The same with a backup, where the command has no way to reach the old nodes."""
+    both = both_confirm(control, flags=["--public-address", "none"])
+    return not both, f"whether both clusters confirmed events: {both}"
 
 
 @check

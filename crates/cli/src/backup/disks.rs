@@ -14,15 +14,18 @@ use loom_units::{Moment, NodeId, ShardId};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 
+use super::old_nodes;
+
 /// What is left of one cluster.
 pub(super) struct Disks {
-    /// Its id, unless no directory has that.
-    pub(super) cluster: Option<u64>,
+    cluster: Option<u64>,
     pub(super) directories: Vec<Directory>,
     /// None for a shard of which every replica is unusable.
     pub(super) shards: BTreeMap<ShardId, Option<BestReplica>>,
     /// The latest of all that the nodes had saved of their gossip.
     pub(super) remembered: loom_cluster::Directory,
+    /// Where to ask whether its nodes still run. Those of an earlier release would not say.
+    pub(super) addresses: Vec<String>,
     /// They keep nodes from starting meanwhile.
     _locked: Vec<(usize, StoppedDirectory)>,
 }
@@ -89,7 +92,15 @@ impl Disks {
         for record in opened.iter().filter_map(|(_, stopped)| saved_records(stopped.metadata.as_ref()?)).flatten() {
             remembered.merge(Moment::default(), record);
         }
-        Ok(Self { cluster, directories, shards, remembered, _locked: opened })
+        let would_say = opened.iter().any(|(place, _)| !StoppedDirectory::has_earlier_format(&paths[*place]));
+        let addresses =
+            old_nodes::addresses(remembered.nodes().filter(|_| would_say).map(|(_, it)| &it.client_address));
+        Ok(Self { cluster, directories, shards, remembered, addresses, _locked: opened })
+    }
+
+    /// The cluster's id, unless no directory has that.
+    pub(super) fn id(&self) -> Option<String> {
+        self.cluster.map(|cluster| format!("{cluster:016x}"))
     }
 
     /// The stored schemas with which the nodes last ran, of those that were up or had a replica.

@@ -45,6 +45,9 @@ pub(super) struct Header {
     /// The id of that cluster's root shard, which its forks have too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) root_shard: Option<String>,
+    /// The client addresses of that cluster's nodes, if it is of the whole world.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) nodes: Vec<String>,
     /// Whether its contexts are known to have had shared tables to read.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(super) has_tables: bool,
@@ -295,6 +298,7 @@ mod tests {
 
     fn file(chunks: &[&str]) -> Vec<u8> {
         let header = Header {
+            nodes: Vec::new(),
             has_tables: false,
             sources: Vec::new(),
             root_shard: None,

@@ -6,7 +6,7 @@ use loom_protocol::Stamp;
 use serde::Deserialize;
 
 use super::file::Header;
-use super::mixing;
+use super::{mixing, old_nodes};
 
 /// All of it is empty in a node that is in no cluster.
 #[derive(Default, Deserialize)]
@@ -15,6 +15,13 @@ pub(super) struct Kinship {
     pub(super) cluster: Option<String>,
     pub(super) root_shard: Option<String>,
     shards: Vec<Shard>,
+    nodes: Vec<Node>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Node {
+    address: String,
 }
 
 #[derive(Deserialize)]
@@ -25,6 +32,10 @@ struct Shard {
 impl Kinship {
     pub(super) async fn of(operator: &Operator) -> Result<Self> {
         Ok(operator.get("status", &[]).await?)
+    }
+
+    pub(super) fn addresses(&self) -> Vec<String> {
+        old_nodes::addresses(self.nodes.iter().map(|node| &node.address))
     }
 
     pub(super) fn shares_history_with(&self, header: &Header) -> bool {

@@ -16,6 +16,7 @@ mod inspect;
 mod keepers;
 mod kinship;
 mod mixing;
+mod old_nodes;
 mod owners;
 mod place;
 mod rescue;

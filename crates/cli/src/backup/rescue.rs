@@ -18,7 +18,7 @@ use serde_json::json;
 use super::destination::Destination;
 use super::disks::{Directory, Disks};
 use super::file::{Header, Totals, Writer};
-use super::{bans, summary};
+use super::{bans, old_nodes, summary};
 use crate::screen::Screen;
 
 #[derive(Args)]
@@ -35,6 +35,9 @@ pub(crate) struct RescueArgs {
     /// Replace the file if it exists, once the new one is whole
     #[arg(long)]
     force: bool,
+    /// Go on although nodes of the cluster still run, since the backup is not to replace it
+    #[arg(long, env = "LOOM_RESTORE_AS_COPY", value_parser = clap::builder::BoolishValueParser::new())]
+    as_copy: bool,
 }
 
 const STEPS: &str = "\
@@ -60,7 +63,7 @@ impl fmt::Display for NotProvenWhole {
 
 impl std::error::Error for NotProvenWhole {}
 
-pub(crate) fn rescue(args: &RescueArgs, screen: Screen) -> Result<()> {
+pub(crate) async fn rescue(args: &RescueArgs, screen: Screen) -> Result<()> {
     let scratch = std::env::temp_dir();
     check_outside(&args.file, &args.directories)?;
     check_outside(&scratch.join("scratch"), &args.directories).context("TMPDIR must name another folder")?;
@@ -73,6 +76,10 @@ pub(crate) fn rescue(args: &RescueArgs, screen: Screen) -> Result<()> {
     let found = BTreeMap::from_iter(found);
     if found.is_empty() {
         bail!("nothing is left to rescue:\n{}", Vec::from_iter(disks.directories.iter().flat_map(remarks)).join("\n"));
+    }
+    if !args.as_copy {
+        bar.set_message("Looking for nodes that still run");
+        old_nodes::check_stopped(disks.id().as_deref(), &disks.addresses).await?;
     }
     bar.set_message("Putting the world together");
     let open = |shard| disks.pages(shard);
@@ -125,7 +132,8 @@ fn header(rescue: &Rescue<'_>, disks: &Disks) -> Result<Header> {
         has_tables: false,
         sources: Vec::new(),
         root_shard: disks.remembered.root_shard().map(|shard| format!("{:016x}", shard.0)),
-        cluster: disks.cluster.map(|cluster| format!("{cluster:016x}")),
+        cluster: disks.id(),
+        nodes: disks.addresses.clone(),
     })
 }
 

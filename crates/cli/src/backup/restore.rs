@@ -27,7 +27,7 @@ use super::selection::{self, Selection};
 use super::series::parse_time;
 use super::side_by_side::{After, send_all};
 use super::spreading::{self, Room};
-use super::{bans, call, doubles, fit, founding, homes, mixing, once_settled, owners, summary};
+use super::{bans, call, doubles, fit, founding, homes, mixing, old_nodes, once_settled, owners, summary};
 use crate::connection::Connection;
 use crate::dead_letters;
 use crate::screen::Screen;
@@ -67,6 +67,9 @@ pub(crate) struct RestoreArgs {
     /// Agree only that a restore in place doubles or loses what clients' events have paid across the subtree's border
     #[arg(long, env = "LOOM_RESTORE_IN_PLACE", value_parser = clap::builder::BoolishValueParser::new())]
     in_place: bool,
+    /// Restore a whole world although the cluster that it is from still runs, as for testing
+    #[arg(long, env = "LOOM_RESTORE_AS_COPY", value_parser = clap::builder::BoolishValueParser::new())]
+    as_copy: bool,
     /// If the restore founds the cluster: how many machines may be lost at once
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(..=2))]
     tolerate: u8,
@@ -127,6 +130,9 @@ async fn load(
     let is_whole_world = header.extent().has_every_context();
     let check_build = |build: &Build| if args.force_schema { Ok(()) } else { fit::check(build, selection) };
     if is_whole_world {
+        if !args.as_copy && !Kinship::of(operator).await?.has_taken(header) {
+            old_nodes::check_stopped(header.cluster.as_deref(), &header.nodes).await?;
+        }
         bans::vet(operator, &selection.bans).await?;
         founding::found(operator, args.tolerate, header.layout, check_build).await?;
     }

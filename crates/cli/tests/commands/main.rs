@@ -127,6 +127,8 @@ fn main() -> ExitCode {
         forks::a_copy_of_a_fork_needs_another_label,
         forks::a_mistyped_label_can_be_corrected,
         founding::a_restore_founds_a_cluster_that_serves_nobody_until_it_ends,
+        founding::a_node_confirms_its_cluster_from_the_first_moment_and_names_it_to_nobody,
+        founding::a_restore_founds_nothing_until_the_old_nodes_are_stopped,
         founding::a_restore_closes_a_cluster_that_init_has_founded_unless_it_is_refused,
         insight::the_context_with_a_few_slow_events_comes_first_and_each_event_is_counted,
         insight::a_context_near_a_limit_is_named_and_a_short_inspection_says_so,

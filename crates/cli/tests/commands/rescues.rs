@@ -410,6 +410,8 @@ pub(crate) fn a_foreign_running_damaged_or_missing_directory_is_named_and_the_re
     // A running node changes its own directory.
     let file = format!("{}/world.backup", other.folder().display());
     shell.ends_with(1, &format!("rescue {file} {}", all[4].display()), "a node is running on it");
+    let (code, said) = shell.run_with(&format!("rescue {file} {}", list(&all)), &[("LOOM_RESTORE_AS_COPY", "false")]);
+    assert!(code == 1 && said.contains(&format!("at {} answers", cluster.address(4))), "{said}");
     shell.says(&format!("rescue {file} {}", list(&all)), "a node is running on it");
     shell.ends_with(1, &format!("rescue {file} {}", list(&all)), "add --force");
     shell.ends_with(1, &format!("rescue {}/pages/x {}", all[0].display(), list(&all)), "is not to be changed");

@@ -21,7 +21,8 @@ impl Shell {
 
     pub(crate) fn run_with(&self, arguments: &str, variables: &[(&str, &str)]) -> (i32, String) {
         let mut command = Command::new(env!("CARGO_BIN_EXE_loom"));
-        command.env_clear().envs(variables.iter().copied());
+        // Many tests keep a backup's own cluster running, to compare the two.
+        command.env_clear().env("LOOM_RESTORE_AS_COPY", "true").envs(variables.iter().copied());
         let output = command.args(arguments.split(' ')).env("LOOM_ADDRESS", &self.0).output().unwrap();
         (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
     }

@@ -34,6 +34,8 @@ pub(crate) struct ClusterSetting {
     lacks_id: AtomicBool,
     /// What the operator should do about that, and whether players are turned away until then.
     advice: Mutex<Option<(String, bool)>>,
+    /// That of the data directory, when the node started.
+    of_data: OnceLock<ClusterId>,
     joined: OnceLock<ClusterId>,
     /// Says so, if the file has come to name another cluster than that, or can't be read.
     contradiction: Mutex<Option<String>>,
@@ -53,7 +55,7 @@ impl ClusterSetting {
         };
         let given =
             flag.map(|it| it.trim().parse()).transpose().map_err(|why| anyhow!("--cluster is malformed: {why}"))?;
-        let (lacks_id, advice, joined, contradiction) = Default::default();
+        let (lacks_id, advice, of_data, joined, contradiction) = Default::default();
         Ok(Self {
             given: given.or(in_file),
             has_flag: given.is_some(),
@@ -61,6 +63,7 @@ impl ClusterSetting {
             files,
             lacks_id,
             advice,
+            of_data,
             joined,
             contradiction,
         })
@@ -92,9 +95,22 @@ impl ClusterSetting {
                 note.display()
             );
         }
+        if let Some(found) = of_data {
+            self.of_data.get_or_init(|| found);
+        }
         let id = self.given.or(noted);
         self.lacks_id.store(self.files.is_some() && id.is_none(), Relaxed);
         Ok(id)
+    }
+
+    /// Told before the node serves that cluster's players.
+    pub(crate) fn note_joined(&self, cluster: ClusterId) {
+        self.joined.get_or_init(|| cluster);
+    }
+
+    /// The cluster whose events this node may confirm, now or as soon as it has started.
+    pub(crate) fn member_of(&self) -> Option<ClusterId> {
+        self.joined.get().or(self.of_data.get()).copied()
     }
 
     /// Fails if the operator's file can't be read. It may be meant to name a cluster, so the node must then found none.
@@ -152,7 +168,6 @@ pub(crate) async fn watch(setting: &ClusterSetting, bind: impl Fn(ClusterId)) {
 /// The node has joined `cluster`. If its settings lack that id, this notes it, or else asks for it and waits.
 /// Returns once they have it.
 pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, is_needed: bool) {
-    setting.joined.get_or_init(|| cluster);
     let Some([file, note]) = setting.files.clone().filter(|_| setting.lacks_id()) else { return };
     let remedy = format!("give every node --cluster {cluster}, or write {cluster} into {}", file.display());
     // The file may have come just as this cluster was founded by mistake.

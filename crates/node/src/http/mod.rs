@@ -283,7 +283,9 @@ impl Visit {
                 Ok(respond(200, JSON, node.application.schema()))
             }
             (Method::GET | Method::HEAD, "/healthz") => check(probes::serving(node)),
-            (Method::GET | Method::HEAD, "/livez") => check(probes::alive(node)),
+            (Method::GET | Method::HEAD, "/livez") => {
+                check(probes::alive(node)).map(|it| probes::confirm_cluster(node, &request, it))
+            }
             (Method::GET | Method::HEAD, "/caughtupz") => check(probes::caught_up(node)),
             (Method::GET | Method::HEAD, "/readyz") => check(probes::ready(node)),
             (Method::GET, "/metrics") => {

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use super::{Response, respond};
+use loom_protocol::CLUSTER_HEADER;
+
+use super::{Request, Response, respond};
 use crate::node::Node;
 use crate::os::clock;
 
@@ -20,6 +22,16 @@ pub(super) fn answer(verdict: Verdict) -> Response {
         Ok(()) => respond(200, "text/plain", "ok\n"),
         Err(why) => respond(503, "text/plain", format!("{why}\n")),
     }
+}
+
+/// Confirms the cluster that the request names, if it is the node's. So a stranger learns no id.
+pub(super) fn confirm_cluster(node: &Node, request: &Request, mut response: Response) -> Response {
+    if let Some((named, own)) = request.headers().get(CLUSTER_HEADER).zip(node.config.cluster.member_of())
+        && *named == own.to_string()
+    {
+        response.headers_mut().insert(CLUSTER_HEADER, named.clone());
+    }
+    response
 }
 
 /// `/livez` fails only for what a restart may mend.
