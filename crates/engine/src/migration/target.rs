@@ -40,6 +40,9 @@ const QUERY_EVERY: Duration = Duration::from_millis(100);
 pub(crate) struct IncomingMoves {
     moves: BTreeMap<AttemptId, IncomingMove>,
     pace: Pace,
+    /// How many have brought dead letters in this term, and how many tasks.
+    with_dead_letters: u64,
+    with_tasks: u64,
 }
 
 struct IncomingMove {
@@ -95,7 +98,7 @@ fn barrier(owner: AttemptId, subtree: &Subtree) -> Barrier {
 
 impl IncomingMoves {
     pub(crate) fn load(core: &mut Core) -> Result<Self, Damaged> {
-        let mut moves = Self { moves: BTreeMap::new(), pace: Pace::default() };
+        let mut moves = Self { moves: BTreeMap::new(), pace: Pace::default(), with_dead_letters: 0, with_tasks: 0 };
         for (key, value) in read_table(&*core.state.committed, INCOMING_MOVES_PAGE)?.scan(&[]) {
             let (attempt, (subtree, seal)): (AttemptId, (Subtree, Seal)) = (decode(key)?, decode(value)?);
             core.state.barriers.push(barrier(attempt, &subtree));
@@ -106,6 +109,23 @@ impl IncomingMoves {
 
     pub(crate) fn is_empty(&self) -> bool {
         self.moves.is_empty()
+    }
+
+    /// How many moves have brought dead letters. None while a source may have given up some of `subtree` that are not here yet.
+    pub(crate) fn count_with_dead_letters(&self, subtree: &Path) -> Option<u64> {
+        let is_due = self.sealed_in(subtree).any(|(_, seal)| seal.dead_letters > 0);
+        (!is_due).then_some(self.with_dead_letters)
+    }
+
+    /// The same for tasks.
+    pub(crate) fn count_with_tasks(&self, subtree: &Path, background: &Background) -> Option<u64> {
+        let is_due = self.sealed_in(subtree).any(|(moved, _)| background.tasks.are_arriving_in(moved));
+        (!is_due).then_some(self.with_tasks)
+    }
+
+    fn sealed_in(&self, subtree: &Path) -> impl Iterator<Item = (&Subtree, &Seal)> {
+        let overlapping = self.moves.values().filter(|incoming| incoming.subtree.overlaps(subtree));
+        overlapping.filter_map(|incoming| Some((&incoming.subtree, incoming.seal.as_ref()?)))
     }
 
     fn add(
@@ -328,6 +348,8 @@ impl IncomingMoves {
         state.expiry.merge(seal.expiry);
         state.totals.contexts += seal.contexts;
         background.dead_letters.change(0, seal.dead_letters, &mut state.log);
+        self.with_dead_letters += u64::from(seal.dead_letters > 0);
+        self.with_tasks += u64::from(background.tasks.are_arriving_in(&subtree));
         for (account, bytes) in &seal.charges {
             state.change_balance(account, 0, *bytes);
         }

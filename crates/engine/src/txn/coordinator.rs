@@ -77,6 +77,12 @@ impl Coordinator {
         self.decisions.is_empty()
     }
 
+    /// Whether a target may not know yet that a move brings it dead letters, since the decision has the last seal.
+    pub(crate) fn is_handing_over_dead_letters(&self) -> bool {
+        let mut seals = self.decisions.values().filter_map(|decision| decision.remainder.as_ref()?.seal.as_ref());
+        seals.any(|seal| seal.dead_letters > 0)
+    }
+
     /// Commits an event that relies on `intents`. The other `involved` shards are told to drop what they have of it.
     pub(crate) fn commit(
         &mut self,

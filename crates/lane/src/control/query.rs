@@ -2,11 +2,12 @@
 //! fleeting to gossip. The asking node scatters one to every lane, and gathers the rows that they send back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use loom_cluster::{Directory, Heat, NodeRecord};
 use loom_engine::{DeadLetter, ParkedTask, Route};
 use loom_protocol::Path;
-use loom_units::{LaneKey, NodeId, ShardId};
+use loom_units::{LaneKey, Moment, NodeId, ShardId};
 use serde_json::{Value, json};
 
 use super::{Effect, rounded, top};
@@ -20,6 +21,7 @@ pub(super) const MAX_TREE: usize = 100_000;
 pub(super) const MAX_HISTORY: usize = 10_000;
 /// A search that may have missed its context is made so often at most.
 const MAX_ROUNDS: u8 = 3;
+const REPEAT_LISTING_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct ClusterQuery {
@@ -30,6 +32,10 @@ pub(super) struct ClusterQuery {
     /// The shards that may own something.
     shards: BTreeSet<ShardId>,
     rounds: u8,
+    /// Until when a listing may be repeated, and its last round, which this one is to bear out.
+    unproven: Option<(Moment, Vec<(NodeId, Row)>)>,
+    /// Whether `rows` are such a round.
+    is_borne_out: bool,
 }
 
 /// The report is written on another thread, which has no directory.
@@ -59,7 +65,7 @@ impl ClusterQuery {
         effects.extend(awaited.iter().map(ask));
         let names = directory.nodes().map(|(id, node)| (id, node.name.clone())).collect();
         let shards = directory.shards().filter(|shard| shard.is_founded()).map(|shard| shard.id).collect();
-        Self { question, awaited, rows: Vec::new(), names, shards, rounds: 1 }
+        Self { question, awaited, rows: Vec::new(), names, shards, rounds: 1, unproven: None, is_borne_out: false }
     }
 
     /// Begins a search anew if it has found nothing, while a context of that name or a subtree was on the move.
@@ -74,6 +80,45 @@ impl ClusterQuery {
             *self =
                 Self { rounds: self.rounds + 1, ..Self::begin(task_id, self.question.clone(), up, directory, effects) };
         }
+    }
+
+    /// Shards list at different moments, so a round misses what leaves one before it lists, and reaches the other after that has.
+    /// Rounds are therefore repeated until the next finds that no move has brought anything, or is about to.
+    /// To be called when a round has ended. Returns whether another has begun.
+    pub(super) fn repeat_until_borne_out(
+        &mut self,
+        now: Moment,
+        task_id: TaskId,
+        directory: &Directory,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        if !matches!(self.question, Question::DeadLetters { .. } | Question::ParkedTasks { .. }) {
+            return false;
+        }
+        let listed = moves_by_shard(&self.rows);
+        let lacks_none = self.shards.iter().all(|shard| listed.contains_key(shard));
+        let repeat_until = match self.unproven.take() {
+            Some((_, earlier))
+                if lacks_none && listed.values().all(Option::is_some) && listed == moves_by_shard(&earlier) =>
+            {
+                (self.rows, self.is_borne_out) = (earlier, true);
+                return false;
+            }
+            Some((until, _)) if now < until => until,
+            None if lacks_none => now + REPEAT_LISTING_FOR,
+            _ => return false,
+        };
+        let unproven = Some((repeat_until, std::mem::take(&mut self.rows)));
+        let up = directory.nodes().filter(|(_, node)| node.is_up());
+        *self = Self { unproven, ..Self::begin(task_id, self.question.clone(), up, directory, effects) };
+        true
+    }
+
+    /// The shards whose part of a listing may lack something.
+    fn shards_in_doubt(&self) -> BTreeSet<ShardId> {
+        let listed = moves_by_shard(&self.rows);
+        let silent = BTreeSet::from_iter(self.shards.iter().copied().filter(|shard| !listed.contains_key(shard)));
+        if self.is_borne_out || !silent.is_empty() { silent } else { self.shards.clone() }
     }
 
     /// A context that was seen at several paths has only the last.
@@ -183,7 +228,7 @@ impl ClusterQuery {
 
     fn dead_letters(&self, limit: usize) -> Value {
         let listings = self.rows.iter().filter_map(|(_, row)| match row {
-            Row::DeadLetters { shard, listing } => Some((*shard, &listing.letters[..], listing.stopped_at.as_ref())),
+            Row::DeadLetters { listing, .. } => Some((&listing.letters[..], listing.stopped_at.as_ref())),
             _ => None,
         });
         self.merge("dead_letters", listings, limit, |letter| &letter.id, DeadLetter::to_json)
@@ -191,11 +236,11 @@ impl ClusterQuery {
 
     fn parked_tasks(&self, limit: usize) -> Value {
         let listings = self.rows.iter().filter_map(|(_, row)| match row {
-            Row::ParkedTasks { shard, listing } => Some((*shard, listing)),
+            Row::ParkedTasks { listing, .. } => Some(listing),
             _ => None,
         });
-        let arrivals = listings.clone().try_fold(0_u64, |sum, (_, listing)| Some(sum.wrapping_add(listing.arrivals?)));
-        let listings = listings.map(|(shard, listing)| (shard, &listing.tasks[..], listing.stopped_at.as_ref()));
+        let arrivals = listings.clone().try_fold(0_u64, |sum, listing| Some(sum.wrapping_add(listing.arrivals?)));
+        let listings = listings.map(|listing| (&listing.tasks[..], listing.stopped_at.as_ref()));
         let mut report = self.merge("tasks", listings, limit, |task| &task.id, ParkedTask::to_json);
         report["arrivals"] = json!(arrivals.map(|sum| format!("{sum:016x}")));
         report
@@ -205,15 +250,14 @@ impl ClusterQuery {
     fn merge<'a, T: 'a, Id: Ord + ToString + 'a>(
         &self,
         name: &str,
-        listings: impl Iterator<Item = (ShardId, &'a [T], Option<&'a Id>)>,
+        listings: impl Iterator<Item = (&'a [T], Option<&'a Id>)>,
         limit: usize,
         id_of: fn(&T) -> &Id,
         to_json: fn(&T) -> Value,
     ) -> Value {
-        let (mut items, mut silent) = (BTreeMap::new(), self.shards.clone());
+        let mut items = BTreeMap::new();
         let mut next: Option<&Id> = None;
-        for (shard, listed, stopped_at) in listings {
-            silent.remove(&shard);
+        for (listed, stopped_at) in listings {
             items.extend(listed.iter().map(|item| (id_of(item), item)));
             next = next.into_iter().chain(stopped_at).min();
         }
@@ -225,7 +269,7 @@ impl ClusterQuery {
         json!({
             name: items.into_iter().map(to_json).collect::<Vec<_>>(),
             "next": next.map(ToString::to_string),
-            "missing_shards": shard_names(&silent),
+            "missing_shards": shard_names(&self.shards_in_doubt()),
         })
     }
 
@@ -362,6 +406,15 @@ pub(super) fn rows_of_others<'a>(
     given.map(|route| Row::Elsewhere { context: route.prefix.to_string(), shard: route.shard }).collect()
 }
 
+/// What each shard that has listed says of moves.
+fn moves_by_shard(rows: &[(NodeId, Row)]) -> BTreeMap<ShardId, Option<u64>> {
+    let of_row = |(_, row): &(NodeId, Row)| match *row {
+        Row::DeadLetters { shard, moves, .. } | Row::ParkedTasks { shard, moves, .. } => Some((shard, moves)),
+        _ => None,
+    };
+    rows.iter().filter_map(of_row).collect()
+}
+
 fn shard_names(shards: &BTreeSet<ShardId>) -> Vec<String> {
     shards.iter().map(|shard| format!("{:016x}", shard.0)).collect()
 }
@@ -394,6 +447,8 @@ mod tests {
         let query = ClusterQuery {
             question: Question::Moves { limit: 1 },
             rounds: 1,
+            unproven: None,
+            is_borne_out: false,
             awaited: BTreeSet::new(),
             shards: BTreeSet::new(),
             rows: rows.into_iter().flatten().collect(),

@@ -200,12 +200,15 @@ pub(crate) enum Row {
     DeadLetters {
         shard: ShardId,
         listing: DeadLetterListing,
+        /// See [`loom_engine::Engine::moves_of_dead_letters`].
+        moves: Option<u64>,
     },
     Why(Box<LaneReport>),
     /// From each shard that the lane leads and that has found all its tasks, even if none is parked.
     ParkedTasks {
         shard: ShardId,
         listing: TaskListing,
+        moves: Option<u64>,
     },
     /// The lane's replica of this shard keeps the backup's cut.
     Cut(ShardId),

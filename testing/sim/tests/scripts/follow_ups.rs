@@ -7,7 +7,7 @@ use loom_sim::{Packet, Shape, Simulation, Violation};
 use loom_test_apps::caravan::{Diary, Fallback};
 use serde_json::{Value, json};
 
-use crate::stage::{SPARE, Script, Verdict, WORLD, carries, committed, ms, path};
+use crate::stage::{SPARE, Script, Verdict, WORLD, carries, committed, found_across_a_failover, list_amid_moves, ms, path};
 
 type Stage = Simulation<Caravan>;
 
@@ -172,6 +172,32 @@ fn dead_letters_outlast_a_move_and_a_failover_and_are_retried_once() -> Verdict 
     assert_eq!(remedy(&mut stage, "dead-letters/retry", json!({"ids": ids}))?, 0);
     stage.finish()?;
     assert_eq!(received(&mut stage, NEW)?, Vec::from_iter(0..120));
+    Ok(())
+}
+
+fn stage_with_dead_letters(count: u64) -> Result<Stage, Violation> {
+    let mut stage = stage()?;
+    act(&mut stage, CaravanEvent::Rest(OLD, true))?;
+    write(&mut stage, OLD, 0, count, Fallback::Nothing)?;
+    stage.insist("status", json!({}), |answer| answer.body["dead_letters"] == count)?;
+    Ok(stage)
+}
+
+#[test]
+fn a_listing_lacks_no_dead_letter_that_is_being_moved() -> Verdict {
+    let mut stage = stage_with_dead_letters(3)?;
+    list_amid_moves(&mut stage, ("dead-letters", "dead_letters"), (&path("/camp:2"), SENDERS_CAMP), 3)?;
+    stage.finish()
+}
+
+#[test]
+fn a_retry_that_the_node_repeats_counts_the_dead_letters_that_it_has_sent() -> Verdict {
+    let mut stage = stage_with_dead_letters(3)?;
+    act(&mut stage, CaravanEvent::Rest(OLD, false))?;
+    let ids: Vec<Value> = stage.dead_letters()?.iter().map(|letter| letter["id"].clone()).collect();
+    assert_eq!(found_across_a_failover(&mut stage, SENDERS_CAMP, "dead-letters/retry", json!({"ids": ids}))?, 3);
+    stage.finish()?;
+    assert_eq!(received(&mut stage, OLD)?, [0, 1, 2]);
     Ok(())
 }
 

@@ -7,6 +7,7 @@ use emberfall_check::{Event, Name, Room, Scope};
 use loom_protocol::{Outcome, Path, Stamp};
 use loom_sim::workloads::{Emberfall, Workload};
 use loom_sim::{EventHandle, Packet, Shape, Simulation, Violation};
+use serde_json::{Value, json};
 
 pub(crate) type Stage = Simulation<Emberfall>;
 pub(crate) type Verdict = Result<(), Violation>;
@@ -161,4 +162,59 @@ impl<W: Workload> Script<W> for Simulation<W> {
         let held = self.cluster.stop_holding();
         self.cluster.release(held);
     }
+}
+
+/// Lists while `subtree` goes from `source` to [`SPARE`], and expects `count` items of any listing that claims to be whole.
+/// First the target hears of the decision late. Then the subtree goes back, between the listings of the two shards.
+pub(crate) fn list_amid_moves<W: Workload>(
+    stage: &mut Simulation<W>,
+    (endpoint, field): (&'static str, &str),
+    (subtree, source): (&Path, usize),
+    count: usize,
+) -> Verdict {
+    let list = |stage: &mut Simulation<W>| {
+        let listing = stage.ask(GATEWAY, endpoint, json!({"limit": 1000}));
+        stage.run_for(ms(50)).map(|()| listing)
+    };
+    let judge = |stage: &mut Simulation<W>, listing| {
+        stage.release_all();
+        stage.run_until("the listing", |stage| stage.answer(listing).is_some())?;
+        let body = &stage.answer(listing).unwrap().body;
+        assert!(body[field].as_array().unwrap().len() == count || body["missing_shards"] != json!([]), "{body}");
+        stage.run_for(ms(1000))
+    };
+    let begin_move = |stage: &mut Simulation<W>, to: usize| {
+        stage.ask(WORLD, "move", json!({"context": subtree, "node": format!("n{to}")}))
+    };
+
+    stage.cluster.hold(|packet| packet.to == SPARE && carries!(packet, BetweenShards::Resolve(_)));
+    begin_move(stage, SPARE);
+    stage.await_held()?;
+    let listing = list(stage)?;
+    judge(stage, listing)?;
+
+    stage.cluster.hold(|packet| packet.from == GATEWAY && packet.to == SPARE);
+    let listing = list(stage)?;
+    let moved = begin_move(stage, source);
+    stage.run_until("the move", |stage| stage.answer(moved).is_some())?;
+    assert!(stage.answer(moved).unwrap().status == 200 && stage.answer(listing).is_none());
+    judge(stage, listing)
+}
+
+/// Has [`GATEWAY`] make a request whose first answer is lost along with `leader`, and returns what that says was found.
+pub(crate) fn found_across_a_failover<W: Workload>(
+    stage: &mut Simulation<W>,
+    leader: usize,
+    endpoint: &'static str,
+    arguments: Value,
+) -> Result<Value, Violation> {
+    stage.cluster.hold(move |packet| packet.from == leader && carries!(packet, ToGateway::Response(..)));
+    let request = stage.ask(GATEWAY, endpoint, arguments);
+    stage.await_held()?;
+    stage.cluster.kill(leader);
+    stage.cluster.stop_holding();
+    stage.run_until("the answer", |stage| stage.answer(request).is_some())?;
+    let answer = stage.answer(request).unwrap();
+    assert_eq!(answer.status, 200, "{}", answer.body);
+    Ok(answer.body["found"].clone())
 }

@@ -4,7 +4,7 @@ use loom_sim::workloads::{Arcade, ArcadeEvent, Gamer, Provider};
 use loom_sim::{Shape, Simulation, Violation};
 use serde_json::{Value, json};
 
-use crate::stage::{Script, Verdict, committed, ms};
+use crate::stage::{Script, Verdict, committed, found_across_a_failover, list_amid_moves, ms};
 
 type Stage = Simulation<Arcade>;
 
@@ -97,6 +97,31 @@ fn parked_tasks_outlast_a_move_and_a_failover_and_are_retried_once() -> Verdict 
     }
     stage.finish()?;
     assert_eq!(credits(&mut stage)?, 120);
+    Ok(())
+}
+
+fn stage_with_parked_tasks(count: u64) -> Result<Stage, Violation> {
+    let mut stage = stage(Provider::Down)?;
+    commit(&mut stage, ArcadeEvent::Buy(ADA, (1..=count).collect()))?;
+    stage.insist("status", json!({}), |answer| answer.body["parked_tasks"] == count)?;
+    Ok(stage)
+}
+
+#[test]
+fn a_listing_lacks_no_parked_task_that_is_being_moved() -> Verdict {
+    let mut stage = stage_with_parked_tasks(3)?;
+    list_amid_moves(&mut stage, ("tasks", "tasks"), (&ADA.path().parent().unwrap(), HALL), 3)?;
+    stage.finish()
+}
+
+#[test]
+fn a_retry_that_the_node_repeats_counts_the_tasks_that_it_has_let_go_on() -> Verdict {
+    let mut stage = stage_with_parked_tasks(3)?;
+    stage.cluster.provider = Provider::Steady(ms(1));
+    let ids: Vec<Value> = stage.parked_tasks()?.iter().map(|task| task["id"].clone()).collect();
+    assert_eq!(found_across_a_failover(&mut stage, HALL, "tasks/retry", json!({"ids": ids}))?, 3);
+    stage.finish()?;
+    assert_eq!(credits(&mut stage)?, 3);
     Ok(())
 }
 

@@ -36,7 +36,7 @@ use crate::lifetime::Dates;
 use crate::limits;
 use crate::scheduling::time_slice::SLICE;
 use crate::state::layout::TASK_INDEX_PAGE;
-use crate::state::{Damaged, Log, Slot, State, read_paths};
+use crate::state::{Damaged, Log, Slot, State, Subtree, read_paths};
 use crate::task::{TaskKey, TaskRef, TaskSpec, TaskTry, TryEnding, TryId};
 
 /// Bounds each sort of work in a turn.
@@ -185,6 +185,11 @@ impl Tasks {
     /// When the next pause ends.
     pub(crate) fn deadline(&self) -> Moment {
         self.pauses.first().map_or(Moment::NEVER, |(until, _)| *until).min(self.postponed.deadline())
+    }
+
+    /// Whether a move of `subtree` to this shard may bring tasks.
+    pub(crate) fn are_arriving_in(&self, subtree: &Subtree) -> bool {
+        self.unexamined.iter().chain(&self.arriving).any(|context| subtree.covers(context.as_str()))
     }
 
     /// None while it does not know all of the shard's tasks.

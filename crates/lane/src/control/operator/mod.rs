@@ -250,6 +250,14 @@ impl OperatorApi {
                     query.repeat_if_doubtful(task_id, membership.directory(), effects);
                 }
             }
+            for (&task_id, task) in &mut self.tasks {
+                if let Work::Query(query) = &mut task.work
+                    && (query.is_complete() || now >= task.deadline)
+                    && query.repeat_until_borne_out(now, task_id, membership.directory(), effects)
+                {
+                    task.deadline = now + QUERY_LIMIT;
+                }
+            }
             let is_isolated = is_isolated(now, membership);
             let is_out_of_touch = is_out_of_touch(now, membership);
             self.tasks.retain(|&task_id, task| {
