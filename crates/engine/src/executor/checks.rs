@@ -81,6 +81,16 @@ pub(super) fn clear_to_run(parts: &mut Parts, jobs: &Jobs, job: &mut Job) -> Res
         Origin::Report { key, undelivered } if !awaits_report(&state.pages[slot].cells, key, undelivered) => {
             return Err(Stop::Over);
         }
+        Origin::Admin { id: Some(id), .. }
+            if let Ok(Known::Outcome(Outcome::Ok(stamp, result))) =
+                retry_records::look_up(state, slot, &id.client, id.seq, None) =>
+        {
+            job.respond_after_commit(
+                &mut parts.core,
+                Outcome::Ok(stamp, Payload { encoding: Encoding::Json, ..result }),
+            );
+            return Err(Stop::Over);
+        }
         Origin::Report { .. } | Origin::Branch(_) | Origin::Admin { .. } => {}
     }
     if matches!(job.mode, Mode::Snapshot(_)) {

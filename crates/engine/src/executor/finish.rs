@@ -79,6 +79,9 @@ impl Executor {
                 failed_timers::keep(parts, &job, slot, entry, why);
             }
         }
+        if is_admin {
+            remember_remedy(parts, &job, slot, &outcome);
+        }
         let Parts { core, background, outgoing_moves, .. } = parts;
         match (&job.origin, &outcome) {
             (Origin::Call(call), _) if self.runner.footprint.is_query => {
@@ -88,7 +91,7 @@ impl Executor {
                 }
             }
             (Origin::Call(call), _) => background.reclaimer.remember(core, slot, &call.id, &outcome),
-            (Origin::Admin { reply_to, operation }, Outcome::Ok(..)) => {
+            (Origin::Admin { reply_to, operation, .. }, Outcome::Ok(..)) => {
                 if **operation == AdminOp::ListNames {
                     self.listing.note_step(&job.args, &outcome, core.state.log.open());
                 }
@@ -230,4 +233,13 @@ fn answer_backup(parts: &mut Parts, job: &Job, answer: Result<Payload, Rejection
         Err(rejection) => Outcome::Rejected(stamp, Box::new(rejection)),
     };
     job.respond_after_commit(&mut parts.core, outcome);
+}
+
+/// Makes the retry record of an operator's retry or discard. One for which there is no room is not refused.
+pub(super) fn remember_remedy(Parts { core, background, .. }: &mut Parts, job: &Job, slot: Slot, outcome: &Outcome) {
+    if let (Origin::Admin { id: Some(id), .. }, Outcome::Ok(..)) = (&job.origin, outcome)
+        && background.reclaimer.reclaim_for_record(core, slot, id)
+    {
+        background.reclaimer.remember(core, slot, id, outcome);
+    }
 }

@@ -55,7 +55,8 @@ impl Executor {
             return;
         }
         let reply_to = ReplyTo { address: Address::Shard(core.shard), request: RequestId::default() };
-        let (origin, args) = (Origin::Admin { reply_to, operation: Box::new(AdminOp::ListNames) }, args.clone());
+        let (origin, args) =
+            (Origin::Admin { reply_to, operation: Box::new(AdminOp::ListNames), id: None }, args.clone());
         let facts = facts_of_own_event(core, &Path::root());
         let mut job = self.jobs.create(core, origin, facts, Path::root(), LIST_NAMES.into(), args);
         job.expires = core.now.moment + core.timeouts.overdue();

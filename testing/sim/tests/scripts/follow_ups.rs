@@ -7,7 +7,9 @@ use loom_sim::{Packet, Shape, Simulation, Violation};
 use loom_test_apps::caravan::{Diary, Fallback};
 use serde_json::{Value, json};
 
-use crate::stage::{SPARE, Script, Verdict, WORLD, carries, committed, found_across_a_failover, list_amid_moves, ms, path};
+use crate::stage::{
+    SPARE, Script, Verdict, WORLD, carries, committed, found_across_a_failover, list_amid_moves, ms, path,
+};
 
 type Stage = Simulation<Caravan>;
 
