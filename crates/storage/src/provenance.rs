@@ -22,6 +22,8 @@ const COPY: &str = "copy";
 const BARRED: &str = "barred";
 /// The id of the new cluster that the directory was made a part of, the [`Fork::nonce`], and that cluster's label.
 const FORK: &str = "fork";
+/// It is there until that cluster is known to be made of disks of one moment.
+const UNPROVEN: &str = "unproven";
 
 /// What [`Provenance::make_fork`] has made of a directory.
 pub struct Fork {
@@ -106,6 +108,20 @@ impl Provenance {
         }
         flush_listing(self.0.path())?;
         Ok(Some(id))
+    }
+
+    /// Whether its fork has yet to be found whole.
+    pub fn is_unproven(&self) -> io::Result<bool> {
+        Ok(read(self.0.path(), UNPROVEN)?.is_some())
+    }
+
+    /// Says so. Only whoever has locked the directory may call this.
+    pub fn set_unproven(directory: &Path, is_unproven: bool) -> io::Result<()> {
+        if is_unproven {
+            return replace(directory, UNPROVEN, b"");
+        }
+        unless_missing(fs::remove_file(directory.join(UNPROVEN)))?;
+        flush_listing(directory)
     }
 
     /// The peer address at which its node last ran.

@@ -70,6 +70,8 @@ pub struct Identity {
     pub cluster: Option<ClusterId>,
     /// The id of the new cluster that an operator has made of its disk, which is a copy.
     pub fork: Option<ClusterId>,
+    /// Whether that cluster has yet to be found whole, and must be before it serves players.
+    pub is_unproven_fork: bool,
 }
 
 /// The cluster that a node belonged to before this start. Its disk remembers that even when the log is lost.

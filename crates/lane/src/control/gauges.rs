@@ -41,9 +41,10 @@ impl Lane {
             let found = engine.map(|engine| engine.nearly_full_contexts()).unwrap_or_default();
             shard_control.placer.set_near_a_limit(!found.is_empty());
             nearly_full.extend(found);
-            let leading = self.hosted.get(shard).and_then(|hosted| hosted.leading.as_ref());
-            let relied_on = leading.into_iter().flat_map(|it| it.engine.earlier_reliances(it.timeline));
-            shard_control.placer.check_reliances(relied_on, self.control.membership.directory());
+            if let Some(leading) = self.hosted.get(shard).and_then(|hosted| hosted.leading.as_ref()) {
+                let relied_on = leading.engine.earlier_reliances(leading.timeline);
+                shard_control.placer.check_reliances(relied_on, self.control.membership.directory());
+            }
         }
         gauges.nearly_full = nearly_full.into();
         let counted = std::mem::take(&mut slow.repaired);

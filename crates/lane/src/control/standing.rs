@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_cluster::{ClusterId, ShardStanding, Standing};
+use loom_cluster::{ClusterId, Directory, ShardStanding, Standing};
 use loom_replica::{Branch, Replica};
 use loom_units::{LogIndex, Moment, ShardId};
 
@@ -45,4 +45,10 @@ impl Lane {
         self.gateway.lacks_id = lacks_id;
         self.gateway.follow_gate(self.control.directory());
     }
+}
+
+/// Whether every shard has a leader that has found in the others all that its own state rests on.
+pub(super) fn is_found_whole(directory: &Directory) -> bool {
+    let mut founded = directory.shards().filter(|shard| shard.is_founded()).peekable();
+    founded.peek().is_some() && founded.all(|shard| shard.counter > 0 && !shard.flags.torn && !shard.flags.maybe_torn)
 }

@@ -23,6 +23,9 @@ pub struct ForkArgs {
     /// What tells the new cluster from other copies of the same one, such as `staging`.
     #[arg(long)]
     label: String,
+    /// Serve players at once, and also if the copies prove to be from different moments, so that the world is not whole.
+    #[arg(long)]
+    even_if_torn: bool,
 }
 
 impl ForkArgs {
@@ -32,10 +35,10 @@ impl ForkArgs {
         ensure!(loom_protocol::is_name(label), "a label is 1 to 64 of `A-Z a-z 0-9 _ . -`");
         let node = Provenance::owner(&self.data).with_context(|| format!("can't read {data}"))?;
         let node = node.with_context(|| format!("{data} is not a node's data directory"))?;
-        let id = Provenance::open(&self.data, &node)?
-            .make_fork(label, rand::random())
-            .with_context(|| format!("can't change {data}"))?;
+        let (provenance, unchangeable) = (Provenance::open(&self.data, &node)?, || format!("can't change {data}"));
+        let id = provenance.make_fork(label, rand::random()).with_context(unchangeable)?;
         let id = ClusterId(id.with_context(|| format!("{data} names no cluster. Empty it, and it joins any"))?);
+        Provenance::set_unproven(&self.data, !self.even_if_torn).with_context(unchangeable)?;
         println!(
             "{data} is now {node} of the new cluster {id}.\n\
              Fork the other copies with the same label. Start each with the new cluster's --seeds, and with --cluster {id}."
@@ -93,6 +96,8 @@ pub(crate) async fn check(config: &mut Config) -> anyhow::Result<(Option<Cluster
         tracing::warn!(%error, "can't note this node's data directory beside its rollback guard");
     }
     let fork = provenance.fork().with_context(unreadable)?;
-    Arc::make_mut(&mut config.settings).identity.fork = fork.as_ref().map(|fork| ClusterId(fork.cluster));
+    let identity = &mut Arc::make_mut(&mut config.settings).identity;
+    identity.fork = fork.as_ref().map(|fork| ClusterId(fork.cluster));
+    identity.is_unproven_fork = provenance.is_unproven().with_context(unreadable)?;
     Ok((cluster, fork))
 }

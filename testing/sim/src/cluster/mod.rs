@@ -159,6 +159,7 @@ impl Cluster {
             build: Arc::default(),
             cluster: None,
             fork: None,
+            is_unproven_fork: false,
             forced_schema: None,
             name,
         };
