@@ -492,6 +492,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [quorum-1: the old disk of a node that was taken back voted](bugs/6e0c0c2c-quorum-1-a-forgotten-lineage.md)
 - [quorum-2: a moved replica erased itself too early](bugs/6e0c0c2c-quorum-2-early-erasure.md)
 - [quorum-3: a left-over replica stayed for good](bugs/6e0c0c2c-quorum-3-left-over-replicas.md)
+- [fork-8: a fork of snapshots from different moments served players](bugs/6e0c0c2c-fork-8-a-torn-fork-served-players.md)
 - [quorum-4: a fork of snapshots from different moments called itself whole](bugs/6e0c0c2c-quorum-4-fork-of-different-moments.md)
 - [quorum-5: a right volume was taken for an old one](bugs/6e0c0c2c-quorum-5-the-right-volume.md)
 - [record-1: `delete_self_if` deleted a namesake](bugs/6e0c0c2c-record-1-a-retirement-deletes-a-namesake.md)

@@ -16,7 +16,7 @@ A fork begins a new timeline in every shard, and the cells are kept by timeline,
 | Compare the shards' maps | It finds lost and doubled subtrees, and no torn event. |
 | Give the subtree back to the shard that it left | That shard may have erased any part of it. |
 | `fork` checks all directories together | It runs on each machine alone, and sees one. |
-| A torn fork serves nobody | Snapshots of a busy cluster are nearly always torn, and are still of use for tests. |
+| A torn fork serves nobody | Snapshots of a busy cluster are nearly always torn, and are still of use for tests. [That now takes a flag](6e0c0c2c-fork-8-a-torn-fork-served-players.md). |
 
 The test found a sibling. If a shard had begun a term between two snapshots, the later one's saved gossip outranked the fork's own, and the fork never became ready. A fork now forgets its original's histories and terms.
 
