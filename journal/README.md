@@ -738,7 +738,6 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [X39: the deploy check let in another type of a feed's records](bugs/6e0c0c2c-X39-a-feed-changed-its-type.md)
 - [X57: the later of two events saw older shared tables](bugs/6e0c0c2c-X57-an-older-revision-in-the-later-event.md)
 - [X74: a task's try counted as failed at a build that could not read its input](bugs/6e0c0c2c-X74-an-unreadable-input-counted-as-a-failure.md)
-- [keeper-1: lists of dead letters and tasks lacked what was being moved](bugs/6e0c0c2c-keeper-1-lists-lacked-what-was-moving.md)
 - [count-1: a retry that its node had repeated counted nothing](bugs/6e0c0c2c-count-1-a-repeated-retry-counted-nothing.md)
 - [stress-10: `loom tasks retry --from` retried no large tasks](bugs/6e0c0c2c-stress-10-retrying-large-tasks.md)
 - [ops-4: the listing of parked tasks missed a traveller](bugs/6e0c0c2c-ops-4-a-listing-missed-a-traveller.md)
