@@ -13,3 +13,5 @@
 **Tests.** `reach::the_restore_of_a_whole_world_is_resumed`, which failed before.
 
 **Cost.** One more request.
+
+**Still open.** A subtree whose restore has stopped stays closed until `--resume`, as `rescue_left_stopped_restore_stays_closed` shows. Only the command has the file, so no node can finish it, and a node can't tell a dead command from a slow one. Undoing it after a time has not been tried.

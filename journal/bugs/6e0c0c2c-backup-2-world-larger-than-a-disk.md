@@ -12,4 +12,6 @@
 
 **Tests.** `reach::a_world_that_would_crowd_one_disk_is_spread_before_it_is_loaded`, and the check `backup_restore_same_machines`, which failed before.
 
-**Cost.** Such a file is read once more, and each piece is one move. A subtree's restore is not spread.
+**Cost.** Such a file is read once more, and each piece is one move.
+
+**Still open.** A subtree's restore is not spread, as `rescue_left_subtree_is_not_spread` shows. Its cluster stays open, so the balancer would fold the empty pieces back. That has not been tried.

@@ -18,6 +18,6 @@
 
 **What is left.** Disks of format 8 or earlier record no reliances, and so pass. Nothing else on them shows a torn event. Operators are served, and so is everybody under `--insecure`. Timers and tasks run. A node that joins with an empty disk has no such file, and serves.
 
-**Tests.** That check.
+**Tests.** That check. `rescue_left_torn_fork_of_an_earlier_release` shows what is left, and is expected to fail.
 
 **Cost.** A whole fork serves players about a second later, and not before every shard has had a leader. Scripts that fork a running cluster's snapshots need the flag.

@@ -8,7 +8,7 @@
 
 **Cause.** An old letter names no context, so only a succession at the address can turn it away. The earlier release wrote none, and `time_of_succession` writes none where the deletion has left no end, which a backup leaves out.
 
-**Fix.** Not fixed yet.
+**Fix.** Open, and not attempted. Where the namesake came before the upgrade, the letter names no context and the address records no succession, so nothing tells the two apart. Refusing every old letter without `--to` would prevent it, but would also refuse those whose receivers are still there. A namesake that came after a restore could be told by a mark that the restore leaves at each empty address for which it has a letter.
 
 **Tests.** `keeper_old_letter_pays_a_namesake`, expected to fail.
 
