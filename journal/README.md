@@ -768,7 +768,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [vanishing-1: a test demanded a restart where a rebuild was right](bugs/6e0c0c2c-vanishing-1-a-test-that-demanded-a-restart.md)
 - [group-5: a revived cluster did not stop beside the real one](bugs/6e0c0c2c-group-5-a-revival-that-does-not-stop.md)
 - [flaky-1: a test took a dropped socket for closed](bugs/6e0c0c2c-flaky-1-a-closed-socket-that-was-still-open.md)
-- [flaky-2: a test's removal of a directory raced with the storage](bugs/6e0c0c2c-flaky-2-a-removal-that-the-storage-undid.md)
+- [flaky-2: three races in the tests of vanishing files](bugs/6e0c0c2c-flaky-2-a-removal-that-the-storage-undid.md)
 - [flaky-3: tests gave their servers ports that anybody could take](bugs/6e0c0c2c-flaky-3-ports-that-were-let-go.md)
 - [seam-2: `loom keys --renew` replaces links, and leaves their files old](bugs/6e0c0c2c-seam-2-a-renewal-drops-links.md)
 - [later-2: A subtree's restore brings no bans into a cluster that was restored from a restored cluster's backup](bugs/6e0c0c2c-later-2-a-copy-of-a-copy-lacks-bans.md)

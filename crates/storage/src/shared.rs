@@ -26,6 +26,8 @@ pub struct Counters {
     pub log_flush_micros: AtomicU64,
     /// Bytes written to the log.
     pub log_bytes: AtomicU64,
+    /// Purges of the log that have ended, with or without freeing a file.
+    pub log_purges: AtomicU64,
     /// Images of pages written to the page stores.
     pub pages_written: AtomicU64,
     /// Bytes written to the page stores.

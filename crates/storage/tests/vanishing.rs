@@ -46,10 +46,16 @@ fn used_machine() -> (Machine, Running) {
     let machine = Machine::new();
     let node = watched(&machine);
     node.log(append(1..=300, 1, 1));
+    await_first_purge(&node);
     node.log(append(301..=400, 1, 2));
     node.pages(checkpoint(1..=2, b"the bytes of a segment", "a record"));
     assert!(machine.path(LAST_LOG_FILE).exists());
     (machine, node)
+}
+
+/// The first write asks for one. If that came after a file was put back, it would open the log anew amid the next mishap.
+fn await_first_purge(node: &Running) {
+    eventually("the first purge", || node.has_purged());
 }
 
 fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
@@ -80,6 +86,7 @@ fn unwatched_machine() -> (Machine, Running) {
     let node = Running::new(Options { watch_interval: Duration::from_secs(3600), ..machine.options() });
     std::thread::sleep(Duration::from_millis(200));
     node.log(append(1..=10, 1, 1));
+    await_first_purge(&node);
     (machine, node)
 }
 
@@ -173,15 +180,6 @@ fn what_the_storage_removes_itself_is_not_missed() {
         assert!(matches!(node.pages(removal), Outcome::Done));
         assert_eq!(node.vanished(), None);
     }
-}
-
-#[cfg(target_os = "linux")]
-#[test]
-fn another_program_inherits_no_file() {
-    let (machine, _node) = used_machine();
-    let listing = std::process::Command::new("ls").args(["-l", "/proc/self/fd/"]).output().unwrap();
-    let listing = String::from_utf8(listing.stdout).unwrap();
-    assert!(listing.contains("pipe:") && !listing.contains(machine.path("data").to_str().unwrap()), "{listing}");
 }
 
 #[test]

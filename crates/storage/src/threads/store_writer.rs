@@ -118,6 +118,7 @@ impl StoreWriter {
             // Each try may have to recover the log first, which holds up its writes.
             self.next_reclaim = Instant::now() + RETRY_INTERVAL.max(began.elapsed());
         }
+        self.shared.counters.log_purges.fetch_add(1, Ordering::Relaxed);
         self.shared.usage.measure_log();
         // An operator may have made room there.
         self.shared.usage.measure_set_aside();

@@ -1,6 +1,7 @@
 //! A node's storage in a temporary directory, with calls that wait for their completions.
 
 use std::path::PathBuf;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
@@ -56,6 +57,11 @@ impl Running {
     #[allow(dead_code, reason = "only some test programs ask")]
     pub(crate) fn vanished(&self) -> Option<Vanished> {
         self.storage.vanished()
+    }
+
+    #[allow(dead_code, reason = "only some test programs ask")]
+    pub(crate) fn has_purged(&self) -> bool {
+        self.storage.counters().log_purges.load(Ordering::Relaxed) > 0
     }
 
     pub(crate) fn outcome(&self) -> Outcome {
