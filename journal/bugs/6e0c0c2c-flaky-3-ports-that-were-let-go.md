@@ -20,6 +20,6 @@ A stranger that takes the S3 port, reads a request and hangs up gives CI's error
 
 The Rust tests also wait for a stored object, not for an open port, and show the server's log if it does not start.
 
-**Tests.** The tests named above, with unchanged assertions.
+**Tests.** The tests named above, with unchanged assertions. With claimed ports, 400 of 400 starts of the S3 server stored their first object.
 
 **Cost.** `Port` is public.

@@ -114,7 +114,7 @@ impl LocalCluster {
         fs::rename(&copy.0, self.data_directory(node)).context("putting an old disk back")
     }
 
-    /// SIGSTOP: the node's sockets stay open, and it says nothing.
+    /// SIGSTOP: the node's sockets stay open, and it says nothing. Returns once it stands still.
     pub fn pause(&mut self, node: usize) {
         self.nodes[node].process.set_paused(true);
     }

@@ -3,7 +3,10 @@
 use std::process::{Child, ExitStatus};
 use std::time::Duration;
 
-use rustix::process::{Pid, Resource, Rlimit, Signal, getrlimit, kill_process, setrlimit};
+use rustix::io::retry_on_intr;
+use rustix::process::{
+    Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, getrlimit, kill_process, setrlimit, waitid,
+};
 
 /// What a process has used. Zero on systems without `/proc`.
 ///
@@ -81,6 +84,11 @@ impl Process {
     pub(crate) fn set_paused(&mut self, paused: bool) {
         self.signal(if paused { Signal::STOP } else { Signal::CONT });
         self.paused = paused && self.child.is_some();
+        if let Some(child) = self.child.as_ref().filter(|_| paused) {
+            // Its threads go on until one of them gets a core and sees the signal.
+            let until = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+            let _ = retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(child)), until));
+        }
     }
 
     /// Whether every thread has come to rest after a pause. One that is inside a write finishes it first.
@@ -113,4 +121,19 @@ impl Drop for Process {
     fn drop(&mut self) {
         self.kill();
     }
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_process_stands_still_once_it_has_been_paused() {
+    let mut process = Process::default();
+    process.adopt(std::process::Command::new("sleep").arg("600").spawn().unwrap());
+    let stat = format!("/proc/{}/stat", process.pid().unwrap());
+    let rounds = [true, true, false].repeat(100).into_iter().map(|paused| {
+        process.set_paused(paused);
+        paused == std::fs::read_to_string(&stat).unwrap().contains(") T ")
+    });
+    let mistakes = rounds.filter(|as_asked| !as_asked).count();
+    process.kill();
+    assert_eq!(mistakes, 0);
 }
