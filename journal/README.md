@@ -563,6 +563,10 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [keeper-1: Lists of dead letters and parked tasks leave out a subtree that is moving](bugs/6e0c0c2c-keeper-1-lists-miss-a-moving-subtree.md)
 - [keeper-2: A dead letter of an earlier release reaches a namesake](bugs/6e0c0c2c-keeper-2-an-old-letter-pays-a-namesake.md)
 - [keeper-3: A node that is cut off forgets one that is up](bugs/6e0c0c2c-keeper-3-forget-at-a-cut-off-node.md)
+- [vote-1: A minority ends a deploy, and the majority stops](bugs/9ecf5674-vote-1-a-minority-ends-a-deploy.md)
+- [vote-2: A lost node's old build is let in after all nodes were stopped](bugs/9ecf5674-vote-2-a-lost-node-outlasts-a-full-stop.md)
+- [vote-3: A refused node stays out after the cluster has returned to its build](bugs/9ecf5674-vote-3-a-refused-node-misses-a-turn-back.md)
+- [vote-4: A node becomes a voter after its drain has succeeded](bugs/9ecf5674-vote-4-a-drained-node-becomes-a-voter.md)
 - [bind-1: the Rust client dropped a queued call by name](bugs/6e0c0c2c-bind-1-an-answer-by-name-outlives-its-client.md)
 - [bind-2: a subscriber that returns late gets a namesake's outputs](bugs/6e0c0c2c-bind-2-a-late-subscriber-meets-a-namesake.md)
 - [wire-10: a late body is a bad request](bugs/d23c3c46-wire-10-a-late-body-is-a-bad-request.md)

@@ -1,0 +1,15 @@
+# vote-3: A refused node stays out after the cluster has returned to its build
+
+2027-01-10 · operators' tools · current
+
+**Who found it.** A model that wrote none of the code, on the real programs.
+
+**How it showed.** A lost node returned with its old build, and was refused. The others were forced back to that build. The node was refused again, and told to take the build of the others.
+
+**Cause.** `SchemaCheck::turn` in `crates/cluster/src/membership/schema_check.rs` goes by the saved record of the complete deploy, before it has heard any node.
+
+**Fix.** Not fixed yet.
+
+**Tests.** `vote_refused_node_misses_a_turn_back`, expected to fail.
+
+**Cost.** None yet.
