@@ -543,6 +543,11 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [twin-1: a restless sender's follow-ups waited for timeouts](bugs/6e0c0c2c-twin-1-markers-displace-each-other.md)
 - [twin-2: the report of an old follow-up reached a namesake](bugs/6e0c0c2c-twin-2-an-old-report-reaches-a-namesake.md)
 - [twin-3: an old follow-up was overtaken after a change of owner](bugs/6e0c0c2c-twin-3-an-old-follow-up-is-overtaken.md)
+- [twin-11: a restore misses a paused old node behind an `https` URL](bugs/6e0c0c2c-twin-11-a-paused-node-behind-a-url.md)
+- [twin-12: a node with an empty disk opens a torn fork](bugs/6e0c0c2c-twin-12-an-empty-node-opens-a-torn-fork.md)
+- [twin-13: a fork that keeps players out passes `/healthz`](bugs/6e0c0c2c-twin-13-a-closed-fork-passes-healthz.md)
+- [twin-14: a follow-up's rejection is handled again after a restore in place](bugs/6e0c0c2c-twin-14-a-rejection-is-handled-twice.md)
+- [twin-15: a restore misses an old node that has a new address](bugs/6e0c0c2c-twin-15-an-old-node-at-a-new-address.md)
 - [types-12: publishing a table erased another field](bugs/6e0c0c2c-types-12-table-erases-a-field.md)
 - [types-2: fast publishing kept all tables from arriving](bugs/6e0c0c2c-types-2-tables-never-arrive.md)
 - [types-4: a guard told a stranger where its context was](bugs/6e0c0c2c-types-4-guard-tells.md)

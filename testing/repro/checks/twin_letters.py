@@ -1,0 +1,29 @@
+"""What a dead letter sets off, when it is retried after a restore in place."""
+
+from checks.admin_common import Upgradable
+from checks.admin_restores import delete_and_restore
+from checks.record_namesakes import facts, open_world, run
+from lab import check, poll, require
+
+
+@check
+def twin_rejected_letter_is_taken_back_twice(control):
+    """A backup has a timer whose follow-up to the outside is rejected, and `#[on_rejected]` records a fact. The room is
+    deleted and restored. The follow-up is held, and since its receiver never had it, it is retried with
+    --even-if-applied. The feed must have one such fact. In the control the receiver is within the room."""
+    receiver = "/room:a/room:x" if control else "/room:b"
+    with Upgradable("record_world") as world:
+        file = world.folder / "world"
+        open_world(world)
+        run(world, "/room:a", ["timer", "t", 3000, "order", [["send", receiver, "parcel", [["fail"]]]]])
+        world.must("backup", file)
+        require(not facts(world, "back"), "the backup came too late")
+        require(poll(lambda: facts(world, "back"), 30), "the follow-up did not come back")
+        delete_and_restore(world, file)
+        if not control:
+            held = poll(lambda: [it["id"] for it in world.listed("dead-letters") if it["to"] == receiver], 30)
+            require(held, "the follow-up was not held")
+            world.must("dead-letters", "retry", *held, "--even-if-applied")
+        poll(lambda: len(facts(world, "back")) > 1, 3)
+        count = len(facts(world, "back"))
+    return count == 1, f"one rejection is in the feed {count} times"
