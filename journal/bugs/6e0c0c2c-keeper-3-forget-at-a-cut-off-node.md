@@ -8,8 +8,8 @@
 
 **Cause.** `forget` in `crates/lane/src/control/operator/forget.rs` goes by its node's own directory. Only refusals are marked `out_of_touch`, so the command asks no other node.
 
-**Fix.** Not fixed yet.
+**Fix.** The request first reads that node's record from a majority of the keepers, as a ban does. To refuse only at a node that knows itself cut off would miss the first seconds of a cut.
 
-**Tests.** `keeper_forget_at_cut_off_node`, expected to fail.
+**Tests.** `keeper_forget_at_cut_off_node`, and the simulator's `a_node_that_is_cut_off_forgets_none_that_has_returned`.
 
-**Cost.** None yet.
+**Cost.** One round trip. No node can be forgotten by hand while the root shard has no majority.

@@ -1,5 +1,6 @@
 //! The parts of the directory that a node asks others for, when gossip is not sure enough.
 
+use loom_units::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Cursor, Directory, Record};
@@ -17,6 +18,8 @@ pub enum Topic {
     Schemas,
     /// Whom the cluster serves.
     Gate,
+    /// This node.
+    Node(NodeId),
 }
 
 impl Topic {
@@ -31,6 +34,7 @@ impl Topic {
                 all.filter(|record| matches!(record, Record::Kind(_) | Record::Build(_) | Record::Node(_))).collect()
             }
             Self::Gate => vec![Record::Gate(directory.gate())],
+            &Self::Node(id) => Vec::from_iter(directory.node(id).cloned().map(Record::Node)),
         }
     }
 }

@@ -104,14 +104,29 @@ fn machines_that_are_drained_while_others_join_may_be_destroyed_as_soon_as_each_
     Ok(())
 }
 
+fn forget(stage: &mut Stage, at: usize, node: usize) -> Result<Value, Violation> {
+    let request = stage.ask(at, "forget", json!({"node": node_name(node)}));
+    stage.run_until("the answer", |stage| stage.answer(request).is_some())?;
+    Ok(stage.answer(request).unwrap().body["error"]["code"].clone())
+}
+
+#[test]
+fn a_node_that_is_cut_off_forgets_none_that_has_returned() -> Verdict {
+    let mut stage = stage_in(&Shape::of(7))?;
+    assert_eq!(drain(&mut stage, 6)?.0, 200);
+    stage.cluster.kill(6);
+    stage.run_for(ms(5000))?;
+    stage.cluster.set_isolated(0, true);
+    stage.cluster.start(6);
+    stage.run_for(ms(200))?;
+    assert_eq!(forget(&mut stage, 0, 6)?, "unavailable");
+    assert_eq!(forget(&mut stage, 1, 6)?, "node_up");
+    Ok(())
+}
+
 #[test]
 fn a_node_is_forgotten_only_when_it_is_down_and_in_no_shard_and_may_still_return() -> Verdict {
     let mut stage = stage_in(&Shape::of(7))?;
-    let forget = |stage: &mut Stage, at: usize, node: usize| {
-        let request = stage.ask(at, "forget", json!({"node": node_name(node)}));
-        stage.run_until("the answer", |stage| stage.answer(request).is_some())?;
-        Ok::<_, Violation>(stage.answer(request).unwrap().body["error"]["code"].clone())
-    };
     assert_eq!(drain(&mut stage, 6)?.0, 200);
     assert_eq!(forget(&mut stage, 0, 6)?, "node_up");
     [5, 6].into_iter().for_each(|node| stage.cluster.kill(node));

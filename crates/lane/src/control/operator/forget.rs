@@ -2,11 +2,11 @@
 
 use loom_cluster::Membership;
 use loom_units::{Moment, NodeId};
-use serde_json::{Value, json};
 
 use super::error::ApiError;
 
-pub(super) fn forget(now: Moment, name: &str, membership: &mut Membership) -> Result<Value, ApiError> {
+/// The directory must have what the keepers know of the node, since it may have returned unseen.
+pub(super) fn forget(now: Moment, name: &str, membership: &mut Membership) -> Result<(), ApiError> {
     let (directory, node) = (membership.directory(), NodeId::of(name));
     if directory.node(node).is_none() {
         return Err(ApiError::new(404, "no_such_node", format!("no node is named `{name}`")));
@@ -19,5 +19,5 @@ pub(super) fn forget(now: Moment, name: &str, membership: &mut Membership) -> Re
         return Err(ApiError::new(409, "node_needed", why));
     }
     membership.forget(now, node);
-    Ok(json!({"node": name}))
+    Ok(())
 }

@@ -379,7 +379,6 @@ impl OperatorApi {
             Request::ConsultAt(topic, shards) => (Work::Consult(Consultation::at(topic, shards)), LOOKUP_LIMIT),
             Request::ReadBackup(read) => (Work::Backup(BackupRead::new(read)), LOOKUP_LIMIT),
             Request::Lost(names) => (Work::Lost(Declaration::new(now, &names)), LOOKUP_LIMIT),
-            Request::Forget(name) => return forget::forget(now, &name, membership).map(Some),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
             Request::Inspect { context, as_stored } => {
                 let op = if as_stored { AdminOp::InspectStored } else { AdminOp::Inspect };

@@ -3,11 +3,11 @@
 
 use loom_cluster::{BanRecord, Directive, Membership, Record, Topic};
 use loom_protocol::schema::Kind;
-use loom_units::Now;
+use loom_units::{NodeId, Now};
 use serde_json::{Value, json};
 
 use super::error::ApiError;
-use super::{bans, status};
+use super::{bans, forget, status};
 use crate::control::Effect;
 use crate::control::keepers::{Errand, Round};
 use crate::network::control_message::TaskId;
@@ -22,6 +22,8 @@ pub(super) enum Wish {
     RestoreBans(Vec<BanRecord>),
     RememberKinds(Vec<Kind>),
     SetRestoring(bool),
+    /// The node of this name.
+    Forget(String),
 }
 
 #[derive(Debug)]
@@ -39,6 +41,7 @@ impl Consultation {
             Wish::RestoreBans(_) => Topic::Bans,
             Wish::RememberKinds(_) => Topic::Schemas,
             Wish::SetRestoring(_) => Topic::Gate,
+            Wish::Forget(name) => Topic::Node(NodeId::of(name)),
         };
         Self { wish, round: Round::new(Errand::Read(topic)) }
     }
@@ -68,6 +71,7 @@ impl Consultation {
     fn publish(&self, now: Now, membership: &mut Membership) -> Result<Option<Errand>, ApiError> {
         let records = match &self.wish {
             Wish::Read(_) | Wish::ReadRule(_) => return Ok(None),
+            Wish::Forget(name) => return forget::forget(now.moment, name, membership).map(|()| None),
             Wish::Direct(directive, version) if directive.is_overtaken(*version, membership.directory()) => {
                 return Err(match directive {
                     Directive::Ban { .. } if *version == 0 => ApiError::new(
@@ -127,7 +131,11 @@ impl Consultation {
                 listed
             }
             Wish::Direct(Directive::Ban { subject, until_ms }, _) => bans::describe(subject, *until_ms),
-            Wish::Read(Topic::Gate) | Wish::RestoreBans(_) | Wish::RememberKinds(_) | Wish::SetRestoring(_) => {
+            Wish::Forget(name) => json!({"node": name}),
+            Wish::Read(Topic::Gate | Topic::Node(_))
+            | Wish::RestoreBans(_)
+            | Wish::RememberKinds(_)
+            | Wish::SetRestoring(_) => {
                 json!({})
             }
         };

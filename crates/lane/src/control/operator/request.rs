@@ -38,7 +38,6 @@ pub(super) enum Request {
     Move { context: Path, node: String },
     Drain(String),
     Lost(Vec<String>),
-    Forget(String),
     ConsultAt(Topic, Vec<loom_units::ShardId>),
     ReadBackup(Read),
     History { after_ms: u64 },
@@ -79,7 +78,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "move") => Self::Move { context: arguments.path("context")?, node: arguments.text("node")?.into() },
             (true, "drain") => Self::Drain(arguments.text("node")?.into()),
             (true, "lost") => Self::Lost(arguments.node_names()?),
-            (true, "forget") => Self::Forget(arguments.text("node")?.into()),
+            (true, "forget") => Self::Consult(Wish::Forget(arguments.text("node")?.into())),
             (true, "rules") => {
                 Self::SetRule { target: arguments.target()?, place: arguments.place()?, version: version(u64::MAX)? }
             }
