@@ -8,8 +8,8 @@
 
 **Cause.** A session has its lane's time, which goes back as soon as the slow clock is heard. But `Node::check_undisputed` has the dispute only from the first lane's next tick, in `crates/node/src/worker/mod.rs`.
 
-**Fix.** Not fixed yet.
+**Fix.** A session also goes by its lane's own dispute, but only up to the latest time that the first lane has published. So a lane that has not yet heard a peer's testimony turns no good token away.
 
-**Tests.** `wire_right_clock_admits_an_expired_token`, expected to fail.
+**Tests.** `wire_right_clock_admits_an_expired_token`.
 
-**Cost.** None yet.
+**Cost.** Each call on a WebSocket reads one more number.
