@@ -8,8 +8,8 @@
 
 **Cause.** `Node::cluster_time` in `crates/node/src/node.rs` adds an offset to the wall clock. The first lane renews that offset only at its ticks, so a step counts in full until the next. At a start the offset is zero.
 
-**Fix.** Not fixed. The offset could count from the monotonic clock, as those of `Clocks` do.
+**Fix.** The node's time is an offset from the monotonic clock, as a lane's is. The case of a start is fixed with [wire-16](d23c3c46-wire-16-expired-tokens-at-a-start.md).
 
-**Tests.** The three `tally_clock_` checks, expected to fail. In their controls all clocks are right.
+**Tests.** The three `tally_clock_` checks. In their controls all clocks are right.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -8,8 +8,8 @@
 
 **Cause.** Tokens are judged by the node's own clock until it has heard another, and what they send waits until it has joined. HTTP also learns the cluster's time only at the first lane's next tick, through `Node::set_cluster_time`.
 
-**Fix.** Not fixed yet.
+**Fix.** A member of a cluster judges no token until it has compared its clock with another's, or has waited 2 s for that. An HTTP request waits, and an `auth` gets `unavailable`. Until then the first lane tells the node its time at every turn.
 
-**Tests.** `wire_starting_node_admits_an_expired_token`, expected to fail.
+**Tests.** `wire_starting_node_admits_an_expired_token`.
 
-**Cost.** None yet.
+**Cost.** A node that restarts and hears nobody answers its first request with a token after 2 s, even `status`.

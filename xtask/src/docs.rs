@@ -16,7 +16,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/authoring.md", 3_700),
     ("docs/live-game.md", 1610),
     ("docs/evolution.md", 2370),
-    ("docs/guarantees.md", 3400),
+    ("docs/guarantees.md", 3420),
     ("docs/protocol.md", 4290),
     ("docs/dashboard.md", 530),
     ("docs/operations.md", 2700),

@@ -66,6 +66,8 @@ pub(crate) struct Clocks {
     /// By how much sleep explains that this node's clock is ahead of `agreed`.
     slept: Offset,
     is_own_clock_off: bool,
+    /// Whether a revision has had another node's clock.
+    has_compared: bool,
     started: Moment,
     revise_at: Moment,
     share_at: Moment,
@@ -88,6 +90,7 @@ impl Clocks {
             sleep_count: None,
             slept: 0,
             is_own_clock_off: false,
+            has_compared: false,
             started: now.moment,
             revise_at: now.moment,
             share_at: now.moment,
@@ -144,6 +147,12 @@ impl Clocks {
         self.readings.is_empty() && now - self.started < FIRST_READING_WITHIN
     }
 
+    /// Whether the node has only just started, and its time is still that of its own clock alone.
+    #[inline]
+    pub(crate) fn is_unchecked(&self, now: Moment) -> bool {
+        !self.has_compared && now - self.started < FIRST_READING_WITHIN
+    }
+
     /// Returns whether it was time to.
     pub(crate) fn revise(&mut self, now: Now) -> bool {
         if now.moment < self.revise_at {
@@ -185,7 +194,7 @@ impl Clocks {
     }
 
     fn revise_by_majority(&mut self, now: Moment, own: Offset) {
-        self.stepped_at = None;
+        (self.stepped_at, self.has_compared) = (None, true);
         let mut offsets: Vec<Offset> = self.readings.values().map(|&(offset, _)| offset).collect();
         offsets.push(own);
         offsets.sort_unstable();

@@ -50,6 +50,8 @@ const HEAD_LIMIT: Duration = Duration::from_secs(100);
 const BODY_LIMIT: Duration = Duration::from_secs(30);
 /// How long a request waits for the keys of its token's issuer.
 const KEYS_LIMIT: Duration = Duration::from_secs(2);
+/// How long it waits for a node that has just started to check its clock, which that gives up after 2 s.
+const CLOCK_LIMIT: Duration = Duration::from_secs(4);
 const MAX_HEAD_BYTES: usize = 64 << 10;
 /// How much of a body that is too large is read and thrown away, so that its sender gets to read the refusal.
 const MAX_DISCARDED_BYTES: usize = 64 << 20;
@@ -310,11 +312,13 @@ impl Visit {
 }
 
 /// The first token of a key that its issuer has just added waits here, while the issuer's keys are fetched.
+/// So does any token at a node that has yet to check its clock.
 async fn authenticate_patiently(node: &Node, request: &Request) -> Result<Grant, CallError> {
     let began = Instant::now();
     loop {
+        let limit = if node.checked_time().is_some() { KEYS_LIMIT } else { CLOCK_LIMIT };
         match authenticate(node, request) {
-            Err(error) if error.code == ErrorCode::Unavailable && began.elapsed() < KEYS_LIMIT => {
+            Err(error) if error.code == ErrorCode::Unavailable && began.elapsed() < limit => {
                 tokio::time::sleep(KEYS_LIMIT / 50).await;
             }
             outcome => return outcome,
@@ -327,7 +331,7 @@ fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
     let credentials =
         request.headers().get(header::AUTHORIZATION).and_then(|value| str::from_utf8(value.as_bytes()).ok());
     let bearer = credentials.and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
-    match bearer.and_then(|(_, token)| node.grant(token.trim(), node.cluster_time())) {
+    match bearer.and_then(|(_, token)| node.grant(token.trim(), node.checked_time())) {
         Some(grant) => grant,
         None if node.config.keys.is_none() => Ok(Grant::of_insecure_node()),
         None => Err(CallError::new(ErrorCode::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`")),
