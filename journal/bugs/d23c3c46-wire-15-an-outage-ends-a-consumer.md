@@ -8,8 +8,8 @@
 
 **Cause.** A consumer nearly always has a read in flight, whose id grows old. The clients pass its `expired` on, although a read or an acknowledgement can be sent anew without harm.
 
-**Fix.** Not fixed yet.
+**Fix.** In all four clients, a read or an acknowledgement that gets `expired` is made anew, once. A second `expired` is reported, so that one that lasts does not look like an empty feed.
 
-**Tests.** `wire_outage_ends_a_consumer`, expected to fail.
+**Tests.** `wire_outage_ends_a_consumer`.
 
-**Cost.** None yet.
+**Cost.** None.

@@ -8,8 +8,8 @@
 
 **Cause.** `_differences` and `Mirror.__aiter__` in `clients/python/loom_client/_mirror.py` compare with `!=`, to which `True` and 1 are the same.
 
-**Fix.** Not fixed yet.
+**Fix.** A comparison of its own tells booleans from numbers, at any depth.
 
-**Tests.** `wire_listener_misses_a_change_of_type`, expected to fail.
+**Tests.** `wire_listener_misses_a_change_of_type`.
 
-**Cost.** None yet.
+**Cost.** A changed value is compared in Python, and no longer by the interpreter's `==`.

@@ -75,7 +75,7 @@ namespace Loom
         {
             while (true)
             {
-                var answer = (await session.Call(feed, "loom.feed.read", place)).Value;
+                var answer = await Call("loom.feed.read", place);
                 var batch = new Batch<T>(answer, read);
                 place = new JsonObject { { "consumer", place["consumer"] }, { "cursor", answer["cursor"] } };
                 if (batch.Records.Count > 0 || batch.Missed > 0) return batch;
@@ -84,6 +84,19 @@ namespace Loom
         }
 
         /// <summary>Has the cluster remember that this consumer is done with all the batches that it has had.</summary>
-        public Task Ack() => session.Call(feed, "loom.feed.ack", place);
+        public Task Ack() => Call("loom.feed.ack", place);
+
+        /// <summary>A call expires in a long outage. It is then made anew, since a feed's calls do no harm twice.</summary>
+        async Task<Json> Call(string name, Json from)
+        {
+            try
+            {
+                return (await session.Call(feed, name, from)).Value;
+            }
+            catch (RefusedException error) when (error.Code == "expired")
+            {
+                return (await session.Call(feed, name, from)).Value;
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, Generic, TypeVar
 
+from ._errors import Refused
 from ._names import child_path
 from ._session import Session
 
@@ -50,12 +51,27 @@ async def consume(session: Session, name: str, consumer: str) -> Batches[Any]:
     feed = child_path("/", "loom.feed", name)
     place = {"consumer": consumer}
     while True:
-        read = (await session.call(feed, "loom.feed.read", place)).value
+        read = await _call(session, feed, "loom.feed.read", place)
         place = {"consumer": consumer, "cursor": read["cursor"]}
         records = [
             Fact(it["id"], it["stamp"], it["time"], it["context"], it["caller"], it["data"]) for it in read["records"]
         ]
         if records or read["missed"]:
-            yield Batch(records, read["missed"], read["behind"], partial(session.call, feed, "loom.feed.ack", place))
+            yield Batch(records, read["missed"], read["behind"], partial(_acknowledge, session, feed, place))
         else:
             await asyncio.sleep(POLL_EVERY)
+
+
+def _acknowledge(session: Session, feed: str, place: dict[str, str]) -> Awaitable[object]:
+    """It is sent even if nobody awaits it."""
+    return asyncio.create_task(_call(session, feed, "loom.feed.ack", place))
+
+
+async def _call(session: Session, feed: str, event: str, place: dict[str, str]) -> Any:
+    """A call expires in a long outage. It is then made anew, since a feed's calls do no harm twice."""
+    try:
+        return (await session.call(feed, event, place)).value
+    except Refused as error:
+        if error.code != "expired":
+            raise
+    return (await session.call(feed, event, place)).value

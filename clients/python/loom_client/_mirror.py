@@ -79,7 +79,7 @@ class Mirror(Generic[View]):
             if feed.view is not seen:
                 previous = seen
                 seen = feed.view
-                if seen != previous:
+                if not _is_same(seen, previous):
                     yield cast(View, seen)
             elif feed.error:
                 if feed.error.code == "closed":
@@ -300,12 +300,23 @@ def _applied(view: Any, changes: list[Any]) -> tuple[Any, Touched]:
     return top["view"], all_touched.get("view")
 
 
+def _is_same(one: Any, other: Any) -> bool:
+    """Like `==`, but that takes `True` for 1, and `False` for 0."""
+    if one is other:
+        return True
+    if isinstance(one, dict) and isinstance(other, dict):
+        return one.keys() == other.keys() and all(_is_same(value, other[key]) for key, value in one.items())
+    if isinstance(one, list) and isinstance(other, list):
+        return len(one) == len(other) and all(map(_is_same, one, other))
+    return isinstance(one, bool) == isinstance(other, bool) and bool(one == other)
+
+
 def _differences(now: Any, before: Any, touched: Touched, pattern: Keys, keys: Keys) -> Iterator[tuple[Any, Any, Keys]]:
     """Each member that fits `pattern`, and differs."""
     if now is before:
         return
     if not pattern:
-        if now != before:
+        if not _is_same(now, before):
             yield None if now is _ABSENT else now, None if before is _ABSENT else before, keys
         return
     now = now if isinstance(now, dict) else {}

@@ -1,5 +1,6 @@
 // Reading a feed of committed facts.
 
+import { Refused } from "./errors.js";
 import type { AnyApplication } from "./schema.js";
 import type { Session } from "./session.js";
 
@@ -38,10 +39,19 @@ export async function* consume<Data>(
   consumer: string,
 ): AsyncGenerator<Batch<Data>, never> {
   const feed = `/loom.feed:${name}`;
+  // A call expires in a long outage. It is then made anew, since a feed's calls do no harm twice.
+  const call = async (event: string, cursor?: string): Promise<unknown> => {
+    try {
+      return (await session.call(feed, event, { consumer, cursor })).value;
+    } catch (error) {
+      if (!(error instanceof Refused) || error.code !== "expired") throw error;
+      return (await session.call(feed, event, { consumer, cursor })).value;
+    }
+  };
   for (let last: string | undefined; ;) {
-    const { value } = await session.call(feed, "loom.feed.read", { consumer, cursor: last });
+    const value = await call("loom.feed.read", last);
     const { cursor, ...batch } = value as Omit<Batch<Data>, "ack"> & { cursor: string };
-    const ack = async (): Promise<void> => void (await session.call(feed, "loom.feed.ack", { consumer, cursor }));
+    const ack = async (): Promise<void> => void (await call("loom.feed.ack", cursor));
     last = cursor;
     if (batch.records.length > 0 || batch.missed > 0) yield { ...batch, ack };
     else await new Promise((wake) => setTimeout(wake, POLL_MS));

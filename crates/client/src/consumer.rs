@@ -94,13 +94,22 @@ impl Consumer {
 
     /// The same, without waiting for more to be recorded.
     pub async fn next_or_empty<T: DeserializeOwned + 'static>(&mut self) -> Result<Batch<T>, Error> {
-        let batch: Batch<T> = self.session.call(&self.feed, facts::READ, &self.place).await?.value;
+        let batch: Batch<T> = self.call(facts::READ).await?;
         self.place.cursor = Some(batch.cursor.clone());
         Ok(batch)
     }
 
     /// Has the cluster remember that this consumer is done with all the batches that it has had.
     pub async fn ack(&self) -> Result<(), Error> {
-        self.session.call::<IgnoredAny>(&self.feed, facts::ACK, &self.place).await.map(drop)
+        self.call::<IgnoredAny>(facts::ACK).await.map(drop)
+    }
+
+    /// A call expires in a long outage. It is then made anew, since a feed's calls do no harm twice.
+    async fn call<T: DeserializeOwned + 'static>(&self, event: &str) -> Result<T, Error> {
+        match self.session.call(&self.feed, event, &self.place).await.map(|answer| answer.value) {
+            Err(error) if error.code() == Some("expired") => {}
+            outcome => return outcome,
+        }
+        Ok(self.session.call(&self.feed, event, &self.place).await?.value)
     }
 }
