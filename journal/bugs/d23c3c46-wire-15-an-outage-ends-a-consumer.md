@@ -10,6 +10,6 @@
 
 **Fix.** In all four clients, a read or an acknowledgement that gets `expired` is made anew, once. A second `expired` is reported, so that one that lasts does not look like an empty feed.
 
-**Tests.** `wire_outage_ends_a_consumer`.
+**Tests.** `wire_outage_ends_a_consumer`, the script in `feeds.txt`, and Rust's `a_consumers_call_that_has_expired_is_made_anew`.
 
 **Cost.** None.
