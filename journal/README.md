@@ -572,6 +572,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [vote-2: A lost node's old build is let in after all nodes were stopped](bugs/9ecf5674-vote-2-a-lost-node-outlasts-a-full-stop.md)
 - [vote-3: A refused node stays out after the cluster has returned to its build](bugs/9ecf5674-vote-3-a-refused-node-misses-a-turn-back.md)
 - [vote-4: A node becomes a voter after its drain has succeeded](bugs/9ecf5674-vote-4-a-drained-node-becomes-a-voter.md)
+- [vote-5: A lost node's old build reopens a closed event](bugs/9ecf5674-vote-5-a-lost-node-reopens-an-event.md)
 - [bind-1: the Rust client dropped a queued call by name](bugs/6e0c0c2c-bind-1-an-answer-by-name-outlives-its-client.md)
 - [bind-2: a subscriber that returns late gets a namesake's outputs](bugs/6e0c0c2c-bind-2-a-late-subscriber-meets-a-namesake.md)
 - [wire-10: a late body is a bad request](bugs/d23c3c46-wire-10-a-late-body-is-a-bad-request.md)

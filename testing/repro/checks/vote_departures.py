@@ -1,8 +1,12 @@
 """Nodes that are drained or declared lost, while a replica is being added or a deploy is under way."""
 
 import signal
+import time
 
 from checks.backup_common import World
+from checks.deploy_rollouts import ADA
+from checks.door_rollouts import mint_everywhere
+from checks.features_common import World as Bank
 from checks.ops_common import CuttableRealm, Realm
 from checks.ops_soak import destroy
 from lab import check, outcome, poll, require
@@ -89,6 +93,29 @@ def vote_refused_node_misses_a_turn_back(control):
             world.settings[3]["data"] = "empty"
         is_in = is_let_in(world, 3, town)
     return is_in, f"the build that all others run is {'admitted' if is_in else 'refused'}"
+
+
+@check
+def vote_lost_node_reopens_an_event(control):
+    """A node is declared lost. A deploy closes an event to players, and reaches all others. The node returns with its
+    old build, and is given the event's context. No player may send the event. In the control it was only down."""
+    with Bank("door_builds", 4, 1, ["--disk-mib", "1024", "--no-balancing"]) as world:
+        world.do("/", "join", {"player": ADA.rpartition(":")[2]})
+        if control:
+            world.stop(3, signal.SIGKILL)
+            world.nodes = range(3)
+            world.await_health()
+        else:
+            lose_the_last(world)
+        for node in world.nodes:
+            world.variables[node] = {"BUILD": "for_servers"}
+        world.restart_one_by_one()
+        require("ok" not in mint_everywhere(world), "the event was not closed")
+        if is_let_in(world, 3, ADA):
+            world.nodes = range(4)
+            time.sleep(2)
+        answers, books = mint_everywhere(world), world.do(ADA, "books")
+    return not books, f"a player who mints at each node gets {answers}, and the books have {books}"
 
 
 def drain_a_newcomer(control):
