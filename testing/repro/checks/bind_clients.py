@@ -34,7 +34,7 @@ def bind_late_subscriber_meets_a_namesake(control):
     """bind-2. While a subscriber is offline, its context is deleted, and 170 s later another takes the path. The
     subscription must end (P76, N124). In the control the first context has had an output.
 
-    Cause: an empty path that never had an output is forgotten, and so counts its incarnations from 0 again."""
+    Cause: an empty path that never had an output was forgotten, and so counted its incarnations from 0 again."""
     with cluster_of(flags=["--retry-window", "10"]) as cluster:
 
         def play(language):

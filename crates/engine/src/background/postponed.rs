@@ -110,6 +110,13 @@ impl<T: Work> Postponed<T> {
         self.entries.insert(work, Entry { context, method, reason, since, is_being_tried: false, until });
     }
 
+    /// Forgets work that is no longer to be done.
+    pub(super) fn remove(&mut self, work: &T) {
+        if let Some((work, entry)) = self.entries.remove_entry(work) {
+            self.by_time.remove(&(entry.until, work));
+        }
+    }
+
     /// Takes all that is now to be tried again, as many as one turn may.
     pub(super) fn take_due(&mut self, core: &Core) -> Vec<T> {
         // Trying these is what clears their entries from this shard's timer index.

@@ -354,6 +354,7 @@ impl Timers {
         if let Some(entry) = old.and_then(|timer| TimerEntry::of_timer(path, name, timer)) {
             entry.erase(log);
             self.near.remove(&entry);
+            self.postponed.remove(&entry);
             let has_wait = |timer| decode::<Timer>(timer).is_ok_and(|timer| timer.by_later_clock.is_some());
             if !self.first_due.is_empty() && !new.is_some_and(has_wait) {
                 self.first_due.remove(&(entry.path, entry.name));

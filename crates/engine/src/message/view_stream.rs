@@ -160,7 +160,7 @@ pub(crate) enum Step<'a> {
     Add(#[serde(with = "serde_bytes")] &'a [u8], i64),
     /// The part's top leaves its path. This is a [`Departure`](crate::departure::Departure).
     End(#[serde(with = "serde_bytes")] &'a [u8]),
-    /// Begins a first copy with the number of an incarnation at the part's top. The ends since then follow.
+    /// The number of an incarnation at the part's top, in a first copy or when its count has been set. The ends since then follow.
     Incarnation(u64),
     /// Begins a copy of a subtree beneath the top, which has come to the part. Earlier answers and watermarks don't cover that.
     CopyAnew,

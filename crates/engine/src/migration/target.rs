@@ -11,7 +11,7 @@ use loom_units::{HashMap, Moment};
 
 use super::ERASE_BUDGET;
 use super::pace::Pace;
-use crate::background::{Background, Strays, index_sender};
+use crate::background::{Background, Strays, index_sender, raise_first_incarnation};
 use crate::core::{Core, Growth, LogLimits};
 use crate::message::{AttemptId, BetweenShards, Chunk, MoveError, Offer, Priority, Resolution, Seal};
 use crate::routes::Route;
@@ -452,6 +452,7 @@ fn note_cells(
 fn learn_from_source(core: &mut Core, chunk: &Chunk) {
     let state = &mut *core.state;
     chunk.floors.iter().for_each(|(client, floor)| state.floors.raise(client, *floor, &mut state.log));
+    raise_first_incarnation(state, chunk.first_incarnation);
     if let Some(last) = chunk.last_old_call {
         core.kinds.note_old_calls(last, &mut state.log);
     }

@@ -515,6 +515,7 @@ fn a_call_stays_expired_if_its_floor_is_forgotten_in_the_middle_of_a_move() {
         seal: Some(Seal { expiry, contexts: 0, dead_letters: 0, charges: Vec::new() }),
         floors: vec![(super::client_key(&old.caller, "c").to_vec().into(), floor)],
         last_old_call: None,
+        first_incarnation: 0,
     };
     send(&mut shard, BetweenShards::Chunk(Box::new(chunk)));
     shard.wait(3 * WINDOW);

@@ -40,7 +40,8 @@ impl Decision {
     pub(crate) fn load_all(pages: &dyn Committed) -> Result<BTreeMap<AttemptId, Self>, Damaged> {
         let (decisions, remainders) = (read_table(pages, DECISIONS_PAGE)?, read_table(pages, REMAINDERS_PAGE)?);
         let load = |(key, value)| {
-            let remainder = remainders.get(key).map(decode).transpose()?;
+            // One that was stored without its `first_incarnation` gets 0 for that.
+            let remainder = remainders.get(key).map(|cell| decode(&[cell, &[0]].concat())).transpose()?;
             let (decision, rest) = postcard::take_from_bytes::<Self>(value).map_err(|_| Damaged)?;
             Ok((decode(key)?, Self { remainder, decided_ms: decode(rest).ok(), ..decision }))
         };

@@ -1,8 +1,11 @@
 //! Tells apart the contexts that have lived at one path, so that a subscription ends with its own.
 //!
 //! Outputs are numbered by path, and go on counting when a context is created again or comes back. Each stay at the
-//! path is an *incarnation*, numbered from 0. When one ends, the path's page records where among the outputs that was.
+//! path is an *incarnation*, with a rising number. When one ends, the path's page records where among the outputs that was.
 //! A subscriber can so be told however late it asks, and whichever shard or leader has the page by then.
+//!
+//! An empty path that never had an output is forgotten in time. So that no number is used twice there, a path without a count
+//! starts at [`State::first_incarnation`], which is above all that the shard has forgotten, or any that gave it a subtree.
 
 use std::time::Duration;
 
@@ -12,7 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::departure::{Departure, MAX_IN_VIEW};
 use crate::message::{End, Incarnation};
-use crate::state::layout::{END, EXISTS, INCARNATIONS, Key, OUTPUTS, decode, encode, identity_of, join};
+use crate::state::layout::{
+    END, EXISTS, FIRST_INCARNATION, INCARNATIONS, Key, OUTPUTS, SHARD_PAGE, decode, encode, identity_of, join,
+};
 use crate::state::{Slot, State};
 
 /// An end is kept for at least as long as the outputs before it, however short the retry window is.
@@ -50,6 +55,19 @@ impl Incarnations {
 
     pub(in crate::background) fn current(&self) -> u64 {
         self.current
+    }
+
+    /// A context has come to the path. Returns whether that has set its count.
+    pub(in crate::background) fn begin(state: &mut State, slot: Slot) -> bool {
+        let first = state.first_incarnation;
+        let needs_count = first > 0 && state.pages[slot].cells.get(INCARNATIONS).is_none();
+        if needs_count {
+            state.write(
+                slot,
+                Write::Put(INCARNATIONS, &encode(&Self { current: first, oldest: first, forgotten_before: 0 })),
+            );
+        }
+        needs_count
     }
 
     /// Ends the current incarnation just before the output `next`.
@@ -133,6 +151,7 @@ impl Incarnations {
         let cells = &state.pages[slot].cells;
         if self.oldest == self.current && cells.get(EXISTS).is_none() && cells.get(OUTPUTS).is_none() {
             state.write(slot, Write::Remove(INCARNATIONS));
+            raise_first_incarnation(state, self.current);
         } else {
             state.write(slot, Write::Put(INCARNATIONS, &encode(&self)));
         }
@@ -143,6 +162,14 @@ impl Incarnations {
         self.forgotten_before = record(state, slot, self.oldest).end.next;
         state.write(slot, Write::Remove(&key(self.oldest)));
         self.oldest += 1;
+    }
+}
+
+/// Numbers below `first` may have been used at any path that has no count.
+pub(crate) fn raise_first_incarnation(state: &mut State, first: u64) {
+    if first > state.first_incarnation {
+        state.first_incarnation = first;
+        state.log.write_table(SHARD_PAGE, Write::Put(FIRST_INCARNATION, &encode(&first)));
     }
 }
 

@@ -289,6 +289,30 @@ fn follow_ups_that_wait_for_room_for_hours_are_listed_and_none_is_lost() {
 }
 
 #[test]
+fn a_postponed_timer_is_no_longer_listed_once_it_is_replaced_or_cancelled() {
+    for method in ["replace", "cancel"] {
+        let mut world = world_in(Layout::Together, |scope, method, _| match method {
+            "set" => {
+                scope.set_timer_after(
+                    "bell",
+                    100,
+                    Timer { every: Some(1000), never_skips: true, ..timer_of("ring", 0) },
+                );
+            }
+            "replace" => scope.set_timer_after("bell", 3_600_000, timer_of("ring", 0)),
+            "cancel" => assert!(scope.cancel_timer("bell")),
+            _ => panic!("the bell is cracked"),
+        });
+        let listed = |world: &Standalone| world.shards[0].engine.parts.background.waits(world.now.moment, 10).len();
+        commit(&mut world, "set", 0);
+        world.advance(Duration::from_millis(200));
+        assert_eq!(listed(&world), 1);
+        commit(&mut world, method, 0);
+        assert_eq!(listed(&world), 0, "{method}");
+    }
+}
+
+#[test]
 fn the_tasks_that_timers_and_follow_ups_start_on_another_shard_are_bounded_too() {
     for method in ["set", "relay"] {
         let mut world = world_with_tasks_ordered_by(method, Layout::Apart);
