@@ -583,6 +583,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [wire-15: an outage ends a consumer](bugs/d23c3c46-wire-15-an-outage-ends-a-consumer.md)
 - [wire-16: expired tokens at a start](bugs/d23c3c46-wire-16-expired-tokens-at-a-start.md)
 - [wire-17: true equals one](bugs/d23c3c46-wire-17-true-equals-one.md)
+- [record-3: a late follow-up reached a namesake at an address that had forgotten its receiver](bugs/d23c3c46-record-3-an-address-that-has-forgotten.md)
+- [order-1: a newcomer's follow-ups were thought to overtake](bugs/d23c3c46-order-1-a-newcomers-follow-ups.md)
 - [waits-1: `loom waits` listed a timer that had been replaced or deleted](bugs/d23c3c46-waits-1-a-replaced-timer-is-listed.md)
 - [admin-2: a repeated task had another key](bugs/6e0c0c2c-admin-2-a-repeated-task-has-another-key.md)
 - [admin-3: a restore that was resumed after the upgrade paid twice](bugs/6e0c0c2c-admin-3-a-restore-resumed-after-the-upgrade.md)

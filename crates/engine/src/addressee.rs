@@ -19,12 +19,19 @@ pub enum Addressee {
     AsOf(Box<Postmark>),
     /// The one with this [id](Journey::id), which has changed owner at least so often.
     Context(Journey),
+    /// Like [`Self::AsOf`], but known not to be a context that the address has forgotten since.
+    Remembered(Box<Postmark>),
 }
 
 impl Addressee {
     /// The context with this id. What an earlier release stored has none, but is older than every succession that is recorded.
     pub(crate) fn of(id: Option<u64>) -> Self {
         id.map_or_else(|| Self::AsOf(Box::default()), |id| Self::Context(Journey { id, leg: 0 }))
+    }
+
+    /// The same, once it is [known](Self::Remembered) that no forgotten context is meant.
+    pub(crate) fn remembered(self) -> Self {
+        if let Self::AsOf(postmark) = self { Self::Remembered(postmark) } else { self }
     }
 
     pub(crate) fn id(&self) -> Option<u64> {
@@ -85,6 +92,11 @@ pub(crate) struct Commit {
 }
 
 impl Postmark {
+    /// The latest that the time may have been when this sending took effect, unless an earlier release has left no date.
+    pub(crate) fn latest_ms(&self) -> Option<u64> {
+        Some(self.commit.map_or(0, |commit| commit.unix_ms).max(self.unix_ms)).filter(|&unix_ms| unix_ms > 0)
+    }
+
     /// Whether this sending is known to have come before `change`. The time is `now_ms` at most.
     ///
     /// The clocks of two shards say nothing about which of their events came first, so between those only the time can tell.

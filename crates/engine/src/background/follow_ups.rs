@@ -34,7 +34,6 @@ use self::in_flight::InFlight;
 use self::pending::{FollowUp, Pending, Undelivered, caller_of, queue_key, split_key};
 use super::postponed::{Postponed, Work};
 use super::timers::TimerEntry;
-use crate::addressee::Addressee;
 use crate::core::Core;
 use crate::message::{BetweenShards, Predecessor, Purpose, Release, Request, RequestId, Response};
 use crate::retry_records::{restored_client, sender_key};
@@ -439,9 +438,8 @@ impl FollowUps {
             if pending.is_return_in_place() != is_return {
                 continue;
             }
-            if let Some(receiver) = take_signature(&mut rejection).or(pending.addressee().id()) {
-                pending.ties.addressee = Addressee::of(Some(receiver));
-            }
+            pending.ties.addressee =
+                take_signature(&mut rejection, pending.ties.addressee.clone(), pending.addressee().id());
             match redirect {
                 // The sender has been on another shard meanwhile, which took the follow-up further.
                 Some(new) if pending.redirect.as_ref().is_some_and(|known| !new.is_later_than(known)) => {}

@@ -65,8 +65,10 @@ impl Executor {
         let outcome = match result {
             Ok(bytes) => Outcome::Ok(stamp, Payload { encoding, bytes }),
             Err(mut rejection) => {
-                if matches!(&job.origin, Origin::Call(call) if call.addressee.is_some()) {
-                    sign(&mut rejection, &parts.core.state.pages[slot].cells, &job.to);
+                if let Origin::Call(call) = &job.origin
+                    && let Some(addressee) = &call.addressee
+                {
+                    sign(&mut rejection, &parts.core, slot, &job.to, addressee);
                 }
                 Outcome::Rejected(stamp, Box::new(rejection))
             }

@@ -387,6 +387,26 @@ fn a_retried_dead_letter_or_timer_reaches_a_namesake_only_if_it_is_sent_there() 
 }
 
 #[test]
+fn a_retried_dead_letter_reaches_no_namesake_at_an_address_that_has_forgotten_its_receiver() {
+    for (layout, had_receiver) in [Layout::Together, Layout::Apart].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let world = &mut Standalone::with_layout(loom::application::<World>(), START_MS, layout);
+        let run = |world: &mut Standalone, steps: &[Step]| call(world, "/", "run", &json!({"steps": steps}));
+        run(world, &[create("a")]);
+        if !had_receiver {
+            run(world, &[delete("a")]);
+            world.advance(Duration::from_secs(1));
+        }
+        run(world, &[tell("gift"), delete("a")][..1 + usize::from(had_receiver)]);
+        (0..3600).for_each(|_| world.advance(Duration::from_secs(1)));
+        run(world, &[create("a")]);
+        retry(world, None);
+        assert_eq!(call(world, OLD, "read", &json!({})), if had_receiver { json!([]) } else { json!(["gift"]) });
+        assert_eq!(world.dead_letters().len(), usize::from(had_receiver));
+    }
+}
+
+#[test]
 fn all_goes_after_a_context_that_is_attached_elsewhere_than_detach_was_told() {
     for world in worlds() {
         let visit = world.attend_as("ada", OLD, json!({})).unwrap();

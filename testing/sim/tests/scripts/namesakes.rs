@@ -151,6 +151,33 @@ fn a_senders_letters_keep_their_order_through_its_changes_of_owner_and_hold_up_n
     Ok(())
 }
 
+#[test]
+fn a_newcomers_letters_do_not_overtake_those_that_were_sent_from_its_address() -> Verdict {
+    for victim in [None, Some(0), Some(1)] {
+        let mut inn = stage_in(&Shape::of(7))?;
+        let mut held = 0;
+        // Only the first few are held, so the later ones would get through if they were let.
+        inn.cluster.hold(move |packet| {
+            held += u32::from(is_follow_up(packet, 0, 4));
+            is_follow_up(packet, 0, 4) && held <= 2
+        });
+        post(&mut inn, 10, 0, 4)?;
+        turn(&mut inn, 20, 0, 1)?;
+        post(&mut inn, 11, 1, 4)?;
+        post(&mut inn, 13, 0, 4)?;
+        turn(&mut inn, 21, 1, 2)?;
+        post(&mut inn, 14, 1, 4)?;
+        victim.inspect(|&node| inn.cluster.kill(node));
+        inn.run_for(ms(3000))?;
+        inn.release_all();
+        inn.finish()?;
+        let [got, _] = letters_of(&mut inn, 4)?;
+        let among = |letters: &[u64]| Vec::from_iter(got.iter().copied().filter(|it| letters.contains(it)));
+        assert_eq!((among(&[10, 13]), among(&[10, 11, 14])), (vec![10, 13], vec![10, 11, 14]));
+    }
+    Ok(())
+}
+
 /// Makes the call with this `seq` for the player who visits.
 fn call_as_visitor(inn: &mut Stage, seq: u64, at: u64, event: &str, args: &Value) -> Result<Value, Violation> {
     let (to, at, args) = (Inn::lodger(at), inn.cluster.unix_ms(), Payload::from_value(Encoding::Json, args).unwrap());

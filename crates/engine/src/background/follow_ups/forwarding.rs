@@ -18,7 +18,9 @@ use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
 
 use self::succession::Succession;
-use crate::addressee::{Addressee, Journey};
+use crate::addressee::{Addressee, DOUBT_MS, Journey};
+use crate::background::outputs::incarnations::{last_end, may_be_for_forgotten};
+use crate::core::Core;
 use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, Key, decode, encode, identity_of, join};
 use crate::state::{Slot, State};
 
@@ -26,6 +28,8 @@ use crate::state::{Slot, State};
 const REDIRECTED: &str = "loom.redirected";
 /// Starts the `moved_to` that names the context which has rejected a follow-up. That too passes only between engines.
 const SIGNED: &str = "/loom.context:";
+/// Signs for an address that has no context.
+const NOBODY: u64 = Journey::ANY.id;
 
 /// Where a context went when it changed owner.
 #[derive(Serialize, Deserialize)]
@@ -100,18 +104,32 @@ impl Redirect {
 }
 
 /// Adds to the rejection of a follow-up which context it is from, so that a retry of its dead letter reaches no other.
-pub(crate) fn sign(rejection: &mut Rejection, cells: &Cells, path: &Path) {
-    if rejection.moved_to.is_none()
-        && rejection.code != "no_such_context"
-        && let Some(Journey { id, .. }) = Journey::of_resident(cells, path)
-    {
+/// If no context has been at the address since it was sent, it says [that](NOBODY), so that a retry reaches the first to come.
+pub(crate) fn sign(rejection: &mut Rejection, core: &Core, slot: Slot, path: &Path, addressee: &Addressee) {
+    let cells = &core.state.pages[slot].cells;
+    let has_been_empty_since = |sent_ms: u64| {
+        sent_ms.saturating_add(core.retry_window.as_millis() as u64) >= core.latest_ms()
+            && last_end(cells).is_none_or(|(_, ended_ms)| ended_ms.saturating_add(DOUBT_MS) < sent_ms)
+    };
+    let signer = match (Journey::of_resident(cells, path), addressee) {
+        (Some(resident), _) => Some(resident.id).filter(|_| rejection.code != "no_such_context"),
+        (None, Addressee::AsOf(sent)) => has_been_empty_since(sent.unix_ms).then_some(NOBODY),
+        (None, _) => None,
+    };
+    if let Some(id) = signer.filter(|_| rejection.moved_to.is_none()) {
         rejection.moved_to = format!("{SIGNED}{id}").parse().ok();
     }
 }
 
-/// Takes out what [`sign`] has added.
-pub(super) fn take_signature(rejection: &mut Rejection) -> Option<u64> {
-    rejection.moved_to.take_if(|to| to.as_str().starts_with(SIGNED))?.last()?.1.parse().ok()
+/// Takes out what [`sign`] has added, and returns whom a retry of the rejected follow-up is for. That was `first` at its sending,
+/// and it has since been after the context with the id `sought`, if any.
+pub(super) fn take_signature(rejection: &mut Rejection, first: Addressee, sought: Option<u64>) -> Addressee {
+    let signature = rejection.moved_to.take_if(|to| to.as_str().starts_with(SIGNED));
+    match signature.and_then(|it| it.last()?.1.parse().ok()).or(sought) {
+        Some(NOBODY) => first.remembered(),
+        Some(id) => Addressee::of(Some(id)),
+        None => first,
+    }
 }
 
 /// What a [`FORWARDING`] cell holds. One from an older backup lacks the journey, and is not followed.
@@ -136,11 +154,14 @@ impl Receiver {
         };
         let sought = match addressee {
             Addressee::Whoever => return whoever(),
-            Addressee::AsOf(postmark) => match succession::first_after(cells, path, postmark, now_ms) {
-                None => return whoever(),
-                Some(Succession { former: Some(id), .. }) => Journey { id, leg: 0 },
-                Some(Succession { former: None, .. }) => return Self::Unknown,
-            },
+            Addressee::AsOf(postmark) if may_be_for_forgotten(cells, postmark, now_ms) => return Self::Unknown,
+            Addressee::AsOf(postmark) | Addressee::Remembered(postmark) => {
+                match succession::first_after(cells, path, postmark, now_ms) {
+                    None => return whoever(),
+                    Some(Succession { former: Some(id), .. }) => Journey { id, leg: 0 },
+                    Some(Succession { former: None, .. }) => return Self::Unknown,
+                }
+            }
             Addressee::Context(journey) => *journey,
         };
         if Journey::of_resident(cells, path).is_some_and(|resident| resident.id == sought.id) {

@@ -219,7 +219,12 @@ impl Pending {
 
     /// The context that is sought at its next stop.
     pub(in crate::background) fn addressee(&self) -> Addressee {
-        self.redirect.as_ref().map_or_else(|| self.ties.addressee.clone(), |redirect| redirect.journey.into())
+        match &self.redirect {
+            Some(redirect) => redirect.journey.into(),
+            // It is as old as its backup, and its receiver may have come with it.
+            None if self.restored.is_some() => self.ties.addressee.clone().remembered(),
+            None => self.ties.addressee.clone(),
+        }
     }
 
     pub(crate) fn is_relisting(&self) -> bool {

@@ -13,12 +13,14 @@ use loom_pages::{Cells, Write};
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
+use crate::addressee::Postmark;
+use crate::core::Core;
 use crate::departure::{Departure, MAX_IN_VIEW};
 use crate::message::{End, Incarnation};
 use crate::state::layout::{
-    END, EXISTS, FIRST_INCARNATION, INCARNATIONS, Key, OUTPUTS, SHARD_PAGE, decode, encode, identity_of, join,
+    DORMANT, END, EXISTS, FIRST_INCARNATION, INCARNATIONS, Key, OUTPUTS, SHARD_PAGE, decode, encode, identity_of, join,
 };
-use crate::state::{Slot, State};
+use crate::state::{Damaged, Slot, State};
 
 /// An end is kept for at least as long as the outputs before it, however short the retry window is.
 const KEPT_FOR: Duration = Duration::from_secs(120);
@@ -36,6 +38,16 @@ pub(in crate::background) struct Incarnations {
     oldest: u64,
     /// No incarnation before `oldest` has an output with this number or a higher one.
     forgotten_before: u64,
+    /// The latest arrival at which the path may have forgotten its last context. It is stored behind the rest, if there is one.
+    #[serde(skip)]
+    after_forgotten: Option<Arrival>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Arrival {
+    unix_ms: u64,
+    /// No context had left the path for this long.
+    memory_ms: u64,
 }
 
 /// It is old only when two clocks say so, since either may jump. In its cell the context's identity follows it, unless an
@@ -49,8 +61,18 @@ struct Record {
 
 impl Incarnations {
     pub(in crate::background) fn load(state: &mut State, slot: Slot) -> Self {
-        let cell = state.pages[slot].cells.get(INCARNATIONS).map(decode).transpose();
+        let cell = state.pages[slot].cells.get(INCARNATIONS).map(Self::decode).transpose();
         state.checked(cell).unwrap_or_default()
+    }
+
+    fn decode(cell: &[u8]) -> Result<Self, Damaged> {
+        let (counts, rest) = postcard::take_from_bytes(cell).map_err(|_| Damaged)?;
+        Ok(Self { after_forgotten: decode(rest).ok(), ..counts })
+    }
+
+    fn store(&self, state: &mut State, slot: Slot) {
+        let cell = self.after_forgotten.map_or_else(|| encode(self), |arrival| encode(&(self, arrival)));
+        state.write(slot, Write::Put(INCARNATIONS, &cell));
     }
 
     pub(in crate::background) fn current(&self) -> u64 {
@@ -58,14 +80,19 @@ impl Incarnations {
     }
 
     /// A context has come to the path. Returns whether that has set its count.
-    pub(in crate::background) fn begin(state: &mut State, slot: Slot) -> bool {
-        let first = state.first_incarnation;
-        let needs_count = first > 0 && state.pages[slot].cells.get(INCARNATIONS).is_none();
+    pub(in crate::background) fn begin(core: &mut Core, slot: Slot) -> bool {
+        let arrival = Arrival { unix_ms: core.earliest_ms(), memory_ms: core.retry_window.as_millis() as u64 };
+        let state = &mut *core.state;
+        let (mut all, cells) = (Self::load(state, slot), &state.pages[slot].cells);
+        let needs_count = state.first_incarnation > 0 && cells.get(INCARNATIONS).is_none();
         if needs_count {
-            state.write(
-                slot,
-                Write::Put(INCARNATIONS, &encode(&Self { current: first, oldest: first, forgotten_before: 0 })),
-            );
+            (all.current, all.oldest) = (state.first_incarnation, state.first_incarnation);
+        }
+        // A context that a restore brings back has been here before, and what was sent to it is as old as its backup.
+        let is_restored = cells.get(DORMANT).is_some();
+        if all.current > 0 && (all.oldest == all.current || is_restored) {
+            all.after_forgotten = Some(arrival).filter(|_| !is_restored);
+            all.store(state, slot);
         }
         needs_count
     }
@@ -86,7 +113,7 @@ impl Incarnations {
         if self.current - self.oldest > MAX_KEPT {
             self.forget_oldest(state, slot);
         }
-        state.write(slot, Write::Put(INCARNATIONS, &encode(&self)));
+        self.store(state, slot);
     }
 
     /// Where the latest context to leave the path went, if that is still known.
@@ -153,7 +180,7 @@ impl Incarnations {
             state.write(slot, Write::Remove(INCARNATIONS));
             raise_first_incarnation(state, self.current);
         } else {
-            state.write(slot, Write::Put(INCARNATIONS, &encode(&self)));
+            self.store(state, slot);
         }
     }
 
@@ -171,6 +198,16 @@ pub(crate) fn raise_first_incarnation(state: &mut State, first: u64) {
         state.first_incarnation = first;
         state.log.write_table(SHARD_PAGE, Write::Put(FIRST_INCARNATION, &encode(&first)));
     }
+}
+
+/// Whether what was `sent` to the path may be for a context that has been forgotten. It is then for none that has come since.
+#[inline]
+pub(in crate::background) fn may_be_for_forgotten(cells: &Cells, sent: &Postmark, now_ms: u64) -> bool {
+    let arrival = cells.get(INCARNATIONS).and_then(|cell| Incarnations::decode(cell).ok()?.after_forgotten);
+    // An arrival that lies in the future shows that the clocks have been set back.
+    arrival.zip(sent.latest_ms()).is_some_and(|(Arrival { unix_ms, memory_ms }, sent_ms)| {
+        sent_ms.saturating_add(memory_ms) < unix_ms && unix_ms <= now_ms
+    })
 }
 
 /// When the latest context left the path, if that is still known: by the shard's clock, and in Unix ms.
