@@ -585,6 +585,9 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [wire-17: true equals one](bugs/d23c3c46-wire-17-true-equals-one.md)
 - [record-3: a late follow-up reached a namesake at an address that had forgotten its receiver](bugs/d23c3c46-record-3-an-address-that-has-forgotten.md)
 - [order-1: a newcomer's follow-ups were thought to overtake](bugs/d23c3c46-order-1-a-newcomers-follow-ups.md)
+- [K30: an event that passed two limits in one call named either](bugs/d23c3c46-K30-two-limits-in-one-call.md)
+- [K16: an id that is reused for a call with another home is applied again](bugs/d23c3c46-K16-an-id-at-another-home.md)
+- [names-2: a deleted context's unique name stays taken for a while](bugs/d23c3c46-names-2-a-name-outlasts-its-deletion.md)
 - [waits-1: `loom waits` listed a timer that had been replaced or deleted](bugs/d23c3c46-waits-1-a-replaced-timer-is-listed.md)
 - [admin-2: a repeated task had another key](bugs/6e0c0c2c-admin-2-a-repeated-task-has-another-key.md)
 - [admin-3: a restore that was resumed after the upgrade paid twice](bugs/6e0c0c2c-admin-3-a-restore-resumed-after-the-upgrade.md)

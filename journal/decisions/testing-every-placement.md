@@ -71,4 +71,4 @@ The seeds miss the last two because their load ends, and a starving event then g
 
 ## What is left
 If one call to another shard takes an event past two limits, the message may name the other limit than it would on one
-shard. The code is `handler_failed` in both. This comes from reading; the programs pass one limit at a time.
+shard. The code is `handler_failed` in both. This comes from reading; the programs pass one limit at a time. It [has since been mended](../bugs/d23c3c46-K30-two-limits-in-one-call.md).

@@ -145,9 +145,20 @@ impl Executor {
             }
             return;
         }
-        let Prepare { read_only, earlier, draws, place, wants_provisional, event, to, method, args, .. } = prepare;
+        let Prepare {
+            read_only, earlier, draws, place, spent_before, wants_provisional, event, to, method, args, ..
+        } = prepare;
         let is_picked = parts.heat.picks(core.random.next_u64());
-        let origin = Origin::Branch(BranchOrigin { from, call, read_only, earlier, draws, place, wants_provisional });
+        let origin = Origin::Branch(BranchOrigin {
+            from,
+            call,
+            read_only,
+            earlier,
+            draws,
+            place,
+            spent_before,
+            wants_provisional,
+        });
         let mut job = self.jobs.create(core, origin, event, to, method, args);
         job.mode = prepare.mode;
         job.priority = prepare.priority;

@@ -51,6 +51,7 @@ impl Executor {
                 follows,
                 place: None,
                 replay: None,
+                spent_before: None,
             };
             if job.calls.find(&key).is_none() {
                 job.calls.add(key, Place::default(), Prelude::default());

@@ -205,6 +205,7 @@ impl Job {
             earlier: call.prelude.intents.clone(),
             draws: call.prelude.draws.clone(),
             place: call.place.clone(),
+            spent_before: call.key.spent_before.clone(),
             wants_provisional: call.wants_provisional,
         };
         core.outbox.to_shard(shard, BetweenShards::Prepare(Box::new(prepare)));

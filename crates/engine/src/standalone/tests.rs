@@ -239,6 +239,7 @@ fn a_burst_of_large_resolutions_is_spread_over_entries() {
             earlier: Vec::new(),
             draws: Vec::new(),
             place: Default::default(),
+            spent_before: None,
             wants_provisional: false,
         };
         world.shards[0]

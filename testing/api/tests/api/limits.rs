@@ -2,7 +2,7 @@
 
 use loom::prelude::*;
 use loom::testing::{Declined, Sandbox, Value, json};
-use loom_engine::limits::{BYTES_PER_STEP, CALL_BYTES, CALLS_IN_SEQUENCE, EVENT_STEPS};
+use loom_engine::limits::{BYTES_PER_STEP, CALL_BYTES, CALLS_IN_SEQUENCE, EVENT_BYTES, EVENT_STEPS};
 
 #[loom::context]
 struct Library {
@@ -12,6 +12,7 @@ struct Library {
 #[loom::context(owner = Library)]
 struct Shelf {
     books: Map<String, u32>,
+    notes: loom::prelude::Value<String>,
 }
 
 #[loom::events]
@@ -30,6 +31,13 @@ impl Library {
     #[event]
     fn search(&self, times: u32, key_bytes: usize) -> u32 {
         self.shelves.get(&crate::name("only")).unwrap().look_up(times, "x".repeat(key_bytes))
+    }
+
+    /// Uses over half of two limits, and then as much again in one call. That passes the one on steps last if `searches_last`.
+    #[event]
+    fn study(&self, searches_last: bool) {
+        let shelf = self.shelves.get(&crate::name("only")).unwrap();
+        (0..2).for_each(|_| _ = shelf.pore(searches_last));
     }
 
     #[event]
@@ -54,6 +62,14 @@ impl Shelf {
     #[internal]
     fn look_up(&self, times: u32, title: String) -> u32 {
         (0..times).filter_map(|_| self.books.get(&title)).sum()
+    }
+
+    #[internal]
+    fn pore(&self, searches_last: bool) -> u32 {
+        let search = || self.look_up(EVENT_STEPS / 16, "x".repeat(9 * BYTES_PER_STEP));
+        let found = if searches_last { 0 } else { search() };
+        self.notes.set("x".repeat(EVENT_BYTES * 3 / 5));
+        if searches_last { search() } else { found }
     }
 
     #[internal]
@@ -92,6 +108,15 @@ fn a_read_counts_for_the_length_of_its_key_in_every_placement() {
             |key_bytes| library.call("/", "search", json!({"times": EVENT_STEPS / 10, "key_bytes": key_bytes}));
         assert_eq!(search(7 * BYTES_PER_STEP), Ok(json!(0)));
         assert_passed(search(10 * BYTES_PER_STEP), "EVENT_STEPS");
+    }
+}
+
+#[test]
+fn a_call_that_passes_two_limits_names_the_first_in_every_placement() {
+    for library in [Sandbox::together(), Sandbox::new()].map(opened) {
+        for (searches_last, first) in [(true, "EVENT_BYTES"), (false, "EVENT_STEPS")] {
+            assert_passed(library.call("/", "study", json!({"searches_last": searches_last})), first);
+        }
     }
 }
 

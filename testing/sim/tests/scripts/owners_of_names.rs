@@ -118,6 +118,21 @@ fn deleting_owners_of_names_on_as_many_shards_takes_linear_work() {
     assert!(is_deletion_linear(true).unwrap(), "names-1: the call to each owner names the intents on all shards");
 }
 
+#[test]
+#[should_panic(expected = "names-2")]
+fn a_name_is_free_as_soon_as_its_deletion_has_been_answered() {
+    let mut town = town(7).unwrap();
+    let house = |town: &mut Town| {
+        commit(town, "/", "build", json!({"tower": "north"})).unwrap();
+        commit(town, "/tower:north", "add", json!({"floor": "1"})).unwrap();
+        commit(town, "/", "house", json!({"tenant": "/tower:north/floor:1/tenant:ada"})).unwrap()
+    };
+    assert_eq!(house(&mut town), true);
+    town.cluster.hold(|packet| carries!(packet, BetweenShards::FollowUp(_)));
+    commit(&mut town, "/", "raze", json!({"tower": "north"})).unwrap();
+    assert_eq!(house(&mut town), true, "names-2: the directory has yet to hear of the deletion");
+}
+
 /// A floor and its tenant are restored, perhaps without the last step, and the tower is deleted. Returns whether the tenant's name is
 /// free 30 s later. The directory hears of the deletion late, and meanwhile the tower's shard may change its leader.
 fn frees_a_restored_name(is_finished: bool, changes_leader: bool) -> Result<bool, Violation> {

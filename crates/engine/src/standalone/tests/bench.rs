@@ -127,6 +127,7 @@ pub(super) fn branch(
         earlier: Vec::new(),
         draws: Vec::new(),
         place: Default::default(),
+        spent_before: None,
         wants_provisional: false,
     };
     hand(world, Incoming::Shard(COORDINATOR, BetweenShards::Prepare(Box::new(prepare))));
