@@ -548,6 +548,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [twin-13: a fork that keeps players out passes `/healthz`](bugs/6e0c0c2c-twin-13-a-closed-fork-passes-healthz.md)
 - [twin-14: a follow-up's rejection is handled again after a restore in place](bugs/6e0c0c2c-twin-14-a-rejection-is-handled-twice.md)
 - [twin-15: a restore misses an old node that has a new address](bugs/6e0c0c2c-twin-15-an-old-node-at-a-new-address.md)
+- [twin-16: a large retry of dead letters counts too few](bugs/6e0c0c2c-twin-16-a-large-retry-is-miscounted.md)
 - [types-12: publishing a table erased another field](bugs/6e0c0c2c-types-12-table-erases-a-field.md)
 - [types-2: fast publishing kept all tables from arriving](bugs/6e0c0c2c-types-2-tables-never-arrive.md)
 - [types-4: a guard told a stranger where its context was](bugs/6e0c0c2c-types-4-guard-tells.md)

@@ -1,4 +1,4 @@
-"""What a dead letter sets off, when it is retried after a restore in place."""
+"""Retries of dead letters: what they set off after a restore in place, and how they are counted."""
 
 from checks.admin_common import Upgradable
 from checks.admin_restores import delete_and_restore
@@ -27,3 +27,20 @@ def twin_rejected_letter_is_taken_back_twice(control):
         poll(lambda: len(facts(world, "back")) > 1, 3)
         count = len(facts(world, "back"))
     return count == 1, f"one rejection is in the feed {count} times"
+
+
+@check
+def twin_large_retry_is_miscounted(control):
+    """An address has dead letters of over 16 MiB together. One retry of them all must count each. In the control they
+    are small."""
+    with Upgradable("record_world") as world:
+        open_world(world)
+        for number in range(40):
+            run(world, "/room:a", ["timer", f"t{number}", 1, "x" * (10 if control else 1_000_000), [["panic"]]])
+        for _ in range(10):
+            letters = poll(lambda: len(listed := world.listed("dead-letters")) >= 17 and listed, 30)
+            require(letters, "the timers did not fail")
+            _, answer = world.http(0, "/v1/dead-letters/retry", {"ids": [it["id"] for it in letters]}, timeout=60)
+            if answer["found"] != len(letters):
+                return False, f"a retry of {len(letters)} letters found {answer['found']}"
+    return True, "each retry counted all its letters"
