@@ -1,9 +1,10 @@
 //! The order of deploys, and which of them was the last to reach every node.
 
 use loom_protocol::schema::{Kind, SchemaId};
+use loom_units::NodeId;
 
 use super::{Directory, Importance, Key};
-use crate::{DeployRecord, Health, NodeRecord};
+use crate::{DeployRecord, Health, NodeRecord, ShardRecord};
 
 impl Directory {
     /// The record of a deploy that begins now.
@@ -18,7 +19,13 @@ impl Directory {
         let has_it = |node: &NodeRecord| node.version > 0 && node.schema.map_or(!node.is_up(), |it| it == id);
         let number = self.deploy_of(id);
         let is_news = self.builds.len() > 1 && number > self.last_completed();
-        (is_news && self.nodes().all(|(_, node)| node.health >= Health::Lost || has_it(node)))
+        // A minority may have called the others lost by mistake, while those serve on.
+        let can_do_without_the_lost = |shard: &ShardRecord| {
+            let is_lost = |&&id: &&NodeId| self.node(id).is_some_and(|node| node.health >= Health::Lost);
+            shard.is_abandoned() || shard.members.iter().filter(is_lost).count() * 2 < shard.members.len()
+        };
+        let has_reached_all = || self.nodes().all(|(_, node)| node.health >= Health::Lost || has_it(node));
+        (is_news && has_reached_all() && self.shards().all(can_do_without_the_lost))
             .then_some(DeployRecord { id, number })
     }
 

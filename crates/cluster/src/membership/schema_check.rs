@@ -103,11 +103,14 @@ impl SchemaCheck {
         let is_running = fellows.iter().any(|node| node.is_up());
         if !is_running && !differences.is_empty() {
             let (differences, deadline) = (explain(&differences), state.started + PATIENCE);
+            // The deploy that its disk knows to be complete may have been turned back since.
+            let may_be_back = state.own.schema == Some(id)
+                && directory.nodes().all(|(other, node)| other == state.id || node.version == 0);
             if self.forced == Some(id) {
                 tracing::warn!(
                     "--force-schema lets this build in, though it differs from what is stored:\n{differences}"
                 );
-            } else if now < deadline && fellows.iter().any(|node| node.version == 0) {
+            } else if now < deadline && (may_be_back || fellows.iter().any(|node| node.version == 0)) {
                 return deadline;
             } else {
                 self.is_over = true;
@@ -122,7 +125,8 @@ impl SchemaCheck {
         }
         self.is_over = true;
         let is_first = state.own.schema != Some(id) && !fellows.iter().any(|it| it.is_up() && it.schema == Some(id));
-        if is_first || directory.is_superseded(id) {
+        // A node that merely returns keeps its place in the order, so that later builds' narrower rules hold there.
+        if is_first || !differences.is_empty() && directory.is_superseded(id) {
             state.learn(now, Record::Deploy(directory.next_deploy(id)));
         }
         let build = state.build.clone();

@@ -115,3 +115,25 @@ fn an_old_build_that_is_forced_in_begins_a_deploy_of_its_own() {
     deploy(&mut network, 0..1, 3);
     assert!((0..4).all(|node| !is_refused(&mut network, node)));
 }
+
+#[test]
+fn a_minority_that_calls_the_others_lost_ends_no_deploy() {
+    let mut network = first_version();
+    deploy(&mut network, 0..1, 2);
+    network.parted.insert(0);
+    network.run(10.0);
+    (1..4).for_each(|node| network.nodes[0].lanes[0].declare_lost(network.now, id(node)));
+    network.run(1.0);
+    network.parted.clear();
+    network.run(30.0);
+    assert!((0..4).all(|node| !has_halted(&mut network, node)));
+}
+
+#[test]
+fn a_node_that_was_refused_is_let_in_once_the_deploy_is_turned_back() {
+    let mut network = deployed_without_the_last(0, declare_lost);
+    assert!(is_refused(&mut network, LAST));
+    network.nodes[LAST].lanes.clear();
+    deploy(&mut network, 0..LAST, 1);
+    assert!(!is_refused(&mut network, LAST));
+}
