@@ -10,11 +10,13 @@
 
 **First attempt.** It stopped a returning node if its first complete gossip showed differences that its disk did not know of, and no other node had its schema. The check then passed. But the simulator's `an_old_build_may_return_until_the_deploy_has_reached_every_node` failed, since the rule also refuses a member's return, which is promised. The returning node can't tell whether it is still a member: its refutation can erase that record before it hears it, and a restart of all nodes drops it.
 
-**Fix.** The others can tell. A node that sees its build on every node but the lost and forgotten ones gossips that this deploy is *complete*, and all save that. No node's record then vouches for a build that was deployed earlier. A node that has such a build is judged anew when it hears so, even if it has long run behind a cut. It stops if its build can't take over the state. If it can, or is forced in, it begins a deploy of its own, so that the next rollout does not stop it.
+**Fix.** The others can tell. A node that sees its build on every node but the lost and forgotten ones gossips that this deploy is *complete*, and all save that. No node's record then vouches for a build that was deployed earlier. A node that has such a build is judged anew when it hears so, even if it has long run behind a cut. It stops if its build can't take over the state. If it is forced in, it begins a deploy of its own.
 
 The record counts only once the kinds of its build are known, since gossip may come with gaps. A node that is merely down is still in the rollout, as the manual says.
 
-**What it leaves.** Until a returning node hears another, it is an old node in a rollout, without shards. A build that was forced in after the last complete deploy is let in again without the flag.
+The first version caused [vote-1](9ecf5674-vote-1-a-minority-ends-a-deploy.md), [vote-3](9ecf5674-vote-3-a-refused-node-misses-a-turn-back.md) and [vote-5](9ecf5674-vote-5-a-lost-node-reopens-an-event.md), which are fixed.
+
+**What it leaves.** A stop of all nodes [forgets who was lost](9ecf5674-vote-2-a-lost-node-outlasts-a-full-stop.md). Until a returning node hears another, it is an old node in a rollout, without shards. A build that was forced in after the last complete deploy is let in again without the flag.
 
 **Tests.** `desk_forgotten_node_brings_an_old_build`, and `crates/cluster/tests/cluster/deploys.rs`.
 

@@ -8,8 +8,8 @@
 
 **Cause.** `newly_completed` in `crates/cluster/src/directory/deploys.rs` leaves out any number of lost nodes, although that mark is only a hint.
 
-**Fix.** Not fixed yet.
+**Fix.** A deploy is not complete while half of some shard's members are lost.
 
-**Tests.** `vote_minority_ends_a_deploy`, expected to fail.
+**Tests.** `vote_minority_ends_a_deploy`, and `a_minority_that_calls_the_others_lost_ends_no_deploy`.
 
-**Cost.** None yet.
+**Cost.** None.

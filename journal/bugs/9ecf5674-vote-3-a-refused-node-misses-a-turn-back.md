@@ -8,8 +8,8 @@
 
 **Cause.** `SchemaCheck::turn` in `crates/cluster/src/membership/schema_check.rs` goes by the saved record of the complete deploy, before it has heard any node.
 
-**Fix.** Not fixed yet.
+**Fix.** Such a node first waits until it has heard another, for 3 s at most. Gossip then tells it of the later deploy.
 
-**Tests.** `vote_refused_node_misses_a_turn_back`, expected to fail.
+**Tests.** `vote_refused_node_misses_a_turn_back`, and `a_node_that_was_refused_is_let_in_once_the_deploy_is_turned_back`.
 
-**Cost.** None yet.
+**Cost.** A node that hears nobody is refused 3 s later.

@@ -8,8 +8,8 @@
 
 **Cause.** `SchemaCheck::turn` in `crates/cluster/src/membership/schema_check.rs` begins a new deploy for a superseded build that passes. That build is then the later one, so the others' narrower rules don't hold at it.
 
-**Fix.** Not fixed yet.
+**Fix.** A node that returns with the build that it had begins a deploy only if it is forced in. Otherwise its build stays an earlier one.
 
-**Tests.** `vote_lost_node_reopens_an_event`, expected to fail.
+**Tests.** `vote_lost_node_reopens_an_event`.
 
-**Cost.** None yet.
+**Cost.** Such a node stops when a further deploy begins whose state its build can't take over.

@@ -19,7 +19,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/guarantees.md", 3420),
     ("docs/protocol.md", 4290),
     ("docs/dashboard.md", 530),
-    ("docs/operations.md", 2700),
+    ("docs/operations.md", 2780),
     ("docs/recovery.md", 3700),
     ("docs/configuration.md", 2030),
     ("docs/monitoring.md", 1850),
