@@ -766,6 +766,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [pipe-1: a call by name is applied twice in Rust](bugs/6e0c0c2c-pipe-1-a-call-by-name-is-applied-twice.md)
 - [pipe-2: `loom feed` appends a record to half a line](bugs/6e0c0c2c-pipe-2-a-feed-is-ended-within-a-line.md)
 - [K140: an HTTP call without an id got `expired` although it was applied](bugs/d23c3c46-K140-a-call-without-an-id.md)
+- [latch-1: a call without an id outlived its token's key](bugs/9ecf5674-latch-1-a-call-outlives-its-key.md)
+- [latch-2: a repeated ban was refused for its own change](bugs/9ecf5674-latch-2-a-repeated-ban-meets-itself.md)
 - [Faults of security, forms and hangs that stay open](bugs/d23c3c46-edges-that-stay-open.md)
 - [flush-1: while every flush takes 15 s, no retry gets an outcome](bugs/d23c3c46-flush-1-retries-starve.md)
 - [pipe-3: closed subscriptions count against the limit](bugs/6e0c0c2c-pipe-3-closed-subscriptions-still-count.md)
