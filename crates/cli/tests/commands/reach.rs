@@ -91,6 +91,13 @@ pub(crate) fn a_refused_build_does_not_convert_the_data_directory() {
     let identity = format!("{earlier}checksum {:08x}\n", crc32fast::hash(earlier.as_bytes()));
     std::fs::write(data.join("identity"), &identity).unwrap();
     game.cluster.options_mut().environment = Game::options("manor", 0).environment;
+    // A file in the way stands for a disk without room for a copy of the log.
+    std::fs::write(data.join(".loom-scratch"), "").unwrap();
+    let _ = game.cluster.restart(0);
+    game.awaits(true, |game| game.cluster.log_tail(0).contains("can't copy the log").into());
+    assert_eq!(std::fs::read_to_string(data.join("identity")).unwrap(), identity);
+
+    std::fs::remove_file(data.join(".loom-scratch")).unwrap();
     let _ = game.cluster.restart(0);
     game.awaits(true, |game| game.cluster.log_tail(0).contains("with its previous build").into());
     assert_eq!(std::fs::read_to_string(data.join("identity")).unwrap(), identity);
