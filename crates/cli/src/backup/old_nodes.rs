@@ -9,6 +9,8 @@ use futures_util::{StreamExt, stream};
 use loom_net::Address;
 use loom_protocol::CLUSTER_HEADER;
 use reqwest::redirect::Policy;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 /// So many of the longest fill a quarter of a backup's header.
 const MAX_ADDRESSES: usize = 1024;
@@ -57,6 +59,10 @@ async fn sign_of_life(client: &reqwest::Client, cluster: &str, address: Address)
     if answers.iter().flatten().any(|answer| answer.headers().get(CLUSTER_HEADER).is_some_and(|id| id == cluster)) {
         return Some(format!("its node at {address} answers"));
     }
-    let is_silent = faults.into_iter().filter_map(Result::err).any(|fault| fault.is_timeout() && !fault.is_connect());
-    (answers.is_empty() && is_silent).then(|| format!("{address} takes connections and is silent, as a paused node is"))
+    let has_timed_out = faults.into_iter().filter_map(Result::err).any(|fault| fault.is_timeout());
+    // A silent handshake of TLS fails just as a connection does that is never made.
+    let connects =
+        async || matches!(timeout(CONNECT_WITHIN, TcpStream::connect(&address.host_and_port)).await, Ok(Ok(_)));
+    (answers.is_empty() && has_timed_out && connects().await)
+        .then(|| format!("{address} takes connections and is silent, as a paused node is"))
 }

@@ -3,6 +3,7 @@
 //! Each asks more than the one before. All but `/readyz` pass for as long as this node can serve: a check that steers
 //! calls, and failed whenever other nodes did, would take the whole cluster out of service for a loss that it survives.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use loom_protocol::CLUSTER_HEADER;
@@ -45,9 +46,16 @@ pub(super) fn serving(node: &Node) -> Verdict {
     serving_operators(node)?;
     if node.config.cluster.keeps_players_out() {
         Err("serving only operators: this node has not been given its cluster's id")
+    } else if is_closed_fork(node) {
+        Err("serving only operators: this fork has not been found whole")
     } else {
         Ok(())
     }
+}
+
+/// Without keys, every caller is an operator.
+fn is_closed_fork(node: &Node) -> bool {
+    node.config.settings.identity.is_unproven_fork && node.config.keys.is_some() && !node.has_proven_fork.load(Relaxed)
 }
 
 fn serving_operators(node: &Node) -> Verdict {
