@@ -8,8 +8,8 @@
 
 **Cause.** `sign_of_life` in `crates/cli/src/backup/old_nodes.rs` tries only TLS there. The handshake counts as part of connecting, so its timeout passes for an address that takes no connections.
 
-**Fix.** Not fixed yet.
+**Fix.** After a timeout with no answer, the command tries a bare connection, and counts the address as silent if that is made.
 
-**Tests.** `twin_paused_old_node_behind_a_url`, expected to fail.
+**Tests.** `twin_paused_old_node_behind_a_url`.
 
-**Cost.** None yet.
+**Cost.** An address that drops packets takes 6 s in place of 3 s.

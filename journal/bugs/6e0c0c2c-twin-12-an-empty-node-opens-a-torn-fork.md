@@ -8,8 +8,8 @@
 
 **Cause.** Only the file `unproven` closes a node's gate, and only a leader that has it reports its shard as in doubt. Another leader's first report can leave before it has checked its reliances, and every node then finds the fork whole.
 
-**Fix.** Not fixed yet.
+**Fix.** In part. A leader now begins in doubt if its shard's last record was in doubt or torn, so the other nodes stay closed. The empty node itself still serves. It would have to learn from gossip that the fork is closed, and that was not tried.
 
-**Tests.** `twin_torn_fork_serves_at_an_empty_node` and `twin_empty_leader_opens_a_torn_fork`, expected to fail.
+**Tests.** `twin_empty_leader_opens_a_torn_fork`. `twin_torn_fork_serves_at_an_empty_node` is expected to fail.
 
-**Cost.** None yet.
+**Cost.** None.

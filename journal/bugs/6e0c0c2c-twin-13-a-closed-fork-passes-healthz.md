@@ -8,8 +8,8 @@
 
 **Cause.** `serving` in `crates/node/src/http/probes.rs` knows of a missing id, but not of the fork's gate.
 
-**Fix.** Not fixed yet.
+**Fix.** A secure node fails that check while it keeps players out of a fork. `/caughtupz` does not, as with a missing id.
 
-**Tests.** `twin_closed_fork_passes_healthz`, expected to fail.
+**Tests.** `twin_closed_fork_passes_healthz`.
 
-**Cost.** None yet.
+**Cost.** A new fork is healthy about a second later.

@@ -8,7 +8,7 @@
 
 **Cause.** `let_across_border` in `crates/engine/src/background/follow_ups/pending.rs` drops the mark for the receiver. The rejection comes back within the border without it.
 
-**Fix.** Not fixed yet.
+**Fix.** Open, and not attempted. The letter could keep its mark, and only the request to the outsider go without it. But the sender would then have to tell a letter that an operator has let out from one that a redirect has led out.
 
 **Tests.** `twin_rejected_letter_is_taken_back_twice`, expected to fail.
 
