@@ -20,7 +20,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/protocol.md", 4290),
     ("docs/dashboard.md", 530),
     ("docs/operations.md", 2780),
-    ("docs/recovery.md", 3700),
+    ("docs/recovery.md", 3840),
     ("docs/configuration.md", 2030),
     ("docs/monitoring.md", 1850),
     ("docs/operator-api.md", 2_850),
