@@ -1,13 +1,18 @@
-"""What a node repeats by itself, and what an operator is told to repeat."""
+"""Tokens that are taken too late, and a ban that is repeated."""
 
+import contextlib
 import os
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import lab
+from checks.clients_lab import token
+from checks.libs_lab import cluster_of
 from checks.record_known import FLAGS
-from lab import check, outcome, poll, require
+from checks.wrong_clock import environment, shift_clock
+from lab import Socket, check, now_ms, outcome, poll, require
 
 
 @check
@@ -47,3 +52,45 @@ def latch_repeated_ban_meets_itself(control: bool) -> tuple[bool, str]:
         time.sleep(0.1)
         code, _ = cluster.http(0, "/v1/bans", ban)
     return code == 200, f"the repetition got {code}"
+
+
+def dial_a_starting_node(control: bool, is_wiped: bool) -> tuple[bool, str]:
+    """One node of three starts with a clock that is two hours behind, while clients keep dialling it with a token that
+    expired an hour ago. None of their calls may be applied (P35). In the control the clock is right."""
+    cluster = cluster_of(3, 1)
+    cluster.environment = environment
+    with cluster, ThreadPoolExecutor(4) as pool:
+        cluster.do("/", "open", {"zone": "a"})
+        auth = {"op": "auth", "token": token(cluster, "mallory", life=-3600)}
+
+        def is_refused() -> bool:
+            call = {"op": "call", "client": os.urandom(8).hex(), "seq": 1, "at": now_ms(), "to": "/zone:a"}
+            call |= {"event": "step", "args": {"who": "mallory", "n": 1}}
+            with contextlib.suppress(OSError), Socket(cluster, 0, None, "json") as socket:
+                return outcome(socket.ask([auth, call])) == "unauthorized"
+            return False
+
+        for _ in range(20):
+            cluster.stop(0, signal.SIGKILL)
+            if is_wiped:
+                shutil.rmtree(cluster.data(0))
+            shift_clock(cluster, 0, 0 if control else -7200)
+            clients = [pool.submit(poll, is_refused, 30, 0.002) for _ in range(4)]
+            cluster.start(0)
+            require(all(it.result() for it in clients), "the token was never refused")
+            cluster.await_health()
+            if steps := cluster.do("/zone:a", "look", node=1):
+                break
+    return steps == 0, f"{steps} calls with the expired token were applied"
+
+
+@check
+def latch_wiped_node_admits_an_expired_token(control: bool) -> tuple[bool, str]:
+    """latch-3. The node's disk is empty."""
+    return dial_a_starting_node(control, True)
+
+
+@check
+def latch_restarted_node_admits_an_expired_token(control: bool) -> tuple[bool, str]:
+    """latch-3. The node has its disk."""
+    return dial_a_starting_node(control, False)
