@@ -44,7 +44,9 @@ pub(crate) fn the_context_with_a_few_slow_events_comes_first_and_each_event_is_c
     ];
     await_metrics(&cluster, &counted);
 
-    loom.says(r#"call /booth:slow spin {"ms":300}"#, "");
+    // The command would call a node silent after about as long, and send a second copy, which is on record too.
+    let slow = json!({"to": "/booth:slow", "event": "spin", "args": {"ms": 300}});
+    cluster.operator().post(&cluster.address(0), "/v1/call", &slow).unwrap();
     loom.says("why --context /booth:slow", "The 1 slow calls on record at /booth:slow");
     assert!(loom.json("why --context /booth:slow")["slowest"]["mean_ms"].as_f64() >= Some(300.0));
     loom.says("why --context /booth:other", "No slow call at /booth:other");
@@ -53,6 +55,8 @@ pub(crate) fn the_context_with_a_few_slow_events_comes_first_and_each_event_is_c
     loom.says(r#"call /booth:slow switch_on {"every_ms":125,"for_ms":40}"#, "");
     loom.soon_says("top --sort calls --by context --limit 1", "/booth:quick");
     loom.soon_says("top --by event --limit 1", "booth  spin   timer");
+    // So far, that may be the quick booth's timer alone.
+    loom.soon_says("top --limit 1", "/booth:slow");
     let top = loom.json("top");
     assert!(top["top"][0]["context"] == "/booth:slow" && top["top"][0]["event"] == "spin", "{top}");
     assert_eq!(loom.json("top /booth:quick")["top"][0]["context"], "/booth:quick");
