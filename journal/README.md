@@ -792,6 +792,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [flaky-3: tests gave their servers ports that anybody could take](bugs/6e0c0c2c-flaky-3-ports-that-were-let-go.md)
 - [flaky-4: a local cluster's `pause` returned while the node still ran](bugs/6e0c0c2c-flaky-4-a-paused-node-that-still-ran.md)
 - [flaky-5: a test counted one slow call, and the command had sent two copies](bugs/6e0c0c2c-flaky-5-a-slow-call-that-was-sent-twice.md)
+- [flaky-6: a test relied on calls staying open at a node that had given up on its shard](bugs/6e0c0c2c-flaky-6-calls-that-did-not-stay-open.md)
 - [seam-2: `loom keys --renew` replaces links, and leaves their files old](bugs/6e0c0c2c-seam-2-a-renewal-drops-links.md)
 - [later-2: A subtree's restore brings no bans into a cluster that was restored from a restored cluster's backup](bugs/6e0c0c2c-later-2-a-copy-of-a-copy-lacks-bans.md)
 - [shift-1: a restore asks about its owners only at its start](bugs/6e0c0c2c-shift-1-owners-change-during-a-restore.md)

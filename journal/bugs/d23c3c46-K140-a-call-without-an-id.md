@@ -14,7 +14,7 @@ The HTTP server does not tell of a hang-up, so the node polls the socket. Withou
 The first draft could wait for ever: the bodies of waiting calls used up the memory that their replies needed. They still count, but keep no reply out.
 
 **Tests.** `a_call_without_an_id_is_told_to_retry_only_if_it_had_no_effect` demanded the 410, and now demands the result, once. Also `a_call_without_an_id_waits_until_its_caller_has_memory_for_the_reply` and `the_body_of_a_call_without_an_id_does_not_keep_its_reply_out`.
-`a_players_open_calls_count_against_its_limits_even_if_it_hangs_up` gives ids to the calls whose answers it awaits, and also demands that abandoned ones end.
+`a_players_open_calls_count_against_its_limits_until_they_end` gives ids to the calls whose answers it awaits, and also demands that abandoned ones end.
 `shown_call_without_an_id` kept every flush slow until the answer came, and [no retry gets an outcome then](d23c3c46-flush-1-retries-starve.md). Its flush still takes 15 s, but the next is fast, as it was in its control.
 
 **Cost.** Such a call is no longer answered within 5 s. Each call without an id is copied once.

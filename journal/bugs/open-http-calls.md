@@ -9,7 +9,7 @@
 **Fix.** A body counts until its call is answered, and the reply until it is sent. A request goes on when its sender hangs up. If a caller's memory is used up already, a reply of 4 KiB or more is replaced by
 `unavailable`. So the largest result can still be fetched, one at a time, and a retry gets it from its record.
 
-**Tests.** In `node::attacks`: `a_players_unread_replies_count_against_its_memory` and `a_players_open_calls_count_against_its_limits_even_if_it_hangs_up`.
+**Tests.** In `node::attacks`: `a_players_unread_replies_count_against_its_memory` and `a_players_open_calls_count_against_its_connections_even_if_it_hangs_up`.
 
 **Cost.** An abandoned request keeps its connection until it is answered: 5 s at most for a call, and its own time limit for an operator's. A call without an id whose reply is withheld is in doubt, as after a timeout.
 

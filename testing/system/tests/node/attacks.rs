@@ -544,9 +544,9 @@ fn a_call_without_an_id_waits_until_its_caller_has_memory_for_the_reply() {
     assert_eq!(count_of(200, &exchange(second, b"")), 1);
 }
 
-/// With two of three nodes paused, each call stays open for seconds.
+/// With two of three nodes paused, no call has an outcome.
 #[test]
-fn a_players_open_calls_count_against_its_limits_even_if_it_hangs_up() {
+fn a_players_open_calls_count_against_its_limits_until_they_end() {
     let mut fixture = Fixture::secure(3, &["--player-mib=1", "--player-connections=4", "--player-rate=0"]);
     let at = fixture.player("cyd").hello["time"].clone();
     [1, 2].into_iter().for_each(|node| fixture.cluster.pause(node));
@@ -556,13 +556,30 @@ fn a_players_open_calls_count_against_its_limits_even_if_it_hangs_up() {
     let open: Vec<_> = (0..3).map(begin).collect();
     assert!(open.into_iter().map(|stream| count_of(429, &exchange(stream, b""))).sum::<usize>() > 0);
 
+    let (token, mut retried) = (fixture.keys().token("bob", Role::Player), Vec::new());
+    eventually("calls that the node retries to use up the player's connections", || {
+        retried.push(begin_call(&fixture, "bob", &body_of_call(100)));
+        fixture.http("GET /v1/schema", Some(&token), "").status == 429
+    });
+    drop(retried);
+    eventually("the node to stop retrying them", || {
+        Vec::from_iter((0..4).map(|_| fixture.try_socket(0, Some(&token)))).iter().all(Result::is_ok)
+    });
+}
+
+/// With the lane stuck in a handler, each call stays open for seconds.
+#[test]
+fn a_players_open_calls_count_against_its_connections_even_if_it_hangs_up() {
+    let fixture = Fixture::secure(1, &["--player-connections=4", "--player-rate=0", "--handler-limit-ms=600000"]);
+    let mut socket = fixture.socket(0, "hanging");
+    assert_eq!(socket.count(), 1);
+    let call = socket.prepare("/", "dawdle", json!({"ms": 300_000}));
+    socket.send(&call);
+
     let token = fixture.keys().token("bob", Role::Player);
     eventually("calls that were abandoned to use up the player's connections", || {
         let _closed_after_the_next_request = begin_call(&fixture, "bob", &body_of_call(100));
         fixture.http("GET /v1/schema", Some(&token), "").status == 429
-    });
-    eventually("the node to stop retrying them", || {
-        Vec::from_iter((0..4).map(|_| fixture.try_socket(0, Some(&token)))).iter().all(Result::is_ok)
     });
 }
 
