@@ -17,8 +17,8 @@ A bare HTTP request without a `version` can't be mended: nothing in it tells a l
 
 ## Without a version
 
-That reason holds only for rules, since 0.1.0 has no bans. So a ban or a lift without a `version` now has the version 0: it can be a subject's first, and replaces no other.
-A script must read the version before a lift or a second ban, and the refusal says how.
+A late lift lets a banned subject in, which is worse than a script that is refused. So a ban or a lift without a `version` now has the version 0: it can be a subject's first, and replaces no other.
+A script must read the version before a lift or a second ban, and the refusal says how. The change was made in the wrong belief that bans were unreleased: 6e0c0c2c has them. It was kept, with a step in the changelog.
 
 `a_ban_or_a_lift_without_a_version_replaces_no_other` shows it, and so does `shown_late_lift_without_a_version`, whose first lift is now made by `loom`. The tests of banned operators give the highest version, so that this rule does not shield them.
 

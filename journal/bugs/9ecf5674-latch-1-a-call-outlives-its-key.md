@@ -8,8 +8,8 @@
 
 **Cause.** `ask_until_settled` in `crates/node/src/http/call.rs` looks for a ban before each copy, but not at the token.
 
-**Fix.** Not fixed. It could check the token again too.
+**Fix.** It also reviews the token's key and its end before each copy, as a WebSocket does.
 
-**Tests.** `latch_call_outlives_its_key`, expected to fail. In its control the key stays.
+**Tests.** `latch_call_outlives_its_key`. In its control the key stays.
 
-**Cost.** None yet.
+**Cost.** A call that is in doubt when its token ends gets `expired`.

@@ -8,7 +8,7 @@
 
 **Cause.** `Directive::is_overtaken` in `crates/cluster/src/directive.rs` knows a repetition by its end, which each copy computes anew.
 
-**Fix.** Not fixed. The record would have to say which request made it.
+**Fix.** Not fixed. The record would have to say which request made it. The fix that caused this stays, since a late lift let a banned subject in, and here the ban holds.
 
 **Tests.** `latch_repeated_ban_meets_itself`, expected to fail. In its control the ban has no end.
 

@@ -146,11 +146,17 @@ async fn ask_until_settled(
 ) -> Result<(Reply, Bytes), CallError> {
     let caller = &sender.grant.caller;
     let give_up_at = clock::moment() + node.config.settings.tuning.retry_window;
-    let is_over = || {
+    let mut grant = sender.grant.clone();
+    let mut is_over = || {
+        let time = node.cluster_time();
+        if let Some(keys) = &node.config.keys {
+            keys.tokens().review(&mut grant, time);
+        }
         clock::moment() >= give_up_at
             || hang_up.has_happened()
             || node.is_stopping()
-            || node.banned_subjects.check(&caller.subject, node.cluster_time()).is_err()
+            || time >= grant.expires_ms
+            || node.banned_subjects.check(&caller.subject, time).is_err()
     };
     let (mut is_retry, mut pause) = (false, FIRST_PAUSE);
     loop {
