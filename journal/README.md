@@ -834,3 +834,4 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Where the documents narrow a promise](runs/2027-01-09-where-the-documents-narrow-a-promise.md)
 - [What the fixes of reads, views and clocks cost](runs/2027-01-09-cost-of-the-fixes-of-reads-views-and-clocks.md)
 - [What all fixes since 6e0c0c2c cost](runs/2027-01-09-cost-of-all-fixes.md)
+- [Are the tests and the promises as strict as at d23c3c46?](runs/2027-01-10-are-the-tests-as-strict.md)

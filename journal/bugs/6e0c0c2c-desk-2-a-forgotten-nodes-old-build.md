@@ -8,7 +8,7 @@
 
 **Cause.** By reading: `SchemaCheck::turn` in `crates/cluster/src/membership/schema_check.rs` counts the node's own saved record among those that run its schema, although the cluster has forgotten it.
 
-**First attempt.** It stopped a returning node if its first complete gossip showed differences that its disk did not know of, and no other node had its schema. The check then passed. But the simulator's `an_old_build_may_return_until_the_deploy_has_reached_every_node` failed, since the rule also refuses a member's return, which is promised. The returning node can't tell whether it is still a member: its refutation can erase that record before it hears it, and a restart of all nodes drops it.
+**First attempt.** [A patch of d23c3c46](../runs/2027-01-09-desk-2-first-attempt.patch) stopped a returning node if its first complete gossip showed differences that its disk did not know of, and no other node had its schema. The check then passed. But the simulator's `an_old_build_may_return_until_the_deploy_has_reached_every_node` failed, since the rule also refuses a member's return, which is promised. The returning node can't tell whether it is still a member: its refutation can erase that record before it hears it, and a restart of all nodes drops it.
 
 **Fix.** The others can tell. A node that sees its build on every node but the lost and forgotten ones gossips that this deploy is *complete*, and all save that. No node's record then vouches for a build that was deployed earlier. A node that has such a build is judged anew when it hears so, even if it has long run behind a cut. It stops if its build can't take over the state. If it is forced in, it begins a deploy of its own.
 
