@@ -568,6 +568,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [desk-2: A forgotten node is let in with its old build after a deploy has ended](bugs/6e0c0c2c-desk-2-a-forgotten-nodes-old-build.md)
 - [keeper-1: Lists of dead letters and parked tasks leave out a subtree that is moving](bugs/6e0c0c2c-keeper-1-lists-miss-a-moving-subtree.md)
 - [keeper-2: A dead letter of an earlier release reaches a namesake](bugs/6e0c0c2c-keeper-2-an-old-letter-pays-a-namesake.md)
+- [seal-1: A restored dead letter reaches a namesake](bugs/e50d84f8-seal-1-a-restored-letter-pays-a-namesake.md)
 - [keeper-3: A node that is cut off forgets one that is up](bugs/6e0c0c2c-keeper-3-forget-at-a-cut-off-node.md)
 - [vote-1: A minority ends a deploy, and the majority stops](bugs/9ecf5674-vote-1-a-minority-ends-a-deploy.md)
 - [vote-2: A lost node's old build is let in after all nodes were stopped](bugs/9ecf5674-vote-2-a-lost-node-outlasts-a-full-stop.md)

@@ -1,0 +1,42 @@
+"""Dead letters whose receiver was deleted before they came, and a new context at its address."""
+
+from checks.admin_common import Upgradable
+from checks.record_namesakes import OLD, open_world, run
+from lab import check, poll, require
+
+NAMESAKE = ["create", "room", "x", []]
+
+
+def leave_letter(world: Upgradable) -> None:
+    """One event sends `x` 7 coins and deletes it. It deletes the sender too, so the rejection goes to no handler."""
+    open_world(world)
+    send = ["at", "/room:c", [["send", OLD, "gift", [["add", 7]]]], 0]
+    run(world, "/", send, ["at", "/room:a", [["delete", "room", "x"]], 0], ["delete", "room", "c"])
+    require(poll(lambda: world.listed("dead-letters"), 30), "the follow-up did not become a dead letter")
+
+
+def retry(world: Upgradable) -> tuple[bool, str]:
+    """Retries the letter, and tells whether the new `x` has got nothing."""
+    require(poll(lambda: world.listed("dead-letters"), 30), "the letter is gone")
+    world.must("dead-letters", "retry", "--from", "/")
+    require(poll(lambda: world.listed("dead-letters") or run(world, OLD, ["sum"]) != "0", 30), "the retry did not end")
+    coins = run(world, OLD, ["sum"])
+    return coins == "0", f"the new context has {coins} coins"
+
+
+def restore(old: Upgradable, new: Upgradable) -> Upgradable:
+    old.must("backup", new.folder / "world")
+    old.stop_all()
+    new.must("restore", new.folder / "world", "--tolerate", "0")
+    return new
+
+
+@check
+def seal_restored_letter_pays_a_namesake(control: bool) -> tuple[bool, str]:
+    """The world is restored with such a letter. A new context gets its receiver's name, and the letter is retried. The
+    new context must get nothing. In the control there is no restore."""
+    with Upgradable("record_world") as old, Upgradable("record_world", founded=False) as new:
+        leave_letter(old)
+        world = old if control else restore(old, new)
+        run(world, "/room:a", NAMESAKE)
+        return retry(world)
