@@ -141,7 +141,7 @@ struct Stored {
 
 impl Stored {
     fn encode(&self) -> Vec<u8> {
-        encode(&(self, self.pending.caller, &self.pending.ties)).into_vec()
+        self.pending.ties.encode_after((self, self.pending.caller))
     }
 
     fn ties_of_earlier_release(&self) -> Ties {
@@ -239,6 +239,7 @@ impl DeadLetters {
             leg: None,
             addressee: Addressee::of(context),
             replay,
+            left_at_border: None,
         });
         self.store(core, slot, id.number, pending, rejection, &format!("it was the timer `{name}`"));
     }
@@ -441,7 +442,7 @@ pub(crate) fn shares_after_write(cells: &Cells, key: &[u8], stored: Option<&[u8]
 fn parse(cell: &[u8]) -> Option<Stored> {
     let (mut stored, rest) = postcard::take_from_bytes::<Stored>(cell).ok()?;
     let (caller, rest) = take_or_default(rest).unwrap_or_default();
-    let ties = decode(rest).unwrap_or_else(|_| stored.ties_of_earlier_release());
+    let ties = Ties::decode(rest).unwrap_or_else(|_| stored.ties_of_earlier_release());
     (stored.pending.caller, stored.pending.ties) = (caller, ties);
     Some(stored)
 }
@@ -474,4 +475,19 @@ fn a_letter_of_an_earlier_release_that_found_nobody_is_for_the_next_context_ther
         sent.precedes(&crate::addressee::Postmark { event: 1, shard: 1, unix_ms: 5000, ..Default::default() }, 9000)
     };
     assert_eq!(["no_such_context", "closed"].map(is_for_the_deleted), [false, true]);
+}
+
+#[test]
+fn a_letter_that_is_let_across_the_border_has_its_mark_again_on_the_way_back() {
+    let args = Payload::empty_object(loom_protocol::Encoding::Binary);
+    let mut pending = Pending::new(FollowUp { to: "/bag:b".parse().unwrap(), method: "pay".into(), args }, true);
+    let mark = Replay::new(&"/bag:a".parse().unwrap(), 0, 6000);
+    pending.ties.replay.clone_from(&mark);
+    pending.let_across_border(None);
+    let sent = Pending::decode(&pending.encode()).unwrap();
+    let letter = Stored { pending, rejection: Rejection::new("closed", ""), why: String::new(), at_ms: 0 };
+    for Pending { ties, .. } in [sent, parse(&letter.encode()).unwrap().pending] {
+        assert_eq!(ties.replay, None);
+        assert_eq!(ties.replay_of_rejection(), mark);
+    }
 }

@@ -62,9 +62,31 @@ pub(crate) struct Ties {
     /// Set if it may have been delivered before its sender was restored.
     #[serde(default)]
     pub(crate) replay: Option<Box<Replay>>,
+    /// The mark that it left at the border when an operator let it across. It ends the cell, if there is one.
+    #[serde(skip)]
+    pub(crate) left_at_border: Option<Box<Replay>>,
 }
 
 impl Ties {
+    /// A cell of `parts`, and then these.
+    pub(super) fn encode_after(&self, parts: impl Serialize) -> Vec<u8> {
+        match &self.left_at_border {
+            None => encode(&(parts, self)).into_vec(),
+            Some(replay) => encode(&(parts, self, replay)).into_vec(),
+        }
+    }
+
+    /// Those that end a cell.
+    pub(super) fn decode(end: &[u8]) -> Result<Self, Damaged> {
+        let (ties, rest) = postcard::take_from_bytes(end).map_err(|_| Damaged)?;
+        Ok(Self { left_at_border: postcard::from_bytes(rest).ok(), ..ties })
+    }
+
+    /// The mark of the event that tells its sender of a rejection, which the history that is undone may have had too.
+    pub(crate) fn replay_of_rejection(&self) -> Option<Box<Replay>> {
+        Replay::join(self.left_at_border.clone(), self.replay.clone())
+    }
+
     /// Those of a follow-up that an earlier release stored. `leg` only says whether later ones are to wait for it.
     pub(super) fn of_earlier_release(follow_up: &FollowUp, leg: Option<u64>) -> Self {
         let is_for_address = follow_up.method == RELIST || follow_up.to.as_str().starts_with(DIRECTORY_PREFIX);
@@ -187,7 +209,9 @@ impl Pending {
     /// applied in the history that is undone, so there it keeps its mark. So it does if only its receiver's name is known.
     pub(in crate::background) fn let_across_border(&mut self, to: Option<&Path>) {
         let next = to.or(self.redirect.as_ref().map(|redirect| &redirect.to)).unwrap_or(&self.follow_up.to);
-        self.ties.replay.take_if(|replay| !replay.root.contains(next) && !next.as_str().starts_with(DIRECTORY_PREFIX));
+        let is_named = next.as_str().starts_with(DIRECTORY_PREFIX);
+        let left = self.ties.replay.take_if(|replay| !replay.root.contains(next) && !is_named);
+        self.ties.left_at_border = Replay::join(self.ties.left_at_border.take(), left);
     }
 
     pub(crate) fn without_arguments(mut self) -> Self {
@@ -256,13 +280,12 @@ impl Pending {
         let ((has_handler, redirect), rest) = take_or_default(rest)?;
         let (at, rest) = take_or_default(rest)?;
         let ((caller, chase, restored), rest) = take_or_default(rest)?;
-        let ties =
-            if rest.is_empty() { Ties::of_earlier_release(&follow_up, Some(0)) } else { take_or_default(rest)?.0 };
+        let ties = if rest.is_empty() { Ties::of_earlier_release(&follow_up, Some(0)) } else { Ties::decode(rest)? };
         Ok(Self { follow_up, has_handler, redirect, at, caller, chase, restored, ties })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        encode(&(self, self.at, self.caller, self.chase, &self.restored, &self.ties)).into_vec()
+        self.ties.encode_after((self, self.at, self.caller, self.chase, &self.restored))
     }
 }
 
