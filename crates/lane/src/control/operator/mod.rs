@@ -93,8 +93,8 @@ enum Work {
     /// With the reason why the upgrade failed, once that has made it fall back to the stored state.
     Inspect(Target, AdminOp, Option<String>, OpState),
     Move(Path, String, OpState),
-    /// For dead letters.
-    Remedy(Path, AdminOp, OpState),
+    /// For dead letters, with how many its earlier calls have dealt with.
+    Remedy(Path, AdminOp, u64, OpState),
     Tasks(Pursuit, AdminOp, OpState),
     Drain(Drain),
     Lost(Declaration),
@@ -389,7 +389,7 @@ impl OperatorApi {
             }
             Request::Move { context, node } => (Work::Move(context, node, OpState::ToSend), MOVE_LIMIT),
             Request::DeadLetters { sender, numbers, remedy } => {
-                (Work::Remedy(sender, AdminOp::DeadLetters { numbers, remedy }, OpState::ToSend), MOVE_LIMIT)
+                (Work::Remedy(sender, AdminOp::DeadLetters { numbers, remedy }, 0, OpState::ToSend), MOVE_LIMIT)
             }
             Request::Tasks { context, remedies, even_if_applied } => {
                 let pursuit = Pursuit::new(context, remedies.len());
@@ -465,13 +465,24 @@ impl Task {
     ) -> Progress {
         let (now, directory) = (time.moment, membership.directory());
         let is_late = now >= self.deadline;
-        let mut send_once = |state: &mut OpState, context: &Path, op| {
+        let mut send_numbered = |state: &mut OpState, context: &Path, op, seq| {
             if matches!(state, OpState::ToSend) && !is_late {
                 *state = OpState::Sent;
-                effects.push(Effect::AdminOp { task_id, context: context.clone(), op });
+                effects.push(Effect::AdminOp { task_id, context: context.clone(), op, seq });
             }
             state.result(context)
         };
+        if let Work::Remedy(sender, op, found, state) = &mut self.work {
+            // A shard remembers its answer to each `seq`, so the call for the rest needs a new one.
+            while let Some((_, answer)) = send_numbered(state, sender, op.clone(), *found + 1)? {
+                *found += answer["found"].as_u64().unwrap_or(0);
+                if answer["is_unfinished"] != true {
+                    return Ok(Some(json!({ "found": *found })));
+                }
+                *state = OpState::ToSend;
+            }
+        }
+        let mut send_once = |state: &mut OpState, context: &Path, op| send_numbered(state, context, op, 1);
         if let Work::Where(target, state) | Work::Inspect(target, .., state) = &mut self.work
             && let OpState::Done(outcome) = state
             && target.follow(outcome)
@@ -516,7 +527,7 @@ impl Task {
                 }
             },
             Work::Move(context, _, state) => state.result(context)?.map(|(_, body)| body),
-            Work::Remedy(sender, op, state) => send_once(state, sender, op.clone())?.map(|(_, body)| body),
+            Work::Remedy(..) => None,
             Work::Tasks(pursuit, op, state) => loop {
                 let Some((_, answer)) = send_once(state, pursuit.address(), op.clone())? else { break None };
                 match pursuit.take(&answer)? {
