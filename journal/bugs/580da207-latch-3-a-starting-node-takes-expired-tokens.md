@@ -6,10 +6,10 @@
 
 **How it showed.** One node of three started with a clock that was two hours behind, while clients dialled it with tokens that had expired an hour before. With an empty disk, up to 27 calls and 13 bans were applied in four starts. With its disk, 17 calls over WebSockets were applied, in 8 of 38 starts.
 
-**Cause.** `Lane::awaits_time` in `crates/lane/src/lib.rs` holds no token back while the node knows of no cluster. The cause with a disk is not proved. `Node::check_undisputed` caps a lane's dispute by the node's latest time, which is the slow clock's until the end of the turn in which the first peer is heard.
+**Cause.** `Lane::awaits_time` in `crates/lane/src/lib.rs` held no token back while the node knew of no cluster. With a disk, `Lane::finish` compared the clocks outside a turn, so the node was told only at the next tick. Until then `Node::check_undisputed` capped the lane's dispute by the slow clock's time.
 
-**Fix.** Not fixed.
+**Fix.** A node that knows of no cluster holds tokens back too. Only `init` and `status` go by its own clock, or every founding would wait 2 s. An `auth` needs the node's time to be checked as well as its lane's, and the first lane tells the node at every turn until it is.
 
-**Tests.** `latch_wiped_node_admits_an_expired_token` and `latch_restarted_node_admits_an_expired_token`, expected to fail. In their controls the clock is right.
+**Tests.** `latch_wiped_node_admits_an_expired_token` and `latch_restarted_node_admits_an_expired_token`. In their controls the clock is right.
 
-**Cost.** None yet.
+**Cost.** In its first 2 s, a node without a cluster lets other HTTP requests wait, and answers `auth` with `unavailable`. While it has no cluster, a slow clock still lets an expired operator's token ask for `status` or `init`.

@@ -331,7 +331,9 @@ fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
     let credentials =
         request.headers().get(header::AUTHORIZATION).and_then(|value| str::from_utf8(value.as_bytes()).ok());
     let bearer = credentials.and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
-    match bearer.and_then(|(_, token)| node.grant(token.trim(), node.checked_time())) {
+    let is_for_founding = matches!(request.uri().path(), "/v1/init" | "/v1/status");
+    let time = if is_for_founding { node.founding_time() } else { node.checked_time() };
+    match bearer.and_then(|(_, token)| node.grant(token.trim(), time)) {
         Some(grant) => grant,
         None if node.config.keys.is_none() => Ok(Grant::of_insecure_node()),
         None => Err(CallError::new(ErrorCode::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`")),

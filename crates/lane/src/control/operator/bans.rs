@@ -4,10 +4,13 @@ use loom_cluster::{BanRecord, Directory, MAX_BANS};
 use loom_protocol::operator::Ban;
 use serde_json::{Value, json};
 
+use super::LOOKUP_LIMIT;
 use super::error::ApiError;
 
 /// An issuer's prefix, and a token's `sub`.
 const MAX_SUBJECT_BYTES: usize = 160;
+/// A ban that follows a like one after longer is a new decision, which the earlier end would not satisfy.
+const REPEATED_WITHIN_MS: u64 = 60_000;
 
 pub(super) fn subject(text: &str) -> Result<String, ApiError> {
     let is_subject = (1..=MAX_SUBJECT_BYTES).contains(&text.len()) && !text.starts_with('/');
@@ -50,6 +53,16 @@ pub(super) fn check_room_for(subject: &str, directory: &Directory) -> Result<(),
     Ok(())
 }
 
+/// Whether a request for a ban until `until_ms` repeats that which made `ban`. Each copy dates its end anew, so their lengths tell.
+///
+/// A record's version is the time when it was made, which is up to [`LOOKUP_LIMIT`] after its end was dated.
+pub(super) fn repeats(ban: &BanRecord, until_ms: u64, now_ms: u64) -> bool {
+    let (length_ms, asked_ms) = (ban.until_ms.saturating_sub(ban.version), until_ms.saturating_sub(now_ms));
+    [ban.until_ms, until_ms].iter().all(|end| (now_ms + 1..u64::MAX).contains(end))
+        && now_ms.abs_diff(ban.version) <= REPEATED_WITHIN_MS
+        && length_ms.abs_diff(asked_ms) <= LOOKUP_LIMIT.as_millis() as u64
+}
+
 /// A backup's ban. Whatever is decided about its subject in this cluster outranks it, whether earlier or later.
 pub(super) fn restored(Ban { subject: text, until }: Ban) -> Result<BanRecord, ApiError> {
     Ok(BanRecord { subject: subject(&text)?.into(), version: 1, until_ms: until.unwrap_or(u64::MAX) })
@@ -83,4 +96,20 @@ pub(super) fn describe(subject: &str, until_ms: u64) -> Value {
 pub(super) fn list<'a>(bans: impl IntoIterator<Item = &'a BanRecord>, now_ms: u64) -> Value {
     let lasting = bans.into_iter().filter(|ban| ban.until_ms > now_ms);
     json!({ "bans": lasting.map(|ban| describe(&ban.subject, ban.until_ms)).collect::<Vec<_>>() })
+}
+
+#[test]
+fn only_a_recent_ban_of_the_same_length_that_still_holds_is_repeated() {
+    const MADE: u64 = 1_800_000_000_000;
+    let ban = |until_ms| BanRecord { subject: "eve".into(), version: MADE, until_ms };
+    let (lasting, now) = (ban(MADE + 599_000), MADE + 30_000);
+    assert!(repeats(&lasting, now + 600_000, now));
+    for other in [0, now + 60_000, now + 700_000, u64::MAX] {
+        assert!(!repeats(&lasting, other, now));
+    }
+    for other in [0, MADE + 60_000, u64::MAX] {
+        assert!(!repeats(&ban(other), now + 600_000, now));
+    }
+    assert!(!repeats(&ban(MADE + 10_000), now + 10_000, now), "it has ended");
+    assert!(!repeats(&lasting, MADE + 661_000, MADE + 61_000), "it is old");
 }

@@ -68,7 +68,16 @@ impl Consultation {
     }
 
     /// Makes the change here, now that the directory has all that it must outrank.
-    fn publish(&self, now: Now, membership: &mut Membership) -> Result<Option<Errand>, ApiError> {
+    fn publish(&mut self, now: Now, membership: &mut Membership) -> Result<Option<Errand>, ApiError> {
+        if let Wish::Direct(Directive::Ban { subject, until_ms }, version) = &mut self.wish
+            && let Some(ban) = membership.directory().ban(subject)
+            && ban.version > *version
+            && bans::repeats(ban, *until_ms, now.unix_ms)
+        {
+            // The first copy stays as it is, but may have yet to reach most of the keepers.
+            *until_ms = ban.until_ms;
+            return Ok(Some(Errand::Write(vec![Record::Ban(ban.clone())])));
+        }
         let records = match &self.wish {
             Wish::Read(_) | Wish::ReadRule(_) => return Ok(None),
             Wish::Forget(name) => return forget::forget(now.moment, name, membership).map(|()| None),
