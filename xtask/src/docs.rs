@@ -23,7 +23,7 @@ const BUDGETS: &[(&str, usize)] = &[
     ("docs/recovery.md", 3840),
     ("docs/configuration.md", 2030),
     ("docs/monitoring.md", 1850),
-    ("docs/operator-api.md", 2_850),
+    ("docs/operator-api.md", 2_900),
     ("docs/releases.md", 690),
     ("docs/performance.md", 1080),
     ("docs/glossary.md", 800),
