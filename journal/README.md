@@ -569,6 +569,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [keeper-1: Lists of dead letters and parked tasks leave out a subtree that is moving](bugs/6e0c0c2c-keeper-1-lists-miss-a-moving-subtree.md)
 - [keeper-2: A dead letter of an earlier release reaches a namesake](bugs/6e0c0c2c-keeper-2-an-old-letter-pays-a-namesake.md)
 - [seal-1: A restored dead letter reaches a namesake](bugs/e50d84f8-seal-1-a-restored-letter-pays-a-namesake.md)
+- [seal-2: A longer retry window lets a dead letter reach a namesake](bugs/e50d84f8-seal-2-a-longer-window-pays-a-namesake.md)
 - [keeper-3: A node that is cut off forgets one that is up](bugs/6e0c0c2c-keeper-3-forget-at-a-cut-off-node.md)
 - [vote-1: A minority ends a deploy, and the majority stops](bugs/9ecf5674-vote-1-a-minority-ends-a-deploy.md)
 - [vote-2: A lost node's old build is let in after all nodes were stopped](bugs/9ecf5674-vote-2-a-lost-node-outlasts-a-full-stop.md)
@@ -835,4 +836,5 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Where the documents narrow a promise](runs/2027-01-09-where-the-documents-narrow-a-promise.md)
 - [What the fixes of reads, views and clocks cost](runs/2027-01-09-cost-of-the-fixes-of-reads-views-and-clocks.md)
 - [What all fixes since 6e0c0c2c cost](runs/2027-01-09-cost-of-all-fixes.md)
+- [Clients' records, checked after the last fixes](runs/2027-01-10-records-after-the-last-fixes.md)
 - [Are the tests and the promises as strict as at d23c3c46?](runs/2027-01-10-are-the-tests-as-strict.md)

@@ -1,5 +1,7 @@
 """Dead letters whose receiver was deleted before they came, and a new context at its address."""
 
+import time
+
 from checks.admin_common import Upgradable
 from checks.record_namesakes import OLD, open_world, run
 from lab import check, poll, require
@@ -38,5 +40,23 @@ def seal_restored_letter_pays_a_namesake(control: bool) -> tuple[bool, str]:
     with Upgradable("record_world") as old, Upgradable("record_world", founded=False) as new:
         leave_letter(old)
         world = old if control else restore(old, new)
+        run(world, "/room:a", NAMESAKE)
+        return retry(world)
+
+
+@check
+def seal_longer_window_pays_a_namesake(control: bool) -> tuple[bool, str]:
+    """With a retry window of 2 s, the address of such a letter is left to forget its context, which takes minutes. The
+    node restarts with the default window, a new context gets the name, and the letter is retried. The new context must
+    get nothing. In the control the node restarts with the short window."""
+    short = ["--retry-window", "2"]
+    with Upgradable("record_world", flags=short) as world:
+        leave_letter(world)
+        for _ in range(250):
+            time.sleep(1)
+            run(world, "/room:b", ["add", 1])
+        if not control:
+            world.flags = world.flags[: -len(short)]
+        world.restart(0, world.build)
         run(world, "/room:a", NAMESAKE)
         return retry(world)
