@@ -772,6 +772,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [latch-2: a repeated ban was refused for its own change](bugs/9ecf5674-latch-2-a-repeated-ban-meets-itself.md)
 - [latch-3: a starting node with a slow clock still took expired tokens](bugs/580da207-latch-3-a-starting-node-takes-expired-tokens.md)
 - [Faults of security, forms and hangs that stay open](bugs/d23c3c46-edges-that-stay-open.md)
+- [seeds-4: a change of owner waits over 10 s](bugs/e50d84f8-seeds-4-a-change-of-owner-waits.md)
 - [flush-1: while every flush takes 15 s, no retry gets an outcome](bugs/d23c3c46-flush-1-retries-starve.md)
 - [pipe-3: closed subscriptions count against the limit](bugs/6e0c0c2c-pipe-3-closed-subscriptions-still-count.md)
 - [`attend` did not follow its context in three clients](bugs/attend-did-not-follow-its-context.md)
