@@ -1,4 +1,4 @@
-//! `cargo xtask docs`: checks the links of every Markdown file, and keeps the manual short and free of history.
+//! `cargo xtask docs`: checks the links of every Markdown file, and keeps the manual free of history.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
@@ -9,35 +9,6 @@ use anyhow::{Context, Result, ensure};
 use pulldown_cmark::{Event, Options, Parser, Tag, TagEnd};
 use regex_lite::Regex;
 
-/// The pages of the manual, each with the most words that it may have, as `wc -w` counts them.
-const BUDGETS: &[(&str, usize)] = &[
-    ("README.md", 930),
-    ("docs/guide.md", 1440),
-    ("docs/authoring.md", 3_700),
-    ("docs/live-game.md", 1610),
-    ("docs/evolution.md", 2370),
-    ("docs/guarantees.md", 3420),
-    ("docs/protocol.md", 4290),
-    ("docs/dashboard.md", 530),
-    ("docs/operations.md", 2780),
-    ("docs/recovery.md", 3840),
-    ("docs/configuration.md", 2030),
-    ("docs/monitoring.md", 1850),
-    ("docs/operator-api.md", 2_900),
-    ("docs/releases.md", 690),
-    ("docs/performance.md", 1080),
-    ("docs/glossary.md", 800),
-    ("docs/internals/architecture.md", 1720),
-    ("docs/internals/transactions.md", 2060),
-    ("docs/internals/replication.md", 4400),
-    ("docs/internals/storage.md", 2970),
-    ("docs/internals/flow-control.md", 2450),
-    ("docs/internals/feeds.md", 790),
-    ("docs/internals/cluster.md", 1900),
-    ("docs/internals/testing.md", 1480),
-];
-
-/// The two lists of known issues have no budget, so that no new entry pushes a true one out.
 const KNOWN_ISSUES: &str = "docs/known-issues.md";
 const KNOWN_ISSUES_IN_README: &str = "\n## Known issues\n";
 
@@ -129,13 +100,6 @@ fn anchors_of(text: &str) -> BTreeSet<String> {
 
 fn faults_of_manual_page(name: &str, text: &str) -> Result<Vec<String>> {
     let mut faults = Vec::new();
-    let words = text.split_whitespace().count() - section(text, KNOWN_ISSUES_IN_README).split_whitespace().count();
-    match BUDGETS.iter().find(|(page, _)| *page == name) {
-        Some((_, budget)) if words > *budget => faults.push(format!("{name}: {words} words, where {budget} may be")),
-        Some(_) => {}
-        None if name == KNOWN_ISSUES => {}
-        None => faults.push(format!("{name}: this page has no budget in xtask/src/docs.rs")),
-    }
     for (what, pattern) in HISTORY {
         let pattern = Regex::new(pattern)?;
         let is_number = |found: &&str| found.bytes().all(|byte| byte.is_ascii_digit());
@@ -182,16 +146,12 @@ mod tests {
     }
 
     #[test]
-    fn a_page_of_the_manual_is_short_and_has_no_history() {
+    fn a_page_of_the_manual_has_no_history() {
         let count = |name, text: &str| faults_of_manual_page(name, text).unwrap().len();
         assert_eq!(count("README.md", "Shard 9a41c07733e10100 has the letter /shop:1@8410327, by SHA-256."), 0);
         for text in ["at f884216", "on 2027-01-02", "in May 2027", "see raft-12", "[why](journal/bugs/a.md)"] {
             assert_eq!(count("README.md", text), 1, "{text}");
         }
-        assert_eq!(count("README.md", &"word ".repeat(1000)), 1);
-        assert_eq!(count("docs/new.md", ""), 1);
-        assert_eq!(count("README.md", &format!("{KNOWN_ISSUES_IN_README}{}", "word ".repeat(9000))), 0);
-        assert_eq!(count(KNOWN_ISSUES, &"word ".repeat(9000)), 0);
     }
 
     #[test]

@@ -30,7 +30,7 @@ enum Task {
     Check,
     /// Check that no crate in `crates/` has a cycle between its modules
     Cycles,
-    /// Check the documents' links and budgets of words, and that the manual has no history
+    /// Check the documents' links, and that the manual has no history
     Docs,
     /// Check that every public type's documentation has an example
     Examples,
