@@ -120,7 +120,8 @@ def rust_test_steps() -> Iterator[Step]:
 
 def planted_bugs() -> Iterator[Step]:
     """The checks can fail: each deliberate bug must be caught."""
-    tests = "cargo test --locked --package loom-sim --package loom-replica --features loom-sim/planted"
+    tests = "cargo test --locked --package loom-sim --package loom-sim-scripts --package loom-replica"
+    tests += " --features loom-sim-scripts/planted"
     tests += " --target-dir target/for-planted --no-fail-fast --test planted --test group --test scripts"
     yield Step("build-planted", f"{tests} --no-run", ("install-crates",), 180, nice=COMPILING)
     yield Step("test-planted", f"{tests} planted", ("build-planted",), 160, nice=SIMULATING, in_background=True)

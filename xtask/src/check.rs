@@ -101,6 +101,6 @@ fn run_tests(changed: &BTreeSet<PathBuf>, target: &Path) -> Result<()> {
             run(tests.arg("--quiet").current_dir(package))?;
         }
     }
-    // The build of the scripts has made this too.
+    run(&mut cargo("build --quiet --workspace --test scripts --bin loom-sim"))?;
     run(Command::new(target.join("debug/loom-sim")).arg(SEEDS))
 }
