@@ -70,7 +70,7 @@ pub struct Identity {
     pub cluster: Option<ClusterId>,
     /// The id of the new cluster that an operator has made of its disk, which is a copy.
     pub fork: Option<ClusterId>,
-    /// Whether that cluster has yet to be found whole, and must be before it serves players.
+    /// Whether its disk says that this cluster has yet to be found whole. The [directory](Directory::is_unproven_fork) may know better.
     pub is_unproven_fork: bool,
 }
 

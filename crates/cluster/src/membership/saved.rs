@@ -123,18 +123,24 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
             saved.name, state.own.name
         ));
     }
-    let is_of_original =
-        |record: &Record| matches!(record, Record::Config(config) if Some(config.cluster) != state.fork);
+    let is_of_original = |record: &Record| match record {
+        Record::Config(config) | Record::UnprovenFork(config) => Some(config.cluster) != state.fork,
+        _ => false,
+    };
     let fork = state.fork.filter(|_| saved.records.iter().any(is_of_original));
     for record in saved.records {
         let record = match (record, fork) {
-            (Record::Config(config), Some(cluster)) => Record::Config(ClusterConfig { cluster, ..config }),
+            // Where a directory has been forked, its own mark counts, since an operator may remove that.
+            (Record::Config(config) | Record::UnprovenFork(config), _) if let Some(cluster) = state.fork => {
+                let config = ClusterConfig { cluster, ..config };
+                if state.is_marked_unproven { Record::UnprovenFork(config) } else { Record::Config(config) }
+            }
             // The original's nodes are there.
             (Record::Node(node), Some(_)) => {
                 Record::Node(NodeRecord { peer_address: String::new(), client_address: String::new(), ..node })
             }
             // They may be later than the snapshots of the shard's own disks, and must not outrank what the fork makes of those.
-            (Record::History(_), Some(_)) => continue,
+            (Record::History(_) | Record::Issuers(_), Some(_)) => continue,
             (Record::Shard(shard), Some(_)) => Record::Shard(ShardRecord { term: shard.term.min(Term(1)), ..shard }),
             (record, _) => record,
         };

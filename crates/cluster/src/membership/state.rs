@@ -27,6 +27,8 @@ pub(super) struct State {
     /// See [`Identity::cluster`] and [`Identity::fork`].
     pub(super) given: Option<ClusterId>,
     pub(super) fork: Option<ClusterId>,
+    /// See [`Identity::is_unproven_fork`].
+    pub(super) is_marked_unproven: bool,
     /// Whether the directory has the cluster config, and all that the cluster knew when we joined.
     pub(super) settled: bool,
     /// What this node's build stores, and the id of that.
@@ -59,6 +61,7 @@ impl State {
             former: None,
             given: identity.cluster,
             fork: identity.fork,
+            is_marked_unproven: identity.is_unproven_fork,
             settled: false,
             build: identity.build.clone(),
             schema: identity.build.id(),

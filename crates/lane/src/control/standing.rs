@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use loom_cluster::{ClusterId, Directory, ShardStanding, Standing};
+use loom_cluster::{ClusterId, Directory, Record, ShardStanding, Standing};
 use loom_replica::{Branch, Replica};
 use loom_units::{LogIndex, Moment, ShardId};
 
-use crate::Lane;
+use super::Control;
+use crate::{Driver, Lane};
 
 impl Lane {
     /// The shard that every node of the cluster knows of.
@@ -47,8 +48,25 @@ impl Lane {
     }
 }
 
+impl Control {
+    /// Opens a fork that has been found whole, and tells the driver whether the cluster is a closed one. Returns whether that is news.
+    pub(super) fn follow_fork(&mut self, now: Moment, driver: &mut impl Driver) -> bool {
+        let directory = self.directory();
+        let Some(config) = directory.config() else { return false };
+        if directory.is_unproven_fork() && self.membership.is_settled() && is_found_whole(directory) {
+            self.membership.handle_record(now, Record::Config(config));
+        }
+        let is_unproven = self.directory().is_unproven_fork();
+        let is_news = self.noted_unproven_fork.replace(is_unproven) != Some(is_unproven);
+        if is_news {
+            driver.note_fork(is_unproven);
+        }
+        is_news
+    }
+}
+
 /// Whether every shard has a leader that has found in the others all that its own state rests on.
-pub(super) fn is_found_whole(directory: &Directory) -> bool {
+fn is_found_whole(directory: &Directory) -> bool {
     let mut founded = directory.shards().filter(|shard| shard.is_founded()).peekable();
     founded.peek().is_some() && founded.all(|shard| shard.counter > 0 && !shard.flags.torn && !shard.flags.maybe_torn)
 }

@@ -23,12 +23,12 @@ pub(super) enum Gate {
 
 impl Gate {
     /// A node `lacks_id` if it is secure, and nothing but its data directory names its cluster.
-    pub(super) fn of(directory: &Directory, lacks_id: bool, is_unproven_fork: bool) -> Self {
+    pub(super) fn of(directory: &Directory, lacks_id: bool) -> Self {
         match directory.gate() {
             _ if directory.config().is_none() => Self::Unfounded,
             gate if gate.is_restoring => Self::Restoring,
             gate if gate.needs_id && lacks_id => Self::LacksId,
-            _ if is_unproven_fork => Self::UnprovenFork,
+            _ if directory.is_unproven_fork() => Self::UnprovenFork,
             _ => Self::Open,
         }
     }

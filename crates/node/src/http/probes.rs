@@ -55,7 +55,7 @@ pub(super) fn serving(node: &Node) -> Verdict {
 
 /// Without keys, every caller is an operator.
 fn is_closed_fork(node: &Node) -> bool {
-    node.config.settings.identity.is_unproven_fork && node.config.keys.is_some() && !node.has_proven_fork.load(Relaxed)
+    node.config.keys.is_some() && node.is_unproven_fork.load(Relaxed)
 }
 
 fn serving_operators(node: &Node) -> Verdict {
