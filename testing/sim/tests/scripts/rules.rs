@@ -5,6 +5,9 @@ use serde_json::{Value, json};
 
 use crate::stage::*;
 
+/// A change with this version may replace any other.
+const ANY: u64 = u64::MAX;
+
 fn ask(stage: &mut Stage, node: usize, arguments: Value) -> Result<(u16, Value), Violation> {
     let request = stage.ask(node, "rules", arguments);
     stage.run_until("an answer", |stage| stage.answer(request).is_some())?;
@@ -16,7 +19,7 @@ fn pin(room: u32) -> Value {
 }
 
 fn withdrawal(room: u32) -> Value {
-    json!({"target": room_path(room), "place": "default"})
+    json!({"target": room_path(room), "place": "default", "version": ANY})
 }
 
 #[test]
@@ -45,6 +48,19 @@ fn a_rule_outlasts_a_loss_of_power_straight_after_its_answer_and_the_loss_of_the
     assert_eq!(ask(&mut stage, FIRST, json!({}))?.0, 503);
     stage.insist("lost", json!({"node": node_name(GATEWAY)}), |answer| answer.body["serving"] == true)?;
     assert_eq!(ask(&mut stage, FIRST, json!({}))?.1, json!({"rules": [pin(10), pin(11)]}));
+    Ok(())
+}
+
+#[test]
+fn a_rule_without_a_version_replaces_no_other() -> Verdict {
+    let mut stage = stage()?;
+    let apart = json!({"target": room_path(10), "place": "apart"});
+    for (node, rule, status) in [(FIRST, pin(10), 200), (GATEWAY, apart, 409), (GATEWAY, pin(10), 200)] {
+        assert_eq!(ask(&mut stage, node, rule)?.0, status);
+    }
+    assert_eq!(ask(&mut stage, SPARE, json!({}))?.1, json!({"rules": [pin(10)]}));
+    assert_eq!(ask(&mut stage, FIRST, withdrawal(10))?.0, 200);
+    assert_eq!(ask(&mut stage, GATEWAY, pin(10))?.0, 409, "a late copy brings no withdrawn rule back");
     Ok(())
 }
 
@@ -86,7 +102,7 @@ fn rules_that_change_while_all_their_keepers_are_replaced_outlast_those() -> Ver
 fn only_rules_that_are_in_force_count_against_their_limit() -> Verdict {
     let mut stage = Stage::found(&loom_sim::Shape { tolerate: 0, ..loom_sim::Shape::of(1) }, 1)?;
     let mut set = |number: usize, place: &str| {
-        let request = stage.ask(0, "rules", json!({"target": format!("kind{number}"), "place": place}));
+        let request = stage.ask(0, "rules", json!({"target": format!("kind{number}"), "place": place, "version": ANY}));
         stage.run_until("an answer", |stage| stage.answer(request).is_some()).unwrap();
         stage.answer(request).unwrap().status
     };

@@ -89,6 +89,12 @@ impl Consultation {
                         "the subject has had a ban or a lift, which stays. To replace it, give the `version` from \
                          `GET /v1/bans?subject=…`",
                     ),
+                    Directive::Rule { .. } if *version == 0 => ApiError::new(
+                        409,
+                        "changed_meanwhile",
+                        "the target has had a rule, which stays. To replace it, give the `version` from \
+                         `GET /v1/rules?target=…`",
+                    ),
                     Directive::Ban { until_ms: 0, .. } => ApiError::new(
                         409,
                         "banned_again",

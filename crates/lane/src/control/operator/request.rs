@@ -63,7 +63,7 @@ impl TryFrom<&OperatorRequest> for Request {
         let list_length = || arguments.number("limit", DEFAULT_LIST, MAX_LIST).map(|limit| limit as usize);
         let history_length =
             || arguments.number("limit", MAX_HISTORY as u64, MAX_HISTORY as u64).map(|limit| limit as usize);
-        let version = |default| arguments.number("version", default, u64::MAX);
+        let version = || arguments.number("version", 0, u64::MAX);
         let target = || arguments.path("context").map(|path| Target::new(path, arguments.is_set("follow")));
         Ok(match (request.changes, request.endpoint.as_str()) {
             (true, "init") => Self::Init {
@@ -80,7 +80,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "lost") => Self::Lost(arguments.node_names()?),
             (true, "forget") => Self::Consult(Wish::Forget(arguments.text("node")?.into())),
             (true, "rules") => {
-                Self::SetRule { target: arguments.target()?, place: arguments.place()?, version: version(u64::MAX)? }
+                Self::SetRule { target: arguments.target()?, place: arguments.place()?, version: version()? }
             }
             (true, "dead-letters/retry") => {
                 let [even_if_applied, drop_retired] =
@@ -110,11 +110,11 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "bans") => match arguments.number("seconds", u64::MAX, u64::MAX)? {
                 0 => return Err(ApiError::bad_request("`seconds` must be 1 or more: `bans/lift` ends a ban")),
                 seconds => {
-                    Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds, version: version(0)? }
+                    Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds, version: version()? }
                 }
             },
             (true, "bans/lift") => {
-                Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds: 0, version: version(0)? }
+                Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds: 0, version: version()? }
             }
             (true, "bans/restore") => Self::RestoreBans {
                 bans: arguments.list("bans")?.into_iter().map(bans::restored).collect::<Result<_, _>>()?,
