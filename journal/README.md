@@ -839,3 +839,4 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [What all fixes since 6e0c0c2c cost](runs/2027-01-09-cost-of-all-fixes.md)
 - [Clients' records, checked after the last fixes](runs/2027-01-10-records-after-the-last-fixes.md)
 - [Are the tests and the promises as strict as at d23c3c46?](runs/2027-01-10-are-the-tests-as-strict.md)
+- [Where the time goes](runs/2027-01-10-where-the-time-goes.md): the whole evening on twelve machines, by phase, beside the limit.
