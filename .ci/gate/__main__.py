@@ -8,17 +8,30 @@ import sys
 import time
 from pathlib import Path
 
-from gate import rust_tests, steps
-from gate.scheduler import Result, Scheduler
+from gate import redesign, rust_tests, steps
+from gate.scheduler import COPY_MARK, Result, Scheduler, Step
 
 LOGS = Path("target/ci")
+TIMES = Path(".ci/times.txt")
+
+
+def recorded_times() -> dict[str, float]:
+    return {name: float(seconds) for name, seconds in map(str.split, TIMES.read_text().splitlines())}
+
+
+def record_times(results: list[Result]) -> None:
+    """Leaves a file beside the logs that can take the place of `TIMES`."""
+    passed = (it for it in results if not it.fault and COPY_MARK not in it.step.name)
+    times = recorded_times() | {it.step.name: it.wall_s for it in passed}
+    (LOGS / TIMES.name).write_text("".join(f"{name} {seconds:.0f}\n" for name, seconds in sorted(times.items())))
 
 
 def report(results: list[Result], scheduler: Scheduler) -> None:
     print(
         f"\n{'step':<32}{'began':>7}{'took':>7}{'CPU':>7}{'cores':>7}   (in seconds; commands and logs are in {LOGS})"
     )
-    for result in sorted(results, key=lambda result: result.began_s):
+    # The hundreds of steps that run in crowds have each had their line already.
+    for result in sorted((it for it in results if it.fault or it.step.crowd == 1), key=lambda it: it.began_s):
         times = "".join(f"{seconds:7.0f}" for seconds in (result.began_s, result.wall_s, result.cpu_s))
         print(f"{result.step.name:<32}{times}{result.step.cores or 'all':>7}{'   FAILED' if result.fault else ''}")
 
@@ -26,10 +39,10 @@ def report(results: list[Result], scheduler: Scheduler) -> None:
     outputs = [scheduler.log_of(step).read_text(errors="replace") for step in ran]
     summaries = [summary for output in outputs for summary in rust_tests.own_summaries(output)]
     passed, ignored = sum(it.passed for it in summaries), sum(it.ignored for it in summaries)
-    failed = [result.step.name for result in results if result.fault]
+    failed = [result.step.name.partition(COPY_MARK)[0] for result in results if result.fault]
     print(f"\nAll took {time.monotonic() - scheduler.began:.0f} s on {len(scheduler.cores)} cores.")
     if failed:
-        print(f"These steps FAILED, and `.ci/run STEP` runs one again: {' '.join(failed)}")
+        print(f"These steps FAILED, and `.ci/run STEP` runs one again: {' '.join(dict.fromkeys(failed))}")
     elif ran:
         print(f"Rust: {passed} passed, 0 failed, {ignored} skipped")
     print(f"steps: {len(results) - len(failed)} passed, {len(failed)} failed")
@@ -41,23 +54,38 @@ def main() -> int:
         "patterns", metavar="STEP", nargs="*", help="run only these, such as 'lint-*', and what they need"
     )
     parser.add_argument("--list", action="store_true", help="name the steps; those of the Rust tests need a build")
+    parser.add_argument(
+        "--repeat", type=int, default=1, metavar="N", help="run each named step N times, as many at once as fit"
+    )
+    others = parser.add_mutually_exclusive_group()
+    others.add_argument("--redesign", action="store_true", help="take the steps that a redesign must pass, instead")
+    others.add_argument("--command", help="take this as the only step, such as a single test that is to be repeated")
     options = parser.parse_args()
     patterns: list[str] = options.patterns or ["*"]
+    if options.repeat < 1 or (options.repeat > 1 and not (options.patterns or options.command)):
+        parser.error("--repeat needs a positive number, and a STEP or --command")
 
-    os.environ.update(steps.ENVIRONMENT)
-    os.environ["PATH"] += steps.TOOLS
     LOGS.mkdir(parents=True, exist_ok=True)
+    if options.command:
+        # It runs in the caller's environment, so that Cargo finds what it has built before.
+        offered = [Step("command", options.command, cores=6, crowd=3, judges_time=True, audit=rust_tests.ran_none)]
+    else:
+        os.environ.update(steps.ENVIRONMENT)
+        os.environ["PATH"] += steps.TOOLS
+        offered = redesign.steps() if options.redesign else steps.all_steps()
     if options.list:
-        print("\n".join(step.name for step in [*steps.all_steps(), *steps.rust_test_steps()]))
+        print("\n".join(step.name for step in [*offered, *(later for step in offered for later in step.then())]))
         return 0
 
-    def is_chosen(name: str) -> bool:
+    def runs_of(name: str) -> int:
+        if any(fnmatch.fnmatch(name, pattern) for pattern in patterns):
+            return int(options.repeat)
         # The steps of the Rust tests are only known after the build.
-        is_needed = name == "build" and any(pattern.startswith("test") for pattern in patterns)
-        return is_needed or any(fnmatch.fnmatch(name, pattern) for pattern in patterns)
+        return name == "build" and any(pattern.startswith("test") for pattern in patterns)
 
-    scheduler = Scheduler(steps.all_steps(), LOGS, is_chosen)
+    scheduler = Scheduler(offered, LOGS, runs_of, recorded_times())
     results = scheduler.run()
+    record_times(results)
     report(results, scheduler)
     if any(result.fault for result in results):
         return 1

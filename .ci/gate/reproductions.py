@@ -9,7 +9,9 @@ from gate.scheduler import Step
 
 RUN = "testing/repro/run"
 NIGHTLY = Path("testing/repro/nightly.txt")
-PARTS = 5
+PROGRAMS = "target/repro/release"
+# These hold a wait to a second, and so share their cores with no other cluster.
+ALONE = ("types_tables_move",)
 
 
 def programs_of(group: str) -> dict[str, list[str]]:
@@ -21,7 +23,7 @@ def programs_of(group: str) -> dict[str, list[str]]:
 def steps() -> Iterator[Step]:
     for guard in programs_of("--guards"):
         command = f"{RUN} --programs target/debug {guard}"
-        yield Step(f"guard-{guard}", command, ("build",), 70, cores=4, judges_time=True)
+        yield Step(f"guard-{guard}", command, ("build",), cores=4, judges_time=True)
     yield from fixed_bugs()
 
 
@@ -33,12 +35,14 @@ def fixed_bugs() -> Iterator[Step]:
         left_out.update(fnmatch.filter(checks, pattern))
     names = sorted(checks.keys() - left_out)
 
-    programs = sorted({program for name in names for program in checks[name]})
-    build = "CARGO_PROFILE_RELEASE_LTO=off cargo build --release --locked --workspace --target-dir target/repro "
-    yield Step("build-repro", build + " ".join(f"--bin={it}" for it in programs), ("install-crates",), 190, nice=5)
+    yield building("build-repro", {program for name in names for program in checks[name]})
+    needed = ("build-repro", "install-npm", "install-python", "install-conda")
+    for name in names:
+        command = f"{RUN} --programs {PROGRAMS} {name}"
+        yield Step(f"repro-{name}", command, needed, cores=6, crowd=1 if name in ALONE else 3, judges_time=True)
 
-    # The checks use the TypeScript client's `dist`, which `typescript` has finished writing.
-    needed = ("build-repro", "typescript", "install-python", "install-conda")
-    for part in range(PARTS):
-        command = f"{RUN} --programs target/repro/release --jobs 3 {' '.join(names[part::PARTS])}"
-        yield Step(f"repro-{part + 1}", command, needed, 120, cores=6, judges_time=True)
+
+def building(name: str, programs: set[str]) -> Step:
+    """Fills `PROGRAMS`, as the runner would."""
+    build = "CARGO_PROFILE_RELEASE_LTO=off cargo build --release --locked --workspace --target-dir target/repro "
+    return Step(name, build + " ".join(f"--bin={it}" for it in sorted(programs)), ("install-crates",), nice=5)

@@ -106,6 +106,12 @@ def audit(expected: dict[Program, int], output: str) -> str | None:
     return "a filter has left doctests out" if any(it.left_out for it in summaries(output, DOCTESTS)) else None
 
 
+def ran_none(output: str) -> str | None:
+    """Says so if this is the output of Rust's test programs, and a filter has left them nothing to run."""
+    found = [Summary(*map(int, counts)) for counts in SUMMARY.findall(output)]
+    return "it ran no test" if found and not any(it.passed for it in found) else None
+
+
 def sections(output: str) -> Iterator[tuple[str, list[Summary]]]:
     """Cargo's heading for each program, and the summaries beneath it."""
     for section in re.split(r"(?m)(?= +Running .+\(.+\)$|^ +Doc-tests )", output):

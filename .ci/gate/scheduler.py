@@ -2,9 +2,10 @@
 
 A step that only computes shares all cores with others. A step that holds real nodes to promises about waiting can't
 do so on a starved machine. So it starts once the sharing has ended, and gets cores of its own.
-Only the background steps go on meanwhile, on the cores that are left.
+Only the background steps go on meanwhile, on the cores that are left. The longest steps start first.
 """
 
+import collections
 import contextlib
 import dataclasses
 import os
@@ -14,12 +15,14 @@ import signal
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
 
 POLL_S = 0.1
 # A step that takes this long on 32 cores is hung. With fewer cores it gets more time in proportion.
 HUNG_AFTER_S = 1800
+UNTIMED_STEP_S = 30
+COPY_MARK = "@"
 SHOWN_LINES = 120
 MAX_AFFINITY_PASSES = 10
 MEMORY = Path("/dev/shm")
@@ -33,16 +36,18 @@ class Step:
     """For `bash`, in the top folder."""
     after: tuple[str, ...] = ()
     """The steps that must have passed."""
-    seconds: int = 0
-    """About how long it takes. This only decides the order: the longest steps start first."""
     cores: int = 0
     """How many it has to itself. With 0, it shares all of them at the priority `nice`."""
+    crowd: int = 1
+    """So many steps with the same `cores` and `crowd` share those cores."""
     nice: int = 10
     in_background: bool = False
     """It shares cores, and uses neither a clock nor the disk. So no step waits for it, and any may take its cores."""
     judges_time: bool = False
     on_disk: bool = False
     """Keeps its temporary files out of memory although it judges time."""
+    writes_checkout: bool = False
+    """Two copies of it can't run at once."""
     audit: Callable[[str], str | None] = lambda _: None
     """Given the output of a command that has succeeded, says what is wrong with it all the same."""
     then: Callable[[], Iterable["Step"]] = tuple
@@ -68,10 +73,13 @@ class Running:
 
 
 class Scheduler:
-    def __init__(self, steps: Iterable[Step], logs: Path, is_chosen: Callable[[str], bool]) -> None:
-        """Steps that are not chosen are left out, unless a chosen one needs them."""
+    def __init__(
+        self, steps: Iterable[Step], logs: Path, runs_of: Callable[[str], int], seconds: Mapping[str, float]
+    ) -> None:
+        """A step without runs is left out, unless another needs it. `seconds` decides only the order."""
         self.logs = logs
-        self.is_chosen = is_chosen
+        self.runs_of = runs_of
+        self.seconds = seconds
         self.cores = sorted(os.sched_getaffinity(0))
         self.confined: tuple[set[int], list[int], int] = set(), self.cores, 0
         self.known: dict[str, Step] = {}
@@ -82,11 +90,16 @@ class Scheduler:
         self.add(steps)
 
     def add(self, steps: Iterable[Step]) -> None:
-        for step in steps:
-            assert step.name not in self.known, f"two steps are named {step.name}"
-            assert step.cores or not step.judges_time, f"{step.name} judges time, so it needs cores"
-            self.known[step.name] = step
-        for name in filter(self.is_chosen, self.known):
+        chosen = []
+        for original in steps:
+            runs = self.runs_of(original.name)
+            for step in copies(original, runs):
+                assert step.name not in self.known, f"two steps are named {step.name}"
+                assert step.cores or not step.judges_time, f"{step.name} judges time, so it needs cores"
+                self.known[step.name] = step
+                if runs:
+                    chosen.append(step.name)
+        for name in chosen:
             self.choose(name)
 
     def choose(self, name: str) -> None:
@@ -114,13 +127,22 @@ class Scheduler:
         return self.logs / f"{step.name}.log"
 
     def start_what_can(self) -> None:
-        for step in sorted(self.waiting.values(), key=lambda step: -step.seconds):
+        # A crowd gives its cores back only when no step is left to join it, so it must not pass a longer step.
+        is_longer_step_ready = False
+        for step in sorted(self.waiting.values(), key=self.expected_s, reverse=True):
             if failed := [name for name in step.after if name in self.results and self.results[name].fault]:
                 del self.waiting[step.name]
                 self.record(Result(step, f"it needs {failed[0]}, so it was not run"))
-            elif all(name in self.results for name in step.after) and (cores := self.cores_for(step)):
+            elif not all(name in self.results for name in step.after) or (step.crowd > 1 and is_longer_step_ready):
+                continue
+            elif cores := self.cores_for(step):
                 del self.waiting[step.name]
                 self.start(step, cores)
+            elif step.cores:
+                is_longer_step_ready = True
+
+    def expected_s(self, step: Step) -> float:
+        return self.seconds.get(step.name.partition(COPY_MARK)[0], UNTIMED_STEP_S)
 
     def cores_for(self, step: Step) -> list[int]:
         """None, if the step has to wait."""
@@ -132,6 +154,10 @@ class Scheduler:
         is_quiet = all(other.in_background for other in sharing) and all(it.cores for it in self.waiting.values())
         if step.judges_time and not is_quiet:
             return []
+        alike = (it for it in self.running.values() if (it.step.cores, it.step.crowd) == (step.cores, step.crowd))
+        for cores, size in collections.Counter(tuple(it.own_cores) for it in alike).items():
+            if size < step.crowd:
+                return list(cores)
         wanted, kept_for_sharing = min(step.cores, len(self.cores)), min(1, len(sharing))
         return free[:wanted] if len(free) >= wanted + kept_for_sharing else []
 
@@ -193,6 +219,15 @@ class Scheduler:
         self.results[result.step.name] = result
         verdict = f"FAILED: {result.fault}" if result.fault else f"ok in {result.wall_s:.0f} s"
         print(f"{time.monotonic() - self.began:4.0f} s  {result.step.name}: {verdict}", flush=True)
+
+
+def copies(step: Step, runs: int) -> list[Step]:
+    """The step, and a copy for each further run."""
+    steps = [step]
+    for run in range(2, runs + 1):
+        after = (steps[-1].name,) if step.writes_checkout else step.after
+        steps.append(dataclasses.replace(step, name=f"{step.name}{COPY_MARK}{run}", after=after, then=tuple))
+    return steps
 
 
 def set_affinity(process_groups: set[int], cores: set[int]) -> None:

@@ -44,8 +44,8 @@ def all_steps() -> list[Step]:
 
 def installing() -> Iterator[Step]:
     for what in ("crates", "debian", "npm", "conda"):
-        yield Step(f"install-{what}", f".ci/install {what}", nice=FIRST)
-    yield Step("install-python", ".ci/install python", ("install-debian",), nice=FIRST)
+        yield Step(f"install-{what}", f".ci/install {what}", nice=FIRST, writes_checkout=True)
+    yield Step("install-python", ".ci/install python", ("install-debian",), nice=FIRST, writes_checkout=True)
 
 
 def building() -> Iterator[Step]:
@@ -58,15 +58,15 @@ def building() -> Iterator[Step]:
     build = rust_tests.test_command().replace("cargo test", "cargo build").replace("--no-fail-fast", "--keep-going")
     build += " --tests --examples " + " ".join(f"--bin={program}" for program in sorted(programs))
     # The compiler's output must not still be on its way to the disk while nodes wait for their flushes.
-    yield Step("build", f"{build}\nsync", ("install-crates",), 200, nice=FIRST, then=rust_test_steps)
+    yield Step("build", f"{build}\nsync", ("install-crates",), nice=FIRST, then=rust_test_steps)
 
     release = "cargo build --release --locked --bin emberfall --target-dir target/for-release"
-    yield Step("build-release", release, ("install-crates",), 190, nice=COMPILING)
+    yield Step("build-release", release, ("install-crates",), nice=COMPILING)
 
 
 def linting() -> Iterator[Step]:
     clippy = "cargo clippy --workspace --all-targets --all-features --locked --target-dir target/for-clippy"
-    yield Step("lint-rust", f"cargo fmt --all --check\n{clippy} -- -D warnings", ("install-crates",), 100)
+    yield Step("lint-rust", f"cargo fmt --all --check\n{clippy} -- -D warnings", ("install-crates",))
     yield Step("lint-cycles", "target/debug/xtask cycles", ("build",))
     yield Step("lint-docs", "target/debug/xtask docs", ("build",))
     # Advisories are left out: their database is no package, and a new one is no fault of the change at hand.
@@ -80,41 +80,41 @@ def linting() -> Iterator[Step]:
 def rust_test_steps() -> Iterator[Step]:
     """A program that is not named here runs in `test-rest`, on cores of its own."""
 
-    def computing(program: str, seconds: int, nice: int = BRIEF) -> Share:
-        return Share(program, Step(f"test-{program}", "", seconds=seconds, nice=nice))
+    def computing(program: str, nice: int = BRIEF) -> Share:
+        return Share(program, Step(f"test-{program}", "", nice=nice))
 
-    def simulating(program: str, seconds: int, nice: int = SIMULATING, flags: str = "") -> Share:
-        return Share(program, Step(f"test-{program}", flags, seconds=seconds, nice=nice, in_background=True))
+    def simulating(program: str, nice: int = SIMULATING, flags: str = "") -> Share:
+        return Share(program, Step(f"test-{program}", flags, nice=nice, in_background=True))
 
-    def timed(program: str, seconds: int, cores: int, parts: int = 1) -> Share:
-        step = Step(f"test-{program}", "", ("install-debian", "install-conda"), seconds, cores, judges_time=True)
+    def timed(program: str, cores: int, parts: int = 1) -> Share:
+        step = Step(f"test-{program}", "", ("install-debian", "install-conda"), cores, judges_time=True)
         return Share(program, step, parts=parts)
 
-    long_watch = Step("test-node-long-watch", "", seconds=190, cores=2, judges_time=True)
+    long_watch = Step("test-node-long-watch", "", cores=2, judges_time=True)
     shares = [
         # This is one long simulation, and the longest chain in CI.
-        Share("levels", Step("test-levels-files", "", seconds=500, cores=1), "^files_level_off"),
+        Share("levels", Step("test-levels-files", "", cores=1), "^files_level_off"),
         # Each test of these two has a thread for every core. The seeds take whatever time the other steps leave.
-        simulating("seeds", 150, LAST, "--test-threads 3"),
-        simulating("placement", 30, LAST),
-        simulating("levels", 170, FIRST),
-        simulating("scripts", 90),
+        simulating("seeds", LAST, "--test-threads 3"),
+        simulating("placement", LAST),
+        simulating("levels", FIRST),
+        simulating("scripts"),
         # The steps that judge time wait for these. The first two are chains of compilers.
-        computing("new", 130, FIRST),
-        computing("mistakes", 100, FIRST),
-        computing("cluster", 50, COMPILING),
-        computing("api", 20),
-        computing("group", 10),
-        computing("emberfall_check", 10),
-        computing("storm", 10),
+        computing("new", FIRST),
+        computing("mistakes", FIRST),
+        computing("cluster", COMPILING),
+        computing("api"),
+        computing("group"),
+        computing("emberfall_check"),
+        computing("storm"),
         Share("node", long_watch, "a_timer_that_overflows_its_stack_stops_its_node_only_once"),
-        timed("node", 100, cores=6, parts=2),
-        timed("play", 125, cores=6, parts=2),
-        timed("upheaval", 40, cores=6),
-        timed("commands", 125, cores=4),
+        timed("node", cores=6, parts=2),
+        timed("play", cores=6, parts=2),
+        timed("upheaval", cores=6),
+        timed("commands", cores=4),
     ]
     # The tests of storage are among these, and want a real disk.
-    rest = Step("test-rest", "", ("install-debian",), 170, cores=6, judges_time=True, on_disk=True)
+    rest = Step("test-rest", "", ("install-debian",), cores=6, judges_time=True, on_disk=True)
     return rust_tests.divide(rust_tests.list_programs(), shares, rest)
 
 
@@ -123,15 +123,15 @@ def planted_bugs() -> Iterator[Step]:
     tests = "cargo test --locked --package loom-sim --package loom-sim-scripts --package loom-replica"
     tests += " --features loom-sim-scripts/planted"
     tests += " --target-dir target/for-planted --no-fail-fast --test planted --test group --test scripts"
-    yield Step("build-planted", f"{tests} --no-run", ("install-crates",), 180, nice=COMPILING)
-    yield Step("test-planted", f"{tests} planted", ("build-planted",), 160, nice=SIMULATING, in_background=True)
+    yield Step("build-planted", f"{tests} --no-run", ("install-crates",), nice=COMPILING)
+    yield Step("test-planted", f"{tests} planted", ("build-planted",), nice=SIMULATING, in_background=True)
 
 
 def libraries() -> Iterator[Step]:
     """The types of other libraries are behind features, which no program of the workspace turns on."""
     tests = "cargo test --locked --package loom-runtime --test libraries --target-dir target/for-libraries"
     tests += " --no-default-features --features chrono,glam,indexmap,rust_decimal,time,uuid"
-    yield Step("test-libraries", f"CARGO_PROFILE_DEV_OPT_LEVEL=0 {tests}", ("install-crates",), 60, nice=COMPILING)
+    yield Step("test-libraries", f"CARGO_PROFILE_DEV_OPT_LEVEL=0 {tests}", ("install-crates",), nice=COMPILING)
 
 
 def on_real_nodes() -> Iterator[Step]:
@@ -140,18 +140,19 @@ def on_real_nodes() -> Iterator[Step]:
     # The black-box checker judges real nodes through faults, and then falsified copies of that record.
     blackbox = f'python3 -m testing.blackbox run "$TMPDIR/run" --seconds 26 --rate 600 --binary "{release}"\n'
     blackbox += 'python3 -m testing.blackbox falsify "$TMPDIR/run"'
-    yield Step("blackbox", blackbox, ("build-release",), 110, cores=8, judges_time=True)
+    yield Step("blackbox", blackbox, ("build-release",), cores=8, judges_time=True)
 
     # The guide's application is built from the packages alone, and called by the packaged clients.
-    yield Step("packages", "target/debug/xtask packages", ("build", "install-npm"), 170, nice=FIRST)
+    yield Step("packages", "target/debug/xtask packages", ("build", "install-npm"), nice=FIRST, writes_checkout=True)
 
-    # These drive real Chromium. This step, `packages` and `clients` take turns, for they all use the client's `dist`.
+    # These drive real Chromium. The TypeScript client's `dist` is built by `install-npm`, and again by `packages`,
+    # which ends before any step that judges time begins. Those steps only read it, so this one leaves out `pretest`.
     browser = ("install-npm", "install-debian")
-    tests = "npm --prefix clients/typescript test -- --no-file-parallelism"
-    yield Step("typescript", tests, ("build", "packages", *browser), 175, cores=4, judges_time=True)
+    tests = "npm --prefix clients/typescript test --ignore-scripts -- --no-file-parallelism"
+    yield Step("typescript", tests, ("build", *browser), cores=4, judges_time=True, writes_checkout=True)
     tests = f'EMBERFALL="{release}" npm --prefix dashboard test -- --maxWorkers 3'
-    yield Step("dashboard", tests, ("build", "build-release", *browser), 70, cores=6, judges_time=True)
+    yield Step("dashboard", tests, ("build", "build-release", *browser), cores=6, judges_time=True)
 
     # All four clients play the same scripts, and then together on real nodes that fail.
     suite = "target/python/bin/python -m testing.clients"
-    yield Step("clients", suite, ("build", "typescript", "install-python"), 130, cores=6, judges_time=True)
+    yield Step("clients", suite, ("build", "install-npm", "install-python"), cores=6, judges_time=True)

@@ -4,18 +4,28 @@ on:
   push:
     branches: [main]
   pull_request:
+  schedule:
+    - cron: "17 2 * * *"
+  workflow_dispatch:
 
 permissions:
   contents: read
 
 concurrency:
-  group: ${{ github.workflow }}-${{ github.ref }}
+  group: ${{ github.workflow }}-${{ github.event_name }}-${{ github.ref }}
   cancel-in-progress: true
 
 jobs:
   checks:
-    runs-on: ubuntu-latest
-    timeout-minutes: 240
+    strategy:
+      fail-fast: false
+      matrix:
+        # Every change gets the first. The others run each night, and when somebody starts the workflow by hand.
+        command: >-
+          ${{ fromJSON((github.event_name == 'push' || github.event_name == 'pull_request')
+          && '["run"]' || '["run --redesign", "nightly rust", "nightly repro", "nightly blackbox"]') }}
+    runs-on: ${{ vars.CI_RUNNER || 'ubuntu-latest' }}
+    timeout-minutes: 360
     container:
       # The oldest compiler that Loom supports. The recorded compiler errors are in its words.
       image: rust:1.95.0-bookworm
@@ -35,11 +45,11 @@ jobs:
       - run: git config --global --add safe.directory "$PWD"
       # Vite does not install with the npm that comes with Node 20.
       - run: npm install --global npm@11
-      - run: bash .ci/run
+      - run: bash .ci/${{ matrix.command }}
       - uses: actions/upload-artifact@v4
         if: failure()
         with:
-          name: logs
+          name: logs-${{ strategy.job-index }}
           path: target/ci
 
   advisories:
