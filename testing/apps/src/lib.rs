@@ -17,4 +17,5 @@ pub mod market;
 pub mod realm;
 pub mod skirmish;
 pub mod tavern;
+pub mod treasury;
 pub mod unruly;

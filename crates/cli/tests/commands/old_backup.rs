@@ -2,6 +2,8 @@
 
 #[path = "../../../../testing/system/tests/old_data/tavern.rs"]
 mod tavern;
+#[path = "../../../../testing/system/tests/old_data/treasury.rs"]
+mod treasury;
 
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -83,6 +85,36 @@ pub(crate) fn one_of_format_9_is_restored_with_all_that_it_held() {
 
 pub(crate) fn a_series_of_format_9_is_restored_with_its_visits_feed_tables_and_travelling_mail() {
     check_tavern("format-9");
+}
+
+pub(crate) fn one_of_format_9b_is_restored_with_all_that_it_held() {
+    check_archive("format-9b/archive.backup");
+}
+
+pub(crate) fn a_series_of_format_9b_is_restored_with_its_visits_feed_tables_and_travelling_mail() {
+    check_tavern("format-9b");
+}
+
+pub(crate) fn one_of_format_9b_is_restored_with_its_bans_and_marked_work() {
+    let (_cluster, shell) = start("treasury");
+    shell.says(&format!("restore {}", old_file("format-9b/treasury.backup")), "Restored");
+    let call = |to: &str, event: &str, args| shell.json(&format!("call {to} {event} {args}"))["ok"].take();
+    let list = |name: &str| shell.json(name)[name.replace('-', "_")].take();
+    treasury::assert_all_is_there(call, list, &|expected, read| {
+        let began = Instant::now();
+        while read() != expected && began.elapsed() < Duration::from_secs(60) {
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert_eq!(read(), expected);
+    });
+}
+
+pub(crate) fn a_subtree_of_format_9b_is_restored_with_the_bans_of_its_time() {
+    let (_cluster, shell) = start("treasury");
+    shell.says(&format!("restore {}", old_file("format-9b/treasury-logged-port.backup")), "Restored");
+    shell.says("--json call /town:port/purse:logged coins", r#"[["held",1],["let across",1]]"#);
+    let bans = shell.json("bans")["bans"].to_string();
+    assert!(bans.contains("pardoned-logged") && !bans.contains("pardoned-checkpointed"), "{bans}");
 }
 
 fn check_tavern(folder: &str) {

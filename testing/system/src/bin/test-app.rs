@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use loom_test_apps::{archive, attic, caravan, cellar, guild, harbor, inn, market, realm, skirmish, tavern};
+use loom_test_apps::{archive, attic, caravan, cellar, guild, harbor, inn, market, realm, skirmish, tavern, treasury};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,7 @@ fn main() -> ExitCode {
         Ok("skirmish-first") => loom::main::<skirmish::first::Skirmish>(),
         Ok("skirmish") => loom::main::<skirmish::Skirmish>(),
         Ok("tavern") => loom::main::<tavern::Tavern>(),
+        Ok("treasury") => loom::main::<treasury::Treasury>(),
         _ => loom::main::<harbor::Harbor>(),
     }
 }

@@ -3,10 +3,11 @@
 mod attic;
 mod names;
 mod tavern;
+mod treasury;
 
 use std::fmt::Debug;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Output};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -27,12 +28,14 @@ fn unpack(name: &str) -> TempDir {
 /// A fork dials none of the addresses that its directories record.
 fn unpack_forked(name: &str, nodes: usize) -> TempDir {
     let folder = unpack(name);
-    for node in 0..nodes {
-        let mut fork = Command::new(env!("CARGO_BIN_EXE_test-app"));
-        fork.args(["fork", "--label=test", "--data"]).arg(folder.path().join(format!("n{node}")));
-        assert!(fork.env("LOOM_TEST_APP", "archive").output().unwrap().status.success());
-    }
+    (0..nodes).for_each(|node| assert!(fork(&folder, node, &[]).status.success()));
     folder
+}
+
+fn fork(folder: &TempDir, node: usize, flags: &[&str]) -> Output {
+    let mut fork = Command::new(env!("CARGO_BIN_EXE_test-app"));
+    fork.args(["fork", "--label=test", "--data"]).arg(folder.path().join(format!("n{node}"))).args(flags);
+    fork.env("LOOM_TEST_APP", "archive").output().unwrap()
 }
 
 fn options(folder: &TempDir, nodes: usize, application: &str) -> Options {
@@ -241,6 +244,40 @@ fn five_nodes_of_format_9_open_with_all_that_they_held() {
 #[test]
 fn the_visits_feed_tables_and_travelling_mail_of_format_9_go_on() {
     assert_tavern_goes_on(&unpack_forked("format-9/tavern.tar.gz", 5));
+}
+
+#[test]
+fn a_lone_node_of_format_9b_opens_with_all_that_it_held() {
+    assert_archive_opens(&unpack_forked("format-9b/one-node.tar.gz", 1), 1);
+}
+
+#[test]
+fn five_nodes_of_format_9b_open_with_all_that_they_held() {
+    assert_archive_opens(&unpack_forked("format-9b/five-nodes.tar.gz", 5), 5);
+}
+
+#[test]
+fn the_visits_feed_tables_and_travelling_mail_of_format_9b_go_on() {
+    assert_tavern_goes_on(&unpack_forked("format-9b/tavern.tar.gz", 5));
+}
+
+#[test]
+fn the_bans_rules_and_marked_work_of_format_9b_are_kept() {
+    let folder = unpack_forked("format-9b/treasury.tar.gz", 5);
+    let mut cluster = LocalCluster::start_unfounded(options(&folder, 5, "treasury")).unwrap();
+    for _ in 0..2 {
+        cluster.await_health().unwrap();
+        answers(&folder).iter().for_each(|answer| assert_retry_gets_first_reply(&cluster, answer));
+        let list = |name: &str| ask(&cluster, &format!("/v1/{name}"), None)[name.replace('-', "_")].take();
+        let call = |to: &str, event: &str, args| call(&cluster, to, event, args)["ok"].take();
+        treasury::assert_all_is_there(call, list, &|expected, read| await_value(expected, read));
+        let rules = list("rules");
+        assert_eq!(
+            [sorted(&rules, "/target"), sorted(&rules, "/place")],
+            [["/town:port", "purse"], ["pin", "with_owner"]]
+        );
+        cluster.restart_all(&Vec::from_iter(cluster.all())).unwrap();
+    }
 }
 
 fn assert_tavern_goes_on(folder: &TempDir) {
