@@ -68,6 +68,11 @@ impl StoppedDirectory {
         identity.is_some_and(|(format, _)| data_directory::EARLIER_FORMATS.contains(&&*format))
     }
 
+    /// The format of the directory at `path`, unless the file that names it can't be read.
+    pub fn format(path: &Path) -> Option<u32> {
+        data_directory::read_identity(path).ok()??.0.parse().ok()
+    }
+
     /// Reads the directory at `path`, with its node `metadata` of that name. It needs room in `scratch` for a copy of the log, and
     /// leaves nothing there.
     pub fn open(path: &Path, scratch: &Path, metadata: &str) -> Result<Self, Unusable> {

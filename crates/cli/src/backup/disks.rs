@@ -92,7 +92,8 @@ impl Disks {
         for record in opened.iter().filter_map(|(_, stopped)| saved_records(stopped.metadata.as_ref()?)).flatten() {
             remembered.merge(Moment::default(), record);
         }
-        let would_say = opened.iter().any(|(place, _)| !StoppedDirectory::has_earlier_format(&paths[*place]));
+        let would_say =
+            opened.iter().any(|(place, _)| StoppedDirectory::format(&paths[*place]).is_none_or(|it| it >= 9));
         let addresses =
             old_nodes::addresses(remembered.nodes().filter(|_| would_say).map(|(_, it)| &it.client_address));
         Ok(Self { cluster, directories, shards, remembered, addresses, _locked: opened })

@@ -22,7 +22,7 @@ const MAGIC: [u8; 4] = *b"LOOM";
 /// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
 ///
 /// There have been no even versions. Skipping one keeps out the version before it, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 29;
+pub(crate) const VERSION: u16 = 31;
 const MAX_HELLO_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -89,8 +89,8 @@ pub(crate) enum BadHandshake {
     #[error("it is not a node's peer port: check --seeds, and that all nodes agree on --insecure")]
     Stranger,
     #[error(
-        "it speaks version {0} of the peer protocol and this node {VERSION}: only adjacent versions work together, \
-         so upgrade the whole cluster one version at a time"
+        "it speaks version {0} of the peer protocol and this node {VERSION}, so their releases of Loom can't run \
+         together. Go back to the previous build, or take a backup, stop all nodes, and start them all with the new one"
     )]
     Version(u16),
     #[error("{why}")]
@@ -177,7 +177,7 @@ mod tests {
     fn the_format_is_pinned() {
         let header = [20, 0, 0, 0, 2, 243, 159, 94, 0, 0];
         let body = b"\x02n1\x09\x03a:1\x01\x01\x05\0\x01\x01\x07\0\x01\0\x02\x08";
-        assert_eq!(hello().encode(VERSION), [&b"LOOM\x1d\0"[..], &header, body].concat());
+        assert_eq!(hello().encode(VERSION), [&b"LOOM\x1f\0"[..], &header, body].concat());
     }
 
     #[tokio::test]
@@ -187,6 +187,6 @@ mod tests {
             assert_eq!(Hello::read(&mut &hello.encode(version)[..]).await.unwrap(), hello);
         }
         let refusal = Hello::read(&mut &hello.encode(VERSION + 2)[..]).await.unwrap_err();
-        assert!(refusal.to_string().contains("one version at a time"), "{refusal}");
+        assert!(refusal.to_string().contains("stop all nodes"), "{refusal}");
     }
 }
