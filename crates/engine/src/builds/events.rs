@@ -6,10 +6,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use loom_protocol::schema::{Build, Kind};
 use loom_protocol::{Call, CallError, ErrorCode, Path};
 
-use super::homes::{Home, home_under};
+use super::homes::{Home, gives_position, home_under};
 use super::{Builds, OutdatedRules, kind_of};
 use crate::limits::PATH_BYTES;
 use crate::message::{Purpose, Request};
+
+/// Another build could not find the retry record of such a call.
+const BY_POSITION: &str = "bad arguments: an event that has a home takes them only by name";
 
 #[derive(Default)]
 pub(super) struct Events {
@@ -126,7 +129,11 @@ impl Builds {
     ) -> Result<(Purpose, Option<Path>), CallError> {
         let is_known = homes.is_none_or(|homes| homes.is_known);
         match verdict {
-            Ok(home) if is_known => Ok((Purpose::Event, home.filter(|_| homes.is_none_or(|it| !it.is_at_target)))),
+            Ok(home) if is_known => {
+                let home = home.filter(|_| homes.is_none_or(|it| !it.is_at_target));
+                let is_refused = home.is_some() && gives_position(&call.args);
+                Ok((if is_refused { Purpose::Unadmitted } else { Purpose::Event }, home))
+            }
             Err(error) if is_known && !is_denial(&error) => Err(error),
             // No shard can look there, and no build can have applied anything there.
             _ if call.to.as_str().len() > PATH_BYTES => verdict.map(|_| (Purpose::Event, None)),
@@ -151,6 +158,9 @@ impl Builds {
             Ok((Purpose::Event, wanted)) if wanted.as_ref() == home => None,
             Ok((_, wanted)) if wanted.as_ref() != home => {
                 Some(CallError::new(ErrorCode::Unavailable, "the node's build can't tell where this event runs"))
+            }
+            Ok((_, Some(_))) if verdict.is_ok() && gives_position(&call.args) => {
+                Some(CallError::new(ErrorCode::BadRequest, BY_POSITION))
             }
             _ => verdict.err().or_else(|| Some(CallError::new(ErrorCode::UnknownEvent, "this build has no such kind"))),
         }
@@ -193,7 +203,7 @@ impl Builds {
         let homes = self.events.of(call);
         let is_worked_out =
             homes.is_some_and(|homes| homes.is_worked_out) || self.events.unrecorded.contains(kind_of(&call.to));
-        let is_hidden = || homes.is_some_and(|homes| homes.of(call) == Home::Hidden);
+        let is_hidden = || refusal.message != BY_POSITION && homes.is_some_and(|homes| homes.of(call) == Home::Hidden);
         if is_denial(&refusal) && ((is_worked_out && may_be_old) || is_hidden()) {
             let why =
                 format!("{}, and there is no telling whether another build has applied this call", refusal.message);

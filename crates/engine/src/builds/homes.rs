@@ -10,7 +10,7 @@ pub(super) enum Home {
     At(Path),
     /// It finds no home, and so can't have applied the call.
     Absent,
-    /// There is no telling. MessagePack can give an argument by its position, which no schema has.
+    /// There is no telling. MessagePack can give an argument [by its position](gives_position), which no schema has.
     Hidden,
 }
 
@@ -26,6 +26,22 @@ pub(super) fn home_under(key: &str, args: &Payload) -> Home {
         }
     }
     .unwrap_or(Home::Absent)
+}
+
+/// Whether some argument has a number for its key, which serde takes for its position.
+pub(super) fn gives_position(args: &Payload) -> bool {
+    let find = || {
+        let mut tokens = Tokens::new(&args.bytes);
+        let Token::Map(entries) = tokens.read()? else { return None };
+        for _ in 0..entries {
+            if !matches!(tokens.read()?, Token::Text(_) | Token::Bytes(_)) {
+                return Some(());
+            }
+            tokens.skip()?;
+        }
+        None
+    };
+    args.encoding == Encoding::Binary && find().is_some()
 }
 
 fn in_message_pack(key: &str, bytes: &[u8]) -> Option<Home> {

@@ -863,6 +863,82 @@ fn a_home_is_found_however_its_key_is_spelled_and_one_that_is_given_by_position_
 }
 
 #[test]
+fn an_event_with_a_home_takes_no_argument_by_position_but_still_gives_a_recorded_outcome() -> Verdict {
+    let mut stage = stage(1)?;
+    roll::<second::Town>(&mut stage, &[0, 1, 2])?;
+    let by_name = call(&stage, "a", (NORTH, "ring", json!({"bell": BELL})));
+    let bell = Payload::from_value(Encoding::Binary, &BELL).unwrap().bytes;
+    let args = Payload { encoding: Encoding::Binary, bytes: [&b"\x81\x00"[..], &bell].concat() };
+    let by_position = Call { args, ..by_name.clone() };
+    let outcome = send(&mut stage, 1, &by_position)?;
+    assert!(matches!(&outcome, Outcome::Error(error) if error.code == ErrorCode::BadRequest), "{outcome:?}");
+    // Once the id has a record, that is found before the arguments are judged.
+    result(&send(&mut stage, 1, &by_name)?);
+    let outcome = send(&mut stage, 1, &by_position)?;
+    assert!(matches!(&outcome, Outcome::Error(error) if error.message.contains("another call")), "{outcome:?}");
+    Ok(())
+}
+
+#[test]
+fn a_call_to_an_upgraded_context_at_an_old_node_waits_for_the_rollout() -> Verdict {
+    macro_rules! build {
+        ($name:ident, $version:literal, $($upgrade:tt)*) => {
+            #[allow(dead_code)]
+            mod $name {
+                use loom::prelude::*;
+
+                towers!();
+
+                #[loom::data]
+                #[derive(Default)]
+                struct Purse {
+                    coins: u32,
+                }
+
+                #[loom::context(version = $version, retired = ["purse", "plan"])]
+                pub(super) struct Town {
+                    taxes: Counter,
+                    towers: Children<Tower>,
+                }
+
+                #[loom::events]
+                impl Town {
+                    #[event]
+                    fn tax(&self) -> i64 {
+                        self.taxes.add(1);
+                        self.taxes.get()
+                    }
+
+                    $($upgrade)*
+                }
+            }
+        };
+    }
+    build!(old, 1,);
+    build!(
+        new,
+        2,
+        #[upgrade]
+        fn upgrade(&self, _from: u32) {}
+    );
+
+    let mut stage = stage(1)?;
+    roll::<old::Town>(&mut stage, &[0, 1, 2])?;
+    roll::<new::Town>(&mut stage, &[0])?;
+    stage.place(&path("/"), 0)?;
+    let [first, second] = ["a", "b"].map(|client| call(&stage, client, ("/", "tax", json!({}))));
+    assert_eq!(result(&send(&mut stage, 0, &first)?), 1);
+    stage.place(&path("/"), 1)?;
+    let outcome = send(&mut stage, 0, &second)?;
+    let waits =
+        |error: &loom_protocol::CallError| error.code == ErrorCode::Unavailable && error.message.contains("version 2");
+    assert!(matches!(&outcome, Outcome::Error(error) if waits(error)), "{outcome:?}");
+    roll::<new::Town>(&mut stage, &[1, 2])?;
+    assert_eq!(result(&send(&mut stage, 0, &second)?), 2);
+    Ok(())
+}
+
+#[test]
 fn a_retry_is_not_denied_because_it_uses_an_alias_that_this_build_lacks() -> Verdict {
     macro_rules! build {
         ($name:ident, $($alias:tt)*) => {
