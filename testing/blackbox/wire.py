@@ -126,7 +126,7 @@ class Socket:
 
 
 def with_id(call):
-    """A call without an id gets `expired` where its outcome is unknown, and can't be repeated."""
+    """A call without an id may get `outcome_unknown`, and can't be repeated."""
     return {"client": uuid.uuid4().hex, "seq": 1, "at": int(time.time() * 1000), **call}
 
 

@@ -41,6 +41,7 @@ impl ErrorCode {
             Self::Unauthorized => 401,
             Self::Forbidden => 403,
             Self::UnknownEvent | Self::NoSuchContext => 404,
+            Self::OutcomeUnknown => 409,
             Self::Expired => 410,
             Self::TooLarge => 413,
         }

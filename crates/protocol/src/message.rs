@@ -356,6 +356,8 @@ pub enum ErrorCode {
     Expired,
     /// Only for subscriptions: a call to a missing context is rejected instead.
     NoSuchContext,
+    /// Only for an HTTP call without an id: it may have been applied, and its node has given up finding out.
+    OutcomeUnknown,
 }
 
 impl ErrorCode {

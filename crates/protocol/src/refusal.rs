@@ -82,7 +82,7 @@ pub(crate) fn checked_call(
 
 impl ErrorCode {
     /// Every code. A code's position is its number in the binary encoding, so new ones go at the end.
-    pub(crate) const ALL: [Self; 9] = [
+    pub(crate) const ALL: [Self; 10] = [
         Self::Unavailable,
         Self::Overloaded,
         Self::BadRequest,
@@ -92,6 +92,7 @@ impl ErrorCode {
         Self::Forbidden,
         Self::Expired,
         Self::NoSuchContext,
+        Self::OutcomeUnknown,
     ];
 
     /// The code as clients see it.
@@ -106,6 +107,7 @@ impl ErrorCode {
             Self::Forbidden => "forbidden",
             Self::Expired => "expired",
             Self::NoSuchContext => "no_such_context",
+            Self::OutcomeUnknown => "outcome_unknown",
         }
     }
 

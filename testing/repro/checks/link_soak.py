@@ -113,7 +113,7 @@ class Play:
         paid = (it for it in entries if it["what"] == "paid")
         yield from (f"{it} has another's receipt" for it in paid if it["receipt"] != keys.get(it["order"]))
         for order, status in self.voyages.items():
-            if status not in (0, 410) and counts["sailed", order] != (status == 200):
+            if status not in (0, 409) and counts["sailed", order] != (status == 200):
                 yield f"the voyage {order} got {status}, and has {counts['sailed', order]} records"
         if outcome(self.cluster.call(self.moored, "look")) != sum(what == "sailed" for what, _ in counts):
             yield "the voyages and their records differ in number"

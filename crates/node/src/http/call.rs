@@ -161,7 +161,7 @@ async fn ask_until_settled(
     let (mut is_retry, mut pause) = (false, FIRST_PAUSE);
     loop {
         let answered = ask(node, caller, call.clone()).await.and_then(|reply| match &reply.outcome {
-            Outcome::Error(error) if error.is_in_doubt || is_retry && !holds_for_every_copy(error.code) => {
+            Outcome::Error(error) if leaves_doubt(error, is_retry) => {
                 Err(Doubt { error: CallError::clone(error), withheld_bytes: 0 })
             }
             _ => make_room(sender, reply),
@@ -185,18 +185,22 @@ async fn ask_until_settled(
     }
 }
 
-/// Whether a call that gets this error has never been applied.
-fn holds_for_every_copy(code: ErrorCode) -> bool {
-    matches!(code, ErrorCode::BadRequest | ErrorCode::UnknownEvent | ErrorCode::TooLarge)
+/// Whether some copy of a call may have been applied, although this one has got an error.
+fn leaves_doubt(error: &CallError, is_retry: bool) -> bool {
+    match error.code {
+        ErrorCode::BadRequest | ErrorCode::UnknownEvent | ErrorCode::TooLarge => false,
+        // A gateway may have sent even the first copy twice.
+        ErrorCode::Expired => true,
+        _ => is_retry || error.is_in_doubt,
+    }
 }
 
-/// `expired` is the final error that says nothing of whether a call was applied.
 fn outcome_unknown(why: &str, at: u64) -> CallError {
     let message = format!(
         "{why}. The call may have been applied, or may yet be, and it has no id, so sending it again could apply it \
          twice. It can be retried safely with this reply's `client` and `seq`, and with `at` {at}"
     );
-    CallError::new(ErrorCode::Expired, message)
+    CallError::new(ErrorCode::OutcomeUnknown, message)
 }
 
 fn refuse(client: CompactString, seq: u64, error: CallError) -> Response {
@@ -215,6 +219,12 @@ mod tests {
     use loom_protocol::{Rejection, Role, Stamp};
 
     use super::*;
+
+    #[test]
+    fn expired_is_never_passed_on_to_a_caller_without_an_id() {
+        assert!(leaves_doubt(&CallError::new(ErrorCode::Expired, ""), false));
+        assert!(!leaves_doubt(&CallError::new(ErrorCode::Forbidden, ""), false));
+    }
 
     #[test]
     fn a_name_is_reused_only_after_a_final_outcome() {

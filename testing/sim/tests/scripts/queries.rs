@@ -50,6 +50,18 @@ fn a_retry_of_a_query_gets_a_newer_answer_and_that_of_an_event_which_only_reads_
 }
 
 #[test]
+fn a_retry_of_a_query_sees_its_own_clients_later_event() -> Verdict {
+    let mut league = league()?;
+    let query = LadderEvent::Look(1, vec![Rank(1)]);
+    assert_eq!(send_as(&mut league, "phone", &query)?, [1]);
+    let ClientMessage::Call(write) = first_call("phone", &LadderEvent::Play(1, vec![Score(2, 20)])) else { panic!() };
+    let connection = league.send_once(GATEWAY, ClientMessage::Call(Call { seq: 2, ..write }));
+    assert!(matches!(crate::rolling::reply_on(&mut league, connection)?, Outcome::Ok(..)));
+    assert_eq!(send_as(&mut league, "phone", &query)?, [2]);
+    Ok(())
+}
+
+#[test]
 fn queries_do_not_wait_for_the_replies_to_their_clients_earlier_calls() -> Verdict {
     let mut league = league()?;
     let client = league.add_client(Some(GATEWAY));
