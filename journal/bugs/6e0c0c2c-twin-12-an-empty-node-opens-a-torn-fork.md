@@ -8,8 +8,9 @@
 
 **Cause.** Only the file `unproven` closes a node's gate, and only a leader that has it reports its shard as in doubt. Another leader's first report can leave before it has checked its reliances, and every node then finds the fork whole.
 
-**Fix.** In part. A leader now begins in doubt if its shard's last record was in doubt or torn, so the other nodes stay closed. The empty node itself still serves. It would have to learn from gossip that the fork is closed, and that was not tried.
+**Fix.** A leader now begins in doubt if its shard's last record was in doubt or torn, so the other nodes stay closed. At first the empty node itself still served. A closed fork now gossips and saves its config as `UnprovenFork`, which the plain config outranks. So no node knows the cluster without knowing that it is closed, and a late copy can't close it again.
+A record of its own, sent before the config, would not do: deltas can be lost or split, and a node merges what follows a gap. The file `unproven` remains as what `fork` tells the first start.
 
-**Tests.** `twin_empty_leader_opens_a_torn_fork`. `twin_torn_fork_serves_at_an_empty_node` is expected to fail.
+**Tests.** `twin_empty_leader_opens_a_torn_fork` and `twin_torn_fork_serves_at_an_empty_node`.
 
 **Cost.** None.

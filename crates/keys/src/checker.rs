@@ -1,5 +1,6 @@
 //! Finds the issuer that has signed a token, and follows changes of the issuers and their keys.
 
+use std::cmp::Reverse;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -11,7 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use crate::folder::{ISSUERS, LOGIN_KEYS, TOKEN_SECRET};
 use crate::issuers::{self, Issuer, TokenRules};
 use crate::key_source::KeySource;
-use crate::known_issuers::KnownIssuers;
+use crate::known_issuers::{KnownIssuers, standing};
 use crate::token::{BadToken, Contents, Grant, MAX_TOKEN_BYTES, Proof};
 
 /// Checks tokens against the cluster's secret and the keys of the studio's login services.
@@ -35,6 +36,10 @@ pub struct TokenChecker {
     /// Where fetched key sets are kept for the next start.
     cache: Option<PathBuf>,
     known: Mutex<KnownIssuers>,
+    /// A copy of those that never waits for the disk.
+    to_log: Mutex<Vec<String>>,
+    /// Those that the root shard has logged and that stand, oldest first.
+    of_cluster: RwLock<Vec<Issuer>>,
     trusted: RwLock<Arc<Trusted>>,
     /// Counts the changes of the issuers and of their keys.
     changes: Arc<AtomicU64>,
@@ -55,8 +60,9 @@ impl TokenChecker {
 
     pub(crate) fn load_with_cache(folder: &Path, rules: &TokenRules, cache: Option<PathBuf>) -> anyhow::Result<Self> {
         let known = cache.as_deref().map(KnownIssuers::load).transpose()?.unwrap_or_default().into();
-        let (trusted, changes) = Default::default();
-        let checker = Self { folder: folder.into(), rules: rules.clone(), cache, known, trusted, changes };
+        let (to_log, of_cluster, trusted, changes) = Default::default();
+        let checker =
+            Self { folder: folder.into(), rules: rules.clone(), cache, known, to_log, of_cluster, trusted, changes };
         checker.read_issuers()?;
         checker.trusted.read().issuers.iter().try_for_each(|(_, source)| source.read_file())?;
         // Beside `issuers.toml` the file is most likely left over. Without that, all players would be turned away.
@@ -70,7 +76,9 @@ impl TokenChecker {
 
     /// Reads the files again, and returns what is wrong. Whatever is wrong stays as it was.
     pub(crate) fn refresh(&self) -> Vec<String> {
-        let faults = [self.read_issuers(), self.check_login_keys()];
+        let of_cluster = self.of_cluster.read().clone();
+        let deferred = self.known.lock().defer_to(&of_cluster);
+        let faults = [deferred, self.read_issuers(), self.check_login_keys()];
         let faults = faults.into_iter().filter_map(Result::err).map(|error| format!("{error:#}"));
         let trusted = self.trusted.read().clone();
         faults.chain(trusted.issuers.iter().filter_map(|(_, source)| source.refresh())).collect()
@@ -113,6 +121,8 @@ impl TokenChecker {
                 }
             }
         }
+        let to_log = self.known.lock().to_log();
+        *self.to_log.lock() = to_log;
         let mut sources: Vec<_> = old.issuers.iter().map(|(issuer, source)| (&issuer.keys, source.clone())).collect();
         for Issuer { keys, .. } in &listed {
             if sources.iter().all(|(known, _)| *known != keys) {
@@ -130,6 +140,29 @@ impl TokenChecker {
             tracing::info!("the issuers of tokens have changed");
         }
         outcome
+    }
+
+    /// The issuers that the cluster must log before their tokens are [agreed](Grant::check_agreed).
+    pub fn issuers_to_log(&self) -> Vec<String> {
+        self.to_log.lock().clone()
+    }
+
+    /// Takes in all that the cluster has logged of [those](Self::issuers_to_log), from any node and oldest first.
+    pub fn follow_cluster(&self, logged: &[String]) {
+        let logged = Vec::from_iter(logged.iter().map_while(|json| serde_json::from_str(json).ok()));
+        *self.of_cluster.write() = standing(&logged);
+    }
+
+    /// The first of the cluster's issuers that accepts a token says who its bearer is, until one of a higher revision does.
+    fn dissent(&self, issuer: &Issuer, token: &Contents) -> Option<BadToken> {
+        if !issuer.is_outside() {
+            return None;
+        }
+        match self.of_cluster.read().iter().filter(|it| it.accepts(token)).min_by_key(|it| Reverse(it.revision)) {
+            Some(first) if first.agrees_with(issuer, token) => None,
+            Some(first) if first.revision >= issuer.revision => Some(BadToken::Contradicted),
+            _ => Some(BadToken::IssuerAwaited),
+        }
     }
 
     /// Ends a grant whose token would be refused now. That costs nothing unless an issuer or a key has changed.
@@ -159,8 +192,9 @@ impl TokenChecker {
             for key in source.keys().iter().filter(|key| key.id.is_none() || kid.is_none() || key.id == kid) {
                 match key.open::<Contents>(token) {
                     Ok(contents) if issuer.accepts(&contents) => {
+                        let dissent = self.dissent(issuer, &contents);
                         let grant = issuer.grant(contents, trusted.issuers.iter().map(|(other, _)| other), unix_ms)?;
-                        return Ok(Grant { proof: Some(Proof { token: token.into(), changes }), ..grant });
+                        return Ok(Grant { proof: Some(Proof { token: token.into(), changes }), dissent, ..grant });
                     }
                     // Services with many tenants sign for all of them with one key.
                     Ok(_) => refusal = BadToken::Misdirected,

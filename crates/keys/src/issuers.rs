@@ -48,6 +48,9 @@ pub(crate) struct Issuer {
     role: Option<Role>,
     max_role: Role,
     claims: Vec<String>,
+    /// An issuer may give other subjects or roles than one of a lower revision.
+    #[serde(default)]
+    pub(crate) revision: u32,
 }
 
 #[derive(Deserialize)]
@@ -72,6 +75,8 @@ struct Entry {
     max_role: Option<Role>,
     #[serde(default)]
     claims: Vec<String>,
+    #[serde(default)]
+    revision: u32,
 }
 
 #[derive(Deserialize)]
@@ -100,6 +105,7 @@ pub(crate) fn read(folder: &Path, files: &[&str], rules: &TokenRules) -> anyhow:
         role: None,
         max_role: Role::Operator,
         claims: rules.claims.clone(),
+        revision: 0,
     };
     let login = Issuer {
         keys: Location::File(LOGIN_KEYS.into()),
@@ -194,8 +200,8 @@ impl TryFrom<Entry> for Issuer {
         let role = entry.role.unwrap_or(Role::Player);
         let max_role = entry.max_role.unwrap_or(role);
         ensure!(role <= max_role, "the `role` of {name} is above its `max-role`");
-        let Entry { audience_claim, claims, .. } = entry;
-        Ok(Self { keys, names, audiences, audience_claim, prefix, role: Some(role), max_role, claims })
+        let Entry { audience_claim, claims, revision, .. } = entry;
+        Ok(Self { keys, names, audiences, audience_claim, prefix, role: Some(role), max_role, claims, revision })
     }
 }
 
@@ -203,6 +209,30 @@ impl Issuer {
     /// Whether it is a login service, and not the cluster itself.
     pub(crate) fn is_outside(&self) -> bool {
         self.role.is_some()
+    }
+
+    /// The part that decides its tokens' subjects and roles, unless it can be told from others only by its keys.
+    pub(crate) fn terms(&self) -> Option<Self> {
+        (!self.names.is_empty()).then(|| Self {
+            keys: Location::File(String::new()),
+            claims: Vec::new(),
+            ..self.clone()
+        })
+    }
+
+    /// Whether the two give a token that both accept the same subject and role. One that refuses it gives it none.
+    pub(crate) fn agrees_with(&self, other: &Self, token: &Contents) -> bool {
+        self.prefix == other.prefix
+            && self.role_of(token).ok().zip(other.role_of(token).ok()).is_none_or(|(a, b)| a == b)
+    }
+
+    fn role_of(&self, token: &Contents) -> Result<Role, BadToken> {
+        match (token.role(), self.role) {
+            (Some(claimed), _) if claimed <= self.max_role => Ok(claimed),
+            // Earlier releases granted that role to this very subject. Under another role, its retries would be applied again.
+            (Some(_), _) if self.prefix.is_empty() => Err(BadToken::Role),
+            (_, usual) => usual.ok_or(BadToken::Malformed),
+        }
     }
 
     fn name(&self) -> &str {
@@ -241,12 +271,7 @@ impl Issuer {
         mut all: impl Iterator<Item = &'a Self> + Clone,
         unix_ms: u64,
     ) -> Result<Grant, BadToken> {
-        let role = match (token.role(), self.role) {
-            (Some(claimed), _) if claimed <= self.max_role => claimed,
-            // Earlier releases granted that role to this very subject. Under another role, its retries would be applied again.
-            (Some(_), _) if self.prefix.is_empty() => return Err(BadToken::Role),
-            (_, usual) => usual.ok_or(BadToken::Malformed)?,
-        };
+        let role = self.role_of(&token)?;
         let is_own = !self.is_outside();
         // Otherwise the subject would depend on which of the two has the token's key just now.
         let is_rival = |other: &Self| other.prefix != self.prefix && !other.names.is_empty() && other.accepts(&token);

@@ -1,5 +1,8 @@
-//! The issuers whose tokens a node has ever taken. They are kept in its data directory, so that not even a restart changes
-//! a caller's subject or role, by which its retries are recognized.
+//! The issuers whose tokens a node or its cluster has ever taken. A caller's retries are recognized by its subject and role, so
+//! those must be the same at every node and at every time.
+//!
+//! The root shard logs the issuers of all nodes, and of two that contradict each other the first stands. A node keeps those in its
+//! data directory, and so refuses a change even before it has heard the cluster.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -30,11 +33,11 @@ impl KnownIssuers {
 
     /// Fails if `new` would give a known issuer's callers another subject or role.
     pub(crate) fn check(&self, new: &Issuer) -> anyhow::Result<()> {
-        let checked = self.issuers.iter().try_for_each(|old| check_change(old, new));
-        checked.map_err(|change| {
+        check(&self.issuers, new).map_err(|change| {
             anyhow!(
                 "{change}. If that is meant, first stop those callers for good or for a retry window. \
-                 Then delete {FILE} from each node's data directory, and restart the node"
+                 Then give the entry a higher `revision` at every node. If the cluster has never had the earlier entry, \
+                 deleting {FILE} from this node's data directory before a restart will do"
             )
         })
     }
@@ -42,14 +45,45 @@ impl KnownIssuers {
     /// Notes an issuer durably. None of its tokens may be taken before that.
     pub(crate) fn add(&mut self, issuer: &Issuer) -> anyhow::Result<()> {
         if issuer.is_outside() && !self.issuers.contains(issuer) {
-            let all = Vec::from_iter(self.issuers.iter().chain([issuer]).cloned());
-            if let Some(folder) = &self.folder {
-                save(folder, &all).with_context(|| format!("can't write {}", folder.join(FILE).display()))?;
-            }
-            self.issuers = all;
+            self.replace(standing(self.issuers.iter().chain([issuer])))?;
         }
         Ok(())
     }
+
+    /// Takes in the cluster's issuers, and forgets those that they contradict.
+    pub(crate) fn defer_to(&mut self, cluster: &[Issuer]) -> anyhow::Result<()> {
+        self.replace(standing(cluster.iter().chain(&self.issuers)))
+    }
+
+    /// In the form that the root shard logs.
+    pub(crate) fn to_log(&self) -> Vec<String> {
+        let terms = self.issuers.iter().filter_map(Issuer::terms);
+        terms.map(|it| serde_json::to_string(&it).expect("an issuer is JSON")).collect()
+    }
+
+    fn replace(&mut self, issuers: Vec<Issuer>) -> anyhow::Result<()> {
+        if let Some(folder) = self.folder.as_ref().filter(|_| issuers != self.issuers) {
+            save(folder, &issuers).with_context(|| format!("can't write {}", folder.join(FILE).display()))?;
+        }
+        self.issuers = issuers;
+        Ok(())
+    }
+}
+
+fn check(earlier: &[Issuer], new: &Issuer) -> anyhow::Result<()> {
+    earlier.iter().filter(|old| old.revision >= new.revision).try_for_each(|old| check_change(old, new))
+}
+
+/// Those of these issuers that neither an earlier one nor a higher revision contradicts.
+pub(crate) fn standing<'a>(oldest_first: impl IntoIterator<Item = &'a Issuer>) -> Vec<Issuer> {
+    let mut standing = Vec::new();
+    for new in oldest_first {
+        if !standing.contains(new) && check(&standing, new).is_ok() {
+            standing.retain(|old| check_change(old, new).is_ok());
+            standing.push(new.clone());
+        }
+    }
+    standing
 }
 
 fn save(folder: &Path, issuers: &[Issuer]) -> io::Result<()> {

@@ -115,6 +115,8 @@ pub struct Grant {
     /// When the grant ends, in Unix ms.
     pub expires_ms: u64,
     pub(crate) proof: Option<Proof>,
+    /// Why another node might take the bearer for another caller.
+    pub(crate) dissent: Option<BadToken>,
 }
 
 /// The token behind a grant, and how often the issuers and their keys had changed when it was checked.
@@ -174,6 +176,12 @@ pub enum BadToken {
     /// Two issuers would take it, and give it different subjects.
     #[error("the token's issuer has two prefixes: the operator must mend issuers.toml, or remove jwks.json")]
     Ambiguous,
+    /// It is good, but the cluster has yet to hear of its issuer.
+    #[error("the cluster has yet to record the token's issuer: try again")]
+    IssuerAwaited,
+    /// It is good, but the cluster knows its bearer under another subject or role.
+    #[error("this node's issuers.toml gives the token another subject or role than its cluster does: try another node")]
+    Contradicted,
     /// It claims more than its issuer may grant.
     #[error(
         "the token's `role` is more than its issuer may grant: the operator can allow it with --token-max-role, or with \
@@ -231,6 +239,7 @@ impl Contents {
                 caller: Caller { subject: [prefix, &sub].concat().into(), role, claims },
                 expires_ms,
                 proof: None,
+                dissent: None,
             })
         }
     }
@@ -239,7 +248,12 @@ impl Contents {
 impl Grant {
     /// What an insecure node grants to a caller without a token.
     pub fn of_insecure_node() -> Self {
-        Self { caller: Caller::new("", Role::Operator), expires_ms: u64::MAX, proof: None }
+        Self { caller: Caller::new("", Role::Operator), expires_ms: u64::MAX, proof: None, dissent: None }
+    }
+
+    /// Fails unless the [cluster's issuers](crate::TokenChecker::follow_cluster) give the token this subject and role too.
+    pub fn check_agreed(&self) -> Result<(), BadToken> {
+        self.dissent.map_or(Ok(()), Err)
     }
 
     /// Takes a token at its word, for development. It is `ROLE:SUBJECT`, such as `player:ada`, or a JWT that anyone

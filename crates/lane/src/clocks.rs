@@ -65,6 +65,8 @@ pub(crate) struct Clocks {
     sleep_count: Option<Duration>,
     /// By how much sleep explains that this node's clock is ahead of `agreed`.
     slept: Offset,
+    /// Until then, readings from before the last sleep may hold `agreed` back.
+    stale_until: Moment,
     is_own_clock_off: bool,
     /// Whether a revision has had another node's clock.
     has_compared: bool,
@@ -89,6 +91,7 @@ impl Clocks {
             stepped_at: None,
             sleep_count: None,
             slept: 0,
+            stale_until: now.moment,
             is_own_clock_off: false,
             has_compared: false,
             started: now.moment,
@@ -139,6 +142,7 @@ impl Clocks {
         // Less may come from reading two clocks one after the other.
         if count > earlier + REVISE_EVERY {
             self.slept += (count - earlier).as_micros() as Offset;
+            self.stale_until = self.revise_at + 2 * READINGS_LAST;
         }
     }
 
@@ -250,15 +254,16 @@ impl Clocks {
     }
 
     /// How much later than [`Self::for_clients`] it is by another node's clock, or by this one's against another's, while nothing
-    /// tells which is right. A token that ends within this may have expired.
+    /// tells which is right, or for a sleep that it has yet to make up. A token that ends within this may have expired.
     #[inline]
     pub(crate) fn dispute_ms(&self) -> u64 {
-        if self.is_confirmed || self.readings.is_empty() {
+        let slept = if self.revise_at < self.stale_until { self.slept } else { 0 };
+        let by_others = if self.is_confirmed || self.readings.is_empty() {
             0
         } else {
-            let latest = self.testimony.map_or(self.ceiling, |(offset, _)| offset.min(self.ceiling));
-            (latest - self.agreed).max(0) as u64 / 1000
-        }
+            self.testimony.map_or(self.ceiling, |(offset, _)| offset.min(self.ceiling)) - self.agreed
+        };
+        slept.max(by_others) as u64 / 1000
     }
 
     /// How far the true time may be from the cluster's.

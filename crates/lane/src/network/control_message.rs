@@ -39,6 +39,8 @@ pub(crate) enum Message {
     Told { task_id: TaskId, records: Vec<Record>, keepers: Option<Members> },
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
+    /// Asks the root shard's leader to log those of these issuers of tokens that it lacks, and to tell the cluster of all.
+    LogIssuers(Vec<String>),
     /// An operator declares these nodes lost to the replicas that still stand as they did, and asks how all of the lane's stand.
     /// Each is also told the latest that any replica of its shard knows, and whose disks are `old`.
     DeclareLost { task_id: TaskId, nodes: Vec<NodeId>, old: Vec<NodeId>, occasions: Vec<(ShardId, Occasion, Latest)> },

@@ -38,7 +38,7 @@ use self::handshakes::Handshakes;
 use self::upgrade::Upgrade;
 use crate::limits::{BodyMemory, ByteMeter, Permit, cost};
 use crate::logging::Throttle;
-use crate::node::Node;
+use crate::node::{Node, check_agreed};
 use crate::os::clock;
 use crate::transport::hang_up::HangUp;
 use crate::transport::stream;
@@ -312,7 +312,7 @@ impl Visit {
 }
 
 /// The first token of a key that its issuer has just added waits here, while the issuer's keys are fetched.
-/// So does any token at a node that has yet to check its clock.
+/// So does the first of a new issuer, and any token at a node that has yet to check its clock.
 async fn authenticate_patiently(node: &Node, request: &Request) -> Result<Grant, CallError> {
     let began = Instant::now();
     loop {
@@ -334,6 +334,9 @@ fn authenticate(node: &Node, request: &Request) -> Result<Grant, CallError> {
     let is_for_founding = matches!(request.uri().path(), "/v1/init" | "/v1/status");
     let time = if is_for_founding { node.founding_time() } else { node.checked_time() };
     match bearer.and_then(|(_, token)| node.grant(token.trim(), time)) {
+        Some(Ok(grant)) if matches!(request.uri().path(), "/v1/call" | "/v1/ws") => {
+            check_agreed(&grant).map(|()| grant)
+        }
         Some(grant) => grant,
         None if node.config.keys.is_none() => Ok(Grant::of_insecure_node()),
         None => Err(CallError::new(ErrorCode::Unauthorized, "send a token, as `Authorization: Bearer TOKEN`")),

@@ -33,6 +33,17 @@ pub(crate) fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }
 
+#[inline]
+pub(crate) fn milliseconds(moment: Moment) -> u64 {
+    moment.0 / 1_000_000
+}
+
+/// A wall clock less the monotonic one, in ms.
+#[inline]
+pub(crate) fn offset_of(unix_ms: u64, at: Moment) -> i64 {
+    unix_ms.wrapping_sub(milliseconds(at)) as i64
+}
+
 /// A count that grows by as long as this machine sleeps, which `moment` leaves out.
 pub(crate) fn slept() -> Duration {
     #[cfg(target_os = "linux")]

@@ -4,4 +4,5 @@ pub(crate) mod affinity;
 pub(crate) mod clock;
 pub(crate) mod kernel;
 pub(crate) mod memory_limit;
+pub(crate) mod sleep;
 pub(crate) mod stdio;

@@ -1,0 +1,1 @@
+../../clients/sleep.c
