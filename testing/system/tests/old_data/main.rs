@@ -2,6 +2,7 @@
 
 mod attic;
 mod names;
+mod reused_ids;
 mod tavern;
 mod treasury;
 
