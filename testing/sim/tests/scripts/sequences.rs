@@ -1,7 +1,8 @@
 //! Events that make one call to another shard after another, while other events and faults get in their way.
 
 use loom_sim::workloads::{Method, Op, ProgramEvent, Programs, Target};
-use loom_sim::{EventHandle, Shape, Simulation, Violation};
+use loom_sim::{EventHandle, Shape, Simulation, Violation, node_name};
+use serde_json::json;
 
 use crate::stage::*;
 
@@ -124,4 +125,45 @@ fn a_long_sequence_ends_though_its_callers_are_moved_again_and_again() -> Verdic
         stage.finish()?;
     }
     Ok(())
+}
+
+/// The callee's answers take longer than a move does, and than the first attempts at each new home wait for.
+#[test]
+fn an_event_with_a_slow_callee_ends_though_its_home_is_moved_again_and_again() -> Verdict {
+    let mut stage = stage()?;
+    let event = stage.send(run(TOP, vec![call_child(vec![Op::Get, Op::Set])]));
+    let (sent, mut moves, mut request, mut delayed) = (stage.cluster.time(), 0, None, Vec::new());
+    while stage.outcome(event).is_none() {
+        assert!(stage.cluster.time() - sent < ms(10_000), "the event has starved through {moves} moves");
+        if request.is_none_or(|request| stage.answer(request).is_some()) {
+            request = Some(stage.ask(GATEWAY, "move", json!({"context": TOP, "node": node_name(3 + moves % 2)})));
+            moves += 1;
+        }
+        stage.cluster.hold_if_any(|packet| carries!(packet, BetweenShards::Answer(_)));
+        stage.run_for(ms(150))?;
+        let due = std::mem::replace(&mut delayed, stage.cluster.stop_holding());
+        stage.cluster.release(due);
+    }
+    assert!(committed(&stage.reply(event)?) && moves > 1);
+    let request = request.unwrap();
+    stage.run_until("the last move", |stage| stage.answer(request).is_some())?;
+    assert_eq!(stage.answer(request).unwrap().status, 200);
+    stage.finish()
+}
+
+#[test]
+fn a_moved_event_that_cannot_end_holds_the_next_move_up_only_for_a_while() -> Verdict {
+    let mut stage = stage()?;
+    hold_all!(stage, BetweenShards::Answer(_));
+    let event = stage.send(run(TOP, vec![call_child(vec![Op::Get, Op::Set])]));
+    stage.await_held()?;
+    for (node, limit) in [(3, ms(200)), (4, ms(3200))] {
+        let asked = stage.cluster.time();
+        stage.place(&path(TOP), node)?;
+        assert!(stage.cluster.time() - asked < limit, "the move took {:?}", stage.cluster.time() - asked);
+    }
+    assert!(stage.outcome(event).is_none());
+    stage.cluster.stop_holding();
+    assert!(committed(&stage.reply(event)?));
+    stage.finish()
 }
