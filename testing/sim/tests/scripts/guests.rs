@@ -167,12 +167,13 @@ fn no_wait_passes_10_s_when_a_busy_node_is_killed() {
     }
 }
 
-/// With about one seed in two hundred they still share it too slowly.
+/// The four have cores enough for this too: none needs to be over 96% busy. But they share the work too slowly, as they do at
+/// 70% with about one seed in two hundred.
 #[test]
 #[should_panic(expected = "promises-8")]
-fn no_wait_passes_10_s_with_any_seed_when_a_busy_node_is_killed() {
-    for seed in 200..1200 {
-        let wait = longest_wait_after_a_kill(70, 14, seed).unwrap();
+fn no_wait_passes_10_s_when_a_busier_node_is_killed() {
+    for seed in 1..=48 {
+        let wait = longest_wait_after_a_kill(74, 14, seed).unwrap();
         assert!(wait <= 10_000, "promises-8: a call has waited for {wait} ms, with seed {seed}");
     }
 }
