@@ -4,6 +4,7 @@
 //! stages one interleaving on a [`Simulation`] instead. Both end by healing the cluster, demanding progress, and
 //! checking all that clients saw. `docs/internals/testing.md` lists the faults and the checks.
 
+mod cases;
 mod cluster;
 mod dice;
 mod nemesis;
@@ -19,6 +20,7 @@ mod trace;
 mod violation;
 pub mod workloads;
 
+pub use cases::Cases;
 pub use cluster::{
     AS_VISITOR, Cluster, Harm, Packet, ReadFailures, Rescued, Weather, node_name, stopwatch, thread_meter,
 };

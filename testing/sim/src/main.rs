@@ -97,12 +97,7 @@ fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64, backups: boo
                 if run.lanes == 5 {
                     small.add(run.simulated, took);
                 }
-                total.simulated += run.simulated;
-                total.commits += run.commits;
-                total.backups += run.backups;
-                total.at_bound += run.at_bound;
-                total.moves += run.moves;
-                total.packets += run.packets;
+                total += run;
             }
             Err(failure) => {
                 println!("{failure}");
@@ -115,6 +110,7 @@ fn run_seeds(seeds: Range<u64>, threads: usize, most_failures: u64, backups: boo
     println!("{passed} seeds passed, {weakened} of them with events whose outcome had expired");
     println!("{commits} commits, {moves} moves and {packets} packets in {simulated:.0?} of simulated time");
     println!("{} calls were refused at the bound on retry records", total.at_bound);
+    println!("they met: {}", total.cases);
     if backups {
         println!("{} backups were restored and judged", total.backups);
     }

@@ -1,7 +1,7 @@
 //! Runs seeds: one, or many on several threads.
 
 use std::fmt;
-use std::ops::{ControlFlow, Range};
+use std::ops::{AddAssign, ControlFlow, Range};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::time::Duration;
@@ -9,6 +9,7 @@ use std::time::Duration;
 use loom_protocol::Outcome;
 use loom_units::{Moment, Random};
 
+use crate::cases::Cases;
 use crate::dice::Dice;
 use crate::nemesis::Nemesis;
 use crate::plan::Plan;
@@ -20,7 +21,7 @@ use crate::workloads::{
 };
 
 /// What a run did.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
     /// How long it took in simulated time.
     pub simulated: Duration,
@@ -42,6 +43,23 @@ pub struct Summary {
     pub packets: u64,
     /// A hash of the packets and their times.
     pub fingerprint: u64,
+    /// Whatever else it met.
+    pub cases: Cases,
+}
+
+impl AddAssign for Summary {
+    /// Adds the counts up. `lanes` and `fingerprint` mean nothing for several runs, and stay as they are.
+    fn add_assign(&mut self, run: Self) {
+        self.simulated += run.simulated;
+        self.commits += run.commits;
+        self.expired += run.expired;
+        self.given_up += run.given_up;
+        self.moves += run.moves;
+        self.backups += run.backups;
+        self.at_bound += run.at_bound;
+        self.packets += run.packets;
+        self.cases += run.cases;
+    }
 }
 
 /// A seed whose run broke a promise.
@@ -231,5 +249,6 @@ fn follow<W: Workload>(plan: &Plan, mut random: Random, backups: bool) -> Result
         at_bound: simulation.clients.iter().map(|client| client.times_at_bound()).sum(),
         packets: simulation.cluster.packets,
         fingerprint: simulation.cluster.fingerprint,
+        cases: simulation.cases(),
     })
 }

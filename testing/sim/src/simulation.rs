@@ -8,6 +8,7 @@ use loom_protocol::{ClientMessage, NodeMessage, Outcome, Path};
 use loom_units::{HashMap, Moment, Random, ShardId};
 use serde_json::{Value, json};
 
+use crate::cases::Cases;
 use crate::cluster::{Cluster, Notice, node_name};
 use crate::dice::{Dice, ms};
 use crate::outside::{BackupTaker, Client, Exchange, Mirrorer, Operator, Subscriber, Visitor};
@@ -398,6 +399,25 @@ impl<W: Workload> Simulation<W> {
         demand("follow_ups", counted == kept.len(), || {
             format!("{counted} dead letters are counted, and {} listed", kept.len())
         })
+    }
+
+    /// What the run has met so far.
+    pub(crate) fn cases(&self) -> Cases {
+        let mut cases = self.cluster.cases.clone();
+        for exchange in &self.exchanges {
+            match &exchange.ending {
+                Some((_, Outcome::Ok(..))) => cases.add(format!("committed {}", exchange.request.event), 1),
+                Some((_, Outcome::Rejected(_, rejection))) => cases.add(format!("rejected {}", rejection.code), 1),
+                _ => {}
+            }
+        }
+        self.cluster.unasked_runs().iter().for_each(|run| cases.add(format!("ran {}", run.method), 1));
+        cases.add("outside call", self.cluster.outside_calls().len());
+        cases.add("output", self.subscribers.iter().map(|it| it.feed.outputs.len()).sum());
+        cases.add("end of a subscription", self.subscribers.iter().map(|it| it.feed.ends.len()).sum());
+        cases.add("update of a mirror", self.mirrorers.iter().map(|it| it.sights.updates.len()).sum());
+        cases.add("output for a visitor", self.visitors.iter().map(|it| it.hearing.received.len()).sum());
+        cases
     }
 
     /// Whether a forwarding address may have lapsed.

@@ -274,6 +274,7 @@ impl Cluster {
             return false;
         };
         trace!("a handler hangs at n{node}");
+        self.cases.add("hung handler", 1);
         // It is as good as dead, but its ports stay open.
         self.machines[node].has_power = false;
         self.kill(node);

@@ -84,6 +84,12 @@ impl Cluster {
         leader(self.groups().get(&shard)?).map(|(.., view)| view.applied.entries_since(view.checkpointed))
     }
 
+    /// How many leaders may start no event until their checkpoints have got on.
+    pub(crate) fn full_tails(&self) -> usize {
+        let lanes = self.machines.iter().flat_map(|machine| &machine.process).flat_map(|process| &process.lanes);
+        lanes.flat_map(|core| core.lane.replicas()).filter(|replica| replica.is_tail_full()).count()
+    }
+
     /// How many engines the processes that are running have started.
     pub fn engines_started(&self) -> u64 {
         let lanes = self.machines.iter().flat_map(|machine| &machine.process).flat_map(|process| &process.lanes);

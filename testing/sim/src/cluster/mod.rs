@@ -42,6 +42,7 @@ pub use self::outside_calls::{OutsideCall, Provider};
 pub use self::rescue::Rescued;
 use self::schedule::Schedule;
 use self::sockets::FromClient;
+use crate::cases::Cases;
 use crate::dice::{Dice, micros, ms};
 
 /// No seed has more nodes than this.
@@ -90,6 +91,7 @@ pub struct Cluster {
     /// A hash of every packet and its time.
     pub(crate) fingerprint: u64,
     pub(crate) packets: u64,
+    pub(crate) cases: Cases,
     /// How often a connection has been handed from one lane to another.
     pub handovers: u64,
 }
@@ -139,6 +141,7 @@ impl Cluster {
             wrong_clocks: Vec::new(),
             fingerprint: 0,
             packets: 0,
+            cases: Cases::default(),
             handovers: 0,
         }
     }

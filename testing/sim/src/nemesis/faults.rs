@@ -56,6 +56,7 @@ impl<W: Workload> Nemesis<'_, W> {
             return;
         }
         let cluster = &mut self.simulation.cluster;
+        cluster.cases.add(format!("fault {fault:?}"), 1);
         let sequel = match fault {
             Fault::Kill => {
                 cluster.kill(node);

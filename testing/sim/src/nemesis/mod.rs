@@ -81,6 +81,8 @@ impl<'a, W: Workload> Nemesis<'a, W> {
             }
             due.into_iter().for_each(|(_, sequel)| self.follow(sequel));
             self.simulation.run_for(TICK)?;
+            let full_tails = self.simulation.cluster.full_tails();
+            self.simulation.cluster.cases.add("tick with a full tail", full_tails);
             if self.plan.is_gentle && self.every(ms(100)) {
                 self.check_waits()?;
             }

@@ -87,6 +87,7 @@ impl Mirrorer {
             if !std::mem::take(&mut all[at].is_turned_away) {
                 continue;
             }
+            cluster.cases.add("viewer turned away", 1);
             let Some(node) = all[at].node(cluster) else { continue };
             let is_rival = |it: &Self| it.node(cluster) == Some(node) && it.sights.context != all[at].sights.context;
             if cluster.view_bytes(node) <= MIN_VIEW_BYTES && all.iter().any(is_rival) {
