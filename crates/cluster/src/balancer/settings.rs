@@ -62,6 +62,9 @@ pub(crate) struct Settings {
     pub(super) ceiling: f32,
     /// Only where the mean is near that, a pressed lane fills others to a little over the mean, and up to this. So does an overloaded one.
     pub(super) highest_ceiling: f32,
+    /// The ceiling for an overloaded lane's last resort, where the survivors can carry a failed node's work. A full lane
+    /// overrates its contexts, and a busy one its own load, so a lane that is filled to this has some room left in truth.
+    pub(super) brim: f32,
     /// The ceiling for what a failure displaces, unless more would end an overload. A lane with more work of its own can't shield that work from a guest.
     pub(crate) edge: f32,
     /// Loads that differ by less than this count as alike.
@@ -176,6 +179,7 @@ pub(crate) const SETTINGS: Settings = Settings {
     highest_limit: 0.85,
     ceiling: 0.8,
     highest_ceiling: 0.92,
+    brim: 0.98,
     edge: 0.78,
     margin: 0.08,
     patience: 0.08,

@@ -161,19 +161,22 @@ fn no_wait_passes_10_s_when_a_node_with_time_to_spare_is_killed() {
 /// No client gives up, and the four that are left have cores enough for all the work only if they share it.
 #[test]
 fn no_wait_passes_10_s_when_a_busy_node_is_killed() {
+    let mut slow_runs = 0;
     for seed in 1..=48 {
         let wait = longest_wait_after_a_kill(70, 14, seed).unwrap();
         assert!(wait <= 10_000, "a call has waited for {wait} ms, with seed {seed}");
+        slow_runs += usize::from(wait > 5000);
     }
+    // A rare wait of 10 s comes with frequent ones of 5 s, and a few seeds are enough to show those.
+    assert!(slow_runs <= 16, "calls have waited for over 5 s in {slow_runs} runs");
 }
 
-/// The four have cores enough for this too: none needs to be over 96% busy. But they share the work too slowly, as they do at
-/// 70% with about one seed in two hundred.
+/// The four have cores enough for this too: none needs to be over 98% busy. But they share the work too slowly.
 #[test]
 #[should_panic(expected = "promises-8")]
 fn no_wait_passes_10_s_when_a_busier_node_is_killed() {
     for seed in 1..=48 {
-        let wait = longest_wait_after_a_kill(74, 14, seed).unwrap();
+        let wait = longest_wait_after_a_kill(76, 14, seed).unwrap();
         assert!(wait <= 10_000, "promises-8: a call has waited for {wait} ms, with seed {seed}");
     }
 }
