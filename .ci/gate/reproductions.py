@@ -2,7 +2,7 @@
 
 import fnmatch
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Set
 from pathlib import Path
 
 from gate.scheduler import Step
@@ -12,6 +12,8 @@ NIGHTLY = Path("testing/repro/nightly.txt")
 PROGRAMS = "target/repro/release"
 # These hold a wait to a second, and so share their cores with no other cluster.
 ALONE = ("types_tables_move",)
+# The checks of these applications have handlers compute for a time. CI optimizes only Loom in the others.
+OPTIMIZED = {"cluster_game", "core_audits", "engine_work", "features_world", "probe"}
 
 
 def programs_of(group: str) -> dict[str, list[str]]:
@@ -35,14 +37,17 @@ def fixed_bugs() -> Iterator[Step]:
         left_out.update(fnmatch.filter(checks, pattern))
     names = sorted(checks.keys() - left_out)
 
-    yield building("build-repro", {program for name in names for program in checks[name]})
+    programs = {program for name in names for program in checks[name]}
+    yield building("build-repro", programs & OPTIMIZED, unoptimized=programs - OPTIMIZED)
     needed = ("build-repro", "install-npm", "install-python", "install-conda")
     for name in names:
         command = f"{RUN} --programs {PROGRAMS} {name}"
         yield Step(f"repro-{name}", command, needed, cores=6, crowd=1 if name in ALONE else 3, judges_time=True)
 
 
-def building(name: str, programs: set[str]) -> Step:
-    """Fills `PROGRAMS`, as the runner would."""
-    build = "CARGO_PROFILE_RELEASE_LTO=off cargo build --release --locked --workspace --target-dir target/repro "
-    return Step(name, build + " ".join(f"--bin={it}" for it in sorted(programs)), ("install-crates",), nice=5)
+def building(name: str, programs: Set[str], unoptimized: Set[str] = frozenset()) -> Step:
+    """Fills `PROGRAMS`, as the runner would. Only those of `unoptimized` that are in `testing/repro/apps` are so."""
+    build = "CARGO_PROFILE_RELEASE_LTO=off cargo build --release --locked --workspace --target-dir target/repro"
+    groups = (unoptimized, " --config profile.release.package.loom-repro-apps.opt-level=0"), (programs, "")
+    commands = [build + flag + "".join(f" --bin={it}" for it in sorted(group)) for group, flag in groups if group]
+    return Step(name, "\n".join(commands), ("install-crates",), nice=5)
