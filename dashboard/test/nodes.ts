@@ -3,7 +3,7 @@
 import { type ChildProcess, execFileSync, spawn } from "node:child_process";
 import { randomInt, randomUUID } from "node:crypto";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { createServer } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -114,6 +114,13 @@ export async function unfounded({ nodes = 1, program = "emberfall", flags = [], 
         return status?.ready && status.tolerates;
       };
       await expect.poll(tolerates, patiently).toBe(tolerate);
+      if (!secure) return;
+      writeFileSync(join(folder, "draft"), (await ask("status")).cluster);
+      renameSync(join(folder, "draft"), join(folder, "cluster.id"));
+      for (const index of range(nodes))
+        await expect
+          .poll(async () => (await ask("status", undefined, index + 1))?.operators_only, patiently)
+          .toBe(false);
     },
     /** Sends an event once, and gives the reply. */
     send: (to: string, name: string, args = {}) => ask("call", event(to, name, args)),

@@ -89,6 +89,11 @@ class Cluster:
         await self.await_status(lambda status: len(status["nodes"]) == count)
         await http(self.nodes[0].address, "/v1/init", {}, 10)
         await self.await_status(lambda status: status["tolerates"] == 2)
+        if self.options.caravan:
+            draft = self.folder / "cluster.id"
+            draft.write_text((await http(self.nodes[0].address, "/v1/status"))[1]["cluster"])
+            draft.rename(self.options.keys / draft.name)
+            await self.await_status(lambda status: not status["operators_only"])
 
     async def await_status(self, condition):
         deadline = time.time() + HEALING

@@ -22,7 +22,7 @@ from pathlib import Path
 from testing.harness.ports import claim_address
 
 from .driving import LOOM, MAX_WAIT, Driver, Failure, driver, expect, run
-from .real import EMBERFALL, TURNS, check_play, once_up, trust_in
+from .real import EMBERFALL, TURNS, check_play, give_id, once_up, trust_in
 
 NODES = 5
 ROOM = "/region:0/room:0"
@@ -100,6 +100,7 @@ class Site:
         (self.folder / "proxy.pem").write_text("".join((self.keys / it).read_text() for it in ("node.pem", "node.key")))
         self.start_proxy()
         await once_up(*self.loom, "init")
+        await give_id(self.loom, self.keys)
 
     def start_proxy(self) -> None:
         self._start("proxy", "haproxy", "-db", "-f", self.folder / "haproxy.cfg")

@@ -135,6 +135,7 @@ async def with_tls_and_tokens(languages):
         try:
             loom = [LOOM, "--address", address, "--ca", keys / "ca.pem", "--token", operator]
             await once_up(*loom, "init", "--tolerate", "0")
+            await give_id(loom, keys)
             await run(*loom, "call", "/", "open_region", '{"region": "0", "treasury": 0}')
             await run(*loom, "call", "/region:0", "open_room", '{"room": "0"}')
             for language in languages:
@@ -164,6 +165,16 @@ async def once_up(*command):
             if time.monotonic() > deadline:
                 raise
             await asyncio.sleep(0.1)
+
+
+async def give_id(loom, keys):
+    """Lets players into a secure cluster that has just been founded."""
+    (keys / "draft").write_text(json.loads(await run(*loom, "--json", "status"))["cluster"])
+    (keys / "draft").rename(keys / "cluster.id")
+    deadline = time.monotonic() + 60
+    while json.loads(await run(*loom, "--json", "status"))["operators_only"]:
+        expect(time.monotonic() < deadline, "the node does not take its cluster's id")
+        await asyncio.sleep(0.05)
 
 
 async def check_access(language, options):

@@ -30,7 +30,7 @@ pub struct Options {
     pub environment: Vec<(String, String)>,
     /// Whether the nodes accept orders to cut and delay their links.
     pub allow_faults: bool,
-    /// With this, the nodes are not `--insecure`, and `flags` must name their keys.
+    /// With this, the nodes are not `--insecure`, and `flags` must name their keys. That folder has the cluster's id for as long as it runs.
     pub access: Option<Access>,
     /// Where the cluster's temporary folder is made; by default, in the system's.
     pub parent_folder: Option<PathBuf>,
@@ -49,6 +49,14 @@ impl Options {
     /// The default cluster, of another program.
     pub fn new(binary: impl Into<PathBuf>) -> Self {
         Self { binary: Some(binary.into()), ..Self::default() }
+    }
+
+    /// The folder that `flags` or `environment` give the nodes as `--keys`.
+    pub(crate) fn keys(&self) -> Option<PathBuf> {
+        let joined = self.flags.iter().find_map(|flag| flag.strip_prefix("--keys="));
+        let apart = self.flags.iter().skip_while(|flag| *flag != "--keys").nth(1);
+        let variable = self.environment.iter().find(|(name, _)| name == "LOOM_KEYS").map(|(_, value)| value);
+        joined.or(apart.or(variable).map(String::as_str)).map(PathBuf::from)
     }
 
     /// The processors that a node is held to. One that joins later has none of its own.

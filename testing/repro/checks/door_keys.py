@@ -70,8 +70,9 @@ def door_quoted_id_is_given_to_a_running_node(control):
     with Towns(1, 0) as cluster:
         own = cluster.status(0)["cluster"]
         cluster.stop_all()
-        for folder in (cluster.data(0), cluster.folder / "witness0", cluster.folder / "keys/joined"):
+        for folder in (cluster.data(0), cluster.folder / "witness0"):
             shutil.rmtree(folder)
+        cluster.take_id()
         cluster.start(0)
         require(poll(lambda: cluster.status(0), 10), "the node did not start")
         (cluster.folder / "keys/cluster.id").write_text(f"{own if control else json.dumps(own)}\n")

@@ -40,7 +40,7 @@ def black_out(rig):
 
 
 def fork(rig, nodes):
-    shutil.rmtree(rig.folder / "keys/joined")
+    rig.take_id()
     for node in nodes:
         command = [rig.program, "fork", "--data", rig.data(node), "--label", "test"]
         done = subprocess.run(command, capture_output=True, text=True)

@@ -17,7 +17,7 @@ class Fork(Realm):
 
     def _make_keys(self):
         shutil.copytree(
-            self.original.folder / "keys", self.folder / "keys", ignore=shutil.ignore_patterns("joined", "cluster.id")
+            self.original.folder / "keys", self.folder / "keys", ignore=shutil.ignore_patterns("cluster.id")
         )
         for name in ("secret", "tls", "operator", "server"):
             setattr(self, name, getattr(self.original, name))

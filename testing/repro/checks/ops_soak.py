@@ -108,7 +108,7 @@ def ops_soak(control):
             ) as cluster:
                 if generation:
                     cluster.must("restore", file, "--tolerate", str(tolerate))
-                    (cluster.folder / "keys/cluster.id").write_text(cluster.status(0)["cluster"])
+                    cluster.give_id()
                     poll(lambda: cluster.loom("tasks", "retry", "--from", "/")[0], 20)
                     faults += [f"as generation {generation} began: {it}" for it in settled_faults(cluster, answered)]
                 else:

@@ -84,15 +84,17 @@ def rescue_known_copy_takes_its_originals_place(control):
 
 @check
 def rescue_known_wiped_nodes_are_founded_again(control):
-    """K9. A lone node loses its disk, and its keys are installed anew without the id. `loom init` must be refused. In
-    the control the keys keep the id."""
+    """K9. A lone node loses its disk, and its keys are installed anew without the id. A script runs `loom init`. No game
+    server may be told that the town does not exist. In the control the keys keep the id."""
     with Game() as game:
-        game.town("east", "a")
+        town = game.town("east", "a")
         game.stop_all(signal.SIGKILL)
         game.settings[0] = {"data": "empty", "witness": "elsewhere"}
+        game.gives_id = False
         if not control:
-            shutil.rmtree(game.folder / "keys/joined")
+            game.take_id()
         game.start_all()
         require(poll(lambda: game.status(0), 20), "the node did not start")
-        founded, said = game.loom("init", "--tolerate", "0")
-    return not founded, f"`loom init` said: {said[:60]}"
+        _, said = game.loom("init", "--tolerate", "0")
+        reply = game.call(town, "balance", limit=5)
+    return reply is None, f"`loom init` said: {said[:60]}; a game server got `{outcome(reply)}`"

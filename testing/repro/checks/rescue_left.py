@@ -29,7 +29,7 @@ def rescue_left_torn_fork_of_an_earlier_release(control):
         run(world, "/room:a", ["add", 7])
         world.stop_all()
         world.settings[second] = {"data": "snapshot"}
-        shutil.rmtree(world.folder / "keys/joined")
+        world.take_id()
         for node in world.nodes:
             command = [lab.programs / "record_world", "fork", "--data", world.data(node), "--label", "test"]
             subprocess.run(command, check=True, capture_output=True)

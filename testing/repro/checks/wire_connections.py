@@ -198,7 +198,7 @@ def wire_subscribers_are_sent_to_node_without_id(control):
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(cluster_of(3, 1, sort=ClusterWithTwoKeyFolders))
         cluster.do("/", "open", {"zone": "a"})
-        cluster.keys, left_out = "other-keys", shutil.ignore_patterns("joined", "cluster.id")
+        cluster.keys, left_out = "other-keys", shutil.ignore_patterns("cluster.id")
         keys = shutil.copytree(cluster.folder / "keys", cluster.folder / cluster.keys, ignore=left_out)
         if control:
             (keys / "cluster.id").write_text(cluster.status(0)["cluster"])

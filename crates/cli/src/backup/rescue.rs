@@ -44,7 +44,7 @@ const STEPS: &str = "\
 When a shard has lost more disks than it tolerates:
   1. Stop every node, and only then copy or mount each data directory on one machine.
   2. Run `loom rescue world.backup DIRECTORY...`, and read what it prints.
-  3. Take the old cluster's id from every node: --cluster, and `cluster.id` and `joined` among the keys.
+  3. Take the old cluster's id from every node: --cluster, and `cluster.id` among the keys.
   4. Start the nodes with new, empty directories, and run `loom restore world.backup`.
 
 Give each node's latest disk. An earlier copy or snapshot can pass for it, and hide that events are missing.

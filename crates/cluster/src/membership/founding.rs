@@ -44,7 +44,7 @@ pub enum InitError {
     /// This node's settings name a cluster, which it has not met since its data directory was emptied.
     #[error(
         "This node belongs to the cluster {0}, and joins it once it meets one of its nodes. If that cluster is gone for \
-         good, take its id from every node: --cluster, and `cluster.id` and `joined` among the keys. Then restart them, \
+         good, take its id from every node: --cluster, and `cluster.id` among the keys. Then restart them, \
          and run `loom restore` or `loom init`."
     )]
     HasId(ClusterId),

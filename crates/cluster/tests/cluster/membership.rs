@@ -128,7 +128,7 @@ fn no_lane_knows_a_cluster_that_was_founded_for_a_restore_without_knowing_that()
     network.nodes[3].lanes[0].set_restoring(now, false);
     network.run(8.0);
     (0..7).for_each(|node| network.restart(node));
-    assert!((0..7).all(|node| network.directory(node).gate().needs_id && !network.directory(node).gate().is_restoring));
+    assert!((0..7).all(|node| !network.directory(node).gate().is_restoring));
 }
 
 #[test]

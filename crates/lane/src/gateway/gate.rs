@@ -27,7 +27,7 @@ impl Gate {
         match directory.gate() {
             _ if directory.config().is_none() => Self::Unfounded,
             gate if gate.is_restoring => Self::Restoring,
-            gate if gate.needs_id && lacks_id => Self::LacksId,
+            _ if lacks_id => Self::LacksId,
             _ if directory.is_unproven_fork() => Self::UnprovenFork,
             _ => Self::Open,
         }

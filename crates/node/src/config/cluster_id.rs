@@ -1,8 +1,8 @@
 //! The cluster's id among a node's settings.
 //!
 //! A node with an empty disk looks just like a new one, so wiped nodes could found a second cluster beside the first. A node
-//! that has an id founds none. And a secure node serves players only once it has one, so every node that has served a player
-//! has. It is `--cluster`, or `cluster.id` among the keys, or else what the node itself has noted there, if it may write there.
+//! that has an id founds none. And a secure node serves players only once it has one, so a second founding draws an id that no
+//! settings name, and no player sees it. The id is `--cluster`, or `cluster.id` among the keys. No node gives it to itself.
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
@@ -18,22 +18,17 @@ use serde_json::Value;
 
 /// The file among the keys.
 pub(crate) const FILE: &str = "cluster.id";
-/// The folder there for nodes' own notes. Nodes of several clusters may share their keys, so each has a file in it.
-const NOTES: &str = "joined";
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
+/// While players wait for the file.
+const EAGER_LOOK_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct ClusterSetting {
-    /// By the operator.
     given: Option<ClusterId>,
-    /// The flag beats the file.
-    has_flag: bool,
-    /// By this node, in an earlier run.
-    noted: Option<ClusterId>,
-    /// The operator's file and this node's own, if it is secure.
-    files: Option<[PathBuf; 2]>,
+    /// The operator's file, if the node is secure and has no flag, which would beat it.
+    file: Option<PathBuf>,
     lacks_id: AtomicBool,
-    /// What the operator should do about that, and whether players are turned away until then.
-    advice: Mutex<Option<(String, bool)>>,
+    /// What the operator should do about that.
+    advice: Mutex<Option<String>>,
     /// That of the data directory, when the node started.
     of_data: OnceLock<ClusterId>,
     joined: OnceLock<ClusterId>,
@@ -42,40 +37,19 @@ pub(crate) struct ClusterSetting {
 }
 
 impl ClusterSetting {
-    pub(crate) fn read(
-        flag: Option<&str>,
-        keys: Option<&Path>,
-        name: &str,
-        peer_address: &str,
-    ) -> anyhow::Result<Self> {
-        let files = keys.map(|keys| [keys.join(FILE), keys.join(NOTES).join(format!("{name}@{peer_address}"))]);
-        let (in_file, noted) = match &files {
-            Some([file, note]) => (read(file)?, read(note)?),
-            None => (None, None),
-        };
-        let given =
+    pub(crate) fn read(flag: Option<&str>, keys: Option<&Path>) -> anyhow::Result<Self> {
+        let file = keys.map(|keys| keys.join(FILE));
+        let in_file = file.as_deref().map(read).transpose()?.flatten();
+        let flag =
             flag.map(|it| it.trim().parse()).transpose().map_err(|why| anyhow!("--cluster is malformed: {why}"))?;
-        let (lacks_id, advice, of_data, joined, contradiction) = Default::default();
-        Ok(Self {
-            given: given.or(in_file),
-            has_flag: given.is_some(),
-            noted,
-            files,
-            lacks_id,
-            advice,
-            of_data,
-            joined,
-            contradiction,
-        })
+        let given = flag.or(in_file);
+        let lacks_id = AtomicBool::new(keys.is_some() && given.is_none());
+        let (advice, of_data, joined, contradiction) = Default::default();
+        Ok(Self { given, file: file.filter(|_| flag.is_none()), lacks_id, advice, of_data, joined, contradiction })
     }
 
-    /// Compares it with the cluster of the data directory, which may be a `fork`, and returns the one that the node is bound to.
-    pub(crate) fn bind(
-        &self,
-        data: &Path,
-        of_data: Option<ClusterId>,
-        is_fork: bool,
-    ) -> anyhow::Result<Option<ClusterId>> {
+    /// Compares it with the cluster of the data directory, and returns the one that the node is bound to.
+    pub(crate) fn bind(&self, data: &Path, of_data: Option<ClusterId>) -> anyhow::Result<Option<ClusterId>> {
         if let Some((given, found)) = self.given.zip(of_data) {
             ensure!(
                 given == found,
@@ -84,23 +58,10 @@ impl ClusterSetting {
                 data.display()
             );
         }
-        // Only a fork replaces a note, since an operator has asked for that.
-        let noted = self.noted.filter(|&noted| !is_fork || Some(noted) == of_data);
-        if let (None, Some((noted, found)), Some([_, note])) = (self.given, noted.zip(of_data), &self.files) {
-            ensure!(
-                noted == found,
-                "{} belongs to another cluster, {found}, than this node's {noted}. Give the right --data, or an empty one. If the \
-                 node is to change clusters, remove {}. Nothing was changed",
-                data.display(),
-                note.display()
-            );
-        }
         if let Some(found) = of_data {
             self.of_data.get_or_init(|| found);
         }
-        let id = self.given.or(noted);
-        self.lacks_id.store(self.files.is_some() && id.is_none(), Relaxed);
-        Ok(id)
+        Ok(self.given)
     }
 
     /// Told before the node serves that cluster's players.
@@ -115,8 +76,8 @@ impl ClusterSetting {
 
     /// Fails if the operator's file can't be read. It may be meant to name a cluster, so the node must then found none.
     pub(crate) async fn check_file(&self) -> anyhow::Result<()> {
-        match self.files.as_ref().filter(|_| !self.has_flag) {
-            Some([file, _]) => look(file).await.map(drop),
+        match &self.file {
+            Some(file) => look(file).await.map(drop),
             None => Ok(()),
         }
     }
@@ -125,24 +86,18 @@ impl ClusterSetting {
         self.lacks_id.load(Relaxed)
     }
 
-    pub(crate) fn keeps_players_out(&self) -> bool {
-        self.advice.lock().as_ref().is_some_and(|&(_, is_needed)| is_needed)
-    }
-
     pub(crate) fn complete_status(&self, status: &mut Value) {
-        let advice = self.advice.lock().clone();
-        status["operators_only"] = self.keeps_players_out().into();
+        let is_ready_for_players = status["cluster"].is_string() && status["restoring"] != true;
+        status["operators_only"] = (self.lacks_id() && is_ready_for_players).into();
         if let Some(all) = status["advice"].as_array_mut() {
-            all.extend(
-                advice.map(|(advice, _)| advice).into_iter().chain(self.contradiction.lock().clone()).map(Value::from),
-            );
+            all.extend([&self.advice, &self.contradiction].iter().filter_map(|it| it.lock().clone()).map(Value::from));
         }
     }
 }
 
 /// Follows the operator's file for as long as the node runs, and has `bind` hear of each new id there.
 pub(crate) async fn watch(setting: &ClusterSetting, bind: impl Fn(ClusterId)) {
-    let Some([file, _]) = setting.files.as_ref().filter(|_| !setting.has_flag) else { return };
+    let Some(file) = &setting.file else { return };
     let mut last = setting.given;
     loop {
         let (given, fault) = match look(file).await {
@@ -165,43 +120,32 @@ pub(crate) async fn watch(setting: &ClusterSetting, bind: impl Fn(ClusterId)) {
     }
 }
 
-/// The node has joined `cluster`. If its settings lack that id, this notes it, or else asks for it and waits.
-/// Returns once they have it.
-pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, is_needed: bool) {
-    let Some([file, note]) = setting.files.clone().filter(|_| setting.lacks_id()) else { return };
-    let remedy = format!("give every node --cluster {cluster}, or write {cluster} into {}", file.display());
-    // The file may have come just as this cluster was founded by mistake.
-    let is_contradicted = !look(&file).await.is_ok_and(|given| given.is_none_or(|given| given == cluster));
-    if !is_contradicted && blocking(move || write(&note, cluster)).await.is_ok() {
-        tracing::info!(
-            "noted the cluster's id among the keys. For a machine that is set up anew to know it too, {remedy}"
+/// The node has joined `cluster`. If its settings lack that id, this asks for it, waits, and then calls `let_players_in`.
+pub(crate) async fn obtain(setting: &ClusterSetting, cluster: ClusterId, let_players_in: impl FnOnce()) {
+    let Some(file) = setting.file.as_ref().filter(|_| setting.lacks_id()) else { return };
+    let is_there = async || look(file).await.ok().flatten() == Some(cluster);
+    if !is_there().await {
+        let advice = format!(
+            "This node serves only operators until its settings name its cluster: give every node --cluster {cluster}, or \
+             write {cluster} into {}",
+            file.display()
         );
-    } else {
-        let advice = if is_needed {
-            format!("This node serves only operators until its settings name its cluster: {remedy}")
-        } else {
-            format!(
-                "This node's settings don't name its cluster, so with an empty disk it could found another: {remedy}"
-            )
-        };
         tracing::warn!("{advice}");
-        *setting.advice.lock() = Some((advice, is_needed));
-        while look(&file).await.ok().flatten() != Some(cluster) {
-            tokio::time::sleep(LOOK_INTERVAL).await;
+        *setting.advice.lock() = Some(advice);
+        while !is_there().await {
+            tokio::time::sleep(EAGER_LOOK_INTERVAL).await;
         }
-        tracing::info!(%cluster, "found the cluster's id among the keys");
     }
-    setting.lacks_id.store(false, Relaxed);
+    tracing::info!(%cluster, "found the cluster's id among the keys");
+    // First, so that whoever finds the node healthy is served.
+    let_players_in();
     *setting.advice.lock() = None;
+    setting.lacks_id.store(false, Relaxed);
 }
 
 async fn look(file: &Path) -> anyhow::Result<Option<ClusterId>> {
     let file = file.to_owned();
-    blocking(move || read(&file)).await
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> anyhow::Result<T> + Send + 'static) -> anyhow::Result<T> {
-    tokio::task::spawn_blocking(work).await?
+    tokio::task::spawn_blocking(move || read(&file)).await?
 }
 
 fn read(file: &Path) -> anyhow::Result<Option<ClusterId>> {

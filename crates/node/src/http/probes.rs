@@ -44,7 +44,7 @@ pub(super) fn alive(node: &Node) -> Verdict {
 /// `/healthz` says whether the node takes players' calls.
 pub(super) fn serving(node: &Node) -> Verdict {
     serving_operators(node)?;
-    if node.config.cluster.keeps_players_out() {
+    if node.config.cluster.lacks_id() {
         Err("serving only operators: this node has not been given its cluster's id")
     } else if is_closed_fork(node) {
         Err("serving only operators: this fork has not been found whole")

@@ -8,21 +8,31 @@ use serde_json::{Value, json};
 
 use crate::support::{Fixture, Keys, PROGRAM, code, eventually};
 
-/// One founded node, which can't write among its keys.
-fn with_read_only_keys() -> Fixture {
+/// One founded node.
+fn without_an_id() -> Fixture {
     let keys = Keys::new();
-    // Root ignores permissions.
-    fs::write(keys.folder.path().join("joined"), "").unwrap();
     let authority = fs::read_to_string(loom_keys::authority_certificate(keys.folder.path())).unwrap();
     let access = Some(Access { authority, token: keys.token("admin", Role::Operator) });
     let flags = vec![format!("--keys={}", keys.folder.path().display())];
     let options = Options { nodes: 1, cores: 2, flags, access, allow_faults: false, ..Options::new(PROGRAM) };
-    let cluster = LocalCluster::start_unfounded(options).unwrap();
+    let fixture = Fixture { cluster: LocalCluster::start_unfounded(options).unwrap(), keys: Some(keys) };
+    found(&fixture);
+    fixture
+}
+
+fn found(fixture: &Fixture) {
+    let cluster = &fixture.cluster;
     let init = || cluster.operator().request(&cluster.address(0), "/v1/init", Some(&json!({"tolerate": 0})));
     eventually("the founding", || init().is_ok_and(|(status, _)| matches!(status, 200 | 409)));
-    let fixture = Fixture { cluster, keys: Some(keys) };
-    eventually("it to catch up", || passes(&fixture, "/caughtupz"));
-    fixture
+    eventually("it to catch up", || passes(fixture, "/caughtupz"));
+}
+
+fn assert_that_it_serves_only_operators(fixture: &Fixture) {
+    let mut server = fixture.socket(0, "server");
+    let call = server.prepare("/", "count", json!({}));
+    server.send(&call);
+    assert_eq!(code(&server.next().unwrap()), "unavailable");
+    assert!(status(fixture)["operators_only"] == true && !passes(fixture, "/healthz"));
 }
 
 fn passes(fixture: &Fixture, check: &str) -> bool {
@@ -49,8 +59,9 @@ fn assert_that_it_founds_nothing(fixture: &Fixture, id: &str) {
 
 #[test]
 fn a_node_without_an_id_serves_only_operators_until_it_is_given_one() {
-    let mut fixture = with_read_only_keys();
-    eventually("the advice", || status(&fixture)["operators_only"] == true);
+    let mut fixture = without_an_id();
+    eventually("the advice", || status(&fixture)["advice"].to_string().contains("--cluster"));
+    assert_eq!(status(&fixture)["operators_only"], true);
     let id = status(&fixture)["cluster"].as_str().unwrap().to_owned();
     let remedy = format!("--cluster {id}");
     assert!(status(&fixture)["advice"].to_string().contains(&remedy) && fixture.log(0).contains(&remedy));
@@ -70,21 +81,27 @@ fn a_node_without_an_id_serves_only_operators_until_it_is_given_one() {
 }
 
 #[test]
-fn a_node_that_may_write_among_its_keys_notes_its_id_there() {
-    let mut fixture = Fixture::secure(1, &[]);
+fn a_wiped_node_that_has_lost_its_id_too_shows_no_player_a_second_world() {
+    let mut fixture = without_an_id();
+    let (first, file) = (status(&fixture)["cluster"].take(), fixture.keys().folder.path().join("cluster.id"));
+    fs::write(&file, first.as_str().unwrap()).unwrap();
+    eventually("it to be healthy", || passes(&fixture, "/healthz"));
     assert_eq!(fixture.socket(0, "server").count(), 1);
-    let id = status(&fixture)["cluster"].as_str().unwrap().to_owned();
-    assert_that_it_founds_nothing_once_wiped(&mut fixture, &id);
 
-    fs::remove_dir_all(fixture.keys().folder.path().join("joined")).unwrap();
+    fixture.cluster.wipe(0).unwrap();
+    fs::remove_file(file).unwrap();
     fixture.cluster.restart(0).unwrap();
-    fixture.cluster.init().unwrap();
-    assert_eq!(fixture.socket(0, "server").count(), 1);
+    found(&fixture);
+    assert_ne!(status(&fixture)["cluster"], first);
+    assert_that_it_serves_only_operators(&fixture);
+    fixture.cluster.restart(0).unwrap();
+    eventually("it to catch up", || passes(&fixture, "/caughtupz"));
+    assert_that_it_serves_only_operators(&fixture);
 }
 
 #[test]
 fn a_node_refuses_a_malformed_id_and_the_directory_of_another_cluster() {
-    let mut fixture = with_read_only_keys();
+    let mut fixture = without_an_id();
     let (id, flags) =
         (status(&fixture)["cluster"].as_str().unwrap().to_owned(), fixture.cluster.options_mut().flags.clone());
     let mut start_with = |id: &str| {
@@ -98,7 +115,7 @@ fn a_node_refuses_a_malformed_id_and_the_directory_of_another_cluster() {
 }
 
 #[test]
-fn the_directory_of_another_cluster_leaves_a_noted_id_as_it_is() {
+fn a_node_that_was_refused_the_directory_of_another_cluster_still_founds_none() {
     let (mut fixture, mut other) = (Fixture::secure(1, &[]), Fixture::insecure(1));
     assert_eq!((fixture.socket(0, "server").count(), other.socket(0, "server").count()), (1, 1));
     let id = status(&fixture)["cluster"].as_str().unwrap().to_owned();
@@ -106,13 +123,13 @@ fn the_directory_of_another_cluster_leaves_a_noted_id_as_it_is() {
     let foreign = other.cluster.copy_disk(0).unwrap();
     fixture.cluster.rewind(0, foreign).unwrap();
     let refusal = format!("{:#}", fixture.cluster.restart(0).unwrap_err());
-    assert!(refusal.contains("belongs to another cluster"), "{refusal}");
+    assert!(refusal.contains("belongs to the cluster"), "{refusal}");
     assert_that_it_founds_nothing_once_wiped(&mut fixture, &id);
 }
 
 #[test]
 fn an_id_that_is_given_to_a_running_node_keeps_it_from_founding() {
-    let mut fixture = with_read_only_keys();
+    let mut fixture = without_an_id();
     let id = status(&fixture)["cluster"].as_str().unwrap().to_owned();
     fixture.cluster.wipe(0).unwrap();
     fixture.cluster.restart(0).unwrap();
@@ -137,7 +154,7 @@ fn a_running_node_tells_of_an_id_that_it_can_not_read() {
 
 #[test]
 fn a_node_that_can_not_read_its_id_founds_nothing() {
-    let mut fixture = with_read_only_keys();
+    let mut fixture = without_an_id();
     let quoted = status(&fixture)["cluster"].to_string();
     fixture.cluster.wipe(0).unwrap();
     fixture.cluster.restart(0).unwrap();
