@@ -49,6 +49,10 @@ pub struct NodeArgs {
     /// The host that others dial [default: the one listened on, or the host name if that is a wildcard]
     #[arg(long, env = "LOOM_ADVERTISE", value_name = "HOST")]
     pub advertise: Option<String>,
+    /// The host under which the data directory last ran, if this node has moved with it for good. Without this, a directory
+    /// from another host is taken for a copy, and does not start.
+    #[arg(long, env = "LOOM_MOVED_FROM", value_name = "HOST")]
+    pub moved_from: Option<String>,
     /// Where clients are told to reach this node: HOST:PORT or a URL, or `none` if they reach only a load balancer
     /// [default: the advertised host, and the port of --listen]
     #[arg(long, env = "LOOM_PUBLIC_ADDRESS", value_name = "ADDRESS")]

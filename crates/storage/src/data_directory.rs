@@ -17,8 +17,19 @@ const FORMAT: &str = "10";
 /// readable. The log's recovery converts a log of format 4, which it knows by its record of flushes.
 pub(crate) const EARLIER_FORMATS: [&str; 6] = ["4", "5", "6", "7", "8", "9"];
 /// All that belongs in a data directory, without extensions.
-const CONTENTS: [&str; 9] =
-    ["lock", "identity", "known-issuers", CLUSTER_ID_METADATA, "log", "pages", "reserve", "set-aside", "lost+found"];
+const CONTENTS: [&str; 11] = [
+    "lock",
+    "identity",
+    "address",
+    "place",
+    "known-issuers",
+    CLUSTER_ID_METADATA,
+    "log",
+    "pages",
+    "reserve",
+    "set-aside",
+    "lost+found",
+];
 /// A process that was just killed holds its lock until the kernel has torn it down.
 const LOCK_TRIES: u32 = 100;
 const LOCK_INTERVAL: Duration = Duration::from_millis(20);
@@ -73,7 +84,16 @@ pub(crate) struct DataDirectory {
 }
 
 impl DataDirectory {
+    /// Locks it, and gives it this build's format.
     pub(crate) fn claim(path: &Path, node: &str) -> Result<Self, OpenError> {
+        let directory = Self::lock(path, node)?;
+        let refused = |error: io::Error| OpenError::Refused { directory: path.to_owned(), reason: error.to_string() };
+        directory.convert().map_err(refused)?;
+        Ok(directory)
+    }
+
+    /// Leaves an earlier format as it is, so that a start may still be refused.
+    pub(crate) fn lock(path: &Path, node: &str) -> Result<Self, OpenError> {
         let refused = |error: io::Error| OpenError::Refused { directory: path.to_owned(), reason: error.to_string() };
         fs::create_dir_all(path).map_err(refused)?;
         let directory = path.canonicalize().map_err(refused)?;
@@ -87,15 +107,18 @@ impl DataDirectory {
             }
             Some((_, owner)) if owner != node => return Err(OpenError::OtherNode { directory, owner }),
             // A killed process may have renamed the identity, and not flushed that.
-            Some((found, _)) if found == FORMAT => flush_listing(&directory).map_err(refused)?,
-            _ => {
-                if let Err(error) = make_private(&directory) {
-                    tracing::warn!(directory = %directory.display(), %error, "other users may be able to read the data");
-                }
-                write_identity(&directory, node).map_err(refused)?;
-            }
+            Some(_) => flush_listing(&directory).map_err(refused)?,
+            None => write_identity(&directory, node).map_err(refused)?,
         }
         Ok(Self { path: directory, _lock: lock })
+    }
+
+    /// No earlier build starts on it afterwards.
+    pub(crate) fn convert(&self) -> io::Result<()> {
+        match read_identity(&self.path)? {
+            Some((found, node)) if found != FORMAT => write_identity(&self.path, &node),
+            _ => Ok(()),
+        }
     }
 
     pub(crate) fn path(&self) -> &Path {
@@ -195,6 +218,9 @@ pub(crate) fn parse_identity(bytes: &[u8]) -> Option<(String, String)> {
 }
 
 fn write_identity(directory: &Path, node: &str) -> io::Result<()> {
+    if let Err(error) = make_private(directory) {
+        tracing::warn!(directory = %directory.display(), %error, "other users may be able to read the data");
+    }
     replace(directory, "identity", identity(FORMAT, node).as_bytes())?;
     directory.parent().map_or(Ok(()), flush_listing)
 }

@@ -16,6 +16,8 @@ use crate::data_directory::{DataDirectory, flush_listing, parse_identity, replac
 
 /// The peer address that the node last advertised.
 const ADDRESS: &str = "address";
+/// The path that the directory had when its node last started.
+const PLACE: &str = "place";
 /// The address at which the original was found running.
 const COPY: &str = "copy";
 /// Why no node may start on the directory.
@@ -58,9 +60,9 @@ impl Fork {
 pub struct Provenance(DataDirectory);
 
 impl Provenance {
-    /// Locks the directory of the node with this name.
+    /// Locks the directory of the node with this name. An earlier release's keeps its format.
     pub fn open(directory: &Path, node: &str) -> Result<Self, OpenError> {
-        DataDirectory::claim(directory, node).map(Self)
+        DataDirectory::lock(directory, node).map(Self)
     }
 
     /// The name of the node whose directory this is, if it is one's.
@@ -102,6 +104,8 @@ impl Provenance {
             }
             (None, None) => return Ok(None),
         };
+        // An earlier build may not know forks, and would take it for the original.
+        self.0.convert()?;
         self.write(FORK, &format!("{id:016x} {nonce:016x} {label}"))?;
         for name in [ADDRESS, COPY, BARRED] {
             unless_missing(fs::remove_file(self.0.path().join(name)))?;

@@ -67,7 +67,8 @@ def rescue_known_old_nodes_out_of_reach(control):
 @check
 def rescue_known_copy_takes_its_originals_place(control):
     """K7. A lone node's disk is copied, and the node confirms one more event and stops. The copy starts on another
-    machine without a fork. It must not answer without that event. In the control the original starts."""
+    machine, under that one's host, without a fork. It must not answer without that event. In the control the original
+    starts."""
     with Game() as game:
         town = game.town("east", "a")
         game.stop_all()
@@ -76,7 +77,7 @@ def rescue_known_copy_takes_its_originals_place(control):
         game.do(town, "donate")
         game.stop_all()
         if not control:
-            game.settings[0] = {"data": "copy", "witness": "elsewhere"}
+            game.settings[0] = {"data": "copy", "witness": "elsewhere", "flags": ["--advertise", "localhost"]}
         game.start_all()
         reply = game.call(town, "balance", limit=10)
     return not is_ok(reply) or outcome(reply) == 1, f"the balance is `{outcome(reply)}` of 1"
@@ -84,8 +85,8 @@ def rescue_known_copy_takes_its_originals_place(control):
 
 @check
 def rescue_known_wiped_nodes_are_founded_again(control):
-    """K9. A lone node loses its disk, and its keys are installed anew without the id. A script runs `loom init`. No game
-    server may be told that the town does not exist. In the control the keys keep the id."""
+    """K9. A lone node loses its disk, and its keys are installed anew without the id. A script runs `loom init`. No
+    game server may be told that the town does not exist. In the control the keys keep the id."""
     with Game() as game:
         town = game.town("east", "a")
         game.stop_all(signal.SIGKILL)

@@ -16,7 +16,8 @@ EAST = "/region:east"
 @check
 def rescue_left_torn_fork_of_an_earlier_release(control):
     """fork-8. Under the earlier release a room moves from the first node to the second, after the second's snapshot and
-    before the first's. Their fork must serve a game server nothing. In the control the first build is this one too."""
+    before the first's. Their fork must be refused, or serve a game server nothing. In the control the first build is
+    this one too."""
     with Upgradable("record_world", 2, 0, flags=["--no-balancing"], is_old=not control) as world:
         open_world(world)
         first = world.where("/")
@@ -32,7 +33,9 @@ def rescue_left_torn_fork_of_an_earlier_release(control):
         world.take_id()
         for node in world.nodes:
             command = [lab.programs / "record_world", "fork", "--data", world.data(node), "--label", "test"]
-            subprocess.run(command, check=True, capture_output=True)
+            done = subprocess.run(command, capture_output=True, text=True)
+            if done.returncode:
+                return not control and "--even-if-torn" in done.stderr, f"`fork` said: {done.stderr}"
         world.upgrade()
         reply = world.call("/room:b", "run", {"id": "", "program": '[["add", 1]]'}, limit=5)
     return not is_ok(reply), f"an event got `{outcome(reply)}`"

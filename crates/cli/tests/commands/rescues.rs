@@ -471,7 +471,8 @@ pub(crate) fn a_lone_node_whose_log_is_damaged_gives_its_checkpoint_even_once_th
         if is_set_aside {
             let environment = vec![(APPLICATION.into(), "archive".into())];
             let data_folder = Some(folder.path().into());
-            let options = Options { nodes: 1, environment, data_folder, ..Options::default() };
+            let flags = vec!["--moved-from=127.88.0.1".into()];
+            let options = Options { nodes: 1, environment, data_folder, flags, ..Options::default() };
             let mut cluster = LocalCluster::start_unfounded(options).unwrap();
             kill_all(&mut cluster);
             assert!(nodes[0].join("set-aside").exists());

@@ -56,6 +56,14 @@ impl super::Identity {
         (!differences.is_empty() && !may_be_running && self.forced_schema != Some(id))
             .then(|| refusal(&explain(&differences), id, has_returned))
     }
+
+    /// The peer address that this node had when it saved those records.
+    pub fn peer_address_in(&self, saved: &[u8]) -> Option<String> {
+        super::saved::saved_records(saved)?.into_iter().find_map(|record| match record {
+            Record::Node(node) if node.name == self.name => Some(node.peer_address),
+            _ => None,
+        })
+    }
 }
 
 #[derive(Debug)]

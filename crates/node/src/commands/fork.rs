@@ -6,10 +6,14 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail, ensure};
 use loom_lane::ClusterId;
-use loom_storage::{Fork, Provenance};
+use loom_storage::{Fork, Provenance, StoppedDirectory};
 
 use crate::config::Config;
 use crate::peers;
+use crate::process::Unfit;
+
+/// From this data format on, a shard records what it relies on in other shards.
+const FIRST_PROVABLE_FORMAT: u32 = 9;
 
 /// Makes a copy of a node's data directory part of a new cluster, which never talks to the original.
 ///
@@ -23,7 +27,8 @@ pub struct ForkArgs {
     /// What tells the new cluster from other copies of the same one, such as `staging`.
     #[arg(long)]
     label: String,
-    /// Serve players at once, and also if the copies prove to be from different moments, so that the world is not whole.
+    /// Serve players at once, and also if the copies prove to be from different moments, or are too old to tell, so that
+    /// the world may not be whole.
     #[arg(long)]
     even_if_torn: bool,
 }
@@ -36,6 +41,12 @@ impl ForkArgs {
         let node = Provenance::owner(&self.data).with_context(|| format!("can't read {data}"))?;
         let node = node.with_context(|| format!("{data} is not a node's data directory"))?;
         let (provenance, unchangeable) = (Provenance::open(&self.data, &node)?, || format!("can't change {data}"));
+        ensure!(
+            self.even_if_torn || StoppedDirectory::format(&self.data).is_some_and(|it| it >= FIRST_PROVABLE_FORMAT),
+            "{data} was written by a release that recorded nothing by which to tell whether copies are of one moment, so the \
+             fork might lack contexts, or hold events in part. Upgrade the original and copy it again, or restore a backup of \
+             it. If all its nodes were stopped when it was copied, add --even-if-torn. Nothing was changed"
+        );
         let id = provenance.make_fork(label, rand::random()).with_context(unchangeable)?;
         let id = ClusterId(id.with_context(|| format!("{data} names no cluster. Empty it, and it joins any"))?);
         Provenance::set_unproven(&self.data, !self.even_if_torn).with_context(unchangeable)?;
@@ -47,14 +58,17 @@ impl ForkArgs {
     }
 }
 
-/// Fails if the data directory is a copy whose original runs, was once found running, or is on this machine. Returns the directory's cluster, and
-/// what a fork has made of it.
-pub(crate) async fn check(config: &mut Config) -> anyhow::Result<(Option<ClusterId>, Option<Fork>)> {
+/// Fails if the data directory is another cluster's, or may be a copy: its original runs, was once found running, is on this
+/// machine, or had another host. Returns what a fork has made of it.
+///
+/// `saved_address` is its node's among the saved records of its cluster, for a directory that notes none.
+pub(crate) async fn check(config: &mut Config, saved_address: Option<String>) -> anyhow::Result<Option<Fork>> {
     let provenance = Provenance::open(&config.data, &config.settings.identity.name)?;
     let data = config.data.display().to_string();
     let unreadable = || format!("can't use {data}");
     let cluster = provenance.cluster().with_context(unreadable)?.map(ClusterId);
-    let last_address = provenance.last_address().with_context(unreadable)?;
+    let noted_address = provenance.last_address().with_context(unreadable)?;
+    let last_address = noted_address.clone().or(saved_address);
     let mut original = provenance.original().with_context(unreadable)?;
     if let (None, Some(cluster), Some(address)) = (&original, cluster, &last_address)
         && peers::is_name_held_at(config, cluster, address).await
@@ -74,20 +88,27 @@ pub(crate) async fn check(config: &mut Config) -> anyhow::Result<(Option<Cluster
             identity.name
         );
     }
-    if let Some(address) = last_address.as_ref().filter(|&last| cluster.is_some() && *last != identity.peer_address) {
-        if let Some(original) = provenance.original_on_machine(address) {
+    if let Some(address) = last_address.as_ref().filter(|_| cluster.is_some()) {
+        let is_put_back = *address == identity.peer_address && provenance.has_run_in_place();
+        if let Some(original) = provenance.original_on_machine(address).filter(|_| !is_put_back) {
             let original = original.display();
-            bail!(
+            bail!(Unfit(format!(
                 "{data} is a copy of {original}, whose node last ran on this machine, at {address}. To make a new cluster of \
                  copies, run `fork --data {data} --label LABEL` on each. If this copy is to replace it, rename or remove {original}"
-            );
+            )));
         }
-        tracing::warn!(
-            "{data} last ran at {address}, where its node does not answer, so this process takes that node's place. If the \
-             directory is a copy and that node will return, stop this process and use the `fork` command"
-        );
+        let (last, now) = (host_of(address), host_of(&identity.peer_address));
+        let has_moved = config.moved_from.as_deref().is_some_and(|given| is_same_host(given, last));
+        if !is_same_host(last, now) && !has_moved {
+            bail!(Unfit(format!(
+                "{data} last ran at the host {last}, and this node advertises {now}, so it may be a copy. To make a new cluster \
+                 of copies, run `fork --data {data} --label LABEL` on each. If the node has moved, and will never run at {last} \
+                 again, start it with --moved-from {last}. Nothing was changed"
+            )));
+        }
     }
-    if last_address.as_ref() != Some(&identity.peer_address)
+    let given = config.cluster.bind(&config.data, cluster)?;
+    if noted_address.as_ref() != Some(&identity.peer_address)
         && let Err(error) = provenance.set_last_address(&identity.peer_address)
     {
         tracing::warn!(%error, "can't note this node's address in its data directory");
@@ -97,7 +118,17 @@ pub(crate) async fn check(config: &mut Config) -> anyhow::Result<(Option<Cluster
     }
     let fork = provenance.fork().with_context(unreadable)?;
     let identity = &mut Arc::make_mut(&mut config.settings).identity;
+    identity.cluster = given;
     identity.fork = fork.as_ref().map(|fork| ClusterId(fork.cluster));
     identity.is_unproven_fork = provenance.is_unproven().with_context(unreadable)?;
-    Ok((cluster, fork))
+    Ok(fork)
+}
+
+fn host_of(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
+}
+
+fn is_same_host(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other].map(|host| host.trim().trim_matches(['[', ']']));
+    one.eq_ignore_ascii_case(other)
 }

@@ -9,9 +9,10 @@ use loom_storage::{StoppedDirectory, Unusable};
 use super::Unfit;
 use crate::config::Config;
 
-pub(super) fn check_build(config: &Config) -> anyhow::Result<()> {
+/// Returns the peer address that the node had, if this has read the directory.
+pub(super) fn check_build(config: &Config) -> anyhow::Result<Option<String>> {
     if !StoppedDirectory::has_earlier_format(&config.data) {
-        return Ok(());
+        return Ok(None);
     }
     // The node may have no other place to write to.
     let scratch = config.data.join(".loom-scratch");
@@ -19,8 +20,12 @@ pub(super) fn check_build(config: &Config) -> anyhow::Result<()> {
         .map_err(Unusable::Scratch)
         .and_then(|()| Ok(StoppedDirectory::open(&config.data, &scratch, DIRECTORY_METADATA)?.metadata));
     let _ = fs::remove_dir_all(&scratch);
-    match saved.map(|saved| config.settings.identity.refusal_by(&saved?)) {
-        Ok(Some(why)) => bail!(Unfit(why)),
+    let identity = &config.settings.identity;
+    match saved {
+        Ok(Some(saved)) => match identity.refusal_by(&saved) {
+            Some(why) => bail!(Unfit(why)),
+            None => return Ok(identity.peer_address_in(&saved)),
+        },
         Ok(None) => {}
         Err(Unusable::Scratch(error)) => bail!(
             "can't copy the log to {}, to judge this build before it converts the data directory: {error}. Nothing was changed. \
@@ -29,5 +34,5 @@ pub(super) fn check_build(config: &Config) -> anyhow::Result<()> {
         ),
         Err(error) => tracing::warn!(%error, "the build can be judged only once the data directory has been converted"),
     }
-    Ok(())
+    Ok(None)
 }

@@ -1,7 +1,8 @@
 //! Finds the original of a copy that is on the same machine, although that original is stopped.
 //!
 //! The rollback guard would vouch for such a copy, and afterwards take the original for an old disk. So a node leaves a link to its
-//! data directory beside the guard, under its peer address. A copy has that address as its last one.
+//! data directory beside the guard, under its peer address. A copy has that address as its last one, and its original's
+//! path as its last place.
 
 use std::os::unix::fs::{MetadataExt, symlink};
 use std::path::{Path, PathBuf};
@@ -9,7 +10,7 @@ use std::{fs, io};
 
 use loom_units::stable_hash;
 
-use super::{ADDRESS, Provenance, read};
+use super::{ADDRESS, PLACE, Provenance, read};
 use crate::data_directory::{read_cluster_id, unless_missing};
 use crate::rollback_guard;
 
@@ -18,7 +19,13 @@ impl Provenance {
     pub fn note_on_machine(&self, address: &str) -> io::Result<()> {
         let link = link_for(address)?;
         unless_missing(fs::remove_file(&link))?;
-        symlink(fs::canonicalize(self.0.path())?, link)
+        symlink(self.0.path(), link)?;
+        if self.has_run_in_place() { Ok(()) } else { self.write(PLACE, &self.0.path().to_string_lossy()) }
+    }
+
+    /// Whether its node has run on it where it lies now. If so, it is no new copy, but a disk that has been put back.
+    pub fn has_run_in_place(&self) -> bool {
+        read(self.0.path(), PLACE).is_ok_and(|place| place.is_some_and(|place| self.0.path() == Path::new(&place)))
     }
 
     /// The directory that last ran at this address, if it is another one of the same node and cluster, and has run nowhere since.

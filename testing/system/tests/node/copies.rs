@@ -362,11 +362,67 @@ fn a_copy_does_not_start_on_the_machine_of_its_stopped_original_until_that_is_go
 }
 
 #[test]
+fn a_copy_does_not_start_at_the_very_address_of_its_stopped_original() {
+    let mut original = Fixture::insecure(1);
+    assert_eq!(original.socket(0, "first").count(), 1);
+    original.cluster.kill(0);
+    let (folder, data) = (tempfile::tempdir().unwrap(), original.cluster.data_directory(0));
+    assert!(Command::new("cp").arg("-a").arg(&data).arg(folder.path()).status().unwrap().success());
+    original.cluster.options_mut().data_folder = Some(folder.path().into());
+    let said = format!("{:#}", original.cluster.restart(0).unwrap_err());
+    assert!(said.contains(&format!("is a copy of {}", data.canonicalize().unwrap().display())), "{said}");
+
+    original.cluster.options_mut().data_folder = None;
+    original.cluster.restart(0).unwrap();
+    assert_unharmed(&mut original, 1);
+
+    // So a node moves to a larger disk.
+    original.cluster.kill(0);
+    assert!(Command::new("cp").arg("-a").arg(&data).arg(folder.path().join("larger")).status().unwrap().success());
+    fs::remove_dir_all(directory(&folder, 0)).unwrap();
+    fs::rename(folder.path().join("larger"), directory(&folder, 0)).unwrap();
+    fs::rename(&data, data.with_extension("old")).unwrap();
+    original.cluster.options_mut().data_folder = Some(folder.path().into());
+    original.cluster.restart(0).unwrap();
+    assert_unharmed(&mut original, 2);
+}
+
+/// Restarts all nodes with these flags. A refusal is what one of them has said.
+fn restart_with(fixture: &mut Fixture, flags: &[&str]) -> Result<(), String> {
+    let cluster = &mut fixture.cluster;
+    cluster.options_mut().flags = flags.iter().map(|&flag| flag.into()).collect();
+    cluster.restart_all(&Vec::from_iter(cluster.all())).map_err(|error| format!("{error:#}"))
+}
+
+#[test]
+fn a_directory_starts_under_another_host_only_if_it_is_told_that_it_has_moved() {
+    let mut fixture = Fixture::insecure(1);
+    assert_eq!(fixture.socket(0, "first").count(), 1);
+    fixture.cluster.power_off(0).unwrap();
+    // A refusal notes nothing, so a supervisor's next try fares no better.
+    for flags in [&["--advertise=localhost"][..], &["--advertise=localhost", "--moved-from=elsewhere"]] {
+        let said = restart_with(&mut fixture, flags).unwrap_err();
+        assert!(said.contains("--moved-from 127.0.0.1") && said.contains("exit status: 78"), "{said}");
+    }
+    for count in [1, 2] {
+        restart_with(&mut fixture, &["--advertise=localhost", "--moved-from=127.0.0.1"]).unwrap();
+        assert_eq!(fixture.socket(0, &format!("moved{count}")).count(), count + 1);
+    }
+    restart_with(&mut fixture, &["--advertise=LOCALHOST"]).unwrap();
+    // A flag that was left in the settings excuses no later copy.
+    let said = restart_with(&mut fixture, &["--moved-from=127.0.0.1"]).unwrap_err();
+    assert!(said.contains("--moved-from LOCALHOST"), "{said}");
+}
+
+#[test]
 fn a_whole_cluster_may_move_to_other_machines_with_its_disks() {
     let mut original = original();
     original.cluster.kill_all(&ALL);
     let mut moved = start_on(original.cluster.folder());
     assert_unharmed(&mut moved, 1);
+    restart_with(&mut moved, &["--advertise=localhost", "--moved-from=127.0.0.1"]).unwrap();
+    moved.cluster.await_health().unwrap();
+    assert_eq!(moved.socket(0, "last").count(), 3);
 }
 
 #[test]

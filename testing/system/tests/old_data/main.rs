@@ -40,11 +40,14 @@ fn fork(folder: &TempDir, node: usize, flags: &[&str]) -> Output {
 }
 
 fn options(folder: &TempDir, nodes: usize, application: &str) -> Options {
+    // As `make.py` numbers its hosts.
+    let maker = ["archive", "attic", "cellar", "harbor", "tavern"].iter().position(|it| *it == application);
+    let moved_from = format!("--moved-from=127.88.{}.{nodes}", maker.unwrap_or(0));
     Options {
         nodes,
         data_folder: Some(folder.path().into()),
         log_folder: Some(folder.path().join("logs")),
-        flags: vec!["--retry-window=1500000000".into()],
+        flags: vec!["--retry-window=1500000000".into(), moved_from],
         environment: vec![("LOOM_TEST_APP".into(), application.into())],
         ..Options::new(env!("CARGO_BIN_EXE_test-app"))
     }
@@ -294,6 +297,29 @@ fn assert_tavern_goes_on(folder: &TempDir) {
         });
     });
     assert_eq!(ask(&cluster, "/v1/dead-letters", None)["dead_letters"], json!([]));
+}
+
+#[test]
+fn an_old_directory_that_may_be_a_copy_is_neither_started_nor_forked_unasked() {
+    for format in 4..=8 {
+        let folder = unpack(&format!("format-{format}/one-node.tar.gz"));
+        let identity = || std::fs::read_to_string(folder.path().join("n0/identity")).unwrap();
+        let (before, unmoved) = (identity(), Options { flags: Vec::new(), ..options(&folder, 1, "archive") });
+        let refusal = LocalCluster::start_unfounded(unmoved).err().map(|error| format!("{error:#}"));
+        assert!(refusal.as_ref().is_some_and(|it| it.contains("--moved-from 127.88.0.1")), "{format}: {refusal:?}");
+        let refusal = fork(&folder, 0, &[]);
+        assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("--even-if-torn"));
+        assert_eq!(identity(), before);
+
+        assert!(fork(&folder, 0, &["--even-if-torn"]).status.success());
+        assert_ne!(identity(), before, "an earlier build would take the fork for its original");
+        assert_archive_opens(&folder, 1);
+    }
+}
+
+#[test]
+fn a_fork_of_format_8_is_refused() {
+    assert!(!fork(&unpack("format-8/five-nodes.tar.gz"), 0, &[]).status.success());
 }
 
 #[test]
