@@ -44,6 +44,11 @@ pub trait Disk: Reader {
     fn read_cached(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Option<Vec<u8>>, DiskError> {
         self.read_segment(shard, segment, range).map(Some)
     }
+    /// As [`Reader::read_segment`], for a pass through the segment from its start: what the system had cached before that pass
+    /// got there is read from the device again. A disk without a cache just reads.
+    fn read_anew(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.read_segment(shard, segment, range)
+    }
     /// This lane's share of the node's disk. It does not block. A disk that can't tell takes writes until they fail.
     fn space(&self) -> Option<Space> {
         None

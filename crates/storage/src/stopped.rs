@@ -4,6 +4,7 @@
 //! copy, of which only the live entries are kept, in one file without a name.
 
 use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Seek, Write};
 use std::ops::Range;
@@ -14,6 +15,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use loom_replica::{DiskError, LogEntry, Place, Reader, SavedReplica, SegmentId};
 use loom_units::{LogIndex, NodeId, ShardId, Term};
+use rustix::io::Errno;
 
 use crate::damage::{classify, classify_read};
 use crate::data_directory::{self, shard_of, unless_missing};
@@ -168,7 +170,7 @@ struct LogContents {
     metadata: Option<Vec<u8>>,
 }
 
-/// Writes the live entries of a log to `spool`. Only the scratch folder can make it fail.
+/// Writes the live entries of a log to `spool`. It fails for any trouble but proven damage.
 fn spool_log(
     log: &Path,
     metadata: &str,
@@ -178,24 +180,31 @@ fn spool_log(
 ) -> io::Result<LogContents> {
     let copy = tempfile::Builder::new().prefix(".loom-log-").tempdir_in(scratch)?;
     let mut replicas = BTreeMap::new();
-    let recovered = match copy_log(log, &copy.path().join("log")) {
-        Err(error) if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) => {
-            return Err(error);
-        }
-        copied => copied.map_err(|error| classify(&error)).and_then(|()| recover(copy.path())),
+    let folder = copy.path().join("log");
+    fs::create_dir(&folder)?;
+    // Unlike `fs::copy`, this does not pass on that a file is read-only.
+    let recovered = match copy_log(log, |name| File::create(folder.join(name))) {
+        Ok(()) => recover(copy.path()),
+        // Only a read that fails by itself shows that the fault is the log's.
+        Err(error) => match copy_log(log, |_| Ok(io::sink())) {
+            Err(own) if is_lost(&own) => Err(DiskError::Damaged(own.to_string())),
+            _ => return Err(error),
+        },
     };
     let (log, logged) = match recovered {
         Ok(recovered) => recovered,
         Err(error) => {
-            damage.push(format!("its log can't be read, so only its checkpoints are left: {error}"));
+            damage
+                .push(format!("its log can't be read, so only its checkpoints are left: {}", proof_of_damage(error)?));
             return Ok(LogContents::default());
         }
     };
     for replica in logged {
         let (shard, mut spooled) = (replica.shard, Spooled::new());
         for index in replica.entries.iter().flat_map(|stored| stored.start().until(stored.end().next())) {
-            match log.entries(shard, index..index.next(), 1).as_deref() {
-                Ok([LogEntry { term, data, .. }]) => {
+            let entries = log.entries(shard, index..index.next(), 1);
+            match entries.or_else(|error| proof_of_damage(error).map(|_| Vec::new()))?.as_slice() {
+                [LogEntry { term, data, .. }] => {
                     let start = spool.stream_position()?;
                     spool.write_all(data)?;
                     spooled.insert(index, (*term, start..start + data.len() as u64));
@@ -205,20 +214,32 @@ fn spool_log(
         }
         replicas.insert(shard, (replica, spooled));
     }
-    let metadata = log.metadata(metadata).unwrap_or_else(|error| {
-        damage.push(format!("what it knew of its cluster can't be read: {error}"));
-        None
-    });
+    let metadata = log.metadata(metadata).or_else(|error| {
+        damage.push(format!("what it knew of its cluster can't be read: {}", proof_of_damage(error)?));
+        io::Result::Ok(None)
+    })?;
     Ok(LogContents { replicas, metadata })
 }
 
-fn copy_log(from: &Path, to: &Path) -> io::Result<()> {
-    fs::create_dir(to)?;
+/// Any other error in the copy of a log is the scratch folder's or this process's, and says nothing of the original.
+fn proof_of_damage(error: DiskError) -> io::Result<String> {
+    match error {
+        DiskError::Damaged(why) => Ok(why),
+        other => Err(io::Error::other(other)),
+    }
+}
+
+/// Whether a file is missing, is no file, or lies on a device or file system that is broken.
+fn is_lost(error: &io::Error) -> bool {
+    let lost = [Errno::NOENT, Errno::NOTDIR, Errno::ISDIR, Errno::IO, Errno::BADMSG];
+    Errno::from_io_error(error).is_some_and(|errno| lost.contains(&errno))
+}
+
+fn copy_log<W: Write>(from: &Path, create: impl Fn(OsString) -> io::Result<W>) -> io::Result<()> {
     for entry in fs::read_dir(from)? {
         let entry = entry?;
         if is_needed(&entry.path()) {
-            // Unlike `fs::copy`, this does not pass on that a file is read-only.
-            io::copy(&mut File::open(entry.path())?, &mut File::create(to.join(entry.file_name()))?)?;
+            io::copy(&mut File::open(entry.path())?, &mut create(entry.file_name())?)?;
         }
     }
     Ok(())

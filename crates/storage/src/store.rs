@@ -141,6 +141,25 @@ impl Stores {
         }
     }
 
+    /// The same as [`Self::read`], but first drops from the system's cache each stretch of the file that begins in the range.
+    #[cfg(target_os = "linux")]
+    pub(crate) fn read_anew(
+        &self,
+        shard: ShardId,
+        segment: SegmentId,
+        range: Range<u64>,
+    ) -> Result<Vec<u8>, DiskError> {
+        use rustix::fs::{Advice, fadvise};
+        /// The kernel keeps a cached unit that is only partly within the advice, and its largest are aligned stretches of this size.
+        const STRETCH_BYTES: u64 = 2 << 20;
+        let [start, end] = [range.start, range.end].map(|offset| offset.next_multiple_of(STRETCH_BYTES));
+        if let Some(length) = std::num::NonZeroU64::new(end.saturating_sub(start)) {
+            let file = self.open_segment(shard, segment)?;
+            fadvise(&file, start, Some(length), Advice::DontNeed).map_err(|error| classify(&error.into()))?;
+        }
+        self.read(shard, segment, range)
+    }
+
     fn open_segment(&self, shard: ShardId, segment: SegmentId) -> Result<Arc<File>, DiskError> {
         let file = self.open.get((shard, segment), || File::open(self.segment_path(shard, segment)));
         let file = unless_missing(file).map_err(|error| classify(&error))?;

@@ -446,3 +446,48 @@ fn files_that_others_leave_beside_the_log_stop_neither_a_start_nor_a_rescue_and_
         }
     }
 }
+
+#[test]
+fn trouble_in_the_scratch_folder_is_not_taken_for_damage_to_a_stopped_nodes_log() {
+    let machine = Machine::new();
+    machine.start().log(append(1..=3, 1, 1));
+    // The log is copied there, and then can't be recovered, as on a disk that has just filled up.
+    let scratch = machine.path("").join(std::ffi::OsStr::from_bytes(b"\xff"));
+    fs::create_dir(&scratch).unwrap();
+    let opened = StoppedDirectory::open(&machine.path("data"), &scratch, "directory").map(|stopped| stopped.damage);
+    assert!(matches!(opened, Err(loom_storage::Unusable::Scratch(_))), "{opened:?}");
+
+    fs::remove_dir_all(machine.path("data/log")).unwrap();
+    let stopped = StoppedDirectory::open(&machine.path("data"), &machine.path(""), "directory").unwrap();
+    assert!(stopped.damage[0].contains("only its checkpoints are left"), "{:?}", stopped.damage);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_pass_through_a_cached_segment_reads_all_of_it_from_the_device() {
+    const BYTES: u64 = 5 << 20;
+    const STEP: u64 = 40_000;
+    let read_from_device = || {
+        let counts = fs::read_to_string("/proc/thread-self/io").unwrap_or_default();
+        counts.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap_or(0_u64)
+    };
+    // The usual temporary folder may be in memory.
+    let (machine, folder) = (Machine::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
+    let node = Running::new(Options { directory: folder.path().into(), ..machine.options() });
+    node.pages(checkpoint([1], &vec![7; BYTES as usize], "record"));
+
+    let before = read_from_device();
+    for start in (0..BYTES).step_by(STEP as usize) {
+        let bytes = node.disk.read_anew(SHARD, segment(1), start..BYTES.min(start + STEP)).unwrap();
+        assert!(bytes.iter().all(|&byte| byte == 7));
+    }
+    let by_pass = read_from_device() - before;
+
+    // Some file systems have no device, or count no reads.
+    let file = files(&files(&folder.path().join("pages"))[0]).into_iter().find(|it| it.extension().is_some()).unwrap();
+    rustix::fs::fadvise(fs::File::open(&file).unwrap(), 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    let before = read_from_device();
+    assert_eq!(fs::read(file).unwrap().len() as u64, BYTES);
+    let uncached = read_from_device() - before;
+    assert!(by_pass >= uncached.min(BYTES), "the pass read {by_pass} bytes from the device, and not {uncached}");
+}

@@ -24,6 +24,8 @@ pub(crate) struct DataDirectory {
     pub(crate) segments: BTreeMap<SegmentId, Vec<u8>>,
     /// In each of these, the byte at this offset reads wrong.
     pub(crate) rotten_segments: BTreeMap<SegmentId, u64>,
+    /// Whether the system still has sound pages in their place.
+    pub(crate) is_cached: bool,
     /// Whether the device fails to read those bytes instead.
     pub(crate) is_rot_unreadable: bool,
 }
@@ -181,7 +183,9 @@ impl Reader for MemoryDisk {
     fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
         let directory = self.directory.borrow();
         let mut bytes = Sound(&directory).read_segment(shard, segment, range.clone())?;
-        if let Some(offset) = directory.rotten_segments.get(&segment).filter(|offset| range.contains(offset)) {
+        if let Some(offset) =
+            directory.rotten_segments.get(&segment).filter(|it| range.contains(it) && !directory.is_cached)
+        {
             if directory.is_rot_unreadable {
                 return Err(DiskError::Unreadable(Place::Segment(segment, range)));
             }
@@ -192,6 +196,11 @@ impl Reader for MemoryDisk {
 }
 
 impl Disk for MemoryDisk {
+    fn read_anew(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.directory.borrow_mut().is_cached = false;
+        self.read_segment(shard, segment, range)
+    }
+
     fn space(&self) -> Option<Space> {
         self.space.get()
     }

@@ -3,13 +3,14 @@
 //! A follower reads none of its segments, so rot could otherwise gather on one replica after another.
 //! The scrub asks for no wakeup: it takes its steps when a heartbeat has the replica polled anyway.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use loom_units::Moment;
+use loom_units::{LogIndex, Moment, ShardId};
 
 use crate::replica::Replica;
 use crate::store::read_checked;
-use crate::{DiskError, RecoveryStatus, SegmentId};
+use crate::{Disk, DiskError, LogEntry, Reader, RecoveryStatus, SegmentId};
 
 /// One step reads about this much, on the lane's own thread.
 const STEP_BYTES: usize = 32 << 10;
@@ -25,6 +26,19 @@ pub(in crate::replica) struct Scrub {
     /// The newest segment when this pass began. A pass that went on to later ones might never end.
     last: Option<SegmentId>,
     step_at: Moment,
+}
+
+/// A disk without the system's cache, which would hide the rot until a reboot.
+struct Device<'a>(&'a dyn Disk);
+
+impl Reader for Device<'_> {
+    fn read_entries(&self, shard: ShardId, indexes: Range<LogIndex>, most: usize) -> Result<Vec<LogEntry>, DiskError> {
+        self.0.read_entries(shard, indexes, most)
+    }
+
+    fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
+        self.0.read_anew(shard, segment, range)
+    }
 }
 
 impl Replica {
@@ -50,7 +64,7 @@ impl Replica {
         let unread = files.iter().filter(|file| (file.id, file.bytes) > scrub.next && Some(file.id) <= scrub.last);
         if let Some(file) = unread.min_by_key(|file| file.id) {
             let offset = if file.id == scrub.next.0 { scrub.next.1 } else { 0 };
-            match read_checked(&*self.host.disk, self.shard, file, offset, STEP_BYTES) {
+            match read_checked(&Device(&*self.host.disk), self.shard, file, offset, STEP_BYTES) {
                 Ok(blocks) => {
                     let seconds = blocks.len() as f64 / settings.scrub_bytes_per_second as f64;
                     scrub.next = (file.id, offset + blocks.len() as u64);
