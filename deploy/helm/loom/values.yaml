@@ -44,6 +44,9 @@ spread:
   machines: true
   # As many nodes in one zone as in another. Turn it off if the machines have no `topology.kubernetes.io/zone`.
   zones: true
+  # Before Kubernetes 1.35: whether something of yours, such as an admission webhook, copies that label from each machine to
+  # its pods. Without it the nodes learn no zone, and the chart refuses more than 2 x `tolerate` + 1 of them.
+  podsHaveZoneLabel: false
 
 # The address for clients. A load balancer must pass TCP through.
 service:

@@ -1,6 +1,10 @@
 {{- $needed := add (mul 2 .Values.founding.tolerate) 1 }}
 {{- if lt (int .Values.replicas) (int $needed) }}
 {{- fail (printf "a cluster that tolerates %d losses needs %d replicas" (int .Values.founding.tolerate) $needed) }}
+{{- end }}
+{{- $learnsZones := or .Values.spread.podsHaveZoneLabel (semverCompare ">=1.35.0-0" .Capabilities.KubeVersion.Version) }}
+{{- if and .Values.spread.zones (gt (int .Values.replicas) (int $needed)) (not $learnsZones) }}
+{{- fail (printf "before Kubernetes 1.35 the nodes learn no zone, so with over %d of them a zone's loss could lose data. Have something copy each machine's label topology.kubernetes.io/zone to its pods, and set spread.podsHaveZoneLabel. If no zone's loss needs to be survived, turn spread.zones off" (int $needed)) }}
 {{- end -}}
 apiVersion: apps/v1
 kind: StatefulSet
