@@ -16,7 +16,7 @@ pub(crate) struct NewArgs {
     folder: PathBuf,
     #[command(flatten)]
     source: vendor::Source,
-    /// Copy nothing of Loom into the project, and depend on this version of it in Cargo's registry
+    /// Copy nothing of Loom into the project, and depend on the checkout that --source names, where it lies
     #[arg(long)]
     no_vendor: bool,
 }
@@ -54,7 +54,7 @@ pub(crate) fn create(args: &NewArgs, screen: Screen) -> Result<()> {
 
 fn fill(args: &NewArgs, name: &str) -> Result<()> {
     let runtime = if args.no_vendor {
-        format!("version = \"{}\"", env!("CARGO_PKG_VERSION"))
+        vendor::dependency_in_place(&args.source)?
     } else {
         vendor::copy(&args.source, &args.folder)?;
         vendor::dependency()

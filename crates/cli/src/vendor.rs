@@ -34,6 +34,14 @@ pub(crate) struct Source {
     source: Option<PathBuf>,
 }
 
+impl Source {
+    fn folder(&self) -> Result<&Path> {
+        let source = self.source.as_deref().unwrap_or(Path::new(env!("CARGO_MANIFEST_DIR")));
+        ensure!(source.is_dir(), "Loom is not at {}: say where it is with --source", source.display());
+        Ok(source)
+    }
+}
+
 /// Replaces the copy of the project in the current folder.
 pub(crate) fn update(source: &Source, screen: Screen) -> Result<()> {
     ensure!(
@@ -50,10 +58,20 @@ pub(crate) fn dependency() -> String {
     format!("path = \"{FOLDER}/{RUNTIME}\"")
 }
 
+/// The same for a project without a copy. It is never a version, since a registry's package of that name would not be Loom.
+pub(crate) fn dependency_in_place(source: &Source) -> Result<String> {
+    let source = source.folder()?;
+    ensure!(source.join("Cargo.toml").exists(), "--no-vendor needs a checkout of Loom: say where one is with --source");
+    let workspace = describe(source)?;
+    let runtime = rows(&workspace["packages"]).iter().find(|package| package["name"] == RUNTIME);
+    let folder = runtime.and_then(|package| Path::new(package["manifest_path"].as_str()?).parent()?.to_str());
+    let folder = folder.with_context(|| format!("{} is no checkout of Loom", source.display()))?;
+    Ok(format!("path = {}", toml::Value::from(folder)))
+}
+
 /// Puts a copy of Loom into a project. An earlier copy is replaced only once the new one is complete.
 pub(crate) fn copy(source: &Source, project: &Path) -> Result<()> {
-    let source = source.source.as_deref().unwrap_or(Path::new(env!("CARGO_MANIFEST_DIR")));
-    ensure!(source.is_dir(), "Loom is not at {}: say where it is with --source", source.display());
+    let source = source.folder()?;
     let scratch = tempfile::tempdir_in(project)?;
     let fresh = scratch.path().join("fresh");
 
@@ -93,10 +111,7 @@ pub(crate) fn trim_lock_file(project: &Path) {
 
 /// Packages every crate that a checkout ships into `target/package`, and returns the checkout's top folder.
 fn package(checkout: &Path, target: &Path) -> Result<PathBuf> {
-    let mut describe = cargo(checkout);
-    describe.args(["metadata", "--no-deps", "--format-version=1"]);
-    let workspace: Value = serde_json::from_slice(&output_of(describe)?)?;
-
+    let workspace = describe(checkout)?;
     let mut package = cargo(checkout);
     package.args(["package", "--no-verify", "--allow-dirty", "--exclude-lockfile", "--target-dir"]).arg(target);
     for member in rows(&workspace["packages"]) {
@@ -106,6 +121,13 @@ fn package(checkout: &Path, target: &Path) -> Result<PathBuf> {
     }
     output_of(package)?;
     Ok(workspace["workspace_root"].as_str().context("Cargo named no workspace")?.into())
+}
+
+/// What Cargo says of a checkout's workspace.
+fn describe(checkout: &Path) -> Result<Value> {
+    let mut describe = cargo(checkout);
+    describe.args(["metadata", "--no-deps", "--format-version=1"]);
+    Ok(serde_json::from_slice(&output_of(describe)?)?)
 }
 
 fn cargo(folder: &Path) -> Command {

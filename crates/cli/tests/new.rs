@@ -118,17 +118,21 @@ fn a_copy_of_loom_is_replaced_whole_or_not_at_all() {
 }
 
 #[test]
-fn a_project_without_a_source_is_not_made_unless_it_asks_for_no_copy() {
+fn a_project_is_not_made_without_a_source_and_never_takes_loom_from_a_registry() {
     let parent = tempfile::tempdir().unwrap();
     let new = ["new", "chat", "--source", "nowhere"];
-    let output = loom().args(new).current_dir(&parent).output().unwrap();
-    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--source"), "{output:?}");
-    assert!(!parent.path().join("chat").exists());
+    for flags in [&[][..], &["--no-vendor"]] {
+        let output = loom().args(new).args(flags).current_dir(&parent).output().unwrap();
+        assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("--source"), "{output:?}");
+        assert!(!parent.path().join("chat").exists());
+    }
 
-    succeed(loom().args(new).arg("--no-vendor").current_dir(&parent));
+    succeed(loom().args(["new", "chat", "--no-vendor"]).current_dir(&parent));
     let manifest = std::fs::read_to_string(parent.path().join("chat/Cargo.toml")).unwrap();
     let manifest: toml::Table = manifest.parse().unwrap();
-    assert_eq!(manifest["dependencies"]["loom-runtime"]["version"].as_str(), Some(env!("CARGO_PKG_VERSION")));
+    let runtime = manifest["dependencies"]["loom-runtime"].as_table().unwrap();
+    let checkout = Path::new(env!("CARGO_MANIFEST_DIR")).with_file_name("runtime");
+    assert_eq!((runtime["path"].as_str(), runtime.get("version")), (checkout.to_str(), None));
     assert!(!parent.path().join("chat/vendor").exists());
 }
 
