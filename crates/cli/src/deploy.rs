@@ -27,11 +27,20 @@ const FAILURES_SHOWN: usize = 10;
 pub(crate) struct CheckBuildArgs {
     /// The application's new binary, or a .json file with what its `stored-schema` subcommand prints
     build: PathBuf,
+    /// All nodes will be stopped before any starts with it, so it need not be able to talk to them
+    #[arg(long)]
+    full_stop: bool,
+}
+
+/// What a build prints of itself, or a node's status says. Earlier releases of Loom name no version.
+#[derive(Deserialize, PartialEq)]
+struct Speaker {
+    peer_protocol: Option<u16>,
 }
 
 pub(crate) async fn check_build(args: CheckBuildArgs, cluster: &Connection, screen: Screen) -> Result<()> {
     let name = args.build.display();
-    let build = read_build(&args.build).with_context(|| format!("can't learn what {name} stores"))?;
+    let (build, speaker) = read_build(&args.build).with_context(|| format!("can't learn what {name} stores"))?;
     let remembered: Remembered = cluster.operator()?.get("stored-schema", &[]).await?;
     let (id, differences) = (build.id(), build.differences(&remembered.kinds));
     let is_running = remembered.running.values().any(|running| *running == id);
@@ -40,6 +49,12 @@ pub(crate) async fn check_build(args: CheckBuildArgs, cluster: &Connection, scre
             || build.ids(&remembered.kinds).iter().any(|id| remembered.running.values().any(|running| running == id)),
         "{name} can't take over the cluster's state, so its nodes would be refused:\n{}",
         explain(&differences)
+    );
+    ensure!(
+        args.full_stop || speaker.peer_protocol.is_some() && speaker == cluster.operator()?.get("status", &[]).await?,
+        "{name} fits the cluster's state, but is not known to speak its nodes' peer protocol, since it is built on another \
+         release of Loom. A node that was restarted with it would be cut off. Take a backup, stop all nodes, and start them all \
+         with it. To check a build for that, add --full-stop"
     );
     let notes = build.notes(&remembered.build, &remembered.kinds);
     screen.show(&json!({ "schema": id, "running": is_running, "differences": differences, "notes": notes }), |_| {
@@ -51,13 +66,15 @@ pub(crate) async fn check_build(args: CheckBuildArgs, cluster: &Connection, scre
     })
 }
 
-fn read_build(file: &std::path::Path) -> Result<Build> {
-    if file.extension().is_some_and(|extension| extension == "json") {
-        return Ok(serde_json::from_slice(&std::fs::read(file)?)?);
-    }
-    let output = Command::new(std::path::absolute(file)?).arg("stored-schema").output()?;
-    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
-    Ok(serde_json::from_slice(&output.stdout)?)
+fn read_build(file: &std::path::Path) -> Result<(Build, Speaker)> {
+    let printed = if file.extension().is_some_and(|extension| extension == "json") {
+        std::fs::read(file)?
+    } else {
+        let output = Command::new(std::path::absolute(file)?).arg("stored-schema").output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+        output.stdout
+    };
+    Ok((serde_json::from_slice(&printed)?, serde_json::from_slice(&printed)?))
 }
 
 #[derive(Args)]

@@ -38,4 +38,5 @@ pub use args::NodeArgs;
 pub use commands::container::{InitArgs, ProbeArgs};
 pub use commands::fork::ForkArgs;
 pub use loom_keys::{KeysArgs, TokenArgs};
+pub use peer_protocol::handshake::VERSION as PEER_PROTOCOL;
 pub use process::{Unfit, run};

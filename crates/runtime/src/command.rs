@@ -53,7 +53,9 @@ impl Command {
             Self::Node(args) => loom_node::run(*args, application),
             Self::Dev(args) => loom_local::dev(args),
             Self::StoredSchema => {
-                serde_json::to_writer_pretty(std::io::stdout(), &application.stored_schema()).map_err(Into::into)
+                let mut build = serde_json::json!(application.stored_schema());
+                build["peer_protocol"] = loom_node::PEER_PROTOCOL.into();
+                serde_json::to_writer_pretty(std::io::stdout(), &build).map_err(Into::into)
             }
             Self::Keys(args) => args.run(),
             Self::Token(args) => args.run(),

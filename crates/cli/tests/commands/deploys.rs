@@ -43,6 +43,23 @@ fn check(loom: &Shell, name: &str) -> Result<(), String> {
     if output.status.success() { Ok(()) } else { Err(String::from_utf8(output.stderr).unwrap()) }
 }
 
+pub(crate) fn a_build_that_can_not_talk_to_the_nodes_passes_only_for_a_full_stop() {
+    let (cluster, loom) = start("guild-first", 1);
+    let printed =
+        Command::new(std::env::current_exe().unwrap()).arg("stored-schema").envs(build("guild-first")).output();
+    let own: serde_json::Value = serde_json::from_slice(&printed.unwrap().stdout).unwrap();
+    let file = cluster.folder().join("build.json");
+    let check = format!("check-build {}", file.display());
+    std::fs::write(&file, own.to_string()).unwrap();
+    loom.says(&check, "can take over");
+    for version in [serde_json::json!(9999), serde_json::Value::Null] {
+        std::fs::write(&file, serde_json::json!({"kinds": own["kinds"], "peer_protocol": version}).to_string())
+            .unwrap();
+        loom.ends_with(1, &check, "stop all nodes");
+        loom.says(&format!("{check} --full-stop"), "can take over");
+    }
+}
+
 fn deploy(cluster: &mut LocalCluster, name: &str, nodes: std::ops::Range<usize>) {
     cluster.options_mut().environment = build(name);
     for node in nodes {

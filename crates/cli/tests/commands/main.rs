@@ -101,6 +101,7 @@ fn main() -> ExitCode {
         backups::a_directory_takes_only_what_is_new_and_gives_each_moment_back,
         backups::so_does_a_bucket_of_a_real_s3_server,
         dead_letters::they_are_kept_through_failures_and_a_restore_and_retried_once,
+        deploys::a_build_that_can_not_talk_to_the_nodes_passes_only_for_a_full_stop,
         deploys::a_bad_build_is_refused_and_one_that_declares_its_change_is_rolled_out,
         deploys::a_backup_carries_its_schema_and_a_failing_upgrade_is_shown,
         deploys::an_upgrade_of_all_misses_no_context_that_has_left_its_address_to_a_namesake,

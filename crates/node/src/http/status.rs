@@ -20,6 +20,7 @@ pub(super) fn complete(node: &Node, status: &mut Value) {
     if let (Some(advice), Some(keys)) = (status["advice"].as_array_mut(), &node.config.keys) {
         advice.extend(key_watch::advice(keys).into_iter().map(Value::from));
     }
+    status["peer_protocol"] = crate::PEER_PROTOCOL.into();
     status["unreachable"] = json!(unreachable);
     node.refusals.complete_status(status);
     node.config.cluster.complete_status(status);

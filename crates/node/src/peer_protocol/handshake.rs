@@ -19,10 +19,10 @@ use super::frame::{self, Frame, HEADER_BYTES};
 
 const MAGIC: [u8; 4] = *b"LOOM";
 /// The version of all that nodes say to each other. A release that raises it must still understand, and be understood
-/// by, the one before. Fields may be added at the end of a [`Hello`], since readers ignore what is left over.
+/// by, the one before. Fields may be added at the end of a hello, since readers ignore what is left over.
 ///
 /// There have been no even versions. Skipping one keeps out the version before it, whose packets this build can't read.
-pub(crate) const VERSION: u16 = 31;
+pub const VERSION: u16 = 31;
 const MAX_HELLO_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
