@@ -22,11 +22,7 @@ SHIM = Path(__file__).resolve().parents[3] / "repro/shims/clockshift.c"
 SHIFT_S = 1_735_689_600 - int(time.time())
 RETRY_WINDOW_S = 1_500_000_000
 REJECTED = 422
-CARD = {
-    "title": "Über",
-    "year": 1859,
-    "marks": ["Rare", {"Weight": 0.1}, {"Lent": {"days": -3}}],
-}
+CARD = {"title": "Über", "year": 1859, "marks": ["Rare", {"Weight": 0.1}, {"Lent": {"days": -3}}]}
 THINGS = {
     "labels": [7, "seven", {"shelf": 7}],
     "shapes": [{"shape": "Round", "radius": 2}, {"shape": "Flat"}],
@@ -44,10 +40,7 @@ class Cluster:
         host = f"127.88.{list(MAKERS).index(application)}.{size}"
         self.size, self.folder, self.host = size, folder, host
         self.calls: list[object] = []
-        subprocess.run(
-            ["cc", "-shared", "-fPIC", "-o", folder / "shift.so", SHIM, "-ldl"],
-            check=True,
-        )
+        subprocess.run(["cc", "-shared", "-fPIC", "-o", folder / "shift.so", SHIM, "-ldl"], check=True)
         (folder / "shift").write_bytes(struct.pack("q", SHIFT_S))
         self.variables = os.environ | {
             "LD_PRELOAD": folder / "shift.so",
@@ -74,9 +67,7 @@ class Cluster:
             ]
             command += ["--insecure", f"--retry-window={retry_window_s}", "--log=warn"]
             guard = {"LOOM_WITNESS_DIR": self.folder / f"guard{node}"}
-            self.processes.append(
-                subprocess.Popen(command, env=self.variables | guard | variables)
-            )
+            self.processes.append(subprocess.Popen(command, env=self.variables | guard | variables))
 
     def kill(self) -> None:
         for process in self.processes:
@@ -88,8 +79,7 @@ class Cluster:
         for _ in range(100):
             try:
                 with urllib.request.urlopen(
-                    f"http://{self.host}:7700{path}",
-                    json.dumps(body).encode() if body else None,
+                    f"http://{self.host}:7700{path}", json.dumps(body).encode() if body else None
                 ) as answer:
                     return json.load(answer)
             except OSError as error:
@@ -102,14 +92,7 @@ class Cluster:
     def call(self, to: str, event: str, /, **args: object) -> None:
         """Each call has a client of its own, which never acknowledges."""
         at = int((time.time() + SHIFT_S) * 1000)
-        call = {
-            "client": f"c{len(self.calls)}",
-            "seq": 1,
-            "at": at,
-            "to": to,
-            "event": event,
-            "args": args,
-        }
+        call = {"client": f"c{len(self.calls)}", "seq": 1, "at": at, "to": to, "event": event, "args": args}
         self.calls.append({"call": call, "reply": self.ask("/v1/call", call)})
 
     def write(self, label: str, first: int) -> None:
@@ -124,19 +107,13 @@ class Cluster:
         self.ask("/v1/move", {"context": context, "node": node})
 
     def loom(self, *arguments: str | Path) -> None:
-        subprocess.run(
-            [LOOM, f"--address={self.host}:7700", *arguments],
-            env=self.variables,
-            check=True,
-        )
+        subprocess.run([LOOM, f"--address={self.host}:7700", *arguments], env=self.variables, check=True)
 
     def back_up(self, name: str, *flags: str) -> None:
         self.loom("backup", "--force", OUT / f"{name}.backup", *flags)
 
     def pack(self, name: str) -> None:
-        (self.folder / "data/answers.json").write_text(
-            json.dumps({"calls": self.calls})
-        )
+        (self.folder / "data/answers.json").write_text(json.dumps({"calls": self.calls}))
         pack: Command = [
             "tar",
             "--sparse",
@@ -151,9 +128,7 @@ class Cluster:
         subprocess.run(pack, check=True)
 
     def manifests(self) -> dict[Path, bytes]:
-        return {
-            path: path.read_bytes() for path in self.folder.glob("data/**/manifest")
-        }
+        return {path: path.read_bytes() for path in self.folder.glob("data/**/manifest")}
 
 
 def make(size: int, name: str) -> None:
@@ -175,21 +150,15 @@ def make(size: int, name: str) -> None:
             cluster.write("checkpointed", 1)
             time.sleep(75)  # A shard makes a checkpoint after a minute.
             manifests = cluster.manifests()
-            assert manifests and any(cluster.folder.glob("data/**/*.seg")), (
-                "there was no checkpoint"
-            )
+            assert manifests and any(cluster.folder.glob("data/**/*.seg")), "there was no checkpoint"
             cluster.write("logged", 5)
             time.sleep(1)
             if size > 1:
                 cluster.back_up("archive")
-            assert len(cluster.ask("/v1/rules")["rules"]) == 2, (
-                "the rules were not kept"
-            )
+            assert len(cluster.ask("/v1/rules")["rules"]) == 2, "the rules were not kept"
         finally:
             cluster.kill()
-        assert cluster.manifests() == manifests, (
-            "a checkpoint has covered what should be in the log alone"
-        )
+        assert cluster.manifests() == manifests, "a checkpoint has covered what should be in the log alone"
         cluster.pack(name)
 
 
@@ -244,17 +213,9 @@ def make_cellar() -> None:
             cluster.ask("/v1/init", {"tolerate": 0})
             for rack in "a", "b":
                 cluster.call("/", "build", rack=rack)
-            cluster.call(
-                "/rack:a",
-                "stock",
-                sign={"text": "Über", "year": 1859},
-                cask="oak",
-                neighbour="/rack:b",
-            )
+            cluster.call("/rack:a", "stock", sign={"text": "Über", "year": 1859}, cask="oak", neighbour="/rack:b")
             for number in range(1, 5):
-                cluster.call(
-                    "/rack:a", "taste", vintage=f"vintage {number}", number=number
-                )
+                cluster.call("/rack:a", "taste", vintage=f"vintage {number}", number=number)
             time.sleep(1)
             cluster.back_up("cellar")
         finally:
@@ -273,22 +234,12 @@ def make_harbor() -> None:
             cluster.call("/dock:east", "launch", ship="ark")
             backup = Path(folder) / "east.backup"
             loom: Command = [LOOM, f"--address={cluster.host}:7700"]
-            subprocess.run(
-                [*loom, "backup", backup, "--context=/dock:east"],
-                env=cluster.variables,
-                check=True,
-            )
+            subprocess.run([*loom, "backup", backup, "--context=/dock:east"], env=cluster.variables, check=True)
             cluster.call("/", "demolish", dock="east")
-            subprocess.run(
-                [*loom, "restore", backup], env=cluster.variables, check=True
-            )
+            subprocess.run([*loom, "restore", backup], env=cluster.variables, check=True)
             time.sleep(1)
             cluster.call("/", "loom.find", kind="ship", name="ark")
-            subprocess.run(
-                [*loom, "backup", OUT / "restored-subtree.backup"],
-                env=cluster.variables,
-                check=True,
-            )
+            subprocess.run([*loom, "backup", OUT / "restored-subtree.backup"], env=cluster.variables, check=True)
         finally:
             cluster.kill()
         cluster.pack("restored-subtree")
@@ -307,11 +258,7 @@ def spend_evening(cluster: Cluster, label: str, coins: int) -> None:
     cluster.call(ada, "plan")
     time.sleep(1)
     for name in "ada", "bob":
-        cluster.call(
-            "/",
-            "usher",
-            **{"patron": f"{name}-{label}", "from": "/hall:a", "to": "/hall:b"},
-        )
+        cluster.call("/", "usher", **{"patron": f"{name}-{label}", "from": "/hall:a", "to": "/hall:b"})
     cluster.call("/hall:a", "sell", buyer=label, coins=coins)
     cluster.call("/", "chalk", drink="ale", coins=coins, publish=True)
     cluster.call("/hall:a", "loom.attend", alone=label == "checkpointed")
@@ -322,13 +269,7 @@ def spend_evening(cluster: Cluster, label: str, coins: int) -> None:
 def make_tavern() -> None:
     with tempfile.TemporaryDirectory() as folder:
         cluster = Cluster(5, Path(folder), "tavern")
-        add_to_series: Command = [
-            LOOM,
-            f"--address={cluster.host}:7700",
-            "backup",
-            "--to",
-            OUT / "tavern-backups",
-        ]
+        add_to_series: Command = [LOOM, f"--address={cluster.host}:7700", "backup", "--to", OUT / "tavern-backups"]
         try:
             cluster.start(LOOM_TEST_ARCHIVE_CLOSED="1")
             time.sleep(3)
@@ -340,15 +281,9 @@ def make_tavern() -> None:
             cluster.call("/", "brew", drink="mead", hops=1, publish=False)
             cluster.call("/hall:a", "loom.attend", alone=False)
             spend_evening(cluster, "checkpointed", 3)
-            read = {
-                "to": "/loom.feed:sales",
-                "event": "loom.feed.read",
-                "args": {"consumer": "books"},
-            }
+            read = {"to": "/loom.feed:sales", "event": "loom.feed.read", "args": {"consumer": "books"}}
             cursor = cluster.ask("/v1/call", read)["ok"]["cursor"]
-            cluster.call(
-                "/loom.feed:sales", "loom.feed.ack", consumer="books", cursor=cursor
-            )
+            cluster.call("/loom.feed:sales", "loom.feed.ack", consumer="books", cursor=cursor)
             subprocess.run(add_to_series, env=cluster.variables, check=True)
             time.sleep(75)  # A shard makes a checkpoint after a minute.
             assert any(cluster.folder.glob("data/**/*.seg")), "there was no checkpoint"
@@ -361,7 +296,7 @@ def make_tavern() -> None:
 
 
 def undo_a_strike(cluster: Cluster, label: str) -> None:
-    """A town is restored in place to just before its timer, which so fires twice. One of its coins is let across again."""
+    """A town is restored in place to just before its timer, which so fires twice. One coin is let across again."""
     town, far = f"/town:{label}", f"/town:port/purse:{label}"
     cluster.call("/", "found", town=label)
     cluster.call(town, "open", purse="near")
@@ -370,18 +305,14 @@ def undo_a_strike(cluster: Cluster, label: str) -> None:
     cluster.back_up(f"treasury-{label}-town", f"--context={town}")
     time.sleep(8)
     cluster.call(town, "pay", purse="/town:port/purse:nobody", coin=f"undone {label}")
-    cluster.call(
-        "/town:port", "pay", purse="/town:nowhere/purse:nobody", coin=f"stray {label}"
-    )
+    cluster.call("/town:port", "pay", purse="/town:nowhere/purse:nobody", coin=f"stray {label}")
     time.sleep(1)
     cluster.call("/", "raze", town=label)
     cluster.loom("restore", "--in-place", OUT / f"treasury-{label}-town.backup")
     time.sleep(8)
     cluster.call(far, "fit_latch")
     letters = cluster.ask(f"/v1/dead-letters?context={town}")["dead_letters"]
-    [letter] = (
-        letter for letter in letters if letter["args"].get("coin") == "let across"
-    )
+    [letter] = (letter for letter in letters if letter["args"].get("coin") == "let across")
     cluster.loom("dead-letters", "retry", "--even-if-applied", letter["id"])
 
     cluster.loom("ban", f"banned-{label}")
@@ -405,22 +336,15 @@ def make_treasury() -> None:
                 cluster.ask("/v1/rules", {"target": "town", "place": place})
             for event in "open", "close":
                 cluster.call("/town:port", event, purse="reused")
-            while not any(
-                b"first incarnation" in log.read_bytes()
-                for log in cluster.folder.glob("data/n1/log/*")
-            ):
-                cluster.call(
-                    "/town:port", "open", purse="busy"
-                )  # An idle shard's clock stands still.
+            while not any(b"first incarnation" in log.read_bytes() for log in cluster.folder.glob("data/n1/log/*")):
+                cluster.call("/town:port", "open", purse="busy")  # An idle shard's clock stands still.
                 time.sleep(2)
             cluster.call("/town:port", "open", purse="reused")
             cluster.kill()
             cluster.calls.clear()
 
             cluster.start(LOOM_TEST_ARCHIVE_CLOSED="1")
-            cluster.call(
-                "/town:port", "pay", purse="/town:port/purse:reused", coin="first"
-            )
+            cluster.call("/town:port", "pay", purse="/town:port/purse:reused", coin="first")
             undo_a_strike(cluster, "checkpointed")
             time.sleep(75)  # A shard makes a checkpoint after a minute.
             assert any(cluster.folder.glob("data/**/*.seg")), "there was no checkpoint"
