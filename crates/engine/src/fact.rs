@@ -29,16 +29,19 @@ pub struct FactChunk {
     pub id: Stamp,
     /// How many records it stands for.
     pub count: u64,
-    /// Each record behind its stamp. It is empty if the shard had no room to keep them.
+    /// Each record behind its stamp. It lacks those that were dropped, as their feed allows.
     #[serde(with = "serde_bytes")]
     pub(crate) records: Vec<u8>,
 }
 
 impl FactChunk {
+    /// An empty `record` stands for one that was dropped.
     pub(crate) fn push(&mut self, stamp: Stamp, record: &[u8]) {
         self.count += 1;
-        self.records.extend_from_slice(&encode(&stamp));
-        self.records.extend_from_slice(record);
+        if !record.is_empty() {
+            self.records.extend_from_slice(&encode(&stamp));
+            self.records.extend_from_slice(record);
+        }
     }
 
     /// Its records, each with the stamp of its event.

@@ -52,6 +52,9 @@ pub const MIN_TASKS: u64 = 4;
 pub const INSPECTED_BYTES: usize = 4 << 20;
 /// The bytes of one record of a feed.
 pub const FACT_BYTES: usize = 1 << 20;
+/// The bytes of the records that one shard has on their way to one feed. From here on an event that would record there is not
+/// rejected, but waits: a call gets `unavailable`, and any other event is postponed.
+pub const SPOOLED_FACT_BYTES: usize = 128 << 20;
 /// The bytes of a task's input, and of its result. A task with a longer result is parked.
 pub const TASK_BYTES: usize = 1 << 20;
 /// The bytes of the tasks that one event parks by deleting their contexts. They don't count as [`EVENT_BYTES`], so that a

@@ -29,6 +29,9 @@ pub trait Fact: Data {
     const KEEP: Duration = Duration::from_secs(3 * 24 * 3600);
     /// How much the feed keeps at most. Beyond that, its oldest records go early.
     const KEEP_BYTES: u64 = 256 << 20;
+    /// Whether a shard that has no room for more records only counts them, as suits telemetry. Otherwise their events wait until the
+    /// feed has taken some. Consumers are told how many they have missed.
+    const MAY_BE_DROPPED: bool = false;
 }
 
 pub(crate) fn keeping<T: Fact>() -> Keeping {

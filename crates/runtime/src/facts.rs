@@ -41,11 +41,12 @@ pub struct Feed<T> {
 }
 
 impl<T: Fact> Feed<T> {
-    /// Records `fact`, if the event commits. The event never waits for the feed or its consumers.
+    /// Records `fact`, if the event commits. The event never waits for consumers. It waits for the feed only while its shard has
+    /// 128 MiB of records on their way there, and not even then if they [may be dropped](Fact::MAY_BE_DROPPED).
     #[inline]
     pub fn push(&self, fact: T) {
         assert_writable::<T>(&fact);
-        with_fact(&self.scope, &fact, |bytes| self.scope.record(T::FEED, bytes));
+        with_fact(&self.scope, &fact, |bytes| self.scope.record(T::FEED, bytes, T::MAY_BE_DROPPED));
     }
 }
 

@@ -25,6 +25,7 @@ mod build {
 
     impl loom::Fact for Film {
         const FEED: &str = "films";
+        const MAY_BE_DROPPED: bool = true;
     }
 
     #[loom::context]
@@ -93,6 +94,20 @@ fn a_feed_that_is_out_of_reach_takes_no_room_from_another() -> Verdict {
     }
     walk(&mut town, 100)?;
     assert_eq!(read(&mut town, &mut cursor)?, (100, 0));
+
+    // Films may be dropped, so their events have not waited, and those beyond the shard's room are counted.
+    town.cluster.stop_holding();
+    town.run_for(ms(20_000))?;
+    let (mut cursor, mut kept, mut missed) = (Value::Null, 0, 0);
+    while kept + missed < 141 {
+        let mut batch =
+            ask(&mut town, ("/loom.feed:films", "loom.feed.read", json!({"consumer": "ada", "cursor": cursor})))?;
+        assert_ne!(batch["cursor"], cursor);
+        cursor = batch["cursor"].take();
+        kept += batch["records"].as_array().unwrap().len() as u64;
+        missed += batch["missed"].as_u64().unwrap();
+    }
+    assert_eq!((kept, missed), (136, 5));
     Ok(())
 }
 
