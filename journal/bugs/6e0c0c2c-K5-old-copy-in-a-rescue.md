@@ -15,3 +15,5 @@ Another exit code for a proof that needs a disk which is behind (`assumed_latest
 **Tests.** That check, which is expected to fail. `forks::one_of_snapshots_from_different_moments_says_so_and_so_does_their_rescue` has the part that is fixed.
 
 **Cost.** None of its own.
+
+**Since.** [A later decision](../decisions/a-restore-assumes-the-worst.md) has made it a stated limit, and the check a passing test of that.

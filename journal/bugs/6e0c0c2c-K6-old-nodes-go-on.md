@@ -25,3 +25,5 @@ An earlier fix caught one slip: a restore with an old node in `--address` goes t
 **Tests.** That check, which used to demand that the restore succeed and the old nodes stop. It now demands that only one cluster confirms events, after a rescue too. `founding::a_restore_founds_nothing_until_the_old_nodes_are_stopped` and `a_node_confirms_its_cluster_from_the_first_moment_and_names_it_to_nobody`. `rescue_known_old_nodes_out_of_reach` shows the rest, and is expected to fail.
 
 **Cost.** Scripts that make copies need the flag. Both commands wait up to 6 s for each 256 addresses that drop packets.
+
+**Since.** [A later decision](../decisions/a-restore-assumes-the-worst.md) asks the operator where there is no address to ask, and states the rest as a limit.

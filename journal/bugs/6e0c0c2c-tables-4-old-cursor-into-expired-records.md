@@ -13,3 +13,5 @@
 **Tests.** `restore_old_cursor_is_believed`, expected to fail.
 
 **Cost.** None.
+
+**Since.** [A later decision](../decisions/a-restore-assumes-the-worst.md) has fixed it after all, by telling such a consumer of too many.

@@ -26,7 +26,7 @@ The marks were first given case by case, and testers found tasks, upgrades, fact
 - **All that is pending gets a mark.** Every restored cell passes `Run::marked`, and a due upgrade gets a cell of its own.
 - **A marked run marks all that it leaves pending,** Loom's own follow-ups too, and what would cross the border waits for `--even-if-applied`.
 
-Outside a restore in place, a chain of timers keeps its mark for an hour at most. Without that bound, a ticking timer in a year-old backup would park its tasks for a year.
+Outside a restore in place, a chain of timers at first kept its mark for an hour at most, so that a ticking timer in a year-old backup would not park its tasks for a year. [That bound has gone](a-restore-assumes-the-worst.md).
 
 ## What can't be done
 Clients' events since the backup are on no disk, so what they paid across the border can't be listed or undone. The manual says so.

@@ -7,9 +7,6 @@
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
-/// A timer that sets itself again for ever must not park a world's tasks for as long as its backup was old.
-const LONGEST_IN_WORLD_MS: u64 = 3_600_000;
-
 /// Why repeated work waits at [`HELD_BYTES`](crate::limits::HELD_BYTES).
 pub(crate) const TOO_MUCH_HELD: &str = "its address has reached HELD_BYTES since a restore";
 
@@ -25,8 +22,7 @@ pub struct Replay {
 impl Replay {
     /// That of work which was due at `due_ms`, unless the history had ended by then.
     pub(crate) fn new(root: &Path, due_ms: u64, ended_ms: u64) -> Option<Box<Self>> {
-        let longest_ms = if root.is_root() { LONGEST_IN_WORLD_MS } else { u64::MAX };
-        Some(Box::new(Self { root: root.clone(), left_ms: ended_ms.checked_sub(due_ms)?.min(longest_ms) }))
+        Some(Box::new(Self { root: root.clone(), left_ms: ended_ms.checked_sub(due_ms)? }))
     }
 
     /// That of work which is due so much later.

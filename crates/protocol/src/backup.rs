@@ -4,7 +4,7 @@
 //! [`CHECK`]s the cluster and [`VET`]s every part before it changes anything. It then [`IMPORT`]s every part, has each
 //! owner [`ADOPT`] the subtree, and only then [`WAKE`]s the timers and follow-ups, so that none runs in half a world.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
@@ -36,6 +36,10 @@ pub const SUPERSEDE: &str = "loom.restore.supersede";
 pub const CLAIM: &str = "loom.restore.claim";
 /// Sent to `/`, gives the [`Source`]s of all subtrees.
 pub const SOURCES: &str = "loom.restore.sources";
+/// Sent to `/`, gives the cluster's [`Lineage`], which need not name the cluster itself.
+pub const LINEAGE: &str = "loom.restore.lineage";
+/// Sent to `/` with a backup's [`Lineage`], adds that to the cluster's.
+pub const INHERIT: &str = "loom.restore.inherit";
 /// Gives the version of its target's state as it is stored, or 0 if there is no such context.
 pub const VERSION: &str = "loom.restore.version";
 /// Sent to `/`, gives whether an event there has published shared tables. The upgrade of an empty root does not count.
@@ -238,6 +242,9 @@ pub struct Source {
     pub stamp: Stamp,
 }
 
+/// The ids of the root shards of all clusters in which any of some contexts may have lived. Nothing if those are not all known.
+pub type Lineage = Option<BTreeSet<String>>;
+
 /// Asks for a subtree's [`Source`] to be noted, in place of any earlier one.
 ///
 /// ```
@@ -259,7 +266,7 @@ pub struct Claim {
 /// use loom_protocol::backup::{Import, Opened, Part, Restore};
 ///
 /// fn import_of(parts: Vec<Part>, opened: &Opened, restore: Restore) -> Import {
-///     Import { stamp: opened.stamp, at: opened.at, parts, restore }
+///     Import { stamp: opened.stamp, at: opened.at, stopped_at: None, parts, restore }
 /// }
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -269,6 +276,9 @@ pub struct Import {
     /// When the backup was taken, in Unix ms.
     #[serde(default)]
     pub at: Option<u64>,
+    /// The time from which nothing that the backup holds has run anywhere, if the operator knows one. Otherwise it may have run until now.
+    #[serde(default)]
+    pub stopped_at: Option<u64>,
     /// What to store.
     pub parts: Vec<Part>,
     /// The same for all parts of a restore.

@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+from datetime import UTC, datetime
 from unittest import mock
 
 from checks.backup_common import offline
@@ -12,18 +13,25 @@ from lab import check, is_ok, outcome, poll, require
 
 @check
 def rescue_known_old_copy_passes_for_the_latest(control):
-    """K5. A lone node's disk is copied, and the node confirms one more event. A rescue of the copy, on another machine,
-    must not be whole. In the control the rescue also gets the latest disk, with a lost log."""
-    with Game() as game:
-        town, copy = game.town("east", "a"), game.folder / "copy"
+    """K5, a limit in docs/guarantees.md. A lone node's disk is copied between two events. A rescue of the copy must say
+    what it rests on, and be whole as of that copy. In the control the rescue also gets the latest disk, with a lost
+    log, and must not be whole."""
+    with Game() as game, Game(founded=False) as new:
+        town, copy, file = game.town("east", "a"), game.folder / "copy", game.folder / "world"
+        game.do(town, "donate")
         game.stop_all()
         shutil.copytree(game.data(0), copy)
         game.start_all()
         game.do(town, "donate")
         game.stop_all()
         shutil.rmtree(game.data(0) / "log")
-        code, _ = offline("rescue", game.folder / "world", copy, *[game.data(0)] * control)
-    return code == 4, f"the rescue ended with {code}"
+        code, said = offline("rescue", file, copy, *[game.data(0)] * control)
+        if control:
+            return code == 4, f"the rescue ended with {code}"
+        new.must("restore", file, "--tolerate", "0")
+        balance = new.do(town, "balance")
+    is_as_stated = code == 0 and "unless a directory is an old copy" in said and balance == 1
+    return is_as_stated, f"the rescue ended with {code}, and has {balance} of the copy's 1 coin"
 
 
 def both_confirm(stops, rescues=False, flags=()):
@@ -44,8 +52,9 @@ def both_confirm(stops, rescues=False, flags=()):
         if stops:
             old.stop_all()
         code, said = offline("rescue", file, old.folder / "copy") if rescues else (0, "")
-        restored, said = (False, said) if code else new.restore(file)
-        require(restored or (not stops and "has not been stopped" in said), said)
+        vouches = ["--stopped-at", datetime.now(UTC).isoformat()] if stops and flags else []
+        restored, said = (False, said) if code else new.restore(file, *vouches)
+        require(restored or (not stops and ("can't be asked" if flags else "has not been stopped") in said), said)
         return all(is_ok(it.call(town, "donate", limit=3)) for it in (new, old))
 
 
@@ -59,7 +68,8 @@ def rescue_known_old_nodes_go_on(control):
 
 @check
 def rescue_known_old_nodes_out_of_reach(control):
-    """K6. The same with a backup, where the command has no way to reach the old nodes."""
+    """K6. The same with a backup, where the command has no way to reach the old nodes. In the control the operator
+    says when they were stopped."""
     both = both_confirm(control, flags=["--public-address", "none"])
     return not both, f"whether both clusters confirmed events: {both}"
 

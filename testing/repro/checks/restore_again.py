@@ -126,5 +126,6 @@ def restore_backup_beside_a_paused_root(control):
         time.sleep(1)
         if not control:
             cluster.processes[root].send_signal(signal.SIGSTOP)
-        code, said = cluster.command("backup", cluster.folder / "region", "--context", "/region:eu", nodes=[1 - root])
+        flags = ["--context", "/region:eu", "--without-latest-bans"]
+        code, said = cluster.command("backup", cluster.folder / "region", *flags, nodes=[1 - root])
     return code == 0, f"the command said: {' '.join(said.split())[:150]}"

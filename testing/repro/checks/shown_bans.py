@@ -1,4 +1,4 @@
-"""Known issues of bans that a part of the cluster has not heard of. Each check fails while its bug is open."""
+"""Known issues of bans that a part of the cluster has not heard of."""
 
 import contextlib
 from collections.abc import Iterator
@@ -38,7 +38,7 @@ def shown_subtree_backup_lacks_a_ban(control: bool) -> tuple[bool, str]:
         file = world.folder / "region"
         is_taken, said = world.loom("backup", file, "--context", "/region:east", nodes=[FAR])
         if not is_taken:
-            require(not control, said)
+            require(not control and "--without-latest-bans" in said, said)
             return True, f"the backup failed: {said}"
         new.must("restore", file, "--context", "/region:east", "--yes")
         bans = new.listed("bans")

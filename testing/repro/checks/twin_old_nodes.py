@@ -34,15 +34,17 @@ def twin_paused_old_node_behind_a_url(control):
 
 @check
 def twin_old_node_has_a_new_address(control):
-    """The old node restarts at another client address after the backup, as a rescheduled pod does. The restore must be
-    refused. In the control it keeps its address."""
+    """The old node restarts at another client address after the backup, as a rescheduled pod does. That is a limit in
+    docs/guarantees.md: the restore goes ahead, and each cluster has only its own later events. In the control the node
+    keeps its address, and the restore must be refused."""
     with Game() as old, Game(founded=False) as new:
         town = old.town("east", "a")
         old.must("backup", old.folder / "world")
         old.first_port += 0 if control else 10
         old.restart(0, old.build)
         both = both_confirm(old, new, town)
-    return not both, f"whether both clusters confirmed events: {both}"
+        balances = [it.do(town, "balance") for it in (old, new) if both]
+    return balances == ([] if control else [1, 1]), f"whether both confirmed events: {both}; their coins: {balances}"
 
 
 @check

@@ -26,6 +26,8 @@ pub(super) struct Disks {
     pub(super) remembered: loom_cluster::Directory,
     /// Where to ask whether its nodes still run. Those of an earlier release would not say.
     pub(super) addresses: Vec<String>,
+    /// Whether it has nodes besides those.
+    pub(super) has_other_nodes: bool,
     /// They keep nodes from starting meanwhile.
     _locked: Vec<(usize, StoppedDirectory)>,
 }
@@ -94,9 +96,9 @@ impl Disks {
         }
         let would_say =
             opened.iter().any(|(place, _)| StoppedDirectory::format(&paths[*place]).is_none_or(|it| it >= 9));
-        let addresses =
+        let (addresses, has_other_nodes) =
             old_nodes::addresses(remembered.nodes().filter(|_| would_say).map(|(_, it)| &it.client_address));
-        Ok(Self { cluster, directories, shards, remembered, addresses, _locked: opened })
+        Ok(Self { cluster, directories, shards, remembered, addresses, has_other_nodes, _locked: opened })
     }
 
     /// The cluster's id, unless no directory has that.

@@ -14,7 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use crc32fast::Hasher;
-use loom_protocol::backup::{DIRECTORY_KIND, Extent, Part, Source};
+use loom_protocol::backup::{DIRECTORY_KIND, Extent, Lineage, Part};
 use loom_protocol::operator::Ban;
 use loom_protocol::schema::{Kind, SchemaId};
 use loom_protocol::{Encoding, Path, Payload, Stamp};
@@ -48,12 +48,15 @@ pub(super) struct Header {
     /// The client addresses of that cluster's nodes, if it is of the whole world.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) nodes: Vec<String>,
-    /// Whether its contexts are known to have had shared tables to read.
+    /// Whether that cluster had nodes besides those.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) has_tables: bool,
-    /// The backups from which any of its contexts had been restored, as far as they are known.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub(super) sources: Vec<Source>,
+    pub(super) has_other_nodes: bool,
+    /// Whether its contexts had shared tables to read, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) has_tables: Option<bool>,
+    /// That of its cluster, which is among them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) lineage: Lineage,
     /// See [`Extent::without`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) without: Vec<String>,
@@ -299,8 +302,9 @@ mod tests {
     fn file(chunks: &[&str]) -> Vec<u8> {
         let header = Header {
             nodes: Vec::new(),
-            has_tables: false,
-            sources: Vec::new(),
+            has_other_nodes: false,
+            has_tables: None,
+            lineage: None,
             root_shard: None,
             root: Path::root(),
             stamp: Stamp::default(),

@@ -1,6 +1,6 @@
 //! Reads what a backup takes from the root shard's nodes: the stored schemas, and the bans.
 //!
-//! A subtree's backup must not depend on those. If they are away, it asks the nodes of its own shards.
+//! If they are away, a subtree's backup asks the nodes of its own shards, provided that the operator can do without the latest bans.
 
 use anyhow::{Context, Result};
 use loom_client::{Error, Operator, Path};
@@ -13,18 +13,25 @@ use serde_json::json;
 
 pub(super) struct Keepers<'a> {
     operator: &'a Operator,
+    is_of_subtree: bool,
     are_needed: bool,
     are_away: bool,
 }
 
 impl<'a> Keepers<'a> {
-    pub(super) fn new(operator: &'a Operator, root: &Path) -> Self {
-        Self { operator, are_needed: root.is_root(), are_away: false }
+    pub(super) fn new(operator: &'a Operator, root: &Path, are_needed: bool) -> Self {
+        Self { operator, is_of_subtree: !root.is_root(), are_needed, are_away: false }
     }
 
     /// None if the keepers are away.
     pub(super) async fn kinds(&mut self) -> Result<Vec<Kind>> {
-        Ok(self.ask::<Remembered>("stored-schema").await?.map(|remembered| remembered.kinds).unwrap_or_default())
+        match self.ask::<Remembered>("stored-schema").await {
+            Err(error) if self.is_of_subtree && is_absence(&error) => Err(error).context(
+                "only the root shard knows the latest bans, and it is out of reach; to back up the subtree without those, add \
+                 --without-latest-bans",
+            ),
+            answer => Ok(answer?.map(|remembered| remembered.kinds).unwrap_or_default()),
+        }
     }
 
     /// They cover every build that wrote before the cut.
@@ -57,7 +64,7 @@ impl<'a> Keepers<'a> {
             return Ok(None);
         }
         match self.operator.get(endpoint, &[]).await {
-            Err(error) if !self.are_needed && error.code().is_none_or(|code| code == "unavailable") => {
+            Err(error) if !self.are_needed && is_absence(&error) => {
                 eprintln!(
                     "warning: the root shard is out of reach, so the backup has the bans that the subtree's nodes know"
                 );
@@ -67,4 +74,8 @@ impl<'a> Keepers<'a> {
             answer => answer.map(Some),
         }
     }
+}
+
+fn is_absence(error: &Error) -> bool {
+    error.code().is_none_or(|code| code == "unavailable")
 }

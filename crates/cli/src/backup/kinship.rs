@@ -6,7 +6,7 @@ use loom_protocol::Stamp;
 use serde::Deserialize;
 
 use super::file::Header;
-use super::{mixing, old_nodes};
+use super::old_nodes;
 
 /// All of it is empty in a node that is in no cluster.
 #[derive(Default, Deserialize)]
@@ -34,7 +34,7 @@ impl Kinship {
         Ok(operator.get("status", &[]).await?)
     }
 
-    pub(super) fn addresses(&self) -> Vec<String> {
+    pub(super) fn addresses(&self) -> (Vec<String>, bool) {
         old_nodes::addresses(self.nodes.iter().map(|node| &node.address))
     }
 
@@ -49,10 +49,9 @@ impl Kinship {
         if header.cluster.is_some() { header.cluster == self.cluster } else { self.has_shard_of(header.stamp) }
     }
 
-    /// Whether the subtree went from here to the cluster that has backed it up.
-    pub(super) fn is_origin_of(&self, header: &Header) -> bool {
-        let mut sources = header.sources.iter().filter(|source| mixing::overlaps(source, &header.root));
-        sources.any(|it| (it.cluster.is_some() && it.cluster == self.cluster) || self.has_shard_of(it.stamp))
+    /// Whether contexts have gone from here to the backup's cluster, by whatever way, if the file tells.
+    pub(super) fn is_ancestor_of(&self, header: &Header) -> Option<bool> {
+        Some(header.lineage.as_ref()?.contains(self.root_shard.as_ref()?))
     }
 
     fn has_shard_of(&self, stamp: Stamp) -> bool {

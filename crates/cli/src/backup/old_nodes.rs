@@ -12,6 +12,8 @@ use reqwest::redirect::Policy;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+use super::file::Header;
+
 /// So many of the longest fill a quarter of a backup's header.
 const MAX_ADDRESSES: usize = 1024;
 const ASKED_AT_ONCE: usize = 256;
@@ -19,9 +21,21 @@ const NAMED_AT_MOST: usize = 5;
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
 const ANSWER_WITHIN: Duration = Duration::from_secs(10);
 
-/// Those of the nodes' client addresses that are worth asking.
-pub(super) fn addresses<'a>(all: impl Iterator<Item = &'a String>) -> Vec<String> {
-    BTreeSet::from_iter(all.filter(|address| !address.is_empty())).into_iter().take(MAX_ADDRESSES).cloned().collect()
+/// Those of the nodes' client addresses that are worth asking, and whether any node is left out.
+pub(super) fn addresses<'a>(all: impl Iterator<Item = &'a String>) -> (Vec<String>, bool) {
+    let all = BTreeSet::from_iter(all);
+    let asked = Vec::from_iter(all.iter().copied().filter(|it| !it.is_empty()).take(MAX_ADDRESSES).cloned());
+    let has_others = asked.len() < all.len();
+    (asked, has_others)
+}
+
+/// What the operator must know if the backup does not tell where to look for all of its cluster's nodes.
+pub(super) fn unasked(header: &Header) -> Option<String> {
+    (header.nodes.is_empty() || header.has_other_nodes).then(|| {
+        "The backup lacks addresses of its cluster's nodes, so those can't be asked whether they still run. Whatever they go on to \
+         confirm would be missing from the new cluster. Stop them for good first. --stopped-at says when you have done so."
+            .into()
+    })
 }
 
 /// Fails if a node of the cluster runs at one of the addresses, or may only be paused there.

@@ -6,17 +6,22 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use loom_client::{Path, Session};
-use loom_protocol::backup::{DEPARTURE, HAS_TABLES, LINK, Link, OWNER, Owner, Source, Step, VERSION, WAS_DELETED};
+use loom_protocol::backup::{
+    DEPARTURE, HAS_TABLES, LINEAGE, LINK, Lineage, Link, OWNER, Owner, Step, VERSION, WAS_DELETED,
+};
 use loom_protocol::schema::{Build, Kind, ROOT, Remembered, UPGRADE};
 use serde::de::IgnoredAny;
 use serde_json::json;
 
+use super::call;
 use super::consent::Consent;
+use super::file::Header;
 use super::selection::Selection;
-use super::{call, mixing};
 
 /// A subtree's backup does not depend on its owners' shards.
 const ASK_FOR: Duration = Duration::from_secs(2);
+/// Longer than a failover of the root shard.
+const ASK_ROOT_FOR: Duration = Duration::from_secs(10);
 
 /// From the nearest on.
 pub(super) fn of(root: &Path) -> impl Iterator<Item = Path> + use<> {
@@ -39,12 +44,14 @@ pub(super) async fn ask_versions(session: &Session, root: &Path, kinds: &[Kind])
     versions
 }
 
-/// Whether there are shared tables, and the backups that the subtree has come from, if `/` answers.
-pub(super) async fn ask_root(session: &Session, root: &Path) -> (bool, Vec<Source>) {
-    let ask = async {
-        anyhow::Ok((call(session, &Path::root(), HAS_TABLES, &()).await?, mixing::overlapping(session, root).await?))
-    };
-    tokio::time::timeout(ASK_FOR, ask).await.ok().and_then(Result::ok).unwrap_or_default()
+/// Whether there are shared tables, and the cluster's lineage, as far as `/` tells. No backup fails for want of those.
+pub(super) async fn ask_root(session: &Session, is_in_reach: bool) -> (Option<bool>, Lineage) {
+    let (root, patience) = (&Path::root(), if is_in_reach { ASK_ROOT_FOR } else { ASK_FOR });
+    let (has_tables, lineage) = tokio::join!(
+        tokio::time::timeout(patience, call(session, root, HAS_TABLES, &())),
+        tokio::time::timeout(patience, call(session, root, LINEAGE, &()))
+    );
+    (has_tables.ok().and_then(Result::ok), lineage.ok().and_then(Result::ok).flatten())
 }
 
 fn version_in_backup(selection: &Selection, owner: &Path) -> u32 {
@@ -134,13 +141,15 @@ impl Linker<'_> {
     }
 }
 
-/// What the operator must know if the subtree would not find the shared tables that it had.
-pub(super) async fn missing_tables(session: &Session, Selection { header, .. }: &Selection) -> Result<Option<String>> {
-    let (root, needs_them) = (&header.root, header.has_tables && !header.root.is_root());
+/// What the operator must know if the subtree would not find the shared tables that it had, or may have had.
+pub(super) async fn missing_tables(session: &Session, header: &Header, build: &Build) -> Result<Option<String>> {
+    let reads_any = build.kinds.iter().flat_map(|kind| kind.fields.values()).any(|field| field.shape == "shared");
+    let (root, needs_them) = (&header.root, header.has_tables.unwrap_or(reads_any) && !header.root.is_root());
     let are_missing = needs_them && !call::<bool>(session, &Path::root(), HAS_TABLES, &()).await?;
+    let had = if header.has_tables.is_some() { "had" } else { "may have had" };
     Ok(are_missing.then(|| {
         format!(
-            "{root} had shared tables to read, and this cluster has published none. Its timers would not wait for them."
+            "{root} {had} shared tables to read, and this cluster has published none. Its timers would not wait for them."
         )
     }))
 }

@@ -129,11 +129,12 @@ fn header(rescue: &Rescue<'_>, disks: &Disks) -> Result<Header> {
         owners: [].into(),
         needs: Vec::new(),
         // The cells of `/` tell.
-        has_tables: false,
-        sources: Vec::new(),
+        has_tables: None,
+        lineage: None,
         root_shard: disks.remembered.root_shard().map(|shard| format!("{:016x}", shard.0)),
         cluster: disks.id(),
         nodes: disks.addresses.clone(),
+        has_other_nodes: disks.has_other_nodes,
     })
 }
 

@@ -38,6 +38,10 @@ const WAKES_PER_EVENT: usize = 128;
 const NAMES_AT_ONCE: usize = 256;
 const UNRECORDED: &str = "What clients' events have paid out of the subtree since the backup is doubled, and what they have paid in \
                           is lost. No disk records those events.";
+const UNKNOWN_ORIGIN: &str = "The file can't tell whether the subtree has been in this cluster before. If it has not, add \
+                              --never-here. Otherwise this is a restore in place. ";
+/// By so much the command's idea of the cluster's time may be behind.
+const CLOCKS_DIFFER_MS: u64 = 2000;
 
 #[derive(Args)]
 pub(crate) struct RestoreArgs {
@@ -67,6 +71,12 @@ pub(crate) struct RestoreArgs {
     /// Agree only that a restore in place doubles or loses what clients' events have paid across the subtree's border
     #[arg(long, env = "LOOM_RESTORE_IN_PLACE", value_parser = clap::builder::BoolishValueParser::new())]
     in_place: bool,
+    /// Say that the subtree has never been in this cluster, in its original or in a fork, where the file can't tell
+    #[arg(long)]
+    never_here: bool,
+    /// The time in UTC since which nothing that the backup holds has run in any cluster. Work that was due later is no repeat
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
+    stopped_at: Option<SystemTime>,
     /// Restore a whole world although the cluster that it is from still runs, as for testing
     #[arg(long, env = "LOOM_RESTORE_AS_COPY", value_parser = clap::builder::BoolishValueParser::new())]
     as_copy: bool,
@@ -127,11 +137,13 @@ async fn load(
         args.renamed || was == is || was.is_empty(),
         "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
     );
+    let stopped_at = args.stopped_at.map(|time| end_of_history(header, time)).transpose()?;
     let is_whole_world = header.extent().has_every_context();
     let check_build = |build: &Build| if args.force_schema { Ok(()) } else { fit::check(build, selection) };
     if is_whole_world {
         if !args.as_copy && !Kinship::of(operator).await?.has_taken(header) {
             old_nodes::check_stopped(header.cluster.as_deref(), &header.nodes).await?;
+            consent.ask(Vec::from_iter(old_nodes::unasked(header).filter(|_| stopped_at.is_none() && !args.resume)))?;
         }
         bans::vet(operator, &selection.bans).await?;
         founding::found(operator, args.tolerate, header.layout, check_build).await?;
@@ -147,15 +159,26 @@ async fn load(
     let source = Source { extent: header.extent(), cluster: header.cluster.clone(), stamp: header.stamp };
     let mut earlier = mixing::overlapping(&session, &header.root).await?;
     earlier.retain(|other| !resume || *other != source);
-    let is_in_place = !header.root.is_root() && (is_own || !earlier.is_empty() || kinship.is_origin_of(header));
+    ensure!(
+        stopped_at.is_none_or(|time| time <= client.time() + CLOCKS_DIFFER_MS),
+        "by this cluster's clocks, --stopped-at is in the future; give the time in UTC, or set the clocks right"
+    );
+    let is_ancestor = kinship.is_ancestor_of(header);
+    let has_been_here = !header.root.is_root() && (is_own || !earlier.is_empty() || is_ancestor == Some(true));
+    ensure!(
+        !(has_been_here && args.never_here),
+        "--never-here is refused: this cluster has had the subtree, or some of the backup's cluster has come from this one"
+    );
+    let is_in_place = has_been_here || (!header.root.is_root() && is_ancestor.is_none() && !args.never_here);
     if resume && is_whole_world && founding::only_awaits_opening(operator, &session, &source).await? {
         return Ok(format!("\n{}", founding::open(operator).await?));
     }
     let Progress { restore, stage, is_in_place: was_in_place, premises, .. } =
         where_to_begin(operator, &session, header, resume, is_in_place).await?;
     let resumes = stage > Stage::Checking;
-    // The note of an earlier release does not say.
-    let (is_in_place, mut premises) = (was_in_place || is_in_place, premises.unwrap_or_default());
+    // The note of an earlier release does not say, and its claim has replaced the source that would.
+    let may_be_in_place = resume && premises.is_none() && !header.root.is_root() && !args.never_here;
+    let (is_in_place, mut premises) = (was_in_place || is_in_place || may_be_in_place, premises.unwrap_or_default());
     let is_no_older = |other: &Source| other.cluster == header.cluster && other.stamp >= header.stamp;
     premises.has_had_bans |= !is_copy || (!is_whole_world && earlier.iter().any(is_no_older));
     if !resumes {
@@ -163,16 +186,29 @@ async fn load(
     }
     let bans = if premises.has_had_bans { &[][..] } else { &selection.bans };
     bans::vet(operator, bans).await?;
-    let loader = Loader { client, session, selection, header, restore, resumes, is_in_place, is_copy, premises };
+    let loader = Loader {
+        client,
+        session,
+        selection,
+        header,
+        restore,
+        resumes,
+        is_in_place,
+        has_been_here,
+        is_copy,
+        stopped_at,
+        premises,
+    };
     let findings = loader.vet(build, &[&remembered.kinds[..], kinds].concat(), progress("Vetting")).await?;
     if stage <= Stage::Naming {
         if is_in_place && !args.in_place && !resumes {
-            consent.ask(vec![format!("{UNRECORDED} --in-place agrees to that alone.")])?;
+            let doubt = if has_been_here { "" } else { UNKNOWN_ORIGIN };
+            consent.ask(vec![format!("{doubt}{UNRECORDED} --in-place agrees to that alone.")])?;
         }
         let replaced = earlier.into_iter().find(|other| is_in_place && other.extent.root == header.root);
         let claim = async || {
             let mut harms = owners::missed_upgrades(selection, &remembered);
-            harms.extend(owners::missing_tables(&loader.session, selection).await?);
+            harms.extend(owners::missing_tables(&loader.session, header, build).await?);
             if is_in_place {
                 harms.extend(doubles::find(&loader.client, cluster, selection, build).await?);
             }
@@ -201,6 +237,9 @@ async fn load(
         if is_whole_world {
             founding::close(operator, &loader.session, &loader.restore).await?;
         }
+        if is_copy {
+            call::<IgnoredAny>(&loader.session, &Path::root(), backup::INHERIT, &header.lineage).await?;
+        }
         bans::restore(operator, bans).await?;
         operator.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
         if is_in_place && !was_in_place {
@@ -227,6 +266,18 @@ async fn load(
         advice = format!("\n{}", founding::open(operator).await?);
     }
     Ok(advice)
+}
+
+/// The value of `--stopped-at`, in Unix ms.
+fn end_of_history(header: &Header, stopped: SystemTime) -> Result<u64> {
+    // A rescue is dated after the stop. Its date is a bound that no slip of the operator's can move.
+    let is_rescue = header.application.is_empty();
+    ensure!(
+        stopped >= header.taken() || is_rescue,
+        "--stopped-at is before the backup, which was taken at {}",
+        humantime::format_rfc3339_millis(header.taken())
+    );
+    Ok(stopped.max(header.taken()).duration_since(SystemTime::UNIX_EPOCH)?.as_millis().try_into()?)
 }
 
 async fn where_to_begin(
@@ -286,8 +337,12 @@ struct Loader<'a> {
     resumes: bool,
     /// See [`Progress::is_in_place`].
     is_in_place: bool,
+    /// Whether that is known, and not only possible.
+    has_been_here: bool,
     /// Whether the backup is another cluster's.
     is_copy: bool,
+    /// See [`Import::stopped_at`].
+    stopped_at: Option<u64>,
     premises: Premises,
 }
 
@@ -309,7 +364,13 @@ struct Findings {
 
 impl Loader<'_> {
     fn import_of(&self, parts: Vec<Part>) -> Import {
-        Import { stamp: self.header.stamp, at: Some(self.header.at), parts, restore: self.restore.clone() }
+        Import {
+            stamp: self.header.stamp,
+            at: Some(self.header.at),
+            stopped_at: self.stopped_at,
+            parts,
+            restore: self.restore.clone(),
+        }
     }
 
     async fn import(&self, session: &Session, parts: Vec<Part>) -> Result<Vec<usize>> {
@@ -420,7 +481,7 @@ impl Loader<'_> {
             !extent.is_whole() && !needs_name(path) && path.last().is_some_and(|(kind, _)| findable.contains(kind))
         };
         let mut findings = Findings::default();
-        let chunks = self.selection.chunks(self.is_in_place, &bar)?.inspect(|parts| {
+        let chunks = self.selection.chunks(self.has_been_here, &bar)?.inspect(|parts| {
             let parts = parts.iter().flatten();
             let contexts = parts.clone().filter(|part| part.exists).map(|part| &part.context);
             findings.findable.extend(contexts.clone().filter(|path| needs_listing(path)).cloned());
@@ -587,7 +648,7 @@ impl Loader<'_> {
         }
         let (mut closed, mut sleepers) = (Vec::new(), Vec::new());
         let mut has_root = false;
-        let mut chunks = self.selection.chunks(self.is_in_place, &bar)?.map(|parts| {
+        let mut chunks = self.selection.chunks(self.has_been_here, &bar)?.map(|parts| {
             let mut parts = parts?;
             for part in &mut parts {
                 has_root |= part.exists && part.context == self.header.root;

@@ -85,7 +85,9 @@ impl Selection {
         survey.finish().map_err(unsound)?;
         let is_there = header == whole || (extent.contains(&header.root) && totals.contexts > 0);
         ensure!(is_there, "it holds {}, and has no context {}", whole.contents(), header.root);
-        header.has_tables |= surroundings.has_tables;
+        if whole.root.is_root() {
+            header.has_tables = Some(surroundings.has_tables || whole.has_tables == Some(true));
+        }
         let (kinds, bans) = (reader.kinds, reader.bans);
         Ok(Self { file, whole, header, totals, kinds, bans, survey, surroundings })
     }

@@ -35,6 +35,7 @@ mod shire;
 mod subtrees;
 mod tasks;
 mod till;
+mod unknowns;
 mod vault;
 
 use std::process::ExitCode;
@@ -170,6 +171,13 @@ fn main() -> ExitCode {
         repeats::a_copy_that_is_refreshed_from_a_later_backup_charges_nobody,
         repeats::a_subtree_that_returns_by_way_of_another_cluster_is_restored_in_place,
         repeats::a_rescue_and_a_prompt_backup_know_of_the_shared_tables,
+        unknowns::a_subtree_that_returns_by_way_of_two_clusters_is_in_place,
+        unknowns::so_is_one_that_returns_by_way_of_a_rescue_and_a_backup,
+        unknowns::a_subtree_is_new_here_only_if_its_file_or_the_operator_says_so,
+        unknowns::a_second_restore_that_an_earlier_release_has_begun_is_resumed_in_place,
+        unknowns::a_subtree_that_may_have_had_shared_tables_comes_first_only_if_the_operator_agrees,
+        unknowns::a_world_whose_old_nodes_cannot_be_asked_is_restored_only_if_the_operator_agrees,
+        unknowns::a_timer_that_was_due_after_the_old_cluster_had_stopped_is_no_repeat,
         tasks::the_node_goes_after_a_traveller_and_gives_no_orphan_to_a_namesake_unasked,
         in_place::what_a_timer_has_set_off_outside_is_not_done_again,
         in_place::a_visit_that_has_ended_does_not_end_again_for_the_outside,

@@ -14,7 +14,10 @@ pub(crate) fn a_subtree_is_backed_up_while_the_root_is_down() {
     game.loom.says(&format!("move /farm:a n{}", 1 - root), "");
     game.call("/farm:a sow");
     game.cluster.kill(root);
-    let file = game.back_up("/farm:a");
+    let file = game.file("farm");
+    let backup = format!("backup {file} --context /farm:a");
+    game.loom.ends_with(1, &backup, "--without-latest-bans");
+    game.loom.says(&format!("{backup} --without-latest-bans"), "contexts");
     game.loom.says(&format!("restore {file} --check"), "1 bans");
     Game::with_farms("retired", &[]).loom.ends_with(1, &format!("restore {file}"), "is retired");
     Game::with_farms("manor", &[]).loom.ends_with(1, &format!("restore {file} --renamed"), "can't take over");

@@ -10,7 +10,7 @@ use crate::shire::Game;
 
 /// Waits until the farm's repeat has either reached the inn or been held, which it must have been.
 #[track_caller]
-fn assert_held(game: &Game, coins: i64) {
+pub(crate) fn assert_held(game: &Game, coins: i64) {
     game.awaits(true, |game| (game.call("/farm:inn coins") != coins || !letters(game).is_empty()).into());
     assert_eq!(game.call("/farm:inn coins"), coins);
     assert_eq!(letters(game)[0]["may_be_applied"], true);
@@ -104,7 +104,7 @@ pub(crate) fn the_end_of_a_visit_is_held_on_other_shards_too() {
 }
 
 /// A world whose backup has a timer that has paid the inn since.
-fn with_paid_inn() -> (Game, String) {
+pub(crate) fn with_paid_inn() -> (Game, String) {
     let (game, file) = with_timer_of("first", &["a", "inn"], |game, ms| {
         game.call(&format!(r#"/farm:a promise {{"to":"/farm:inn","ms":{ms},"timers":1}}"#));
     });

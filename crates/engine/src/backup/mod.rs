@@ -38,7 +38,7 @@ use crate::task::TaskKey;
 use crate::{limits, retry_records};
 
 /// The version of the form of a part's cells. A release that raises it must still import the earlier ones.
-pub const LAYOUT: u32 = 6;
+pub const LAYOUT: u32 = 7;
 
 /// A cell, or a stretch of one whose value is too long for a chunk. A part's `cells` are these, end to end.
 #[derive(Serialize, Deserialize)]

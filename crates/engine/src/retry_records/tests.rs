@@ -244,8 +244,11 @@ impl Shard {
         pages.iter().filter(|(key, _)| key.starts_with(b"/")).map(|(_, cells)| cells.bytes()).collect()
     }
 
+    /// Those beyond the one cell that a founding writes.
     fn stored_bytes(&self) -> usize {
-        self.page_sizes().iter().sum()
+        let pages = self.store.pages.borrow();
+        let has_lineage = pages.get(&b"/"[..]).is_some_and(|root| root.get(crate::state::layout::LINEAGE).is_some());
+        self.page_sizes().iter().sum::<usize>() - if has_lineage { 6 } else { 0 }
     }
 
     #[track_caller]
@@ -268,6 +271,7 @@ impl Shard {
             imports.extend(stretch.chunks.into_iter().map(|parts| Import {
                 stamp,
                 at: None,
+                stopped_at: None,
                 parts,
                 restore: Restore::default(),
             }));
@@ -746,7 +750,7 @@ fn a_long_value_is_logged_only_twice_when_it_is_restored() {
         let fragment = crate::backup::Fragment { key: &[0, 0x80, 0, 0], value: &stretch, is_last: number == stretches };
         let cells = crate::state::layout::encode(&fragment).into_vec().into();
         let part = Part { context: Path::root(), exists: false, sleeps: false, cells };
-        Import { stamp: Stamp::default(), at: None, parts: vec![part], restore: Restore::default() }
+        Import { stamp: Stamp::default(), at: None, stopped_at: None, parts: vec![part], restore: Restore::default() }
     });
     let mut shard = roomy();
     shard.restore(crate::backup::LAYOUT, &Vec::from_iter(imports));
@@ -769,7 +773,16 @@ fn the_records_of_a_backup_without_roles_serve_every_role() {
     let cells = cells.map(|(key, value)| [&[key.len() as u8], key, &[value.len() as u8], value, &[1]].concat());
     let part = Part { context: Path::root(), exists: false, sleeps: false, cells: cells.concat().into() };
     let mut shard = roomy();
-    shard.restore(1, &[Import { stamp: Stamp::default(), at: None, parts: vec![part], restore: Restore::default() }]);
+    shard.restore(
+        1,
+        &[Import {
+            stamp: Stamp::default(),
+            at: None,
+            stopped_at: None,
+            parts: vec![part],
+            restore: Restore::default(),
+        }],
+    );
 
     for role in [Role::Player, Role::Server, Role::Operator] {
         for seq in [5, 6, 38] {

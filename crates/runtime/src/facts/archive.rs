@@ -254,8 +254,8 @@ impl Archive<'_> {
         let from = wanted.max(self.oldest());
         let chunks = self.chunks(from + 1, usize::MAX);
         let end = from + chunks.iter().map(|chunk| chunk.count).sum::<u64>();
-        let before = if chunks.is_empty() { self.chunks(end, 1).pop() } else { None }.unwrap_or_default();
-        let cursor = self.cursor_at(end, chunks.last().unwrap_or(&before));
+        let before = if chunks.is_empty() { self.chunks(end, 1).pop() } else { None };
+        let cursor = self.cursor_at(end, chunks.last().or(before.as_ref()));
 
         let (mut records, mut count) = (Vec::new(), 0);
         for chunk in &chunks {
@@ -291,16 +291,20 @@ impl Archive<'_> {
     fn position_of(&self, cursor: &str) -> Option<u64> {
         let end = position_in(cursor).filter(|end| *end <= self.totals().next)?;
         let is_known = match end <= self.oldest() {
-            true => self.reign_before(end).is_none() || self.cursor_at(end, &FactChunk::default()) == cursor,
-            false => self.chunks(end, 1).first().is_some_and(|chunk| self.cursor_at(end, chunk) == cursor),
+            true => end == 0 || self.cursor_at(end, None) == cursor,
+            false => self.chunks(end, 1).first().is_some_and(|chunk| self.cursor_at(end, Some(chunk)) == cursor),
         };
         is_known.then_some(end)
     }
 
     /// A cursor is a position, and the reign of the record before it. For a record of data format 8 or earlier, which has none, the
-    /// id of its chunk stands in.
-    fn cursor_at(&self, end: u64, chunk: &FactChunk) -> String {
-        self.reign_before(end).map_or_else(|| format!("{end}.{}", chunk.id), |reign| format!("{end}.{reign:x}"))
+    /// id of its chunk stands in. Once that has expired, nothing but the present reign tells this history from another.
+    fn cursor_at(&self, end: u64, chunk: Option<&FactChunk>) -> String {
+        match (self.reign_before(end), chunk) {
+            (None, Some(chunk)) => format!("{end}.{}", chunk.id),
+            (None, None) if end == 0 => "0.0".into(),
+            (reign, _) => format!("{end}.{:x}", reign.unwrap_or_else(|| self.scope.reign())),
+        }
     }
 
     fn reign_before(&self, end: u64) -> Option<u64> {

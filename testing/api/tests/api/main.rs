@@ -50,6 +50,7 @@ mod tasks;
 mod ticks;
 mod tree;
 mod undone_runs;
+mod undone_time;
 mod unread_parts;
 mod values;
 mod views;

@@ -29,6 +29,8 @@ pub(super) struct Undone {
     border: Path,
     /// When the backup was taken, if the command says.
     begun_ms: Option<u64>,
+    /// See [`Import::stopped_at`].
+    stopped_ms: Option<u64>,
     /// Whether another cluster has gone on from the backup too, where no deletion in this one has ended anything.
     has_gone_on_elsewhere: bool,
 }
@@ -39,7 +41,13 @@ impl Undone {
             border: if event == backup::IMPORT { Path::root() } else { import.restore.extent.root.clone() },
             has_gone_on_elsewhere: event == backup::IMPORT_COPY_IN_PLACE,
             begun_ms: import.at,
+            stopped_ms: import.stopped_at,
         }
+    }
+
+    /// The latest time at which it may have ended.
+    fn ended_ms(&self, now_ms: u64) -> u64 {
+        self.stopped_ms.unwrap_or(now_ms).min(now_ms)
     }
 
     pub(super) fn is_in_place(&self) -> bool {
@@ -60,15 +68,15 @@ impl Run {
     }
 
     fn marked_within(&mut self, slot: Slot, key: &[u8], cell: &[u8], undone: &Undone) -> Option<Vec<u8>> {
-        let (border, now_ms) = (&undone.border, self.conditions.latest_ms);
+        let (border, ended_ms) = (&undone.border, undone.ended_ms(self.conditions.latest_ms));
         if key.starts_with(TIMER) {
             let deleted_ms = time_of_deletion(&mut self.state, slot).filter(|_| undone.is_in_place());
-            let ended_ms = deleted_ms.unwrap_or(u64::MAX).min(now_ms).saturating_add(CLOCKS_DIFFER_MS);
-            let timer = decode::<Timer>(cell).ok().filter(|timer| timer.due <= ended_ms)?;
-            let replay = Replay::new(border, timer.due, now_ms.saturating_add(CLOCKS_DIFFER_MS));
+            let last_due_ms = deleted_ms.unwrap_or(u64::MAX).min(ended_ms).saturating_add(CLOCKS_DIFFER_MS);
+            let timer = decode::<Timer>(cell).ok().filter(|timer| timer.due <= last_due_ms)?;
+            let replay = Replay::new(border, timer.due, ended_ms.saturating_add(CLOCKS_DIFFER_MS));
             Some(encode(&Timer { replay: Replay::join(timer.replay, replay), ..timer }).into_vec())
         } else if key.starts_with(FOLLOW_UP) {
-            Some(Pending::decode(cell).ok()?.undone(border, now_ms).encode())
+            Some(Pending::decode(cell).ok()?.undone(border, ended_ms).encode())
         } else if key.starts_with(TASK) {
             let orphan = self.state.pages[slot].cells.get(&TaskKey::of_cell(key)?.orphan_cell());
             let orphan = orphan.filter(|_| undone.is_in_place());
@@ -90,11 +98,11 @@ impl Run {
     }
 
     fn replay_since_backup(&self, undone: &Undone) -> Option<Box<Replay>> {
-        let now_ms = self.conditions.latest_ms;
+        let ended_ms = undone.ended_ms(self.conditions.latest_ms);
         Replay::new(
             &undone.border,
-            undone.begun_ms.unwrap_or(now_ms).min(now_ms),
-            now_ms.saturating_add(CLOCKS_DIFFER_MS),
+            undone.begun_ms.unwrap_or(ended_ms).min(ended_ms),
+            ended_ms.saturating_add(CLOCKS_DIFFER_MS),
         )
     }
 
@@ -122,6 +130,8 @@ impl Run {
         let cells = &self.state.pages[slot].cells;
         let pending = [TIMER, TASK, FOLLOW_UP, DEAD_LETTER].into_iter().flat_map(|prefix| cells.scan(prefix));
         let pending = Vec::from_iter(pending.map(|(key, cell)| (key.to_vec(), cell.to_vec())));
+        // The event does not say whose backup it was.
+        let undone = &Undone { border: undone.border.clone(), has_gone_on_elsewhere: true, ..*undone };
         for (key, cell) in pending {
             if let Some(marked) = self.marked(slot, &key, &cell, undone) {
                 self.write(slot, Kind::Put, &key, &marked);
