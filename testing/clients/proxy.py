@@ -87,7 +87,10 @@ class Site:
     async def found(self, key: LoginKey) -> None:
         await run(LOOM, "keys", "--keys", self.keys)
         self.publish(key)
-        self.loom += ["--token", await run(LOOM, "token", "--keys", self.keys, "--subject", "a", "--role", "operator")]
+        token = await run(LOOM, "token", "--keys", self.keys, "--subject", "a", "--role", "operator")
+        self.loom += ["--token", token]
+        # The proxy passes nothing to a node that lacks its cluster's id.
+        past_proxy: list[list[str | Path]] = []
         configuration = CONFIGURATION.format(address=self._address, folder=self.folder)
         peers = [claim_address() for _ in range(NODES)]
         for number, peer in enumerate(peers):
@@ -96,11 +99,13 @@ class Site:
             flags += f" --cores 1 --public-address none --token-issuer {ISSUER} --token-audience {AUDIENCE}"
             self._start(name, EMBERFALL, "node", *flags.split(), "--keys", self.keys, "--data", self.folder / name)
             configuration += f"    server {name} {address}\n"
+            past_proxy.append([LOOM, "--address", address, "--ca", self.keys / "ca.pem", "--token", token])
         (self.folder / "haproxy.cfg").write_text(configuration)
         (self.folder / "proxy.pem").write_text("".join((self.keys / it).read_text() for it in ("node.pem", "node.key")))
+        await once_up(*past_proxy[0], "init")
+        await give_id(past_proxy, self.keys)
         self.start_proxy()
-        await once_up(*self.loom, "init")
-        await give_id(self.loom, self.keys)
+        await once_up(*self.loom, "status")
 
     def start_proxy(self) -> None:
         self._start("proxy", "haproxy", "-db", "-f", self.folder / "haproxy.cfg")

@@ -135,7 +135,7 @@ async def with_tls_and_tokens(languages):
         try:
             loom = [LOOM, "--address", address, "--ca", keys / "ca.pem", "--token", operator]
             await once_up(*loom, "init", "--tolerate", "0")
-            await give_id(loom, keys)
+            await give_id([loom], keys)
             await run(*loom, "call", "/", "open_region", '{"region": "0", "treasury": 0}')
             await run(*loom, "call", "/region:0", "open_room", '{"room": "0"}')
             for language in languages:
@@ -167,14 +167,15 @@ async def once_up(*command):
             await asyncio.sleep(0.1)
 
 
-async def give_id(loom, keys):
-    """Lets players into a secure cluster that has just been founded."""
-    (keys / "draft").write_text(json.loads(await run(*loom, "--json", "status"))["cluster"])
+async def give_id(looms, keys):
+    """Lets players into a secure cluster that has just been founded. Each command asks another of its nodes."""
+    (keys / "draft").write_text(json.loads(await run(*looms[0], "--json", "status"))["cluster"])
     (keys / "draft").rename(keys / "cluster.id")
     deadline = time.monotonic() + 60
-    while json.loads(await run(*loom, "--json", "status"))["operators_only"]:
-        expect(time.monotonic() < deadline, "the node does not take its cluster's id")
-        await asyncio.sleep(0.05)
+    for loom in looms:
+        while not (status := json.loads(await once_up(*loom, "--json", "status")))["ready"] or status["operators_only"]:
+            expect(time.monotonic() < deadline, "a node does not take its cluster's id")
+            await asyncio.sleep(0.05)
 
 
 async def check_access(language, options):
