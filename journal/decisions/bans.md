@@ -1,6 +1,6 @@
 # Bans
 
-2027-01-08 · security · current
+2027-01-08 · security · replaced in part by [Bans and rules in the root shard's log](the-registry.md)
 
 ## The problem
 

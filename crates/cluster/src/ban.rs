@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// Every lane of every node holds all bans, and those that have ended too.
 pub const MAX_BANS: usize = 1 << 15;
-/// How long the record of a ban's end is kept at least. It outranks the ban, which a node that was away may bring back.
+/// How long directories keep the record of a ban's end at least. The root shard's log keeps it for good.
 pub(crate) const ENDED_BANS_KEPT: Duration = Duration::from_secs(7 * 86_400);
 
 /// A subject that no node lets in.

@@ -1,61 +1,87 @@
-//! What an operator decides for the whole cluster: placement rules, and bans. Each is a record of the directory.
+//! What an operator decides for the whole cluster. The root shard's log has these records, and directories are their caches.
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BanRecord, Directory, Place, Record, RuleRecord, Topic};
+use crate::ban::ENDED_BANS_KEPT;
+use crate::{BanRecord, GateRecord, Record, RuleRecord, Topic};
 
-/// A change that an operator has asked for.
+/// The latest decision about one target, about one subject, or about the gate.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Directive {
     /// Where the contexts of a path or a kind should live.
-    Rule {
-        /// The path or the kind.
-        target: String,
-        /// `None` withdraws the rule.
-        place: Option<Place>,
-    },
+    Rule(RuleRecord),
     /// A ban, or its end.
-    Ban {
-        /// As in [`BanRecord`].
-        subject: String,
-        /// As in [`BanRecord`].
-        until_ms: u64,
-    },
+    Ban(BanRecord),
+    /// Whom the cluster serves.
+    Gate(GateRecord),
 }
 
 impl Directive {
-    /// That of the record which this would replace.
+    /// `None` for any other kind of record.
+    pub fn of(record: Record) -> Option<Self> {
+        match record {
+            Record::Rule(rule) => Some(Self::Rule(rule)),
+            Record::Ban(ban) => Some(Self::Ban(ban)),
+            Record::Gate(gate) => Some(Self::Gate(gate)),
+            _ => None,
+        }
+    }
+
+    /// Its row in the root shard's table.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a directive always encodes")
+    }
+
+    /// Reads such a row.
+    pub fn decode(row: &[u8]) -> postcard::Result<Self> {
+        postcard::from_bytes(row)
+    }
+
+    /// What it is about. That has no other record.
     pub fn topic(&self) -> Topic {
         match self {
-            Self::Rule { .. } => Topic::Rules,
-            Self::Ban { subject, .. } => Topic::Ban(subject.clone()),
+            Self::Rule(rule) => Topic::Rule(rule.target.clone()),
+            Self::Ban(ban) => Topic::Ban(ban.subject.to_string()),
+            Self::Gate(_) => Topic::Gate,
         }
     }
 
-    /// Whether the directory has something else for its subject or target, from after that record had this version.
-    pub fn is_overtaken(&self, version: u64, directory: &Directory) -> bool {
+    /// Higher than that of the directive which it has replaced.
+    pub fn version(&self) -> u64 {
         match self {
-            Self::Rule { target, place } => {
-                directory.rule(target).is_some_and(|it| it.version > version && it.place != *place)
-            }
-            Self::Ban { subject, until_ms } => {
-                directory.ban(subject).is_some_and(|it| it.version > version && it.until_ms != *until_ms)
-            }
+            Self::Rule(RuleRecord { version, .. })
+            | Self::Ban(BanRecord { version, .. })
+            | Self::Gate(GateRecord { version, .. }) => *version,
         }
     }
 
-    /// A record that outranks the one in the directory. By the time, it also outranks an earlier one that has yet to be
-    /// heard of, such as that of a call which failed.
-    pub(crate) fn record(&self, directory: &Directory, unix_ms: u64) -> Record {
-        let after = |version: Option<u64>| version.unwrap_or(0).saturating_add(1).max(unix_ms);
-        match self.clone() {
-            Self::Rule { target, place } => {
-                Record::Rule(RuleRecord { version: after(directory.rule(&target).map(|it| it.version)), target, place })
-            }
-            Self::Ban { subject, until_ms } => {
-                let version = after(directory.ban(&subject).map(|it| it.version));
-                Record::Ban(BanRecord { subject: subject.into(), version, until_ms })
-            }
+    /// Whether a directory prefers it to another of its topic.
+    pub fn outranks(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::Rule(own), Self::Rule(other)) => own.rank() > other.rank(),
+            (Self::Ban(own), Self::Ban(other)) => own.rank() > other.rank(),
+            (Self::Gate(own), Self::Gate(other)) => own > other,
+            _ => unreachable!("only directives of one topic are compared"),
+        }
+    }
+
+    /// Whether it has no effect, and was made so long ago that a directory which needs room may forget it.
+    pub fn has_long_ended(&self, unix_ms: u64) -> bool {
+        let has_ended = match self {
+            Self::Rule(rule) => rule.place.is_none(),
+            Self::Ban(ban) => ban.until_ms <= unix_ms,
+            Self::Gate(_) => false,
+        };
+        has_ended && self.version() <= unix_ms.saturating_sub(ENDED_BANS_KEPT.as_millis() as u64)
+    }
+}
+
+impl From<Directive> for Record {
+    fn from(directive: Directive) -> Self {
+        match directive {
+            Directive::Rule(rule) => Self::Rule(rule),
+            Directive::Ban(ban) => Self::Ban(ban),
+            Directive::Gate(gate) => Self::Gate(gate),
         }
     }
 }
@@ -65,8 +91,8 @@ mod tests {
     use loom_units::Moment;
 
     use super::*;
-    use crate::Cursor;
-    use crate::ban::{ENDED_BANS_KEPT, MAX_BANS};
+    use crate::ban::MAX_BANS;
+    use crate::{Cursor, Directory, Place};
 
     #[test]
     fn only_bans_that_have_long_ended_are_forgotten_and_only_to_make_room() {
@@ -103,5 +129,17 @@ mod tests {
         directory.forget_old_directives(now);
         assert_eq!(Vec::from_iter(directory.rules().map(|rule| &rule.target)), ["lasting", "lately removed"]);
         assert_eq!(directory.changes_since(Cursor::default()).count(), 2);
+    }
+
+    #[test]
+    fn the_format_is_pinned() {
+        let cases: [(Directive, &[u8]); _] = [
+            (Directive::Rule(RuleRecord { target: "t".into(), version: 2, place: None }), &[0, 1, b't', 2, 0]),
+            (Directive::Ban(BanRecord { subject: "s".into(), version: 2, until_ms: 3 }), &[1, 1, b's', 2, 3]),
+            (Directive::Gate(GateRecord { version: 2, is_restoring: true, ..Default::default() }), &[2, 2, 1, 0]),
+        ];
+        for (directive, bytes) in cases {
+            assert_eq!(directive.encode(), bytes, "{directive:?}");
+        }
     }
 }

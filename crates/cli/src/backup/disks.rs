@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use loom_cluster::{DIRECTORY_METADATA, saved_records};
-use loom_engine::{Committed, Damaged, is_salvage_unfinished};
+use loom_cluster::{DIRECTORY_METADATA, Directive, saved_records};
+use loom_engine::{Committed, Damaged, is_salvage_unfinished, read_registry};
 use loom_protocol::schema::SchemaId;
 use loom_replica::{BestReplica, StoppedPages, StoppedReplica};
 use loom_storage::{StoppedDirectory, Unusable};
@@ -22,7 +22,7 @@ pub(super) struct Disks {
     pub(super) directories: Vec<Directory>,
     /// None for a shard of which every replica is unusable.
     pub(super) shards: BTreeMap<ShardId, Option<BestReplica>>,
-    /// The latest of all that the nodes had saved of their gossip.
+    /// The latest of all that the nodes had saved of their gossip, and of the bans in the root shard's log.
     pub(super) remembered: loom_cluster::Directory,
     /// Where to ask whether its nodes still run. Those of an earlier release would not say.
     pub(super) addresses: Vec<String>,
@@ -93,6 +93,14 @@ impl Disks {
         let mut remembered = loom_cluster::Directory::default();
         for record in opened.iter().filter_map(|(_, stopped)| saved_records(stopped.metadata.as_ref()?)).flatten() {
             remembered.merge(Moment::default(), record);
+        }
+        // The nodes have saved only copies of what the root shard has logged.
+        let root = remembered.root_shard().and_then(|root| shards.get(&root)?.as_ref());
+        if let Some(root) = root {
+            let logged = root.pages().map_err(|_| Damaged).and_then(|pages| read_registry(&Store(pages)));
+            for row in logged.context("the root shard's bans can't be read")? {
+                remembered.merge(Moment::default(), Directive::decode(&row)?.into());
+            }
         }
         let would_say =
             opened.iter().any(|(place, _)| StoppedDirectory::format(&paths[*place]).is_none_or(|it| it >= 9));

@@ -202,11 +202,10 @@ impl Reader<'_> {
 
     fn keep(&mut self, pause: Duration) -> impl Future<Output = (usize, Result<Kept>)> + use<> {
         let keep = Keep { snapshot: self.opened.snapshot.clone(), shards: self.shares.keys().copied().collect() };
-        let ((place, operator), mut keep) = (self.next_operator(), json!(keep));
-        keep["takes_bans"] = true.into();
+        let (place, operator) = self.next_operator();
         let ask = async move {
             sleep(pause).await;
-            Ok(timeout(KEEP_TIMEOUT, operator.post("backup/keep", &keep)).await.context(SILENT)??)
+            Ok(timeout(KEEP_TIMEOUT, operator.post("backup/keep", &json!(keep))).await.context(SILENT)??)
         };
         async move { (place, ask.await) }
     }

@@ -102,16 +102,6 @@ pub(crate) fn an_older_backup_brings_back_none_that_the_predecessor_has_lifted()
     assert_eq!(bans_of(&new), json!([]));
 }
 
-pub(crate) fn a_command_that_would_leave_them_out_gets_no_backup() {
-    let game = Game::with_farms("first", &[]);
-    let keep = json!({"snapshot": "any", "shards": [1]});
-    let ask = || game.cluster.operator().post(&game.cluster.address(0), "/v1/backup/keep", &keep);
-    assert!(ask().is_ok());
-    game.loom.says("ban mallory", "banned");
-    assert!(format!("{:?}", ask()).contains("would leave out"), "{:?}", ask());
-    game.back_up("/");
-}
-
 pub(crate) fn a_ban_or_a_rule_that_was_held_up_replaces_no_later_one() {
     let game = Game::with_farms("first", &[]);
     for (held_up, later, list, listed) in [

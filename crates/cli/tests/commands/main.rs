@@ -163,7 +163,6 @@ fn main() -> ExitCode {
         reach::the_restore_of_a_whole_world_is_resumed,
         reach::a_world_that_was_never_loaded_does_not_pass_for_restored,
         bans::an_older_backup_brings_back_none_that_the_predecessor_has_lifted,
-        bans::a_command_that_would_leave_them_out_gets_no_backup,
         bans::a_fork_takes_those_of_its_originals_later_backup,
         bans::a_resumed_restore_brings_back_none_that_was_lifted,
         late_changes::a_resumed_restore_asks_about_an_upgrade_that_has_come_between,

@@ -26,7 +26,7 @@ pub use message::Message;
 pub use saved::{DIRECTORY_METADATA, saved_records};
 
 use crate::record::LANES;
-use crate::{ClusterId, Directive, Directory, GateRecord, Health, HistoryRecord, Record, ShardRecord, Standing};
+use crate::{ClusterId, Directory, GateRecord, Health, HistoryRecord, Record, ShardRecord, Standing};
 use founding::Founding;
 use link::Link;
 use message::{Body, Delta, FoundingVote};
@@ -241,16 +241,7 @@ impl Membership {
         }
     }
 
-    /// Tells the cluster whether the whole world is being restored, and returns the record that says so.
-    pub fn set_restoring(&mut self, now: Moment, is_restoring: bool) -> GateRecord {
-        let gate = self.directory().gate();
-        if gate.is_restoring != is_restoring {
-            self.handle_gate(now, GateRecord { version: gate.version.saturating_add(1), is_restoring, ..gate });
-        }
-        self.directory().gate()
-    }
-
-    /// Such a record, which has come ahead of gossip.
+    /// The gate's record, which has come ahead of gossip.
     pub fn handle_gate(&mut self, now: Moment, gate: GateRecord) {
         self.state.learn(now, Record::Gate(gate));
     }
@@ -284,13 +275,6 @@ impl Membership {
         if self.speaker.is_some() {
             self.directory().long_gone(now).into_iter().for_each(|node| self.forget(now, node));
         }
-    }
-
-    /// Tells the cluster an operator's rule or ban, or that there is none any more. Returns its record.
-    pub fn direct(&mut self, now: Now, directive: &Directive) -> Record {
-        let record = directive.record(self.directory(), now.unix_ms);
-        self.handle_record(now.moment, record.clone());
-        record
     }
 
     /// A record that has come ahead of gossip.
@@ -429,10 +413,10 @@ impl Membership {
 
 /// Merges a delta's records, and returns the stretch of our history that its sender need not be told.
 fn merge(now: Moment, state: &mut State, delta: &mut Delta) -> (crate::Cursor, crate::Cursor) {
-    let (before, own_version) = (state.directory.cursor(), state.own.version);
+    let (before, objections) = (state.directory.cursor(), (state.own.version, state.restated));
     for record in delta.records.drain(..) {
         state.learn(now, record);
     }
-    let refuted = state.own.version != own_version;
+    let refuted = (state.own.version, state.restated) != objections;
     (before, if refuted { before } else { state.directory.cursor() })
 }

@@ -192,7 +192,7 @@ impl Saver {
         self.saved_nodes = directory.nodes().map(|(id, _)| id).collect();
         self.saved_shape = directory.shape();
         (self.saved_schemas, self.was_settled) = (schemas, state.settled);
-        self.saved_rule_changes = directory.rule_changes();
+        self.saved_rule_changes = directory.directive_changes();
         self.next_save = now + SAVE_INTERVAL.max(SAVE_INTERVAL_PER_NODE * directory.nodes().len() as u32);
         let records = directory.changes_since(Cursor::default()).map(|(_, record)| record).collect();
         let saved = SavedDirectory { name: state.own.name.clone(), records };
@@ -203,7 +203,7 @@ impl Saver {
 
     /// A rule or a kind can't wait, since an operator may be waiting for it to be saved.
     pub(super) fn has_unsaved_rules(&self, state: &State) -> bool {
-        self.saved_rule_changes != state.directory.rule_changes()
+        self.saved_rule_changes != state.directory.directive_changes()
             || self.saved_schemas.0 != state.directory.kind_count()
     }
 

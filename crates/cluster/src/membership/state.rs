@@ -34,6 +34,8 @@ pub(super) struct State {
     /// What this node's build stores, and the id of that.
     pub(super) build: Arc<Build>,
     pub(super) schema: SchemaId,
+    /// How often it has met an outdated ban or rule, and told of the newer one again.
+    pub(super) restated: u64,
     pub(super) random: Random,
     /// Emptied by the driver after every turn.
     pub(super) actions: VecDeque<Action>,
@@ -63,6 +65,7 @@ impl State {
             fork: identity.fork,
             is_marked_unproven: identity.is_unproven_fork,
             settled: false,
+            restated: 0,
             build: identity.build.clone(),
             schema: identity.build.id(),
             actions: VecDeque::new(),
@@ -114,6 +117,10 @@ impl State {
     pub(super) fn learn(&mut self, now: Moment, record: Record) {
         if !record.is_well_formed() {
             return;
+        }
+        if let Some(topic) = self.directory.topic_if_outdated(&record) {
+            self.restated += 1;
+            return self.directory.restate(&topic);
         }
         if let Record::Ban(ban) = &record
             && self.lane == LaneKey::FIRST

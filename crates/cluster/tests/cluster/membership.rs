@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use loom_cluster::{ClusterId, FormerCluster, Health, InitError, Place, ShardRecord};
-use loom_units::{GenerationId, Now, Term};
+use loom_units::{GenerationId, Term};
 
 use crate::network::{Network, id};
 
@@ -125,7 +125,8 @@ fn no_lane_knows_a_cluster_that_was_founded_for_a_restore_without_knowing_that()
     }
     assert!(network.directories().all(|it| it.gate().is_restoring));
     let now = network.now;
-    network.nodes[3].lanes[0].set_restoring(now, false);
+    let gate = loom_cluster::GateRecord { version: 2, is_restoring: false, ..network.directory(3).gate() };
+    network.nodes[3].lanes[0].handle_gate(now, gate);
     network.run(8.0);
     (0..7).for_each(|node| network.restart(node));
     assert!((0..7).all(|node| !network.directory(node).gate().is_restoring));
@@ -201,9 +202,13 @@ fn the_halves_of_a_long_partition_find_each_other() {
     let mut network = Network::founded(20, 1);
     network.parted = (10..20).collect();
     network.run(30.0);
-    network.nodes[15].lanes[0].direct(
-        Now { moment: network.now, unix_ms: 0 },
-        &loom_cluster::Directive::Rule { target: "room".into(), place: Some(Place::Apart) },
+    network.nodes[15].lanes[0].handle_record(
+        network.now,
+        loom_cluster::Record::Rule(loom_cluster::RuleRecord {
+            target: "room".into(),
+            version: 1,
+            place: Some(Place::Apart),
+        }),
     );
     (network.parted, network.loss_percent) = (BTreeSet::new(), 10);
     network.run(5.0);
@@ -257,9 +262,13 @@ fn survivors_meet(survivors: &[usize], are_restarted: bool) {
         .filter(|(node, _)| !survivors.contains(node))
         .for_each(|(_, node)| node.lanes.clear());
     survivors.iter().filter(|_| are_restarted).for_each(|&node| network.restart(node));
-    network.nodes[survivors[0]].lanes[0].direct(
-        Now { moment: network.now, unix_ms: 0 },
-        &loom_cluster::Directive::Rule { target: "room".into(), place: Some(Place::Apart) },
+    network.nodes[survivors[0]].lanes[0].handle_record(
+        network.now,
+        loom_cluster::Record::Rule(loom_cluster::RuleRecord {
+            target: "room".into(),
+            version: 1,
+            place: Some(Place::Apart),
+        }),
     );
     network.run(30.0);
     for &node in survivors {

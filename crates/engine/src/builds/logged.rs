@@ -66,11 +66,13 @@ impl LoggedKinds {
         if Rc::ptr_eq(&std::mem::replace(&mut self.last_added, builds.clone()), builds) {
             return;
         }
-        for (&digest, json) in &builds.kinds {
-            if self.kinds.insert(digest, json.clone()).is_none() {
-                log.write_table(KINDS_PAGE, Write::Put(&digest.to_be_bytes(), json.as_bytes()));
-                self.fresh.push_back((log.open(), json.clone()));
-            }
+        builds.kinds.iter().for_each(|(&digest, json)| self.add_one(digest, json, log));
+    }
+
+    pub(crate) fn add_one(&mut self, digest: u64, json: &Rc<str>, log: &mut Log) {
+        if self.kinds.insert(digest, json.clone()).is_none() {
+            log.write_table(KINDS_PAGE, Write::Put(&digest.to_be_bytes(), json.as_bytes()));
+            self.fresh.push_back((log.open(), json.clone()));
         }
     }
 

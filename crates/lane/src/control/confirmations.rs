@@ -33,7 +33,17 @@ impl Lane {
         asker: (Peer, TaskId),
         rows: impl IntoIterator<Item = (Option<ShardId>, Row)>,
     ) {
-        let mut held = HeldAnswer { asker, deadline: now + LIMIT, confirmed: Vec::new(), unconfirmed: Vec::new() };
+        self.send_once_confirmed_by(now + LIMIT, asker, rows);
+    }
+
+    /// The same for an asker that waits for longer.
+    pub(super) fn send_once_confirmed_by(
+        &mut self,
+        deadline: Moment,
+        asker: (Peer, TaskId),
+        rows: impl IntoIterator<Item = (Option<ShardId>, Row)>,
+    ) {
+        let mut held = HeldAnswer { asker, deadline, confirmed: Vec::new(), unconfirmed: Vec::new() };
         for (shard, row) in rows {
             match shard {
                 None => held.confirmed.push(row),

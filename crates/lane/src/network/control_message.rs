@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use loom_cluster::{GateRecord, Record, Topic};
+use loom_cluster::{Directive, GateRecord, Record, Topic};
 use loom_engine::{
     ContextCost, Cost, CostOrder, DeadLetterId, DeadLetterListing, EventName, ExportError, NearlyFull, PackedStretch,
     Sighting, Sought, TaskListing, TaskRef,
@@ -33,10 +33,12 @@ pub(crate) enum Message {
     AskIfStaying(TaskId),
     /// That answer.
     Staying(TaskId),
-    /// Asks a node for its records of a topic, unless they have this digest.
-    Consult { task_id: TaskId, topic: Topic, digest: u64 },
-    /// That answer, which also has the root shard's record. A node that counts as a keeper says who the `keepers` are.
-    Told { task_id: TaskId, records: Vec<Record>, keepers: Option<Members> },
+    /// For a shard's leader, which answers with a [`Row::Told`].
+    Errand { task_id: TaskId, step: u32, shard: ShardId, errand: Errand },
+    /// The root shard's leader asks a member for the records that its directory has kept from an earlier release.
+    AskWhatIsKept,
+    /// That answer, with whether the member's disk is known to have lost nothing.
+    Kept { records: Vec<Record>, is_whole: bool },
     /// Asks the root shard's leader to let a new build in. This is its stored schema, in JSON.
     Enroll(String),
     /// Asks the root shard's leader to log those of these issuers of tokens that it lacks, and to tell the cluster of all.
@@ -55,17 +57,38 @@ pub(crate) enum Message {
     /// Asks a node to take in these records, and to answer once its disk has them.
     Save { task_id: TaskId, records: Vec<Record> },
     /// That answer.
-    Saved { task_id: TaskId, keepers: Option<Members> },
+    Saved(TaskId),
 }
 
 impl Message {
     /// Such a message must not delay the vital ones.
     pub(crate) fn may_be_large(&self) -> bool {
         match self {
-            Self::Told { records, .. } => records.len() > 2,
+            Self::Errand { errand, .. } => errand.is_large(),
             Self::Save { records, .. } => records.len() > 1,
-            _ => matches!(self, Self::Rows { .. } | Self::Enroll(_) | Self::BackupStretch { .. }),
+            _ => matches!(self, Self::Rows { .. } | Self::Enroll(_) | Self::Kept { .. } | Self::BackupStretch { .. }),
         }
+    }
+}
+
+/// What the root shard's leader is to change, and then to tell. The leader of any other shard only tells.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Errand {
+    /// Each is made only if its row has no later version than `replaces`.
+    pub(crate) changes: Vec<Directive>,
+    pub(crate) replaces: u64,
+    /// Kinds to remember, in JSON.
+    pub(crate) kinds: Vec<String>,
+    pub(crate) topics: Vec<Topic>,
+}
+
+impl Errand {
+    pub(crate) fn writes(&self) -> bool {
+        !self.changes.is_empty() || !self.kinds.is_empty()
+    }
+
+    pub(crate) fn is_large(&self) -> bool {
+        self.changes.len() > 1 || !self.kinds.is_empty()
     }
 }
 
@@ -214,4 +237,10 @@ pub(crate) enum Row {
     },
     /// The lane's replica of this shard keeps the backup's cut.
     Cut(ShardId),
+    /// The records of an errand's topics, in their order.
+    Told {
+        step: u32,
+        shard: ShardId,
+        records: Vec<Record>,
+    },
 }

@@ -183,21 +183,6 @@ impl Replica {
         self.writer.flushed
     }
 
-    /// Writes a new flush mark, unless the replica is not trusted. Once that [is flushed](Self::has_flushed), any earlier copy of
-    /// the lane's disk is known to be old, so this also guards what the lane has saved beside the replica.
-    pub fn raise_mark(&mut self, now: Moment) -> Option<FlushMark> {
-        self.members_if_trusted()?;
-        self.writer.insist();
-        self.write(now);
-        Some(self.writer.mark)
-    }
-
-    /// Whether the write of this mark has ended. `None` if the replica has since ceased to be trusted, or begun another lineage.
-    pub fn has_flushed(&self, mark: FlushMark) -> Option<bool> {
-        self.members_if_trusted()?;
-        (mark.lineage == self.writer.lineage()).then_some(self.writer.flushed_serial >= mark.serial)
-    }
-
     /// Whether it waits for its disk to take a write that has failed.
     pub fn is_unwritable(&self) -> bool {
         self.writer.trouble().is_some()

@@ -29,7 +29,7 @@ impl Operator {
         let changes = matches!(
             endpoint,
             "init" | "move" | "drain" | "lost" | "forget" | "dead-letters/retry" | "dead-letters/discard"
-        ) || matches!(endpoint, "tasks/retry" | "tasks/discard")
+        ) || matches!(endpoint, "tasks/retry" | "tasks/discard" | "bans/restore" | "restoring")
             || !arguments["place"].is_null()
             || !arguments["subject"].is_null()
             || !arguments["kinds"].is_null();

@@ -1,4 +1,4 @@
-//! Bans and rules are kept by most of the root shard's nodes. Only those count whose replicas are trusted voters.
+//! Bans and rules are kept in the root shard's log, so a member that has lost them with its disk does not count.
 
 use loom_sim::{Harm, Shape, Violation, node_name};
 use serde_json::{Value, json};
@@ -86,9 +86,8 @@ fn a_former_keeper_and_a_restarted_one_are_no_majority() -> Verdict {
     Ok(())
 }
 
-/// A known issue. A replica rejoins by the shard's own messages, but only gossip brings its node the bans.
+/// A replica rejoins by the shard's own messages, whether or not gossip brings its node the bans.
 #[test]
-#[should_panic(expected = "tally-7")]
 fn a_wiped_keeper_counts_only_once_it_has_the_bans_though_gossip_is_lost() {
     let mut stage = banned_by_two_of_three().unwrap();
     stage.cluster.hold(|packet| packet.from == 1 && packet.to != 1 && is_gossip(packet) && !packet.has_raft(|_| true));
@@ -96,5 +95,5 @@ fn a_wiped_keeper_counts_only_once_it_has_the_bans_though_gossip_is_lost() {
     [0, 2].into_iter().for_each(|node| stage.cluster.start(node));
     stage.run_until("the rejoin", |stage| stage.cluster.has_caught_up(0)).unwrap();
     stage.cluster.kill(1);
-    assert_ne!(lists_eve(&mut stage, 2).unwrap(), Some(false), "tally-7");
+    assert_eq!(lists_eve(&mut stage, 2).unwrap(), Some(true));
 }

@@ -1,6 +1,7 @@
-//! The operator's calls about bans. A ban is saved and spread like a placement rule, and each node's driver enforces it.
+//! The operator's calls about bans. A ban is logged and spread like a placement rule, and each node's driver enforces it.
 
-use loom_cluster::{BanRecord, Directory, MAX_BANS};
+use loom_cluster::{BanRecord, Directory, Health, MAX_BANS};
+use loom_engine::Uncertainty;
 use loom_protocol::operator::Ban;
 use serde_json::{Value, json};
 
@@ -11,6 +12,10 @@ use super::error::ApiError;
 const MAX_SUBJECT_BYTES: usize = 160;
 /// A ban that follows a like one after longer is a new decision, which the earlier end would not satisfy.
 const REPEATED_WITHIN_MS: u64 = 60_000;
+/// A ban may be this much longer or shorter than was asked.
+const CLOCK_SLACK_MS: u64 = 2000;
+/// The version of a backup's ban. Whatever is decided about its subject in this cluster outranks it, whether earlier or later.
+pub(super) const RESTORED_VERSION: u64 = 1;
 
 pub(super) fn subject(text: &str) -> Result<String, ApiError> {
     let is_subject = (1..=MAX_SUBJECT_BYTES).contains(&text.len()) && !text.starts_with('/');
@@ -29,18 +34,16 @@ pub(super) fn check(asker: &str, now_ms: u64, directory: &Directory) -> Result<(
     }
 }
 
-/// The command of an earlier release would leave the bans out of a backup, and report success.
-pub(super) fn check_backup(
-    request: &crate::OperatorRequest,
-    now_ms: u64,
-    directory: &Directory,
-) -> Result<(), ApiError> {
-    let is_unaware = request.endpoint == "backup/keep" && request.arguments["takes_bans"] != true;
-    if is_unaware && request.arguments["shards"] != json!([]) && directory.bans().any(|ban| ban.until_ms > now_ms) {
-        let why = "this command would leave out the cluster's bans. Use the `loom` command of the nodes' own release";
-        return Err(ApiError::bad_request(why));
-    }
-    Ok(())
+/// When a ban for so many seconds from now ends. Zero lifts it.
+pub(super) fn end(seconds: u64, now_ms: u64) -> u64 {
+    if seconds == 0 { 0 } else { now_ms.saturating_add(seconds.saturating_mul(1000)) }
+}
+
+/// Whether the node can only guess the time. A ban that it dated might then be void, or last far too long.
+pub(super) fn is_time_disputed(uncertainty: Uncertainty, directory: &Directory) -> bool {
+    // A cluster's only node is never confirmed by another, and has only its own clock to doubt.
+    let has_fellows = directory.nodes().filter(|(_, node)| node.health < Health::Lost).nth(1).is_some();
+    uncertainty.is_guess && (has_fellows || uncertainty.earlier_ms.max(uncertainty.later_ms) > CLOCK_SLACK_MS)
 }
 
 pub(super) fn check_room_for(subject: &str, directory: &Directory) -> Result<(), ApiError> {
@@ -55,17 +58,18 @@ pub(super) fn check_room_for(subject: &str, directory: &Directory) -> Result<(),
 
 /// Whether a request for a ban until `until_ms` repeats that which made `ban`. Each copy dates its end anew, so their lengths tell.
 ///
-/// A record's version is the time when it was made, which is up to [`LOOKUP_LIMIT`] after its end was dated.
+/// A record's version is the time when it was made, and its end was dated.
 pub(super) fn repeats(ban: &BanRecord, until_ms: u64, now_ms: u64) -> bool {
     let (length_ms, asked_ms) = (ban.until_ms.saturating_sub(ban.version), until_ms.saturating_sub(now_ms));
-    [ban.until_ms, until_ms].iter().all(|end| (now_ms + 1..u64::MAX).contains(end))
-        && now_ms.abs_diff(ban.version) <= REPEATED_WITHIN_MS
-        && length_ms.abs_diff(asked_ms) <= LOOKUP_LIMIT.as_millis() as u64
+    ban.until_ms == until_ms
+        || [ban.until_ms, until_ms].iter().all(|end| (now_ms + 1..u64::MAX).contains(end))
+            && now_ms.abs_diff(ban.version) <= REPEATED_WITHIN_MS
+            && length_ms.abs_diff(asked_ms) <= LOOKUP_LIMIT.as_millis() as u64
 }
 
-/// A backup's ban. Whatever is decided about its subject in this cluster outranks it, whether earlier or later.
+/// A backup's ban.
 pub(super) fn restored(Ban { subject: text, until }: Ban) -> Result<BanRecord, ApiError> {
-    Ok(BanRecord { subject: subject(&text)?.into(), version: 1, until_ms: until.unwrap_or(u64::MAX) })
+    Ok(BanRecord { subject: subject(&text)?.into(), version: RESTORED_VERSION, until_ms: until.unwrap_or(u64::MAX) })
 }
 
 /// Refuses bans that would stop their own restore halfway.

@@ -5,7 +5,7 @@ use loom_units::{Moment, NodeId};
 
 use super::error::ApiError;
 
-/// The directory must have what the keepers know of the node, since it may have returned unseen.
+/// The directory must have what the root shard's leader knows of the node, since it may have returned unseen.
 pub(super) fn forget(now: Moment, name: &str, membership: &mut Membership) -> Result<(), ApiError> {
     let (directory, node) = (membership.directory(), NodeId::of(name));
     if directory.node(node).is_none() {

@@ -2,7 +2,6 @@
 //! looked at again whenever something arrives for it, and a few times a second.
 
 mod backup;
-mod ban_ends;
 mod bans;
 mod drain;
 mod error;
@@ -12,15 +11,14 @@ mod lost;
 mod pursuit;
 mod records;
 mod request;
+mod rounds;
 mod status;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use loom_cluster::{
-    Directive, Directory, InitError, MAX_RULES, Membership, NodeRecord, Overview, Place, ShardState, Why,
-};
-use loom_engine::{AdminOp, ExportError, PackedStretch};
+use loom_cluster::{Directory, InitError, MAX_RULES, Membership, NodeRecord, Overview, Place, ShardState, Why};
+use loom_engine::{AdminOp, ExportError, PackedStretch, Uncertainty};
 use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
 use serde_json::{Value, json};
@@ -28,25 +26,23 @@ use serde_json::{Value, json};
 use super::failing_disks::FailingDisks;
 use super::query::ClusterQuery;
 use super::searches::SEARCH_LIMIT;
-use super::{Effect, keepers, name_of};
+use super::{Effect, name_of};
 use crate::history::{RECORDED_WITHIN_MS, REMEMBERED_MS};
 use crate::network::control_message::{Message, Question, Row, Stances, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
 use backup::BackupRead;
-use ban_ends::BanEnds;
 use drain::Drain;
 use error::{ApiError, marked};
 use inspection::Target;
 use lost::Declaration;
 use pursuit::Pursuit;
-use records::{Consultation, Wish};
+use records::{Change, Consultation, Wish};
 use request::Request;
 use status::Survey;
 
 /// More open requests than this are answered `overloaded`.
 const MAX_TASKS: usize = 256;
-/// Rules are gossiped to every node and never forgotten, so there can't be one for each context.
-/// The removal of a rule is remembered for a week, since a node that was away may bring the rule back.
+/// Every node has all rules, so there can't be one for each context. It has the removal of a rule for a week.
 const MAX_RULES_WITH_REMOVED: usize = 8 * MAX_RULES;
 const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 const QUERY_LIMIT: Duration = Duration::from_secs(1);
@@ -64,7 +60,7 @@ type Progress = Result<Option<Value>, ApiError>;
 
 #[derive(Debug)]
 pub(super) struct OperatorApi {
-    pub(super) ban_ends: BanEnds,
+    pub(super) uncertainty: Uncertainty,
     me: NodeId,
     tasks: BTreeMap<TaskId, Task>,
     /// Requests that wait, until their deadlines, for a node that has just started to hear who is banned.
@@ -115,9 +111,9 @@ enum OpState {
 
 impl OperatorApi {
     pub(super) fn new(me: NodeId, generation: GenerationId) -> Self {
-        let (tasks, held, next_review, failing_disks, ban_ends) = Default::default();
+        let (tasks, held, next_review, failing_disks, uncertainty) = Default::default();
         Self {
-            ban_ends,
+            uncertainty,
             me,
             tasks,
             held,
@@ -141,7 +137,6 @@ impl OperatorApi {
         let must_wait = !membership.is_settled() && membership.directory().config().is_some();
         let progress = Request::try_from(request).and_then(|parsed| {
             bans::check(&request.subject, now.unix_ms, membership.directory())?;
-            bans::check_backup(request, now.unix_ms, membership.directory())?;
             if !must_wait || matches!(parsed, Request::Status | Request::Init { .. }) {
                 self.begin(now, (id, &request.subject), parsed, membership, effects)
             } else if self.held.len() < MAX_TASKS {
@@ -185,12 +180,27 @@ impl OperatorApi {
         }
     }
 
-    pub(super) fn handle_rows(&mut self, now: Moment, task_id: TaskId, from: (NodeId, LaneKey), rows: Vec<Row>) {
-        if let Some(Task { work: Work::Query(query) | Work::Status(_, query), .. }) = self.tasks.get_mut(&task_id) {
-            query.receive(from, rows);
-            if query.is_complete() {
+    pub(super) fn handle_rows(
+        &mut self,
+        now: Moment,
+        task_id: TaskId,
+        from: (NodeId, LaneKey),
+        mut rows: Vec<Row>,
+        membership: &mut Membership,
+    ) {
+        match self.tasks.get_mut(&task_id).map(|task| &mut task.work) {
+            Some(Work::Query(query) | Work::Status(_, query)) => {
+                query.receive(from, rows);
+                if query.is_complete() {
+                    self.next_review = now;
+                }
+            }
+            Some(Work::Consult(consultation)) if let Some(Row::Told { step, shard, records }) = rows.pop() => {
+                records.iter().for_each(|record| membership.handle_record(now, record.clone()));
+                consultation.handle_told(step, shard, records);
                 self.next_review = now;
             }
+            _ => {}
         }
     }
 
@@ -215,9 +225,9 @@ impl OperatorApi {
         }
     }
 
-    pub(super) fn handle_keeper(&mut self, now: Moment, task_id: TaskId, answer: keepers::Answer) {
+    pub(super) fn handle_saved(&mut self, now: Moment, task_id: TaskId, node: NodeId) {
         if let Some(Task { work: Work::Consult(consultation), .. }) = self.tasks.get_mut(&task_id) {
-            consultation.round.handle_answer(answer);
+            consultation.handle_saved(node);
             self.next_review = now;
         }
     }
@@ -231,9 +241,6 @@ impl OperatorApi {
         effects: &mut Vec<Effect>,
     ) -> Moment {
         let now = time.moment;
-        for ban in self.ban_ends.corrections(Now { unix_ms: tokens_ms, ..time }, membership.directory()) {
-            membership.handle_record(now, loom_cluster::Record::Ban(ban));
-        }
         if membership.is_settled() {
             for (id, request, _) in std::mem::take(&mut self.held) {
                 self.handle_request(Now { unix_ms: tokens_ms, ..time }, id, &request, membership, effects);
@@ -260,8 +267,10 @@ impl OperatorApi {
             }
             let is_isolated = is_isolated(now, membership);
             let is_out_of_touch = is_out_of_touch(now, membership);
+            let is_disputed = bans::is_time_disputed(self.uncertainty, membership.directory());
             self.tasks.retain(|&task_id, task| {
-                let consulted = task.consult(time, tokens_ms, task_id, membership, effects);
+                let consulted =
+                    task.consult(Now { unix_ms: tokens_ms, ..time }, is_disputed, task_id, membership, effects);
                 let ending = consulted.or_else(|| {
                     let response = respond(task.advance(time, task_id, membership, effects), is_isolated)?;
                     Some(Effect::Answer(task.request, response))
@@ -282,11 +291,11 @@ impl OperatorApi {
         self.held.first().map_or(review, |&(.., deadline)| deadline.min(review))
     }
 
-    /// A change that is published goes on, so that an operator who bans itself gets its answer.
+    /// A change that may have been made goes on, so that an operator who bans itself gets its answer.
     fn end_tasks_of_the_banned(&mut self, now_ms: u64, directory: &Directory, effects: &mut Vec<Effect>) {
         self.tasks.retain(|_, task| {
-            let is_published = matches!(&task.work, Work::Consult(it) if it.round.writes());
-            let refusal = bans::check(&task.subject, now_ms, directory).err().filter(|_| !is_published);
+            let has_written = matches!(&task.work, Work::Consult(it) if it.has_written());
+            let refusal = bans::check(&task.subject, now_ms, directory).err().filter(|_| !has_written);
             refusal.map(|refusal| effects.push(Effect::Answer(task.request, refusal.into()))).is_none()
         });
     }
@@ -301,7 +310,8 @@ impl OperatorApi {
     ) -> Progress {
         let directory = membership.directory();
         let task_id = self.next_task_id;
-        let consult = |wish| (Work::Consult(Consultation::new(wish)), LOOKUP_LIMIT);
+        let root = || directory.root_shard().expect("a node that knows no cluster has refused the request");
+        let consult = |wish| Work::Consult(Consultation::new(wish, root()));
         let (work, limit) = match request {
             Request::Status => {
                 let survey = Survey {
@@ -352,7 +362,7 @@ impl OperatorApi {
             }
             Request::RestoreBans { bans, only_check: false } => {
                 bans::check_restorer(asker, unix_ms, &bans)?;
-                (Work::Consult(Consultation::new(Wish::RestoreBans(bans))), RESTORE_LIMIT)
+                (consult(Wish::RestoreBans(bans)), RESTORE_LIMIT)
             }
             Request::Query { question, whole_cluster } => {
                 let asked = directory.nodes().filter(|&(id, node)| id == self.me || (whole_cluster && node.is_up()));
@@ -367,16 +377,15 @@ impl OperatorApi {
                 let asked = directory.nodes().filter(|&(id, node)| id == self.me || node.is_up());
                 (Work::Query(ClusterQuery::begin(task_id, question, asked, directory, effects)), QUERY_LIMIT)
             }
-            Request::Consult(wish) => consult(wish),
-            Request::SetRule { target, place, version } => {
-                consult(Wish::Direct(rule_change(target, place, directory)?, version))
+            Request::Consult(wish) => {
+                match &wish {
+                    Wish::Change(Change::Rule { target, place }, _) => check_rule(target, place.as_ref(), directory)?,
+                    Wish::Change(Change::Ban { subject, .. }, _) => bans::check_room_for(subject, directory)?,
+                    _ => {}
+                }
+                (consult(wish), LOOKUP_LIMIT)
             }
-            Request::Ban { subject, seconds, version } => {
-                bans::check_room_for(&subject, directory)?;
-                let until_ms = self.ban_ends.date(Now { moment: now, unix_ms }, &subject, seconds);
-                consult(Wish::Direct(Directive::Ban { subject, until_ms }, version))
-            }
-            Request::ConsultAt(topic, shards) => (Work::Consult(Consultation::at(topic, shards)), LOOKUP_LIMIT),
+            Request::ConsultAt(topic, shards) => (Work::Consult(Consultation::at(topic, shards, root())), LOOKUP_LIMIT),
             Request::ReadBackup(read) => (Work::Backup(BackupRead::new(read)), LOOKUP_LIMIT),
             Request::Lost(names) => (Work::Lost(Declaration::new(now, &names)), LOOKUP_LIMIT),
             Request::Where(context) => (Work::Where(context, OpState::ToSend), LOOKUP_LIMIT),
@@ -421,38 +430,37 @@ fn is_isolated(now: Moment, membership: &Membership) -> bool {
 }
 
 fn is_out_of_touch(now: Moment, membership: &Membership) -> bool {
-    membership.is_isolated(now) || !keepers::are_in_reach(membership.directory())
+    membership.is_isolated(now) || !rounds::is_root_in_reach(membership.directory())
 }
 
 impl Task {
-    /// Advances a consultation, and returns its answer once it has one.
+    /// Advances a consultation, and returns its answer once it has one. `time` is that by which bans expire.
     fn consult(
         &mut self,
         time: Now,
-        tokens_ms: u64,
+        is_time_disputed: bool,
         task_id: TaskId,
         membership: &mut Membership,
         effects: &mut Vec<Effect>,
     ) -> Option<Effect> {
         let Work::Consult(consultation) = &mut self.work else { return None };
-        // This comes first. A node that was paused must not publish what its operator has long given up.
+        // This comes first. A node that was paused must not change what its operator has long given up.
         let progress = if time.moment >= self.deadline {
-            let why = "too few of the root shard's nodes have answered this one. See `loom status`, and try again";
-            Err(ApiError::unavailable(why).out_of_touch())
+            Err(consultation.lateness())
         } else {
-            consultation.advance(time, task_id, membership, effects)
+            consultation.advance(time, is_time_disputed, task_id, membership, effects)
         };
         match (progress, &consultation.wish) {
             (Err(error), _) => Some(Effect::Answer(self.request, error.into())),
             (Ok(false), _) => None,
-            (Ok(true), Wish::SetRestoring(_)) => {
+            (Ok(true), Wish::Change(Change::Restoring(_), _)) => {
                 let directory = membership.directory();
                 let (question, up) = (Question::Gate(directory.gate()), directory.nodes().filter(|(_, it)| it.is_up()));
                 self.work = Work::Query(ClusterQuery::begin(task_id, question, up, directory, effects));
                 self.deadline = time.moment + QUERY_LIMIT;
                 None
             }
-            (Ok(true), _) => Some(Effect::Report(self.request, consultation.report(tokens_ms, membership))),
+            (Ok(true), _) => Some(Effect::Report(self.request, consultation.report(time.unix_ms, membership))),
         }
     }
 
@@ -595,11 +603,11 @@ fn destination(directory: &Directory, name: &str) -> Result<Option<ShardId>, Api
     Ok(there.min_by(|a, b| a.load.lane.total_cmp(&b.load.lane)).map(|shard| shard.id))
 }
 
-fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> Result<Directive, ApiError> {
-    if let Some(Place::Pinned(name)) = &place {
+fn check_rule(target: &str, place: Option<&Place>, directory: &Directory) -> Result<(), ApiError> {
+    if let Some(Place::Pinned(name)) = place {
         known_node(directory, name)?;
     }
-    if directory.rule(&target).is_none() && directory.rules().count() >= MAX_RULES_WITH_REMOVED {
+    if directory.rule(target).is_none() && directory.rules().count() >= MAX_RULES_WITH_REMOVED {
         let why = format!("{MAX_RULES_WITH_REMOVED} targets have had a rule in the last week. Give rules to kinds");
         return Err(ApiError::bad_request(why));
     } else if place.is_some()
@@ -607,5 +615,5 @@ fn rule_change(target: String, place: Option<Place>, directory: &Directory) -> R
     {
         return Err(ApiError::bad_request(format!("there can be rules for {MAX_RULES} targets at most")));
     }
-    Ok(Directive::Rule { target, place })
+    Ok(())
 }

@@ -14,7 +14,7 @@ use serde_json::Value;
 use super::bans;
 use super::error::ApiError;
 use super::inspection::Target;
-use super::records::Wish;
+use super::records::{Change, Wish};
 use crate::OperatorRequest;
 use crate::control::query::{MAX_HISTORY, MAX_TREE};
 use crate::network::control_message::Question;
@@ -41,13 +41,11 @@ pub(super) enum Request {
     ConsultAt(Topic, Vec<loom_units::ShardId>),
     ReadBackup(Read),
     History { after_ms: u64 },
-    Ban { subject: String, seconds: u64, version: u64 },
     Build,
     Consult(Wish),
     RestoreBans { bans: Vec<BanRecord>, only_check: bool },
     DeadLetters { sender: Path, numbers: Vec<u64>, remedy: Remedy },
     Tasks { context: Path, remedies: Vec<(TaskKey, TaskRemedy)>, even_if_applied: bool },
-    SetRule { target: String, place: Option<Place>, version: u64 },
     Query { question: Question, whole_cluster: bool },
 }
 
@@ -63,14 +61,18 @@ impl TryFrom<&OperatorRequest> for Request {
         let list_length = || arguments.number("limit", DEFAULT_LIST, MAX_LIST).map(|limit| limit as usize);
         let history_length =
             || arguments.number("limit", MAX_HISTORY as u64, MAX_HISTORY as u64).map(|limit| limit as usize);
-        let version = || arguments.number("version", 0, u64::MAX);
+        let change =
+            |change| arguments.number("version", 0, u64::MAX).map(|it| Self::Consult(Wish::Change(change, it)));
+        let ban = |seconds| change(Change::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds });
         let target = || arguments.path("context").map(|path| Target::new(path, arguments.is_set("follow")));
         Ok(match (request.changes, request.endpoint.as_str()) {
             (true, "init") => Self::Init {
                 tolerate: arguments.number("tolerate", DEFAULT_TOLERATE, 2)? as u8,
                 is_for_restore: !arguments.0["restoring"].is_null() && arguments.flag("restoring")?,
             },
-            (true, "restoring") => Self::Consult(Wish::SetRestoring(arguments.flag("restoring")?)),
+            (true, "restoring") => {
+                Self::Consult(Wish::Change(Change::Restoring(arguments.flag("restoring")?), u64::MAX))
+            }
             (true, "backup/keep") => query(Question::KeepBackup(arguments.body()?)),
             (true, "backup/stored-schema") => Self::ConsultAt(Topic::Schemas, arguments.list("shards")?),
             (true, "backup/bans") => Self::ConsultAt(Topic::Bans, arguments.list("shards")?),
@@ -79,9 +81,7 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "drain") => Self::Drain(arguments.text("node")?.into()),
             (true, "lost") => Self::Lost(arguments.node_names()?),
             (true, "forget") => Self::Consult(Wish::Forget(arguments.text("node")?.into())),
-            (true, "rules") => {
-                Self::SetRule { target: arguments.target()?, place: arguments.place()?, version: version()? }
-            }
+            (true, "rules") => change(Change::Rule { target: arguments.target()?, place: arguments.place()? })?,
             (true, "dead-letters/retry") => {
                 let [even_if_applied, drop_retired] =
                     ["even_if_applied", "drop_retired"].map(|it| arguments.0[it] == true);
@@ -109,13 +109,9 @@ impl TryFrom<&OperatorRequest> for Request {
             }),
             (true, "bans") => match arguments.number("seconds", u64::MAX, u64::MAX)? {
                 0 => return Err(ApiError::bad_request("`seconds` must be 1 or more: `bans/lift` ends a ban")),
-                seconds => {
-                    Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds, version: version()? }
-                }
+                seconds => ban(seconds)?,
             },
-            (true, "bans/lift") => {
-                Self::Ban { subject: bans::subject(arguments.text("subject")?)?, seconds: 0, version: version()? }
-            }
+            (true, "bans/lift") => ban(0)?,
             (true, "bans/restore") => Self::RestoreBans {
                 bans: arguments.list("bans")?.into_iter().map(bans::restored).collect::<Result<_, _>>()?,
                 only_check: !arguments.0["check"].is_null() && arguments.flag("check")?,
@@ -123,7 +119,9 @@ impl TryFrom<&OperatorRequest> for Request {
             (false, "bans") => {
                 Self::Consult(Wish::Read(arguments.text("subject").map_or(Topic::Bans, |it| Topic::Ban(it.into()))))
             }
-            (false, "rules") if arguments.text("target").is_ok() => Self::Consult(Wish::ReadRule(arguments.target()?)),
+            (false, "rules") if arguments.text("target").is_ok() => {
+                Self::Consult(Wish::Read(Topic::Rule(arguments.target()?)))
+            }
             (false, "rules") => Self::Consult(Wish::Read(Topic::Rules)),
             (false, "status") => Self::Status,
             (false, "where") => Self::Where(target()?),
