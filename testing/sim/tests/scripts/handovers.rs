@@ -85,11 +85,15 @@ fn a_lead_that_goes_back_finds_its_pages_built() -> Result<(), Violation> {
     let mut stage = stage_in(&shape)?;
     let (shard, client) = (stage.shard_of(walk(0, 0))?, stage.add_client(Some(GATEWAY)));
     stage.cluster.kill(FIRST);
-    for _ in 0..600 {
+    // The length of each period between checkpoints is drawn at random, and only some have room for so many entries.
+    for sent in 0.. {
+        if sent >= 600 && stage.cluster.tail_entries(shard) >= Some(600) {
+            break;
+        }
+        assert!(sent < 20_000, "the tail is not long");
         let handle = stage.submit(client, walk(0, 0));
         stage.reply(handle)?;
     }
-    assert!(stage.cluster.tail_entries(shard) >= Some(600), "the tail is not long");
     stage.cluster.start(FIRST);
     let end = stage.cluster.time() + ms(3000);
     while stage.cluster.leader(shard) != Some(FIRST) {
