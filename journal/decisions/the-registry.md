@@ -32,7 +32,7 @@ The engine stores rows that it does not understand. The lane's `Registry` compar
 **The asked node reads first, and then names the exact version.** It could have passed the operator's version on, and saved one commit. But it repeats its message across failovers, and an operator may give a version
 that outranks everything. A late copy of that would undo a later change. If a copy was repeated and then finds another's row, the node can't know whether its first copy was taken in between, so it answers 503 and not 409.
 
-**A ban with an end waits while the time is a guess,** and then gets 503. Dating it at the leader would not help, since the leader is one of the two nodes that disagree. This deleted the code that shortened bans afterwards.
+**A ban with an end waits while the time is a guess,** and then gets 503. Dating it at the leader would not help, since the leader may be the node that guesses. A peer that has seen most clocks agree tells such a node the time, and the ban is dated by that. This deleted the code that shortened bans afterwards.
 
 **The gate and a backup's kinds moved too,** and `forget` and the stored schemas ask the leader. So nothing counts majorities of trusted disks any more, apart from the one takeover of an earlier format.
 
@@ -42,6 +42,7 @@ that outranks everything. A late copy of that would undo a later change. If a co
   So the answer still waits until most members have saved the committed row in their caches. That step decides nothing, and needs no trust in any disk.
 - *A row that stays for good ends the return of lifted bans.* It keeps them out of the lists. But gateways go by the caches, and gossip tells only of changes. The leader therefore compares each change of its directory with the row.
   That is still not enough where some nodes have forgotten a lift and others have not: the latter reject the old ban in silence, so the leader never hears of it. Now a node that meets an outdated record gossips the newer one again.
+- *Any dispute between two clocks may refuse a ban with an end.* A reproduction demands that a restarted node with a slow clock takes one. Its peer knew the time, but told only nodes whose clocks were fast. It now tells both kinds.
 - *The code would shrink.* It grew by about 400 lines. The table, its loading and the takeover cost more than the 320 lines that went.
 
 ## What it costs

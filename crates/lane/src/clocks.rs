@@ -121,12 +121,12 @@ impl Clocks {
         Some(recent.map(|(&node, &(offset, _))| (node, unix_ms(offset, now))).collect())
     }
 
-    /// The cluster's time, and the peers to tell: those whose clocks are ahead of it, if most clocks have confirmed it.
-    /// Such a peer may have just started, and can't tell its own fast clock from this node's slow one.
+    /// The cluster's time, and the peers to tell: those whose clocks differ from it, if most clocks have confirmed it.
+    /// Such a peer may have just started, and can't tell whether its own clock is wrong or this node's.
     pub(crate) fn testify(&self, now: Moment) -> (u64, Vec<NodeId>) {
         let knows = self.is_confirmed && !self.has_followed_own_step;
-        let ahead = self.readings.iter().filter(|(_, (offset, _))| knows && offset - self.agreed >= TOLERANCE);
-        let mut peers = Vec::from_iter(ahead.map(|(&node, _)| node));
+        let off = self.readings.iter().filter(|(_, (offset, _))| knows && (offset - self.agreed).abs() >= TOLERANCE);
+        let mut peers = Vec::from_iter(off.map(|(&node, _)| node));
         peers.sort_unstable();
         (unix_ms(self.agreed, now), peers)
     }
@@ -266,6 +266,15 @@ impl Clocks {
         slept.max(by_others) as u64 / 1000
     }
 
+    /// The time, unless this node can only guess it. Its own clock is all that a cluster's only node will ever have.
+    pub(crate) fn known_ms(&self, now: Moment, is_only_node: bool) -> Option<u64> {
+        if self.is_confirmed || is_only_node && self.latest - self.earliest < TOLERANCE {
+            Some(self.for_clients(now))
+        } else {
+            self.testimony.map(|(offset, _)| unix_ms(offset, now))
+        }
+    }
+
     /// How far the true time may be from the cluster's.
     pub(crate) fn uncertainty(&self) -> Uncertainty {
         let whole_ms = |micros: Offset| (micros.max(0) as u64).div_ceil(1000);
@@ -358,7 +367,7 @@ mod tests {
     }
 
     #[test]
-    fn only_a_node_whose_time_is_confirmed_testifies_and_only_to_fast_clocks() {
+    fn only_a_node_whose_time_is_confirmed_testifies_and_only_to_wrong_clocks() {
         let told = |phases: &[(i64, &[i64])]| {
             let start = Now { moment: Moment(0), unix_ms: (START_MS + phases[0].1[0]) as u64 };
             let (mut clocks, mut ms) = (Clocks::new(start), 0);
@@ -369,7 +378,8 @@ mod tests {
             (!peers.is_empty()).then_some(time as i64 - START_MS - ms)
         };
         assert_eq!(told(&[(1, &[0, 0]), (11, &[0, DAY])]), Some(0));
-        assert_eq!(told(&[(1, &[0, 0]), (11, &[0, -DAY])]), None);
+        assert_eq!(told(&[(1, &[0, 0]), (11, &[0, -DAY])]), Some(0));
+        assert_eq!(told(&[(1, &[0, 0]), (11, &[0, 0])]), None);
         assert_eq!(told(&[(11, &[-DAY, 0])]), None);
         assert_eq!(told(&[(1, &[0, 0]), (11, &[-DAY, 0])]), None);
         assert_eq!(told(&[(1, &[0, 0]), (700, &[-DAY]), (11, &[-DAY, 0])]), None);

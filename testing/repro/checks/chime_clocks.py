@@ -133,8 +133,8 @@ def chime_two_new_nodes_turn_good_tokens_away(control: bool) -> tuple[bool, str]
 
 @check
 def chime_fast_clock_lengthens_no_ban(control: bool) -> tuple[bool, str]:
-    """A ban of an hour is sent to a node that has restarted with its clock a day ahead, and hears only one other. It is
-    refused until the third is back, and must then end an hour after it began. In the control it is taken at once."""
+    """A ban of an hour is answered by a node that has restarted with its clock a day ahead, and hears only one other.
+    Once the third is back, the ban must end an hour after it began."""
     with world() as cluster:
         token = clients_lab.token(cluster, "olga", "operator", life=3 * DAY_S)
         cluster.stop(2)
@@ -143,14 +143,9 @@ def chime_fast_clock_lengthens_no_ban(control: bool) -> tuple[bool, str]:
         cluster.start(0)
         require(poll(lambda: cluster.http(0, "/v1/bans", None, token)[0] == 200, 20), "n0 does not answer")
         began = now_ms()
-
-        def ban() -> int:
-            return cluster.http(0, "/v1/bans", {"subject": "mallory", "seconds": 3600}, token)[0]
-
-        if (code := ban()) != (200 if control else 503):
-            return False, f"the ban got {code}"
+        code, answer = cluster.http(0, "/v1/bans", {"subject": "mallory", "seconds": 3600}, token)
+        require(code == 200, f"the ban was refused: {answer}")
         cluster.start(2)
-        require(poll(lambda: ban() == 200, 20), "the ban is still refused")
 
         def minutes() -> list[int]:
             return [round((ban["until"] - began) / 60_000) for ban in cluster.http(1, "/v1/bans")[1].get("bans", [])]

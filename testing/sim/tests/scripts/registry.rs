@@ -85,9 +85,9 @@ fn of_rules_at_all_nodes_at_once_only_one_is_taken() -> Verdict {
 #[test]
 fn a_ban_is_not_dated_while_the_clocks_are_in_dispute() -> Verdict {
     let mut stage = tolerating_one(3)?;
-    [2, 0].into_iter().for_each(|node| stage.cluster.kill(node));
+    (0..3).for_each(|node| stage.cluster.kill(node));
     stage.cluster.skew_clock(0, DAY_MS);
-    stage.cluster.start(0);
+    (0..2).for_each(|node| stage.cluster.start(node));
     stage.run_for(ms(3000))?;
     let for_an_hour = json!({"subject": "eve", "seconds": 3600});
     let (status, answer) = ask(&mut stage, 0, "bans", for_an_hour.clone())?;
@@ -100,6 +100,20 @@ fn a_ban_is_not_dated_while_the_clocks_are_in_dispute() -> Verdict {
     let (status, answer) = ask(&mut stage, 0, "bans", for_an_hour)?;
     assert_eq!(status, 200);
     assert!(answer["until"].as_u64().unwrap().abs_diff(stage.cluster.unix_ms() + HOUR_MS) < 2000, "{answer}");
+    Ok(())
+}
+
+#[test]
+fn a_node_with_a_wrong_clock_dates_a_ban_by_one_that_has_seen_the_clocks_agree() -> Verdict {
+    for skew_ms in [DAY_MS, -DAY_MS] {
+        let mut stage = tolerating_one(3)?;
+        [2, 0].into_iter().for_each(|node| stage.cluster.kill(node));
+        stage.cluster.skew_clock(0, skew_ms);
+        stage.cluster.start(0);
+        stage.run_for(ms(3000))?;
+        let (_, answer) = ask(&mut stage, 0, "bans", json!({"subject": "eve", "seconds": 3600}))?;
+        assert!(answer["until"].as_u64().unwrap().abs_diff(stage.cluster.unix_ms() + HOUR_MS) < 2000, "{answer}");
+    }
     Ok(())
 }
 

@@ -1,7 +1,6 @@
 //! The operator's calls about bans. A ban is logged and spread like a placement rule, and each node's driver enforces it.
 
-use loom_cluster::{BanRecord, Directory, Health, MAX_BANS};
-use loom_engine::Uncertainty;
+use loom_cluster::{BanRecord, Directory, MAX_BANS};
 use loom_protocol::operator::Ban;
 use serde_json::{Value, json};
 
@@ -12,8 +11,6 @@ use super::error::ApiError;
 const MAX_SUBJECT_BYTES: usize = 160;
 /// A ban that follows a like one after longer is a new decision, which the earlier end would not satisfy.
 const REPEATED_WITHIN_MS: u64 = 60_000;
-/// A ban may be this much longer or shorter than was asked.
-const CLOCK_SLACK_MS: u64 = 2000;
 /// The version of a backup's ban. Whatever is decided about its subject in this cluster outranks it, whether earlier or later.
 pub(super) const RESTORED_VERSION: u64 = 1;
 
@@ -37,13 +34,6 @@ pub(super) fn check(asker: &str, now_ms: u64, directory: &Directory) -> Result<(
 /// When a ban for so many seconds from now ends. Zero lifts it.
 pub(super) fn end(seconds: u64, now_ms: u64) -> u64 {
     if seconds == 0 { 0 } else { now_ms.saturating_add(seconds.saturating_mul(1000)) }
-}
-
-/// Whether the node can only guess the time. A ban that it dated might then be void, or last far too long.
-pub(super) fn is_time_disputed(uncertainty: Uncertainty, directory: &Directory) -> bool {
-    // A cluster's only node is never confirmed by another, and has only its own clock to doubt.
-    let has_fellows = directory.nodes().filter(|(_, node)| node.health < Health::Lost).nth(1).is_some();
-    uncertainty.is_guess && (has_fellows || uncertainty.earlier_ms.max(uncertainty.later_ms) > CLOCK_SLACK_MS)
 }
 
 pub(super) fn check_room_for(subject: &str, directory: &Directory) -> Result<(), ApiError> {

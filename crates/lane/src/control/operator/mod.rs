@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_cluster::{Directory, InitError, MAX_RULES, Membership, NodeRecord, Overview, Place, ShardState, Why};
-use loom_engine::{AdminOp, ExportError, PackedStretch, Uncertainty};
+use loom_engine::{AdminOp, ExportError, PackedStretch};
 use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
 use serde_json::{Value, json};
@@ -60,7 +60,6 @@ type Progress = Result<Option<Value>, ApiError>;
 
 #[derive(Debug)]
 pub(super) struct OperatorApi {
-    pub(super) uncertainty: Uncertainty,
     me: NodeId,
     tasks: BTreeMap<TaskId, Task>,
     /// Requests that wait, until their deadlines, for a node that has just started to hear who is banned.
@@ -111,17 +110,8 @@ enum OpState {
 
 impl OperatorApi {
     pub(super) fn new(me: NodeId, generation: GenerationId) -> Self {
-        let (tasks, held, next_review, failing_disks, uncertainty) = Default::default();
-        Self {
-            uncertainty,
-            me,
-            tasks,
-            held,
-            next_task_id: TaskId(generation.0),
-            next_review,
-            failing_disks,
-            disk_bytes: None,
-        }
+        let (tasks, held, next_review, failing_disks) = Default::default();
+        Self { me, tasks, held, next_task_id: TaskId(generation.0), next_review, failing_disks, disk_bytes: None }
     }
 
     /// `now` has the time by which tokens expire.
@@ -232,11 +222,12 @@ impl OperatorApi {
         }
     }
 
-    /// `tokens_ms` is the time by which tokens and bans expire.
+    /// `tokens_ms` is the time by which tokens and bans expire. `known_ms` is the time, unless the node can only guess it.
     pub(super) fn turn(
         &mut self,
         time: Now,
         tokens_ms: u64,
+        known_ms: Option<u64>,
         membership: &mut Membership,
         effects: &mut Vec<Effect>,
     ) -> Moment {
@@ -267,10 +258,9 @@ impl OperatorApi {
             }
             let is_isolated = is_isolated(now, membership);
             let is_out_of_touch = is_out_of_touch(now, membership);
-            let is_disputed = bans::is_time_disputed(self.uncertainty, membership.directory());
+            let date = Now { unix_ms: known_ms.unwrap_or(tokens_ms), ..time };
             self.tasks.retain(|&task_id, task| {
-                let consulted =
-                    task.consult(Now { unix_ms: tokens_ms, ..time }, is_disputed, task_id, membership, effects);
+                let consulted = task.consult(date, known_ms.is_none(), task_id, membership, effects);
                 let ending = consulted.or_else(|| {
                     let response = respond(task.advance(time, task_id, membership, effects), is_isolated)?;
                     Some(Effect::Answer(task.request, response))
