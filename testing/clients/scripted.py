@@ -60,8 +60,8 @@ def cluster_time():
     return time.time() + CLOCK_OFFSET
 
 
-def token(subject, life):
-    claims = json.dumps({"sub": subject, "role": "player", "exp": round(cluster_time() + life)})
+def token(subject, life, others=None):
+    claims = json.dumps({"sub": subject, "role": "player", "exp": round(cluster_time() + life), **(others or {})})
     return f"e30.{base64.urlsafe_b64encode(claims.encode()).decode().rstrip('=')}.x"
 
 

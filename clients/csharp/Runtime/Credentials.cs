@@ -48,6 +48,8 @@ namespace Loom
         /// <summary>A token that can't be replaced is given up this long before it expires, so that no call arrives after that.</summary>
         const double LastUse = 1;
 
+        static readonly string[] ClaimsOfCaller = { "iss", "sub", "role", "aud", "azp", "client_id" };
+
         readonly Func<Task<string>> source;
         readonly Clock clock;
         Task<string> fetching;
@@ -69,7 +71,7 @@ namespace Loom
         /// <summary>A token with at least half its life left, if the source gives one; or else the last one while it lasts.</summary>
         public string Current => Fault != null && IsNearlyOver ? null : latest;
 
-        /// <summary>Equal for two tokens only if they have the same issuer, subject and role.</summary>
+        /// <summary>Equal for two tokens only if they have the same issuer, subject, role and audience. A node may take the role from the last.</summary>
         public string Caller { get; private set; }
 
         /// <summary>Why the latest fetch failed, if it did.</summary>
@@ -105,7 +107,7 @@ namespace Loom
                 Fault = null;
                 var claims = ClaimsOf(latest);
                 expiresAt = ExpiryOf(claims);
-                Caller = claims["sub"].IsNull ? latest : $"{claims["iss"]}:{claims["role"]}:{claims["sub"]}";
+                Caller = claims["sub"].IsNull ? latest : string.Join(":", Array.ConvertAll(ClaimsOfCaller, name => claims[name].ToString()));
             }
             else
             {

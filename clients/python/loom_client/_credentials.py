@@ -88,9 +88,12 @@ class Tokens:
 
 
 def caller_of(token: str) -> str:
-    """Equal for two tokens only if they have the same issuer, subject and role."""
+    """Equal for two tokens only if they have the same issuer, subject, role and audience.
+
+    A node may take the role from the last."""
     claims = _claims_of(token)
-    return f"{claims.get('iss')}:{claims.get('role')}:{claims['sub']}" if "sub" in claims else token
+    names = ("iss", "sub", "role", "aud", "azp", "client_id")
+    return json.dumps([claims.get(name) for name in names]) if "sub" in claims else token
 
 
 def expiry_of(token: str) -> float:

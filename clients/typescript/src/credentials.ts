@@ -88,17 +88,17 @@ export class Tokens {
   }
 }
 
-/** Equal for two tokens only if they have the same issuer, subject and role. */
+/** Equal for two tokens only if they have the same issuer, subject, role and audience. A node may take the role from the last. */
 export function callerOf(token: string): string {
-  const { iss, sub, role } = claimsOf(token);
-  return sub === undefined ? token : `${iss}:${role}:${sub}`;
+  const { iss, sub, role, aud, azp, client_id } = claimsOf(token);
+  return sub === undefined ? token : JSON.stringify([iss, sub, role, aud, azp, client_id]);
 }
 
 export function expiryOf(token: string): number {
   return (claimsOf(token).exp ?? 0) * 1000 || Infinity;
 }
 
-function claimsOf(token: string): { iss?: string; sub?: string; role?: string; exp?: number } {
+function claimsOf(token: string): { exp?: number; [name: string]: unknown } {
   try {
     return JSON.parse(atob(token.split(".")[1]!.replaceAll("-", "+").replaceAll("_", "/"))) ?? {};
   } catch {

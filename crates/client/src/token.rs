@@ -99,10 +99,11 @@ impl Tokens {
     }
 }
 
-/// Equal for two tokens only if they have the same issuer, subject and role.
+/// Equal for two tokens only if they have the same issuer, subject, role and audience. A node may take the role from the last.
 pub(crate) fn caller_of(token: &str) -> Arc<str> {
+    const CLAIMS: [&str; 6] = ["iss", "sub", "role", "aud", "azp", "client_id"];
     match claims_of(token).filter(|claims| !claims["sub"].is_null()) {
-        Some(claims) => format!("{}:{}:{}", claims["iss"], claims["role"], claims["sub"]).into(),
+        Some(claims) => CLAIMS.map(|name| claims[name].to_string()).join(":").into(),
         None => token.into(),
     }
 }
