@@ -395,3 +395,17 @@ fn mirrors_that_are_resumed_beyond_the_limit_take_the_places_of_connections() {
     socket.send(&json!({"op": "unmirror", "id": 3}));
     eventually("the place to be given back", || fixture.try_socket(0, Some(&token)).is_ok());
 }
+
+/// A mirror that follows `moved_to`, or whose caller has changed, has no stamp to resume from.
+#[test]
+fn a_mirror_that_goes_on_without_a_stamp_may_pass_the_limit_too() {
+    let fixture = skirmish_with_flags(1, "skirmish", &["--player-connections=2", "--player-subscriptions=1"]);
+    let (_server, mut socket) = (open_arena(&fixture), fixture.player("eve"));
+    let mut mirror = |id: u32, identity: &Value| {
+        socket.send(&json!({"op": "mirror", "id": id, "context": ARENA, "identity": identity}));
+        std::iter::repeat_with(|| socket.next().unwrap()).find(|message| message["id"] == id).unwrap()
+    };
+    let identity = mirror(1, &json!(null))["identity"].take();
+    assert_eq!(mirror(2, &identity)["op"], "update");
+    assert_eq!(code(&mirror(3, &identity)), "overloaded", "the player has no third place");
+}
