@@ -40,7 +40,10 @@ pub(crate) fn check<W: Workload>(
         send::<IgnoredAny>(&mut world, backup::WAKE, &[&sleeper.context])?;
     }
     world.advance(W::SETTLING);
-    check_nothing_is_pending(&mut world)?;
+    // The workload still demands each of the other timers and follow-ups.
+    if !exchanges.iter().any(|exchange| exchange.has_late_timers) {
+        check_nothing_is_pending(&mut world)?;
+    }
     demand("backups", world.tries().is_empty(), || "a task was tried after a restore".into())?;
 
     let client = exchanges.iter().map(|exchange| exchange.client + 1).max().unwrap_or(0);
@@ -57,6 +60,7 @@ pub(crate) fn check<W: Workload>(
             sent,
             ending: Some((sent, outcome)),
             later_answers: Vec::new(),
+            has_late_timers: false,
         });
         events.push(event);
     }

@@ -331,6 +331,7 @@ impl<W: Workload> Simulation<W> {
                 self.submit(client, event);
             }
             self.await_replies()?;
+            self.excuse_late_timers();
             let feeds: Vec<_> = self.subscribers.iter().map(|subscriber| &subscriber.feed).collect();
             self.workload.check(&self.events, &self.exchanges, &feeds, false)?;
             let sights: Vec<_> = self.mirrorers.iter().map(|mirrorer| &mirrorer.sights).collect();
@@ -444,6 +445,19 @@ impl<W: Workload> Simulation<W> {
             )
             .map(|()| count + 1)
         })
+    }
+
+    /// Marks the events whose timers were set, or were repeated, while most of the clocks that some machine heard were far ahead.
+    fn excuse_late_timers(&mut self) {
+        let (clocks, runs) = (&self.cluster.heard_clocks, self.cluster.unasked_runs());
+        let misled_runs = runs.iter().filter(|run| clocks.may_have_misled(run.at, run.at));
+        let repeated = Vec::from_iter(misled_runs.filter_map(W::timer_fired));
+        for (event, exchange) in self.events.iter().zip(&mut self.exchanges) {
+            let ended = exchange.ending.as_ref().map_or(Moment::NEVER, |(at, _)| *at);
+            let is_misled = clocks.may_have_misled(exchange.sent, ended);
+            exchange.has_late_timers =
+                W::timers_set(event).iter().any(|(timer, _)| is_misled || repeated.contains(timer));
+        }
     }
 
     /// No timer's handler runs before its time, as long as only one machine's clock has been wrong.

@@ -19,6 +19,7 @@ impl Cluster {
     pub fn start(&mut self, node: usize) {
         if self.machines[node].process.is_none() {
             trace!("n{node} starts");
+            self.heard_clocks.forget(node);
             let (time, seed) = (self.time(), self.random.next_u64());
             let identity = &mut self.machines[node].settings.identity;
             identity.build = self.build.clone();

@@ -5,6 +5,7 @@ mod disk;
 mod faults;
 mod filters;
 mod handlers;
+mod heard_clocks;
 mod inspection;
 mod machine;
 mod network;
@@ -88,6 +89,7 @@ pub struct Cluster {
     random: Random,
     /// Each machine whose clock has been wrong, with when that first was, in that order.
     pub(crate) wrong_clocks: Vec<(usize, Moment)>,
+    pub(crate) heard_clocks: heard_clocks::HeardClocks,
     /// A hash of every packet and its time.
     pub(crate) fingerprint: u64,
     pub(crate) packets: u64,
@@ -139,6 +141,7 @@ impl Cluster {
             commit_disks: 3,
             random,
             wrong_clocks: Vec::new(),
+            heard_clocks: heard_clocks::HeardClocks::default(),
             fingerprint: 0,
             packets: 0,
             cases: Cases::default(),

@@ -90,6 +90,7 @@ impl Client {
             sent: Moment::NEVER,
             ending: None,
             later_answers: Vec::new(),
+            has_late_timers: false,
         });
     }
 

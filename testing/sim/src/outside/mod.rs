@@ -57,6 +57,8 @@ pub struct Exchange {
     pub(crate) ending: Option<(Moment, Outcome)>,
     /// What other copies of a query got afterwards. Its workload must judge these too.
     pub(crate) later_answers: Vec<(Moment, Outcome)>,
+    /// Whether its timers may have been set, or set again, by clocks that were far ahead. Known once the run has been healed.
+    pub(crate) has_late_timers: bool,
 }
 
 impl Exchange {

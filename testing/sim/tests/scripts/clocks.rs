@@ -1,11 +1,12 @@
 //! One wrong clock fires no timer early and leaves no call `expired`, however few other clocks there are.
 
 use loom_protocol::Outcome;
-use loom_sim::{Shape, Violation};
+use loom_sim::workloads::{Grove, GroveEvent, Step};
+use loom_sim::{Shape, Simulation, Violation};
 use serde_json::json;
 
 use crate::belfry::*;
-use crate::stage::{Script, Verdict, committed, ms};
+use crate::stage::{Script, Verdict, committed, ms, path};
 
 const DAY_MS: i64 = 86_400_000;
 
@@ -187,6 +188,32 @@ fn a_timer_that_is_set_while_two_fast_clocks_outvote_a_third_is_late_by_their_er
     assert_eq!(diary(&mut town, NORTH)?, json!([]));
     town.run_for(ms(7000))?;
     assert_eq!(diary(&mut town, NORTH)?, json!(["late"]));
+    Ok(())
+}
+
+/// Two clocks are a day ahead, and so many of five nodes run. A timer is set, and the run is then checked.
+fn check_a_timer_beside_two_fast_clocks(running: usize, timer_ms: u64) -> Verdict {
+    let mut grove = Simulation::<Grove>::found(&Shape::of(5), 1)?;
+    (0..5).for_each(|node| grove.cluster.kill(node));
+    if running == 3 {
+        (1..3).for_each(|node| grove.cluster.skew_clock(node, DAY_MS));
+    }
+    (0..running).for_each(|node| grove.cluster.start(node));
+    grove.run_for(ms(1500))?;
+    (1..3).for_each(|node| grove.cluster.skew_clock(node, DAY_MS));
+    grove.run_for(ms(1500))?;
+    assert!(committed(&grove.call(GroveEvent::Run(path("/branch:a"), vec![Step::Arm(2, timer_ms)]))?));
+    (1..3).for_each(|node| grove.cluster.skew_clock(node, 0));
+    grove.finish()
+}
+
+#[test]
+fn the_checker_excuses_a_late_timer_only_if_fast_clocks_outvoted_the_others() -> Verdict {
+    check_a_timer_beside_two_fast_clocks(3, 10_000)?;
+    check_a_timer_beside_two_fast_clocks(5, 10_000)?;
+    // To the checker, this one is as late as the first.
+    let unexcused = check_a_timer_beside_two_fast_clocks(5, DAY_MS as u64).unwrap_err();
+    assert!(unexcused.to_string().contains("Rang(2) 0 times"), "{unexcused}");
     Ok(())
 }
 

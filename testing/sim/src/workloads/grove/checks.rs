@@ -132,7 +132,7 @@ fn letters(decided: &[Decided<'_>], complete: bool) -> Result<(), Violation> {
     let mut due: BTreeMap<(u64, Letter), (u32, u32)> = BTreeMap::new();
     let mut streams: BTreeMap<(u64, &Path), Vec<Letter>> = BTreeMap::new();
     let mut boxes: BTreeMap<u64, Vec<Letter>> = BTreeMap::new();
-    for Decided { event, outcome, deeds, .. } in decided {
+    for Decided { event, exchange, outcome, deeds, .. } in decided {
         if let (GroveEvent::Letters(postbox), Outcome::Ok(_, letters)) = (event, outcome) {
             boxes.insert(*postbox, letters.to_value().unwrap_or_default());
         }
@@ -152,8 +152,8 @@ fn letters(decided: &[Decided<'_>], complete: bool) -> Result<(), Violation> {
             }
         }
         for deed in deeds {
-            if let Deed::Disarmed(id) = *deed {
-                due.entry((0, Letter::Rang(id))).or_default().0 = 0;
+            if let (Deed::Disarmed(id), _) | (Deed::Armed(id), true) = (deed, exchange.has_late_timers) {
+                due.entry((0, Letter::Rang(*id))).or_default().0 = 0;
             }
         }
     }
