@@ -192,7 +192,7 @@ pub(crate) async fn limits(limit: u32, cluster: &Connection, screen: Screen) -> 
         Column("OF", "most", Form::Count),
     ];
     let answer = cluster.operator()?.get("limits", &[("limit", &limit.to_string())]).await?;
-    screen.show(&answer, |answer| table(rows(&answer["nearly_full"]), &columns, "No context in use is near a limit."))
+    screen.show(&answer, |answer| table(rows(&answer["nearly_full"]), &columns, "No context is near a limit."))
 }
 
 pub(crate) async fn history(seconds: u64, cluster: &Connection, screen: Screen) -> Result<()> {

@@ -72,7 +72,7 @@ pub(crate) fn a_context_near_a_limit_is_named_and_a_short_inspection_says_so() {
     loom.says("inspect /booth:slow", "This leaves out 1000 entries of `prizes`.");
 
     loom.says(r#"call /booth:slow book {"from":0,"to":75000}"#, "");
-    loom.says("limits", "No context in use is near a limit.");
+    loom.says("limits", "No context is near a limit.");
     loom.says(r#"call /booth:slow book {"from":75000,"to":75001}"#, "");
     for is_restarted in [false, true] {
         if is_restarted {
@@ -86,7 +86,7 @@ pub(crate) fn a_context_near_a_limit_is_named_and_a_short_inspection_says_so() {
         await_metrics(&cluster, &[named, "loom_nearly_full_contexts 1"]);
     }
     loom.says(r#"call /booth:slow cancel {"ticket":"7"}"#, "");
-    loom.soon_says("limits", "No context in use is near a limit.");
+    loom.soon_says("limits", "No context is near a limit.");
     assert_eq!(loom.json("status")["nearly_full"], json!([]));
 }
 

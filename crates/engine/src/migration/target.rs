@@ -31,6 +31,7 @@ const STARTS_FROM_ONE_SOURCE: usize = 8;
 /// Bounds the pages that are built for one move, and so the turn that makes them resident.
 const MAX_BUILT_PAGES: usize = 4096;
 const MAX_BUILT_BYTES: usize = 8 << 20;
+const LONG_RUN_BYTES: usize = 32 << 10;
 const MAX_EARLY_CHUNKS: usize = 512;
 /// Beyond this many, a move's chunks no longer wait for the lane to have time.
 const MAX_WAITING_CHUNKS: usize = MAX_EARLY_CHUNKS / 2;
@@ -60,6 +61,8 @@ struct Built {
     pages: HashMap<Path, Cells>,
     /// All that was applied to them. It never falls, so no page is begun after its first writes were passed over.
     bytes: usize,
+    /// How much has come of each page in runs of [`LONG_RUN_BYTES`], as nearly all of a large page does.
+    long_pages: HashMap<Path, usize>,
 }
 
 impl Built {
@@ -75,6 +78,15 @@ impl Built {
             self.pages.remove(path);
         }
         Some(())
+    }
+
+    /// Whether so much has come of a page, with this run, that it may be near a limit on bytes. Cells take more in memory.
+    fn may_be_nearly_full(&mut self, path: &Path, run: &[u8]) -> bool {
+        run.len() >= LONG_RUN_BYTES && {
+            let bytes = self.long_pages.entry_ref(path).or_default();
+            *bytes += run.len();
+            *bytes > MAX_BUILT_BYTES
+        }
     }
 }
 
@@ -395,6 +407,9 @@ fn log_chunk(
         note_cells(core, background, subtree, &path, number, run)?;
         if number.is_none() {
             built.apply(&path, path == subtree.prefix, run)?;
+            if built.may_be_nearly_full(&path, run) {
+                core.state.expect_fullness(&path);
+            }
         }
         core.state.write_unowned(&path, key, run);
     }
@@ -437,6 +452,7 @@ fn note_cells(
     for write in writes(run) {
         if let (Write::Put(cell, value), None) = (write.ok()?, number) {
             background.note_moved_in(path, cell, value, &mut core.state.log);
+            core.state.note_arriving_cell(path, cell, value);
             if is_indexed(cell) {
                 background.index_review.add(&subtree.prefix, &mut core.state.log);
             }

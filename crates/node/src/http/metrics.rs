@@ -33,7 +33,7 @@ const GAUGES: &[(&str, &str, Part)] = &[
     ("loom_dead_letters", "Rejected follow-ups that those shards keep.", |lane| lane.gauges.dead_letters),
     ("loom_open_tasks", "Tasks that are under way in those shards.", |lane| lane.gauges.open_tasks),
     ("loom_parked_tasks", "Tasks that wait there for an operator.", |lane| lane.gauges.parked_tasks),
-    ("loom_nearly_full_contexts", "Contexts in use that have passed three quarters of a limit.", |lane| {
+    ("loom_nearly_full_contexts", "Contexts that have passed three quarters of a limit.", |lane| {
         lane.gauges.nearly_full.chunk_by(|a, b| a.context == b.context).count() as u64
     }),
     ("loom_resident_bytes", "Memory taken by resident contexts.", |lane| lane.gauges.resident_bytes),
