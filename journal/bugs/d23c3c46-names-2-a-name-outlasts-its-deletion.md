@@ -8,7 +8,7 @@
 
 **Cause.** The directory hears of deletions, creations and changes of owner by follow-ups.
 
-**Fix.** Open. Nothing was built, since each way breaks a stronger promise.
+**Fix.** [A claim that finds no holder now waits](../decisions/a-name-is-taken-only-by-a-holder.md). At first nothing was built, since each of these ways breaks a stronger promise.
 
 | option | verdict |
 | --- | --- |
@@ -16,6 +16,6 @@
 | Let a claim look whether the holder still exists | The entry may name a path that the holder has left. Once that has forgotten its forwarding address, a holder that lives looks just like one that was deleted, and the name gets two. A late change of the old holder's would also [misdirect the new one's letters](names-1-a-late-round-trip.md). |
 | Let a claim wait for changes that are under way | The directory can't know of any without asking every shard. |
 
-**Tests.** `a_name_is_free_as_soon_as_its_deletion_has_been_answered` in the simulator, expected to fail.
+**Tests.** `a_name_is_free_as_soon_as_its_deletion_has_been_answered` in the simulator.
 
 **Cost.** None.

@@ -189,7 +189,7 @@ impl<C: Root> Cx<C> {
     /// any owner. If the owner is missing, the event is rejected with `no_such_context`.
     ///
     /// This uses none of the root's state, so give the event the new context's owner as its `home`. A deleted context's name
-    /// is free again a moment after the deletion.
+    /// is free for every later event, which may wait a moment for it. The deleting event itself still finds it taken.
     pub fn create_unique<T: Unique>(&self, address: &Address<T>) -> Option<Ref<T>> {
         unique::create::<T>(&self.scope, address.path()).map(T::reference)
     }

@@ -1,28 +1,85 @@
-//! One step of a search for a context by its unique name.
+//! The search for a context by its unique name.
+//!
+//! The directory gives a path at which the context was a moment ago, and forwarding addresses lead on from there. The event reads each
+//! of those as it reads any cell, so the context is where the search ends at the event's stamp.
 
-use loom_engine::Scope;
+use std::collections::BTreeSet;
+
+use loom_engine::{CallKind, Scope};
 use loom_protocol::{Path, Payload};
+use serde::{Deserialize, Serialize};
 
-use super::{About, ENTRIES, Entry, hints, is_bucket, key_of};
+use super::{ENTRIES, Entry, RESERVED, bucket_of, hints, is_bucket, key_of};
 use crate::cell::Cell;
 use crate::encoding::{decode_arguments, encode};
 use crate::invocation::Invocation;
+use crate::link::Link;
 
 /// Asks an address on another shard for its [`leads`].
 pub(crate) const TRACE: &str = "loom.trace";
 
-/// Where to look next for the context that has the kind and name of `wanted`. None if it is here.
-pub(crate) fn leads(scope: &Scope, wanted: &Path) -> Option<Vec<Path>> {
-    let path = scope.path();
-    if is_bucket(&path) {
-        let entry: Entry = Cell::new(scope, ENTRIES, key_of(wanted).as_bytes()).read().unwrap_or_default();
-        return Some(hints(&entry).collect());
+/// Who has a unique name.
+pub(crate) enum Holder {
+    /// The context at this path.
+    At(Path),
+    /// None that the event can use: a restore is bringing it, or this very event has deleted or detached it.
+    Absent,
+    /// No context does. The directory may have yet to hear of that.
+    Nobody,
+}
+
+/// The arguments of [`TRACE`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Search {
+    /// A path that ends in the wanted kind and name.
+    pub(crate) wanted: Path,
+    /// Whether the name is wanted for another context. Such a search need not wait until a restore has opened the holder.
+    pub(crate) is_claim: bool,
+}
+
+/// What an address, or a bucket, knows of a context that is not there.
+#[derive(Serialize, Deserialize)]
+struct Leads {
+    /// Where to look next.
+    paths: Vec<Path>,
+    /// Whether it knows of a holder that is [`Holder::Absent`].
+    is_held: bool,
+}
+
+impl Search {
+    /// Who has the name, within an event of the root.
+    pub(crate) fn holder(&self, root: &Scope) -> Holder {
+        let (mut open, mut seen, mut is_held) = (vec![bucket_of(&self.wanted)], BTreeSet::new(), false);
+        while let Some(path) = open.pop() {
+            let leads: Option<Leads> = match Link::new(root, root.reach(&path)) {
+                Link::Here(scope) => scope.call_here(CallKind::Returning, || self.leads(&scope)),
+                Link::Elsewhere(remote) => remote.call(TRACE, encode(self)),
+            };
+            let Some(leads) = leads else { return Holder::At(path) };
+            is_held |= leads.is_held;
+            let is_new = |lead: &Path| lead.last() == self.wanted.last() && seen.insert(lead.clone());
+            open.extend(leads.paths.into_iter().filter(is_new));
+        }
+        if is_held { Holder::Absent } else { Holder::Nobody }
     }
-    (!scope.exists(&path)).then(|| Vec::from_iter(scope.moved_to()))
+
+    /// None if the wanted context is here.
+    fn leads(&self, scope: &Scope) -> Option<Leads> {
+        let path = scope.path();
+        if is_bucket(&path) {
+            let key = key_of(&self.wanted);
+            let entry: Entry = Cell::new(scope, ENTRIES, key.as_bytes()).read().unwrap_or_default();
+            let is_held = self.is_claim && Cell::new(scope, RESERVED, key.as_bytes()).read::<Path>().is_some();
+            return Some(Leads { paths: hints(&entry).collect(), is_held });
+        }
+        if self.is_claim && scope.is_being_restored() {
+            return Some(Leads { paths: Vec::new(), is_held: true });
+        }
+        (!scope.exists(&path)).then(|| Leads { paths: Vec::from_iter(scope.moved_to()), is_held: scope.has_vacated() })
+    }
 }
 
 /// Runs [`TRACE`].
 pub(crate) fn trace(scope: &Scope, args: &Payload) -> Invocation {
-    let About::<Path> { path } = decode_arguments(args)?;
-    Ok(Ok(encode(&leads(scope, &path))))
+    Ok(Ok(encode(&decode_arguments::<Search>(args)?.leads(scope))))
 }

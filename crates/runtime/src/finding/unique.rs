@@ -3,6 +3,7 @@
 //! The root owns every bucket of the [directory](crate::finding) and every owner, so one of its events can take a name
 //! and create the context together. Changes of owner and deletions reach the directory later, as for any findable type.
 //! They can't free a name too soon: the counts of an entry add up to one until its context is deleted.
+//! Nor do they keep it taken: an event that finds an entry, and no context for it, waits until the directory has caught up.
 
 use loom_engine::{CallKind, Scope};
 use loom_protocol::{Path, Payload};
@@ -10,6 +11,7 @@ use loom_protocol::{Path, Payload};
 use crate::Context;
 use crate::context::mark_created;
 use crate::encoding::{decode_arguments, encode};
+use crate::finding::leads::{Holder, Search};
 use crate::finding::{self, About};
 use crate::invocation::Invocation;
 use crate::link::{Link, call_here};
@@ -47,10 +49,17 @@ pub trait Unique: Context {}
 /// Asks an owner on another shard to create a child whose name has been taken for it.
 pub(crate) const ADOPT: &str = "loom.adopt";
 
+/// A deletion usually reaches the directory within a few commits.
+const WAIT_MS: u32 = 20;
+
 /// Takes the name at the end of `path`, and creates a `T` there. `None` if the name is taken.
 pub(crate) fn create<T: Unique>(root: &Scope, path: &Path) -> Option<Link> {
     let owner = path.parent().expect("the root is not unique among others");
     if !finding::claim(root, path) {
+        if matches!(Search { wanted: path.clone(), is_claim: true }.holder(root), Holder::Nobody) {
+            let name = finding::key_of(path);
+            root.come_back_later(format!("the directory of names has yet to hear what has become of {name}"), WAIT_MS);
+        }
         return None;
     }
     let is_new = match Link::new(root, root.reach(&owner)) {

@@ -45,6 +45,28 @@ impl Drive {
         cx.create_unique(&file).is_some()
     }
 
+    /// Creates `first` unless its name is taken, deletes a folder, and tries to create `second`.
+    #[event]
+    fn replace(&self, cx: &Cx<Self>, first: Address<File>, folder: Name, second: Address<File>) -> bool {
+        cx.create_unique(&first);
+        self.folders.delete(&folder);
+        cx.create_unique(&second).is_some()
+    }
+
+    #[event]
+    fn create_in_passing(
+        &self,
+        cx: &Cx<Self>,
+        from: Address<Folder>,
+        to: Address<Folder>,
+        file: Address<File>,
+    ) -> bool {
+        let parcel = cx.owned(&from).unwrap().give(&loom::name!("in"), &to);
+        let is_created = cx.create_unique(&file).is_some();
+        cx.owned(&to).unwrap().receive(parcel);
+        is_created
+    }
+
     #[event]
     fn shift(&self, cx: &Cx<Self>, folder: Name, from: Address<Folder>, to: Address<Folder>) {
         cx.owned(&to).unwrap().receive(cx.owned(&from).unwrap().give(&folder, &to));
@@ -187,11 +209,20 @@ impl World {
 
     /// Makes the folders on the way to a file, and the file unless its name is taken.
     fn create(&mut self, file: &str) -> bool {
+        self.try_create(file).expect("the call must not wait")
+    }
+
+    /// The same, but None if the call is to be sent again.
+    fn try_create(&mut self, file: &str) -> Option<bool> {
         let folders = std::iter::successors(file.parse::<Path>().unwrap().parent(), Path::parent);
         for folder in Vec::from_iter(folders).iter().rev().skip(1) {
             self.call(folder.parent().unwrap().as_str(), "make", &json!({"folder": folder.last().unwrap().1}));
         }
-        self.call("/", "create", &json!({ "file": file })) == true
+        match self.outcome("/", "create", &json!({ "file": file })) {
+            Outcome::Ok(_, is_created) => Some(is_created.to_value().unwrap()),
+            Outcome::Error(error) if error.code.is_retryable() => None,
+            other => panic!("{file}: {other:?}"),
+        }
     }
 
     fn shift(&mut self, from: &str, to: &str) {
@@ -250,8 +281,11 @@ fn a_name_deep_in_a_subtree_has_one_holder_and_is_freed_whichever_senders_are_la
             for _ in 0..3 {
                 let folder = FOLDERS[random.below(3) as usize];
                 match (holder, random.below(4)) {
-                    (None, _) if world.create(&file_in(folder)) => holder = Some(folder),
-                    (None, _) => drop(world.call("/", "remove", &json!({ "folder": folder }))),
+                    (None, _) => match world.try_create(&file_in(folder)) {
+                        Some(true) => holder = Some(folder),
+                        Some(false) => panic!("seed {seed}: a name that nobody has is called taken"),
+                        None => drop(world.call("/", "remove", &json!({ "folder": folder }))),
+                    },
                     (Some(at), 0) => {
                         let (owner, folder) =
                             [("/".into(), at), (format!("/folder:{at}"), "in")][random.below(2) as usize].clone();
@@ -276,6 +310,23 @@ fn a_name_deep_in_a_subtree_has_one_holder_and_is_freed_whichever_senders_are_la
         assert_eq!(world.find(), json!(Vec::from_iter(holder.map(file_in))), "seed {seed}");
         assert_eq!(world.create("/folder:other/file:x"), holder.is_none(), "seed {seed}");
         assert_eq!(world.call("/", "returned", &json!({})), 0, "seed {seed}");
+    }
+}
+
+/// It would wait for its own follow-ups.
+#[test]
+fn an_event_that_has_taken_the_holder_of_a_name_away_does_not_wait_for_the_name() {
+    let scattered = (0..8).map(|seed| Layout::Scattered { shards: 2, seed });
+    for layout in [Layout::Together, Layout::Apart].into_iter().chain(scattered) {
+        let (mut world, other) = (World::new(layout), "/folder:other/file:x");
+        assert!(world.create(&file_in("a")) && !world.create(other));
+        world.call("/", "make", &json!({"folder": "b"}));
+        let passing = json!({"from": "/folder:a", "to": "/folder:b", "file": other});
+        assert_eq!(world.call("/", "create_in_passing", &passing), false);
+        assert_eq!(world.call("/", "replace", &json!({"first": other, "folder": "b", "second": other})), false);
+        let short_lived = json!({"first": "/folder:a/file:x", "folder": "a", "second": other});
+        assert_eq!(world.call("/", "replace", &short_lived), false);
+        assert!(world.create(other));
     }
 }
 

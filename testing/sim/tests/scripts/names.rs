@@ -63,14 +63,16 @@ fn hold_follow_ups_from(stage: &mut Stage, nodes: &'static [usize]) {
 /// after that, and the follow-ups from the nodes `last` later still.
 fn check_the_next_holder(stage: &mut Stage, at: u64, last: &'static [usize]) -> Verdict {
     // A directory may wait for those changes before it frees the name.
-    let patience = stage.cluster.time() + ms(5000);
-    while !committed(&stage.call(RealmEvent::SignUp(4, at))?) {
+    let (patience, client) = (stage.cluster.time() + ms(5000), stage.add_client(None));
+    let sign_up = stage.submit(client, RealmEvent::SignUp(4, at));
+    while stage.outcome(sign_up).is_none() {
         stage.run_for(ms(100))?;
         if stage.cluster.time() > patience {
             stage.release_all();
         }
         assert!(stage.cluster.time() < patience + ms(5000), "the name has not been freed");
     }
+    assert!(stage.outcome(sign_up).is_some_and(committed), "a name that nobody has is called taken");
     stage.cluster.stop_holding();
     hold_follow_ups_from(stage, last);
     stage.run_for(ms(3000))?;

@@ -119,18 +119,23 @@ fn deleting_owners_of_names_on_as_many_shards_takes_linear_work() {
 }
 
 #[test]
-#[should_panic(expected = "names-2")]
-fn a_name_is_free_as_soon_as_its_deletion_has_been_answered() {
-    let mut town = town(7).unwrap();
-    let house = |town: &mut Town| {
-        commit(town, "/", "build", json!({"tower": "north"})).unwrap();
-        commit(town, "/tower:north", "add", json!({"floor": "1"})).unwrap();
-        commit(town, "/", "house", json!({"tenant": "/tower:north/floor:1/tenant:ada"})).unwrap()
-    };
-    assert_eq!(house(&mut town), true);
-    town.cluster.hold(|packet| carries!(packet, BetweenShards::FollowUp(_)));
-    commit(&mut town, "/", "raze", json!({"tower": "north"})).unwrap();
-    assert_eq!(house(&mut town), true, "names-2: the directory has yet to hear of the deletion");
+fn a_name_is_free_as_soon_as_its_deletion_has_been_answered() -> Verdict {
+    let mut town = town(7)?;
+    let ada = || json!({"tenant": "/tower:south/floor:1/tenant:ada"});
+    commit(&mut town, "/tower:south", "add", json!({"floor": "1"}))?;
+    commit(&mut town, "/tower:north", "add", json!({"floor": "1"}))?;
+    assert_eq!(commit(&mut town, "/", "house", json!({"tenant": "/tower:north/floor:1/tenant:ada"}))?, true);
+    town.cluster.hold(|packet| packet.from == 1 && carries!(packet, BetweenShards::FollowUp(_)));
+    assert_eq!(commit(&mut town, "/", "house", ada())?, false);
+    commit(&mut town, "/", "raze", json!({"tower": "north"}))?;
+    let client = town.add_client(None);
+    let call = town.submit(client, ("/", "house", ada()));
+    town.run_for(ms(3000))?;
+    assert!(town.outcome(call).is_none(), "the directory has yet to hear of the deletion: {:?}", town.outcome(call));
+    town.release_all();
+    town.run_until("the name", |town| town.outcome(call).is_some())?;
+    assert!(matches!(town.outcome(call), Some(Outcome::Ok(_, is_housed)) if is_housed.to_value() == Ok(true)));
+    Ok(())
 }
 
 /// A floor and its tenant are restored, perhaps without the last step, and the tower is deleted. Returns whether the tenant's name is
