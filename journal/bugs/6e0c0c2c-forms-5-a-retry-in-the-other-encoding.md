@@ -8,6 +8,6 @@
 
 **Cause.** The digest knows no types. That key has quotes in JSON, and none in a client's MessagePack. A `RawValue` is text under a reserved key there.
 
-**Fix.** Not tried yet. Digests are stored, so they can't simply change.
+**Fix.** Digests are stored, so they can't simply change. [A build with such an argument is refused](../decisions/types-that-survive-json.md).
 
-**Tests.** `forms_retry_in_the_other_encoding`, expected to fail.
+**Tests.** `forms_build_with_types_that_json_loses`, and `forms_retry_in_the_other_encoding` for the types that take their place.

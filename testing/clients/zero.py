@@ -14,12 +14,10 @@ class Spelling(str):
 
 async def keeps_its_sign(languages: list[str]) -> None:
     for language in languages:
-        # JavaScript has one type of number, and no integer can be read from `-0`. So that goes as 0.
-        if language != "typescript":
-            steps = [
-                ("the call", ["call", "a"], {"args": -0.0}),
-                ("the argument", ["x", "<"], {"args": Spelling("-0.0")}),
-                ("the reply", ["x", "answers", "a"], {"stamp": f"{1:032x}", "ok": -0.0}),
-                ("the result", ["a", "="], {"ok": Spelling("-0.0")}),
-            ]
-            await scripted.play(scripted.Script("zero", steps=steps), language)
+        steps = [
+            ("the call", ["call", "a"], {"args": -0.0}),
+            ("the argument", ["x", "<"], {"args": Spelling("-0.0")}),
+            ("the reply", ["x", "answers", "a"], {"stamp": f"{1:032x}", "ok": -0.0}),
+            ("the result", ["a", "="], {"ok": Spelling("-0.0")}),
+        ]
+        await scripted.play(scripted.Script("zero", steps=steps), language)

@@ -1,6 +1,6 @@
 // JSON in which no number changes on the way. JavaScript's own rounds large integers, and writes NaN as `null`.
 
-/** Begins a string that stands for an integer while `JSON` has it. Being random, it begins no other. */
+/** Begins a string that stands for a number while `JSON` has it. Being random, it begins no other. */
 const MARK = crypto.getRandomValues(new Uint32Array(4)).join("-") + ":";
 
 /** An integer that a `number` can't hold exactly becomes a `bigint`. */
@@ -16,11 +16,12 @@ export function parse(text: string): unknown {
   );
 }
 
-/** A `bigint` is written with all its digits. Throws for a number that is not finite. */
+/** A `bigint` is written with all its digits, and a zero with its sign. Throws for a number that is not finite. */
 export function stringify(whole: unknown): string {
   const marked = JSON.stringify(whole, (_, value) => {
     if (typeof value === "number" && !Number.isFinite(value)) throw new TypeError(`JSON has no ${value}`);
+    if (Object.is(value, -0)) return `${MARK}-0.0`;
     return typeof value === "bigint" ? MARK + value : value;
   });
-  return marked.includes(MARK) ? marked.replace(new RegExp(`"${MARK}(-?\\d+)"`, "g"), "$1") : marked;
+  return marked.includes(MARK) ? marked.replace(new RegExp(`"${MARK}(-?[\\d.]+)"`, "g"), "$1") : marked;
 }

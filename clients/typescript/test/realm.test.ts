@@ -65,7 +65,7 @@ test("the realm's gold, pelts and ranks add up, though the market's node is kill
     names.map(async (name) => operator.mirror((await session.find("hero", name)) as `${string}/hero:${string}`)),
   );
   expect(heroes.map((hero) => hero.view.bag.pelt ?? 0)).toEqual(tales.map((tale) => tale.bought));
-  await expect.poll(() => sum(heroes.map((hero) => hero.view.gold)), PATIENT).toBe(100 * PLAYERS);
+  await expect.poll(() => sum(heroes.map((hero) => Number(hero.view.gold))), PATIENT).toBe(100 * PLAYERS);
   const byFame = names.map((key, number) => ({ key, score: tales[number]!.fame })).sort((a, b) => b.score - a.score);
   const lines = byFame.map((line, above) => ({ ...line, rank: above + 1 }));
   const page = async (from: number) => (await session.call(HALL, "page", { from })).value;

@@ -2,13 +2,15 @@
 
 use heck::ToSnakeCase;
 use proc_macro2::TokenStream;
-use quote::quote;
+use quote::{quote, quote_spanned};
 use syn::ext::IdentExt;
-use syn::{Error, Field, ItemEnum, Result, Variant};
+use syn::spanned::Spanned;
+use syn::{Error, Field, Ident, ItemEnum, Result, Variant};
 
 pub(crate) fn expand(mut item: ItemEnum) -> Result<TokenStream> {
     let name = item.ident.clone();
     let codes: Vec<String> = item.variants.iter().map(|variant| variant.ident.to_string().to_snake_case()).collect();
+    let visible = Vec::from_iter(item.variants.iter().flat_map(|variant| visible_fields(&name, variant)));
     let arms = item.variants.iter_mut().zip(&codes).map(|(variant, code)| arm(variant, code));
     let arms = arms.collect::<Result<Vec<_>>>()?;
     let item = crate::data::data(item.into(), None);
@@ -17,6 +19,7 @@ pub(crate) fn expand(mut item: ItemEnum) -> Result<TokenStream> {
 
         impl ::loom::Refuse for #name {
             const CODES: &[&str] = &[#(#codes),*];
+            const VISIBLE: &[(&str, ::loom::generated::FindFlaws)] = &[#(#visible),*];
 
             #[allow(unused_imports, unused_variables, clippy::useless_format)]
             fn rejection(&self) -> ::loom::Rejection {
@@ -25,6 +28,16 @@ pub(crate) fn expand(mut item: ItemEnum) -> Result<TokenStream> {
             }
         }
     })
+}
+
+/// The entries of `Refuse::VISIBLE`. A field that is only quoted is sent only if it is a number or a text.
+fn visible_fields(refusal: &Ident, variant: &Variant) -> Vec<TokenStream> {
+    let is_visible = |field: &&Field| field.attrs.iter().any(|attribute| attribute.path().is_ident("visible"));
+    let entry = |Field { ident, ty, .. }: &Field| {
+        let place = format!("{refusal}::{}.{}", variant.ident, ident.as_ref()?.unraw());
+        Some(quote_spanned!(ty.span()=> (#place, ::loom::generated::flaws::<#ty>)))
+    };
+    variant.fields.iter().filter(is_visible).filter_map(entry).collect()
 }
 
 fn arm(variant: &mut Variant, code: &str) -> Result<TokenStream> {

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+use crate::schema::client_types;
 use crate::{Root, application};
 
 /// What any application's binary can do. One with subcommands of its own flattens this into its `clap` parser.
@@ -48,6 +49,10 @@ pub enum Command {
 impl Command {
     /// Carries out the command for the application whose root is an `R`, and reports any error.
     pub fn run<R: Root>(self) -> ExitCode {
+        if let Err(places) = client_types::check::<R>() {
+            eprintln!("error: {places}");
+            return loom_node::Unfit::EXIT_STATUS.into();
+        }
         let application = application::<R>();
         let result = match self {
             Self::Node(args) => loom_node::run(*args, application),

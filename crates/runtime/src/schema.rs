@@ -1,12 +1,14 @@
 //! Describes an application's contexts and events with JSON Schema, for generated clients and for tools.
 
+pub(crate) mod client_types;
 pub(crate) mod stored;
 
 use loom_engine::{FieldId, Scope};
 use schemars::{Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 
-use crate::context::{EventSchemas, FieldVisitor};
+pub(crate) use self::client_types::ClientType;
+use crate::context::{FieldVisitor, events_of};
 use crate::view::ViewBuilder;
 use crate::{Context, Data, Root};
 
@@ -31,9 +33,8 @@ fn describe_context<C: Context>(generator: &mut SchemaGenerator, contexts: &mut 
     }
     // Entered at once, since a type may own its own kind.
     contexts.insert(C::KIND.to_owned(), Value::Null);
-    let mut events = EventSchemas { generator, events: Map::new() };
-    C::describe_events(&mut events);
-    let events = events.events;
+    let events =
+        Map::from_iter(events_of::<C>().iter().map(|event| (event.name.to_owned(), event.describe(generator))));
     let mut fields = FieldSchemas {
         generator,
         contexts,

@@ -193,6 +193,7 @@ impl<R: Root> Sandbox<R> {
     /// # Errors
     /// Each difference, with its remedy.
     pub fn check_build<New: Root>(&self) -> Result<(), String> {
+        crate::schema::client_types::check::<New>()?;
         let present = stored::describe::<R>();
         let differences = stored::describe::<New>().differences(self.earlier_kinds.iter().chain(&present.kinds));
         if differences.is_empty() { Ok(()) } else { Err(explain(&differences)) }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use loom_engine::{FieldId, Group, IsDeclared, KindView, Shown, ViewField, ViewShape};
 use loom_protocol::schema::{self, Kind, Rule};
-use schemars::{Schema, SchemaGenerator};
+use schemars::SchemaGenerator;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -13,11 +13,10 @@ use serde_json::json;
 use crate::Data;
 use crate::data::{Exact, Reading, read_stored};
 use crate::encoding::{decode, try_encode_public};
+use crate::schema::ClientType;
 
 /// An author's function from a value to its groups.
 pub(crate) type GroupsOf<T> = fn(&T) -> Vec<Group>;
-
-type Describe = fn(&mut SchemaGenerator) -> Schema;
 
 /// Marks the description of a field that a context keeps to its viewers, until [`mark_kept_fields_optional`] has seen it.
 const KEPT: &str = "kept";
@@ -39,7 +38,7 @@ pub enum Audience<T> {
 pub struct ViewBuilder {
     view: KindView,
     /// The type of each field's values, in step with the view's fields.
-    schemas: Vec<Option<Describe>>,
+    types: Vec<Option<ClientType>>,
     /// The fields that some who see the context may lack.
     restricted: Vec<&'static str>,
     /// The source of each mark, by its key in [`schema::Rules::groups`].
@@ -93,11 +92,16 @@ impl ViewBuilder {
         kind.has_viewers = self.view.viewers.is_some();
     }
 
+    /// The fields that hold values, each with the type of those.
+    pub(crate) fn types(&self) -> impl Iterator<Item = (&'static str, ClientType)> {
+        self.view.fields.iter().zip(&self.types).filter_map(|(field, &values)| Some((field.name, values?)))
+    }
+
     /// The view's part of `GET /v1/schema`.
     pub(crate) fn describe(&self, generator: &mut SchemaGenerator) -> serde_json::Value {
         let mut fields = serde_json::Map::new();
-        for (field, schema) in self.view.fields.iter().zip(&self.schemas) {
-            let value = schema.map(|schema| schema(generator));
+        for (field, values) in self.view.fields.iter().zip(&self.types) {
+            let value = values.map(|values| (values.schema)(generator));
             let mut described = match field.shape {
                 ViewShape::Value(_) => json!({ "value": value }),
                 ViewShape::Map(_) | ViewShape::Recent(..) => json!({ "entries": value }),
@@ -135,7 +139,7 @@ impl ViewBuilder {
         name: &'static str,
         audience: &Audience<T>,
         shape: ViewShape,
-        schema: Option<Describe>,
+        values: Option<ClientType>,
     ) {
         let is_for_target = matches!(audience, Audience::Target);
         if is_for_target || matches!((audience, &shape), (Audience::Groups(_), ViewShape::Value(_))) {
@@ -148,7 +152,7 @@ impl ViewBuilder {
             Audience::Groups(_) => schema::Audience::Groups,
         };
         self.view.fields.push(ViewField { name, audience, shape });
-        self.schemas.push(schema);
+        self.types.push(values);
     }
 
     pub(crate) fn add_value<T>(&mut self, name: &'static str, audience: &Audience<T>)
@@ -159,7 +163,7 @@ impl ViewBuilder {
         let show = move |_: &[u8], bytes: Option<&[u8]>, is_declared: IsDeclared<'_>| {
             shown("", &read_or_default::<T>(bytes, is_declared)?, groups)
         };
-        self.add(name, audience, ViewShape::Value(Arc::new(show)), Some(SchemaGenerator::subschema_for::<T::Schema>));
+        self.add(name, audience, ViewShape::Value(Arc::new(show)), Some(ClientType::of::<T>()));
     }
 }
 

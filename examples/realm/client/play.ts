@@ -7,7 +7,7 @@ import type { Realm } from "./realm.js";
 export interface Tale {
   fame: number;
   bought: number;
-  rank: number | undefined;
+  rank: number | bigint | undefined;
 }
 
 /** Publishes the bestiary, as a studio's own tool would. The client must be a server or an operator. */
@@ -24,7 +24,7 @@ export async function play(client: Client<Realm>, name: string, goOn: (round: nu
   let bought = 0;
   for (let round = 0; goOn(round); round++) {
     if (round % 3 === 0) await session.call("/", "travel", { to: regions[round % regions.length]! });
-    const { value: won } = await session.call(`hero:${name}` as const, "hunt", { monster: "wolf" });
+    const won = Number((await session.call(`hero:${name}` as const, "hunt", { monster: "wolf" })).value);
     fame += won;
     await session.call("/", "sell", { market, item: "pelt", price: won });
 

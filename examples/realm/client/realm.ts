@@ -21,7 +21,7 @@ export interface Realm {
       /** Twenty lines, from this rank on. This is a query, so a retry may get a newer answer. */
       page: {
         args: {
-          from: number;
+          from: number | bigint;
         };
         result: Standing[];
         rejection: "no_such_context" | "handler_failed";
@@ -38,7 +38,7 @@ export interface Realm {
         args: {
           monster: string;
         };
-        result: number;
+        result: number | bigint;
         rejection:
           | "has_hero"
           | "no_hero"
@@ -58,7 +58,7 @@ export interface Realm {
       bag: {
         [key: string]: number;
       };
-      gold: number;
+      gold: number | bigint;
     };
   };
   /** Where heroes sell to each other. */
@@ -289,11 +289,11 @@ export type Places = {
 /** One line of a leaderboard. */
 export type Standing = {
   /** The best is 1. */
-  rank: number;
+  rank: number | bigint;
   /** Whose line it is. */
   key: string;
   /** What it is ranked by. */
-  score: number;
+  score: number | bigint;
 };
 
 /** What the client of a new visit gets. */

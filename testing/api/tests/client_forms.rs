@@ -220,23 +220,28 @@ fn tags_within_tags_do_not_multiply_the_work() {
 }
 
 #[test]
-#[should_panic(expected = "that a JSON client sends back")]
-fn an_option_that_holds_none_comes_back_from_a_client() {
-    comes_back(Some(None::<u8>));
-}
-
-#[test]
-#[should_panic(expected = "types-6")]
-fn a_tagged_enum_that_is_not_looms_reads_the_forms_of_json() {
+fn a_tagged_enum_that_is_not_looms_refuses_the_forms_of_json_that_it_can_not_read() {
     #[derive(Debug, loom::serde::Deserialize)]
     #[serde(crate = "loom::serde", tag = "is")]
-    enum Foreign {
-        Costs { items: BTreeMap<u32, u32> },
+    enum Foreign<T> {
+        Named { it: T },
     }
 
-    let shown = Payload { encoding: Encoding::Json, bytes: br#"{"is":"Costs","items":{"5":1}}"#.to_vec() };
-    let Foreign::Costs { items } = shown.to_value().expect("types-6: the key is refused");
-    assert_eq!(items, BTreeMap::from([(5, 1)]));
+    fn is_refused_or_right<T: Sample>(it: T) {
+        let shown = public_json(&Internal::Named { it: it.clone(), next: None }).unwrap().to_string();
+        if let Ok(Foreign::<T>::Named { it: read }) =
+            (Payload { encoding: Encoding::Json, bytes: shown.into() }).to_value()
+        {
+            assert_eq!(format!("{read:?}"), format!("{it:?}"));
+        }
+    }
+
+    is_refused_or_right(BTreeMap::from([(5, 1)]));
+    is_refused_or_right(BTreeMap::from([((None::<String>, 5), 1)]));
+    is_refused_or_right(BTreeMap::from([(External::Null, 1), (External::One(2), 3)]));
+    is_refused_or_right(BTreeMap::from(TEXTS.map(|text| (text.to_owned(), 1))));
+    is_refused_or_right(Some(f64::NAN));
+    is_refused_or_right(Some(Unit));
 }
 
 #[test]
@@ -248,4 +253,55 @@ fn a_member_of_phantom_data_is_described_as_a_struct_without_members() {
 
     let schema = loom::schemars::schema_for!(Ticket);
     assert_eq!(schema.pointer("/properties/kind/$ref"), Some(&json!("#/$defs/PhantomData")));
+}
+
+/// Reads `json` as a member, within each kind of tag, and before an adjacent one.
+fn read_everywhere<T: Sample>(json: &str) -> [Result<T, String>; 3] {
+    fn read<T: Data>(json: String) -> Result<T, String> {
+        let args = Payload { encoding: Encoding::Json, bytes: format!(r#"{{"it":{json}}}"#).into_bytes() };
+        decode_arguments(&args).map(|Member { it }| it).map_err(|error| error.message)
+    }
+    let internal = |(Internal::Held(Member { it }) | Internal::Named { it, .. })| it;
+    let adjacent = |(Adjacent::One(it) | Adjacent::Pair(it, _) | Adjacent::Named { it })| it;
+    [
+        read(json.to_owned()),
+        read(format!(r#"{{"it":{json},"is":"Held"}}"#)).map(internal),
+        read(format!(r#"{{"c":{json},"t":"One"}}"#)).map(adjacent),
+    ]
+}
+
+#[test]
+fn a_single_is_the_one_that_is_nearest_to_its_digits() {
+    let ties = [
+        "1.00000005960464477539062499999",
+        "1.000000059604644775390625",
+        "1.00000005960464477539062500001",
+        "-1.00000017881393432617187499999",
+        "16777217.0",
+        "16777217.000000000000000001",
+        "18446745173221179393",
+        "7.00649232162408535461864791644958066e-46",
+        "340282356779733661637539395458142568447",
+    ];
+    for digits in ties {
+        let nearest = digits.parse::<f32>().unwrap().to_bits();
+        for read in read_everywhere(digits) {
+            assert_eq!(read.map(f32::to_bits), Ok(nearest), "{digits}");
+        }
+    }
+    // These are one double, so the reader can't tell which digits belong where.
+    let both = read_everywhere::<(f32, f32)>(&format!("[{},{}]", ties[0], ties[2]));
+    assert!(both.iter().all(|it| it.as_ref().is_err_and(|why| why.contains("fewer digits"))), "{both:?}");
+}
+
+#[test]
+fn a_negative_zero_keeps_its_sign_as_a_float_and_is_zero_as_an_integer() {
+    for read in read_everywhere::<(f32, f64, u8, i64, Duration)>(r#"[-0,-0,-0,-0,{"secs":-0,"nanos":1}]"#) {
+        assert_eq!(format!("{read:?}"), "Ok((-0.0, -0.0, 0, 0, 1ns))");
+    }
+    let wide = Payload { encoding: Encoding::Json, bytes: b"[-0,-0]".to_vec() };
+    assert_eq!(wide.to_value(), Ok((0_u128, 0_i128)));
+    for other in ["0.5", "1.0", "-1", "256", r#""0""#] {
+        assert!(read_everywhere::<u8>(other).iter().all(Result::is_err), "{other}");
+    }
 }

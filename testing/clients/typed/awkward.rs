@@ -25,7 +25,7 @@ struct Everything {
     loads: Vec<Load>,
     marks: Vec<Mark>,
     tree: Tree,
-    purses: BTreeMap<Option<Name>, u8>,
+    purses: BTreeMap<(Option<Name>,), u8>,
     tiles: BTreeMap<(i8, i8), u8>,
     respelled: Vec<Respelled>,
     only: (OnlyWord, OnlyWrapped, Option<OnlyTagged>),
@@ -69,10 +69,18 @@ enum OnlyTagged {
 struct Patch {
     #[serde(default = "five")]
     limit: Option<u64>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    class: Option<Option<Class>>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    title: Option<Option<String>>,
+    #[serde(default = "knight")]
+    class: Option<Class>,
+    #[serde(default = "sir")]
+    title: Option<String>,
+}
+
+fn knight() -> Option<Class> {
+    Some(Class::Knight)
+}
+
+fn sir() -> Option<String> {
+    Some("Sir".into())
 }
 
 fn five() -> Option<u64> {
@@ -195,7 +203,7 @@ fn main() -> anyhow::Result<()> {
         loads: vec![Load::Sack { weight: 1 }, Load::Crate { weight: 2 }, Load::Sealed(Strict { only: 3 })],
         marks: vec![Mark],
         tree: Tree { branches: vec![Tree { branches: Vec::new() }] },
-        purses: [(None, 1), (Some("null".parse()?), 2)].into(),
+        purses: [((None,), 1), ((Some("null".parse()?),), 2)].into(),
         tiles: [((1, -2), 3)].into(),
         respelled: vec![Respelled::Bare, Respelled::Full { clan: Some("red".into()), rank: Some(1), both: Some(2) }],
         only: (OnlyWord::Healed, OnlyWrapped::Healed(Some(1)), Some(OnlyTagged::Healed { points: 1 })),

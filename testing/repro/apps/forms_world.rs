@@ -5,11 +5,18 @@ use std::collections::BTreeMap;
 use loom::prelude::*;
 
 #[loom::data]
+#[derive(Eq, PartialOrd, Ord)]
+enum Payee {
+    Everybody,
+    Player(String),
+}
+
+#[loom::data]
 #[serde(tag = "is")]
 enum Rule {
     All { rules: Vec<Rule> },
     Costs { items: BTreeMap<u32, u32> },
-    Grants { to: BTreeMap<Option<String>, u32> },
+    Grants { to: BTreeMap<Payee, u32>, note: loom::Raw },
     Tiles { tiles: Vec<u8> },
 }
 
@@ -39,13 +46,6 @@ struct World {
 
 #[loom::events]
 impl World {
-    /// The key `None` stands for everybody, to whom no player may give anything.
-    #[event(allow = !to.contains_key(&None))]
-    fn give(&self, to: BTreeMap<Option<Name>, u32>, items: BTreeMap<u32, u32>) -> String {
-        self.calls.add(1);
-        format!("{to:?} {items:?}")
-    }
-
     #[event(allow = price > 0.1)]
     fn bid(&self, price: f64, items: BTreeMap<u32, u32>) -> String {
         self.calls.add(1);
@@ -64,12 +64,6 @@ impl World {
     #[event(allow = true)]
     fn choose(&self, choice: Choice) -> String {
         format!("{choice:?}")
-    }
-
-    #[event(allow = true)]
-    fn keep(&self, text: Box<serde_json::value::RawValue>) -> String {
-        self.calls.add(1);
-        Box::<str>::from(text).into()
     }
 
     #[event]

@@ -15,10 +15,17 @@ struct World {
     tiles: Value<BTreeMap<(i32, i32), u32>>,
     /// By guild. Those who have none share a purse.
     #[visible]
-    purses: Value<BTreeMap<Option<Name>, u32>>,
+    purses: Value<BTreeMap<Payee, u32>>,
     profile: Value<Profile>,
     badge: Value<Badge>,
     letters: Counter,
+}
+
+#[loom::data]
+#[derive(Eq, PartialOrd, Ord)]
+enum Payee {
+    Nobody,
+    Guild(Name),
 }
 
 #[loom::data]
@@ -93,16 +100,17 @@ impl World {
     }
 
     #[event]
-    fn pay(&self, guild: Option<Name>, coins: u32) -> BTreeMap<Option<Name>, u32> {
-        self.purses.update(|purses| *purses.entry(guild).or_default() += coins);
+    fn pay(&self, guild: Option<Name>, coins: u32) -> BTreeMap<Payee, u32> {
+        self.purses.update(|purses| *purses.entry(guild.map_or(Payee::Nobody, Payee::Guild)).or_default() += coins);
         self.purses.get()
     }
 
     /// Replaces the purses, and lists them.
     #[event]
-    fn refill(&self, purses: BTreeMap<Option<Name>, u32>) -> Vec<(Option<Name>, u32)> {
+    fn refill(&self, purses: BTreeMap<Payee, u32>) -> Vec<(Option<Name>, u32)> {
         self.purses.set(purses);
-        self.purses.get().into_iter().collect()
+        let guild = |payee| if let Payee::Guild(guild) = payee { Some(guild) } else { None };
+        self.purses.get().into_iter().map(|(payee, coins)| (guild(payee), coins)).collect()
     }
 
     #[query]

@@ -26,13 +26,11 @@ def forms_rule_sees_another_value(control):
     items = {5 if control else "5": 1}
     price = b"\x82" + message_pack("price") + b"\xca" + struct.pack(">f", 0.1)
     with lab.Cluster("forms_world", 1, 0, FLAGS) as cluster:
-        for event, args in (("give", {"to": {"null": 9}}), ("bid", {"price": 0.1})):
-            reply = cluster.call("/", event, args | {"items": {}}, cluster.token("eve"))
-            require(lab.outcome(reply) == "forbidden", f"the rule does not hold in JSON: {reply}")
-        gift = reply_in_binary(cluster, "give", message_pack({"to": {"null": 9}, "items": items}))
+        reply = cluster.call("/", "bid", {"price": 0.1, "items": {}}, cluster.token("eve"))
+        require(lab.outcome(reply) == "forbidden", f"the rule does not hold in JSON: {reply}")
         bid = reply_in_binary(cluster, "bid", price + message_pack("items") + message_pack(items))
-    require(b"{5: 1}" in gift and b"{5: 1}" in bid, f"a handler did not run: {gift} {bid}")
-    return b"None" not in gift and b"0.1 {" not in bid, f"the handlers answered {gift[-36:-4]} and {bid[-31:-4]}"
+    require(b"{5: 1}" in bid, f"the handler did not run: {bid}")
+    return b"0.1 {" not in bid, f"the handler answered {bid[-31:-4]}"
 
 
 @check
@@ -83,11 +81,11 @@ def within_tags(tags, rule):
 
 @check
 def forms_deep_tags_in_a_long_call(control):
-    """forms-3. The key `None` lies within eleven tags, in a call of 400 KB. In the control the call is short."""
-    args = {"rule": within_tags(10, {"is": "Grants", "to": {"null": 1}}), "notes": "" if control else "x" * 400_000}
+    """forms-3. A key that is no string lies within eleven tags, in a call of 400 KB. In the control the call is short."""
+    args = {"rule": within_tags(10, {"is": "Costs", "items": {"5": 1}}), "notes": "" if control else "x" * 400_000}
     with lab.Cluster("forms_world", 1, 0, FLAGS) as cluster:
-        got = cluster.do("/", "rule", args)
-    return "None" in got, f"the handler got {got}"
+        got = lab.outcome(cluster.call("/", "rule", args))
+    return "{5: 1}" in got, f"the call got {got}"
 
 
 @check
@@ -109,12 +107,33 @@ def forms_nested_tags_hold_a_node(control):
 
 @check
 def forms_retry_in_the_other_encoding(control):
-    """forms-5. A call in JSON has the key `Some("null")`, and is repeated in binary. That must get the first outcome.
-    In the control the key is `Some("ada")`."""
-    text, in_json = ("ada", "ada") if control else ("null", '"null"')
-    first, again = ({"rule": {"is": "Grants", "to": {key: 1}}} for key in (in_json, text))
+    """forms-5. A call in JSON has what takes the place of an optional key and of a `RawValue`, and is repeated in
+    binary. That must get the first outcome. In the control it is repeated with the keys as JSON has them."""
+
+    def grant(key):
+        return {"rule": {"is": "Grants", "to": {"Everybody": 1, key: 2}, "note": {"sword": [1, None]}}}
+
+    first = grant('{"Player":"null"}')
+    again = message_pack(first if control else grant("KEY")).replace(b"\xa3KEY", message_pack({"Player": "null"}))
     with lab.Cluster("forms_world", 1, 0, FLAGS) as cluster:
         at = lab.now_ms()
         result = cluster.do("/", "rule", first, token=cluster.token("eve"), client="phone", at=at)
-        reply = reply_in_binary(cluster, "rule", message_pack(again), "phone", at)
+        reply = reply_in_binary(cluster, "rule", again, "phone", at)
     return result.encode() in reply, f"the retry got {reply[:80]}"
+
+
+@check
+def forms_build_with_types_that_json_loses(control):
+    """forms-5, types-6. A build has an option of an option, an optional key and a `RawValue` where clients meet them.
+    Its node must not start, and `loom check-build` must name each place. The control's build has none."""
+    program = lab.programs / ("forms_world" if control else "forms_refused")
+    places = ["the visible field `motto`", "the argument `to` of `give`", "the argument `note` of `give`"]
+    with lab.CommandedCluster("forms_world", 1, 0, FLAGS) as cluster:
+        code, said = cluster.command("check-build", program)
+        if control:
+            return code == 0, said
+        data = cluster.folder / "refused"
+        start = [program, "node", "--insecure", "--name", "new", "--data-dir", data]
+        node = subprocess.run(start, capture_output=True, text=True, timeout=60)
+        is_refused = code != 0 and node.returncode != 0 and not data.exists()
+    return is_refused and all(it in said and it in node.stderr for it in places), node.stderr

@@ -16,7 +16,7 @@ def world():
 
 @check
 def wire_none_as_a_key_comes_back_as_a_name(control):
-    """wire-3. A JSON client gets a `BTreeMap<Option<Name>, u32>` that has the key `None`, and sends it back unchanged.
+    """wire-3. A JSON client gets a map that has a key for those without a guild, and sends it back unchanged.
     The application must get what it gave (P26), and not the purse of a guild called `null`. In the control every key is
     a name.
 
@@ -31,7 +31,7 @@ def wire_none_as_a_key_comes_back_as_a_name(control):
 
 @check
 def wire_none_as_a_key_is_hidden_by_a_name(control):
-    """wire-3. That map has 500 coins under `None`, and 1 under a guild that its players have called `null`. A JSON
+    """wire-3. That map has 500 coins under that key, and 1 under a guild that its players have called `null`. A JSON
     client must see both entries (P115). In the control the guild is called `red`.
 
     Cause: `quote_key` writes both keys as `"null"`."""

@@ -264,7 +264,7 @@ impl<'a> Writer<'a> {
         }
         match content {
             Type::Boolean => Codec::basic("bool", "Boolean"),
-            Type::Integer(format) => match format.as_str() {
+            Type::Integer { format, .. } => match format.as_str() {
                 "int8" | "uint8" | "int16" | "uint16" | "int32" => Codec::basic("int", "Int32"),
                 "uint32" => Codec::basic("uint", "UInt32"),
                 "uint" | "uint64" => Codec::basic("ulong", "UInt64"),

@@ -9,6 +9,8 @@ use crate::screen::{fields, rows};
 
 /// References are followed no further than this, since a type may be defined by itself.
 const MAX_DEPTH: usize = 32;
+/// JavaScript's.
+const MAX_SAFE_INTEGER: f64 = 9_007_199_254_740_991.0;
 
 pub(super) struct Application {
     pub(super) contexts: Vec<Context>,
@@ -46,8 +48,12 @@ pub(super) enum Type {
     Any,
     Null,
     Boolean,
-    /// With its `format`, such as `uint32`.
-    Integer(String),
+    Integer {
+        /// Such as `uint32`.
+        format: String,
+        /// Whether a double tells each of its values from the next.
+        fits_double: bool,
+    },
     Float,
     String,
     /// The path of a context of this kind.
@@ -292,7 +298,12 @@ impl Type {
             "boolean" => Self::Boolean,
             // A client sends one of these as a number, and gets it as an array of sixteen bytes.
             "integer" if matches!(schema["format"].as_str(), Some("int128" | "uint128")) => Self::Any,
-            "integer" => Self::Integer(text(&schema["format"])),
+            "integer" => {
+                let format = text(&schema["format"]);
+                let is_safe = |bound| schema[bound].as_f64().is_some_and(|it| it.abs() <= MAX_SAFE_INTEGER);
+                let is_narrow = ["8", "16", "32"].iter().any(|bits| format.ends_with(bits));
+                Self::Integer { fits_double: is_narrow || is_safe("minimum") && is_safe("maximum"), format }
+            }
             "number" => Self::Float,
             "string" => {
                 text(&schema["format"]).strip_suffix("-address").map_or(Self::String, |kind| Self::Address(kind.into()))

@@ -185,7 +185,7 @@ impl<'a> Writer<'a> {
             Type::Any => "Any".into(),
             Type::Null | Type::Constant(Value::Null) => "None".into(),
             Type::Boolean => "bool".into(),
-            Type::Integer(_) => "int".into(),
+            Type::Integer { .. } => "int".into(),
             Type::Float => "float".into(),
             Type::String | Type::Address(_) => "str".into(),
             Type::Constant(Value::String(text)) => format!("Literal[{}]", quoted(text)),

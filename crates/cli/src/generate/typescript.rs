@@ -58,7 +58,8 @@ impl Writer<'_> {
             Type::Any => "unknown".into(),
             Type::Null => "null".into(),
             Type::Boolean => "boolean".into(),
-            Type::Integer(_) | Type::Float => "number".into(),
+            Type::Integer { fits_double: true, .. } | Type::Float => "number".into(),
+            Type::Integer { .. } => "number | bigint".into(),
             Type::Address(kind) if Some(kind.as_str()) == self.root => quoted("/"),
             Type::Address(kind) if loom_protocol::is_name(kind) => format!("`${{string}}/{kind}:${{string}}`"),
             Type::String | Type::Address(_) => "string".into(),
@@ -94,7 +95,9 @@ impl Writer<'_> {
 
     fn operand(&self, content: &Type) -> String {
         match content {
-            Type::Union(_) | Type::Intersection(_) => format!("({})", self.type_of(content)),
+            Type::Union(_) | Type::Intersection(_) | Type::Integer { fits_double: false, .. } => {
+                format!("({})", self.type_of(content))
+            }
             _ => self.type_of(content),
         }
     }
@@ -133,7 +136,11 @@ fn json_schema_becomes_typescript() {
 
     let cases = [
         (json!(true), "unknown"),
-        (json!({"type": ["integer", "null"]}), "number | null"),
+        (json!({"type": ["integer", "null"], "format": "uint32"}), "number | null"),
+        (json!({"type": "integer", "format": "uint64", "minimum": 0}), "number | bigint"),
+        (json!({"type": "array", "items": {"type": "integer", "format": "int"}}), "(number | bigint)[]"),
+        (json!({"type": "integer", "minimum": -5, "maximum": (1_u64 << 53) - 1}), "number"),
+        (json!({"type": "integer", "minimum": -5, "maximum": 1_u64 << 53}), "number | bigint"),
         (json!({"type": "integer", "format": "uint128"}), "unknown"),
         (json!({"type": "string", "format": "room-address"}), "`${string}/room:${string}`"),
         (json!({"type": "string", "format": "`-address"}), "string"),
@@ -172,12 +179,4 @@ fn a_tagged_variant_that_holds_an_empty_struct_has_only_its_tag() {
         let module = write(&application, "Game").unwrap().split_whitespace().collect::<Vec<_>>().join(" ");
         assert!(module.ends_with(r#"export type T = { tag: "x"; };"#), "{module}");
     }
-}
-
-#[test]
-#[should_panic(expected = "clients-13")]
-fn an_integer_that_may_arrive_as_a_bigint_is_typed_so() {
-    let application = &Application::read(&serde_json::json!({"root": "world"})).unwrap();
-    let written = Writer { name: "Game", root: None, application }.type_of(&Type::Integer("uint64".into()));
-    assert!(written.contains("bigint"), "clients-13: it is typed as {written}");
 }

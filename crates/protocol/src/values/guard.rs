@@ -7,6 +7,7 @@
 
 mod buffer;
 mod json;
+mod singles;
 
 use std::cell::Cell;
 use std::fmt;
@@ -131,8 +132,6 @@ impl<'de, D: Deserializer<'de>, const JSON: bool> Deserializer<'de> for Guard<D,
 
     guards_the_visitor! {
         deserialize_any() deserialize_ignored_any() deserialize_bool()
-        deserialize_u8() deserialize_u16() deserialize_u32() deserialize_u64()
-        deserialize_i8() deserialize_i16() deserialize_i32() deserialize_i64()
         deserialize_char() deserialize_str() deserialize_string() deserialize_identifier()
         deserialize_bytes() deserialize_byte_buf() deserialize_option() deserialize_seq() deserialize_map()
         deserialize_unit()
@@ -141,6 +140,14 @@ impl<'de, D: Deserializer<'de>, const JSON: bool> Deserializer<'de> for Guard<D,
     }
 
     has_a_form_in_json! {
+        deserialize_u8() => json::integer,
+        deserialize_u16() => json::integer,
+        deserialize_u32() => json::integer,
+        deserialize_u64() => json::integer,
+        deserialize_i8() => json::integer,
+        deserialize_i16() => json::integer,
+        deserialize_i32() => json::integer,
+        deserialize_i64() => json::integer,
         deserialize_f32() => json::float::<true, _, _>,
         deserialize_f64() => json::float::<false, _, _>,
         deserialize_u128() => json::wide_integer::<false, _, _>,

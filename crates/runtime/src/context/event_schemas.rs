@@ -1,33 +1,65 @@
 //! How a context's events describe themselves.
 
 use schemars::{JsonSchema, Schema, SchemaGenerator};
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
+
+use super::Context;
+use crate::invocation::Answers;
 
 /// Collects the events of one type of context.
 pub struct EventSchemas<'a> {
-    pub(crate) generator: &'a mut SchemaGenerator,
-    pub(crate) events: Map<String, Value>,
+    events: &'a mut Vec<Event>,
+}
+
+/// An event as its clients see it.
+pub(crate) struct Event {
+    pub(crate) name: &'static str,
+    description: &'static str,
+    read_only: bool,
+    is_query: bool,
+    arguments: fn(&mut SchemaGenerator) -> Schema,
+    pub(crate) answers: Answers,
+}
+
+/// The events of a `C`.
+pub(crate) fn events_of<C: Context>() -> Vec<Event> {
+    let mut events = Vec::new();
+    C::describe_events(&mut EventSchemas { events: &mut events });
+    events
 }
 
 impl EventSchemas<'_> {
-    /// Adds an event whose arguments have the schema of an `A`. `returns` gives its result's schema and its rejections' codes.
+    /// Adds an event whose arguments have the schema of an `A`.
     pub fn add<A: JsonSchema>(
         &mut self,
-        name: &str,
-        description: &str,
+        name: &'static str,
+        description: &'static str,
         read_only: bool,
         is_query: bool,
-        returns: fn(&mut SchemaGenerator) -> (Schema, &'static [&'static str]),
+        answers: fn() -> Answers,
     ) {
-        let (result, rejections) = returns(self.generator);
-        let event = json!({
-            "description": description,
-            "read_only": read_only,
-            "query": is_query,
-            "args": A::json_schema(self.generator),
-            "result": result,
-            "rejections": rejections,
+        self.events.push(Event {
+            name,
+            description,
+            read_only,
+            is_query,
+            arguments: A::json_schema,
+            answers: answers(),
         });
-        self.events.insert(name.to_owned(), event);
+    }
+}
+
+impl Event {
+    /// Its part of `GET /v1/schema`.
+    pub(crate) fn describe(&self, generator: &mut SchemaGenerator) -> Value {
+        let result = (self.answers.result.schema)(generator);
+        json!({
+            "description": self.description,
+            "read_only": self.read_only,
+            "query": self.is_query,
+            "args": (self.arguments)(generator),
+            "result": result,
+            "rejections": self.answers.codes,
+        })
     }
 }

@@ -4,7 +4,7 @@ use loom_engine::TASK_FINISHED;
 use loom_protocol::schema::{Kind, Member, Method, Rule, Rules, Type};
 
 use super::Context;
-use crate::data::{Exact, Spelling, Types};
+use crate::data::{Exact, FindFlaws, Spelling, Types, flaws};
 use crate::encoding::{decode, encode};
 
 /// Collects the methods of one type of context.
@@ -13,6 +13,10 @@ pub struct MethodSchemas<'a> {
     pub(crate) methods: Vec<(String, Method)>,
     pub(crate) rules: Rules,
     returns: Vec<Return>,
+    /// The arguments of the next method. An `#[args]` parameter has no name.
+    arguments: Vec<(Option<&'static str>, FindFlaws)>,
+    /// Those of the events, each after its event's name.
+    pub(crate) event_arguments: Vec<(String, Option<&'static str>, FindFlaws)>,
 }
 
 /// An `#[on_rejected]` method, and the method whose follow-ups it takes back.
@@ -47,7 +51,8 @@ pub(crate) fn check_returns<C: Context>() {
 
 impl<'a> MethodSchemas<'a> {
     pub(crate) fn new(types: &'a mut Types) -> Self {
-        Self { types, methods: Vec::new(), rules: Rules::default(), returns: Vec::new() }
+        let (methods, rules, returns, arguments, event_arguments) = Default::default();
+        Self { types, methods, rules, returns, arguments, event_arguments }
     }
 
     /// Says that `handler` takes back the rejected follow-ups to the `method` of an `R`.
@@ -57,6 +62,7 @@ impl<'a> MethodSchemas<'a> {
 
     /// An argument of type `T`. See [`Types::member`] for `default`.
     pub fn argument<T: Exact>(&mut self, name: &'static str, default: Option<Option<String>>) -> (String, Member) {
+        self.arguments.push((Some(name), flaws::<T>));
         // Clusters remember every argument that takes null as optional, and would refuse a build in which it is not.
         let takes_null = decode::<T>(&encode(&())).is_ok();
         self.types.member::<T>(&Spelling::plain(name), default.or(takes_null.then(|| Some("null".to_owned()))))
@@ -69,6 +75,7 @@ impl<'a> MethodSchemas<'a> {
 
     /// Adds a method that has an `#[args]` parameter.
     pub fn add_whole<A: Exact>(&mut self, name: &str, event: Option<Option<&'static str>>) {
+        self.arguments.push((None, flaws::<A>));
         let arguments = A::describe(self.types);
         self.push(name, event, arguments);
     }
@@ -105,6 +112,8 @@ impl<'a> MethodSchemas<'a> {
 
     fn push(&mut self, name: &str, event: Option<Option<&'static str>>, arguments: Type) {
         let (is_event, home) = (event.is_some(), event.flatten().map(str::to_owned));
+        let from_clients = self.arguments.drain(..).filter(|_| is_event);
+        self.event_arguments.extend(from_clients.map(|(argument, flaws)| (name.to_owned(), argument, flaws)));
         let (home_keys, is_guarded, result_defaults) = Default::default();
         let method = Method { arguments, is_event, home, home_keys, is_guarded, result_defaults };
         self.methods.push((name.to_owned(), method));

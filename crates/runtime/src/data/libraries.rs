@@ -4,18 +4,40 @@
 
 use loom_protocol::schema::{Special, Type};
 
-use super::{Exact, Types, Walk, plain, text};
+use super::flaws::Cause;
+use super::{Exact, JsonForm, Types, Walk, plain, text};
 
 plain! {
-    serde_json::Value => Special::Json.of(Type::Any);
-    serde_json::Number => Special::Number.of(Type::Float(64));
-    serde_json::Map<String, serde_json::Value> => Types::default().map::<String, serde_json::Value>();
+    serde_json::Map<String, serde_json::Value> => Types::default().map::<Self, String, serde_json::Value>();
+}
+
+impl Exact for serde_json::Value {
+    type Schema = Self;
+
+    const JSON_FORM: JsonForm = JsonForm::Any;
+
+    fn describe(_: &mut Types) -> Type {
+        Special::Json.of(Type::Any)
+    }
+}
+
+impl Exact for serde_json::Number {
+    type Schema = Self;
+
+    const JSON_FORM: JsonForm = JsonForm::Number;
+
+    fn describe(_: &mut Types) -> Type {
+        Special::Number.of(Type::Float(64))
+    }
 }
 
 impl Exact for Box<serde_json::value::RawValue> {
     type Schema = Self;
 
-    fn describe(_: &mut Types) -> Type {
+    const JSON_FORM: JsonForm = JsonForm::Any;
+
+    fn describe(types: &mut Types) -> Type {
+        types.flaws.note::<Self>(Cause::JsonText);
         Special::JsonText.of(Type::Any)
     }
 

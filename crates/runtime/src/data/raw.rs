@@ -7,7 +7,7 @@ use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde::de::{self, DeserializeOwned, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::{Exact, Types};
+use super::{Exact, JsonForm, Types};
 use crate::encoding::{decode, rewrite};
 
 /// Any value at all. It reads whatever any type has stored, and writes the same bytes again. Its default is null.
@@ -96,6 +96,7 @@ impl Exact for Raw {
     type Schema = Self;
 
     const MAY_BE_ABSENT: bool = true;
+    const JSON_FORM: JsonForm = JsonForm::Any;
 
     fn describe(_: &mut Types) -> Type {
         Type::Any

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use loom_protocol::schema::{Member, OtherNames, Special, Type};
 
-use super::{Data, Exact};
+use super::flaws::{Cause, Flaws};
+use super::{Data, Exact, JsonForm};
 
 /// Gathers what each [`Type::Named`] stands for.
 #[derive(Default)]
@@ -17,6 +18,7 @@ pub struct Types {
     names: BTreeMap<TypeId, String>,
     /// The types that are being [inlined](Self::inlined).
     open: Vec<TypeId>,
+    pub(super) flaws: Flaws,
 }
 
 /// How a map is recorded, by the type of its keys.
@@ -79,7 +81,7 @@ impl Types {
             return Type::Named(given.clone());
         }
         let given = self.give_name(TypeId::of::<T>(), name);
-        let definition = define(self);
+        let definition = self.define(name, define);
         self.definitions.insert(given.clone(), definition);
         Type::Named(given)
     }
@@ -90,8 +92,15 @@ impl Types {
             return self.named::<T>(name, define);
         }
         self.open.push(TypeId::of::<T>());
-        let definition = define(self);
+        let definition = self.define(name, define);
         self.open.pop();
+        definition
+    }
+
+    fn define(&mut self, name: &str, define: impl FnOnce(&mut Self) -> Type) -> Type {
+        self.flaws.enter(name);
+        let definition = define(self);
+        self.flaws.leave();
         definition
     }
 
@@ -104,7 +113,9 @@ impl Types {
 
     /// A member of type `T`. It has a `default` if it is marked so, with the [JSON](super::default_json) of that if it is known.
     pub fn member<T: Exact>(&mut self, spelling: &Spelling, default: Option<Option<String>>) -> (String, Member) {
+        self.flaws.set_member(Some(spelling.source.unwrap_or(spelling.name)));
         let (name, member) = spelling.required(T::describe(self));
+        self.flaws.set_member(None);
         let required = default.is_none() && !T::MAY_BE_ABSENT;
         let default = default.flatten().or_else(|| T::MAY_BE_ABSENT.then(|| "null".to_owned()));
         (name, Member { required, default, ..member })
@@ -129,6 +140,9 @@ impl Types {
     }
 
     pub(super) fn option<T: Exact>(&mut self) -> Type {
+        if matches!(T::JSON_FORM, JsonForm::Null | JsonForm::Optional | JsonForm::Any) {
+            self.flaws.note::<Option<T>>(Cause::SomeIsNull(T::JSON_FORM));
+        }
         let inner = T::describe(self);
         let nils = self.nils(&inner, &mut Vec::new());
         let mut options = match inner {
@@ -160,8 +174,12 @@ impl Types {
         }
     }
 
-    pub(super) fn map<K: Exact, V: Exact>(&mut self) -> Type {
-        let (key, value) = (Self::spelled_out::<K>(), V::describe(self));
+    /// That of an `M`, which has such keys and values.
+    pub(super) fn map<M, K: Exact, V: Exact>(&mut self) -> Type {
+        if matches!(K::JSON_FORM, JsonForm::Optional | JsonForm::Number | JsonForm::Any) {
+            self.flaws.note::<M>(Cause::Key(K::JSON_FORM));
+        }
+        let (key, value) = (self.spelled_out::<K>(), V::describe(self));
         let (keys, integer) = match (K::KEY_FORM, key.form()) {
             (KeyForm::Variants, Type::OneOf(variants)) => {
                 let is_option = matches!(&value, Type::OneOf(options) if options.contains(&Type::Null) && *options[0].form() != Type::Any);
@@ -189,10 +207,11 @@ impl Types {
     }
 
     /// The type of a `T` without references. Where it holds itself, it is only named.
-    fn spelled_out<T: Exact>() -> Type {
+    fn spelled_out<T: Exact>(&mut self) -> Type {
         let mut types = Self::default();
         let mut whole = T::describe(&mut types);
         types.spell_out(&mut whole, &mut Vec::new());
+        self.flaws.adopt(types.flaws);
         whole
     }
 

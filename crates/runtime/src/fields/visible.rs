@@ -4,9 +4,9 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use loom_engine::{IsDeclared, ViewShape};
-use schemars::SchemaGenerator;
 
 use super::{Children, Counter, Map, MapKey, Ranked, Recent, Value};
+use crate::schema::ClientType;
 use crate::view::{Audience, GroupsOf, ViewBuilder, Visible, read, read_data, shown};
 use crate::{Context, Data, Name};
 
@@ -26,7 +26,7 @@ impl Visible for Counter {
         let show = move |_: &[u8], bytes: Option<&[u8]>, _: IsDeclared<'_>| {
             shown("", &bytes.map_or(Some(0), read::<i64>)?, groups)
         };
-        builder.add(name, &audience, ViewShape::Value(Arc::new(show)), Some(SchemaGenerator::subschema_for::<i64>));
+        builder.add(name, &audience, ViewShape::Value(Arc::new(show)), Some(ClientType::of::<i64>()));
     }
 }
 
@@ -38,7 +38,7 @@ impl<K: MapKey + 'static, V: Data> Visible for Map<K, V> {
         let show = move |key: &[u8], bytes: Option<&[u8]>, is_declared: IsDeclared<'_>| {
             shown(K::from_stored(key)?.label(), &read_data::<V>(bytes?, is_declared)?, groups)
         };
-        builder.add(name, &audience, ViewShape::Map(Arc::new(show)), Some(SchemaGenerator::subschema_for::<V::Schema>));
+        builder.add(name, &audience, ViewShape::Map(Arc::new(show)), Some(ClientType::of::<V>()));
     }
 }
 
@@ -60,7 +60,7 @@ impl<T: Data, const N: u32> Visible for Recent<T, N> {
             shown(number, &entry, groups)
         };
         let shape = ViewShape::Recent(N.into(), Arc::new(show));
-        builder.add(name, &audience, shape, Some(SchemaGenerator::subschema_for::<T::Schema>));
+        builder.add(name, &audience, shape, Some(ClientType::of::<T>()));
     }
 }
 

@@ -5,6 +5,7 @@ mod changed_feeds;
 mod changed_presences;
 mod changed_tables;
 mod checks;
+mod client_types;
 mod conversions;
 mod counters;
 mod destructors;

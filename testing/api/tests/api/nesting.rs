@@ -4,7 +4,7 @@ use loom::prelude::*;
 use loom::testing::{START_MS, Sandbox, Value as Json, json};
 use loom::{Caller, Path, Role};
 use loom_engine::Standalone;
-use loom_protocol::{Encoding, Outcome, Payload};
+use loom_protocol::{Encoding, ErrorCode, Outcome, Payload};
 
 use crate::name;
 
@@ -42,9 +42,6 @@ impl Wall {
     fn search(&self, who: Name, _filter: Filter) -> Name {
         who
     }
-
-    #[event(allow = true)]
-    fn walk(&self, _list: Option<List>, _term: Option<Term>) {}
 
     #[event(allow = caller.is(format!("{from}")))]
     fn give(&self, to: Name, from: Name, _costly: Option<u8>) -> (Name, Name) {
@@ -179,15 +176,22 @@ fn variants_count_as_levels() {
 
 #[test]
 fn recursion_that_takes_no_input_ends() {
+    // No event may take these, but an internal method may, and its arguments have the same decoder.
+    #[loom::data]
+    struct Walk {
+        list: Option<List>,
+        term: Option<Term>,
+    }
+
     with_a_lanes_stack(|| {
         for encoding in ENCODINGS {
-            assert_eq!(call_in(encoding, "walk", &json!({"_list": 5})), Err("bad_request".into()));
-            assert_eq!(
-                call_in(encoding, "walk", &json!({"_term": {"is": "Bracket", "list": 5}})),
-                Err("bad_request".into())
-            );
-            let args = json!({"_list": null, "_term": {"is": "Bracket", "list": null}});
-            assert_eq!(call_in(encoding, "walk", &args), Ok(json!({})));
+            let decode = |args: Json| {
+                let args = Payload::from_value(encoding, &args).unwrap();
+                loom::generated::decode_arguments::<Walk>(&args).map(drop).map_err(|error| error.code)
+            };
+            assert_eq!(decode(json!({"list": 5})), Err(ErrorCode::BadRequest));
+            assert_eq!(decode(json!({"term": {"is": "Bracket", "list": 5}})), Err(ErrorCode::BadRequest));
+            assert_eq!(decode(json!({"list": null, "term": {"is": "Bracket", "list": null}})), Ok(()));
         }
     });
 }

@@ -33,7 +33,6 @@ struct Shelf {
     kept: Map<Name, Hollow>,
     latest: Recent<Hollow, 2>,
     raw: Value<Option<Box<RawValue>>>,
-    news: Outputs<Hollow>,
 }
 
 #[loom::context(owner = Shelf, placement = Apart)]
@@ -42,14 +41,12 @@ struct Carton {}
 #[loom::events]
 impl Shelf {
     #[event]
-    fn spread(&self, cx: &Cx<Self>) -> Hollow {
+    fn spread(&self, cx: &Cx<Self>) {
         self.cleared.set(Some(None));
         self.latest.push(hollow());
         self.keep(name("returned"), self.boxes.get_or_create(&name("a")).echo(hollow()));
         cx.send(&cx.address()).keep(name("sent"), hollow());
         cx.timer("later").after(Duration::from_secs(1)).keep(name("timed"), hollow());
-        self.news.emit(hollow());
-        hollow()
     }
 
     #[internal]
@@ -90,11 +87,9 @@ impl Carton {
 }
 
 #[test]
-fn some_nothing_stays_some_everywhere_and_is_null_to_clients() {
+fn some_nothing_stays_some_everywhere() {
     let shelf = Sandbox::<Shelf>::new();
-    let nulls = json!({"unit": null, "cleared": null, "null": null});
-    assert_eq!(shelf.call("/", "spread", json!({})), Ok(nulls.clone()));
-    assert_eq!(shelf.outputs("/"), [nulls]);
+    assert_eq!(shelf.call("/", "spread", json!({})), Ok(json!({})));
     shelf.advance(Duration::from_secs(2));
     assert_eq!(shelf.root().gather(), (Some(None), vec![hollow(); 4]));
     assert_eq!(shelf.root().refuse(), Err(Refusal::Because { reason: Some(None) }));

@@ -10,7 +10,7 @@ use serde_json::de::{IoRead, Read};
 use serde_json::value::RawValue;
 
 use super::buffer::{by_way_of_buffer, is_of_buffer};
-use super::{Depth, Guard, Names, Place, Sender};
+use super::{Depth, Guard, Names, Place, Sender, singles};
 use crate::json::Tree;
 use crate::json_forms::{KEY_DEPTH, RAW_JSON, float_named, resembles_none};
 use crate::transcode::JsonStream;
@@ -61,7 +61,9 @@ impl Reading {
 #[inline]
 pub fn read_json<'de, T: Deserialize<'de>>(text: &'de str, sender: Sender) -> Parsed<T> {
     let reading = Reading { sender, keys_left: KEY_DEPTH };
-    reading.parse(serde_json::de::StrRead::new(text), Place::top(sender), |parser| T::deserialize(parser))
+    singles::reading(text, || {
+        reading.parse(serde_json::de::StrRead::new(text), Place::top(sender), |parser| T::deserialize(parser))
+    })
 }
 
 /// Decodes a client's MessagePack, whose keys are all strings, as the JSON from which it was made.
@@ -106,6 +108,36 @@ fn without_position<E: de::Error>(error: serde_json::Error) -> E {
     E::custom(message.strip_suffix(&position).unwrap_or(&message))
 }
 
+/// Reads an integer, or `-0`, which the parser takes for a float. JavaScript has one type for both, and can't know which is wanted.
+#[inline]
+pub(super) fn integer<'de, D: Deserializer<'de>, V: Visitor<'de>>(parser: D, visitor: V) -> Result<V::Value, D::Error> {
+    parser.deserialize_any(Integer(visitor))
+}
+
+struct Integer<V>(V);
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Integer<V> {
+    type Value = V::Value;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.expecting(f)
+    }
+
+    #[inline]
+    fn visit_u64<E: de::Error>(self, number: u64) -> Result<V::Value, E> {
+        self.0.visit_u64(number)
+    }
+
+    #[inline]
+    fn visit_i64<E: de::Error>(self, number: i64) -> Result<V::Value, E> {
+        self.0.visit_i64(number)
+    }
+
+    fn visit_f64<E: de::Error>(self, number: f64) -> Result<V::Value, E> {
+        if number == 0.0 && number.is_sign_negative() { self.0.visit_u64(0) } else { self.0.visit_f64(number) }
+    }
+}
+
 /// Reads a number, or the name of one that is not finite.
 #[inline]
 pub(super) fn float<'de, const IS_SINGLE: bool, D: Deserializer<'de>, V: Visitor<'de>>(
@@ -136,9 +168,8 @@ impl<'de, V: Visitor<'de>, const IS_SINGLE: bool> Visitor<'de> for Float<V, IS_S
         if !IS_SINGLE {
             return self.0.visit_f64(number);
         }
-        // It has been rounded once. If that left it halfway between two singles, only its digits tell which is nearer.
-        let is_halfway = number.to_bits().trailing_zeros() == f64::MANTISSA_DIGITS - f32::MANTISSA_DIGITS - 1;
-        let single = if is_halfway { number.to_string().parse().map_err(E::custom)? } else { number as f32 };
+        let unclear = || E::custom("two numbers differ only beyond a double's precision: write fewer digits");
+        let single = singles::round(number).ok_or_else(unclear)?;
         if single.is_finite() { self.0.visit_f32(single) } else { Err(E::custom("number out of range")) }
     }
 
@@ -154,6 +185,7 @@ pub(super) fn wide_integer<'de, const IS_SIGNED: bool, D: Deserializer<'de>, V: 
     visitor: V,
 ) -> Result<V::Value, D::Error> {
     let bits = match Box::<RawValue>::deserialize(Place::<true>::top(Sender::Node).guard(parser))?.get() {
+        "-0" | "-0.0" => Ok(0),
         bytes if bytes.starts_with('[') => serde_json::from_str(bytes).map(u128::from_be_bytes),
         digits if IS_SIGNED => serde_json::from_str(digits).map(i128::cast_unsigned),
         digits => serde_json::from_str(digits),
