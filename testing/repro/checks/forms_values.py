@@ -81,7 +81,7 @@ def within_tags(tags, rule):
 
 @check
 def forms_deep_tags_in_a_long_call(control):
-    """forms-3. A key that is no string lies within eleven tags, in a call of 400 KB. In the control the call is short."""
+    """forms-3. A number as a key lies within eleven tags, in a call of 400 KB. In the control the call is short."""
     args = {"rule": within_tags(10, {"is": "Costs", "items": {"5": 1}}), "notes": "" if control else "x" * 400_000}
     with lab.Cluster("forms_world", 1, 0, FLAGS) as cluster:
         got = lab.outcome(cluster.call("/", "rule", args))

@@ -1,5 +1,5 @@
 //! Regions race to create accounts with a few unique names, hand them on, delete them, and write to them by name. No two
-//! accounts ever share a name, a name is free again in the end, and each letter arrives or comes back, once and in order.
+//! accounts ever share a name, a name is taken only while an account has it, and each letter arrives or comes back, once and in order.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -145,6 +145,7 @@ impl Workload for Realm {
         _: &[&Feed],
         complete: bool,
     ) -> Result<(), Violation> {
+        const GIVEN_UP: &str = "handler_failed";
         let mut history = Vec::new();
         for (&event, exchange) in events.iter().zip(exchanges) {
             match (event, exchange.ending.as_ref().map(|(_, outcome)| outcome)) {
@@ -160,9 +161,9 @@ impl Workload for Realm {
         for (stamp, event, answer) in history {
             let expected = match event {
                 RealmEvent::SignUp(name, _) | RealmEvent::LastSignUp(name) if owners.contains_key(&name) => "taken",
-                // The deletion may not have reached the directory yet.
-                RealmEvent::SignUp(name, _) if answer == "taken" && closed.contains(&name) => "taken",
-                RealmEvent::LastSignUp(name) if answer == "taken" && closed.contains(&name) && !complete => "taken",
+                // The deletion has not reached the directory within half a retry window.
+                RealmEvent::SignUp(name, _) if answer == GIVEN_UP && closed.contains(&name) => GIVEN_UP,
+                RealmEvent::LastSignUp(name) if answer == GIVEN_UP && closed.contains(&name) && !complete => GIVEN_UP,
                 RealmEvent::Emigrate(name, at, _) | RealmEvent::Close(name, at) if owners.get(&name) != Some(&at) => {
                     "missing"
                 }
