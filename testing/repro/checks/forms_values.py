@@ -111,7 +111,7 @@ def forms_retry_in_the_other_encoding(control):
     binary. That must get the first outcome. In the control it is repeated with the keys as JSON has them."""
 
     def grant(key):
-        return {"rule": {"is": "Grants", "to": {"Everybody": 1, key: 2}, "note": {"sword": [1, None]}}}
+        return {"rule": {"is": "Grants", "to": {"Everybody": 1, key: 2}, "note": {"sword": {"edge": 1}}}}
 
     first = grant('{"Player":"null"}')
     again = message_pack(first if control else grant("KEY")).replace(b"\xa3KEY", message_pack({"Player": "null"}))
@@ -133,7 +133,7 @@ def forms_build_with_types_that_json_loses(control):
         if control:
             return code == 0, said
         data = cluster.folder / "refused"
-        start = [program, "node", "--insecure", "--name", "new", "--data-dir", data]
+        start = [program, "node", "--insecure", "--name", "new", "--data", data]
         node = subprocess.run(start, capture_output=True, text=True, timeout=60)
         is_refused = code != 0 and node.returncode != 0 and not data.exists()
     return is_refused and all(it in said and it in node.stderr for it in places), node.stderr
