@@ -198,9 +198,8 @@ impl Draw<'_> {
         match of {
             Type::Any => {
                 let any = [Type::Null, Type::Float(64), super::text(None, None), Type::Other("Some(None)".into())];
-                let all = Type::OneOf(
-                    any.into_iter().chain([<BTreeMap<String, Vec<Raw>>>::describe(&mut Types::default())]).collect(),
-                );
+                let all =
+                    Type::OneOf(any.into_iter().chain([Types::default().of::<BTreeMap<String, Vec<Raw>>>()]).collect());
                 self.value(&all, depth);
             }
             Type::Special(Special::Char, _) => self.put(if some > 1 { &'😀' } else { &'a' }),
