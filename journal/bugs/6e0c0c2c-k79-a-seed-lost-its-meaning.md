@@ -12,3 +12,13 @@ Meanwhile 37 moves succeed, `/` among them, three nodes lose power, and the shar
 Seed 7000051136 failed `waits` on one build between those, and was not traced.
 
 A later search from seed 3009100000 on printed no failure in ten minutes, on busy cores. It was cut off, and so gave no count of its seeds.
+
+## The old trace, read
+
+The title is wrong. The plan of seed 3009101413 has no hanging handlers, and the survey's width played no part. It was the third call in its client's pipeline, and did not leave the gateway for 7.5 s.
+The first call waited 4.4 s at one shard, and the second 3.1 s at another. Each shard had just been given a value of 150 KB, with 4 KiB for its tail and 50 KB/s for its images, and the second one's checkpoint took 6 s.
+So these were probably two stalls of [raft-9](raft-9-no-event-starts-during-a-large-checkpoint.md), and they added up because a client's calls keep their order.
+
+Seed 853, in which `/` was moved among 37 moves, was not traced. It may have been [seeds-4](e50d84f8-seeds-4-a-change-of-owner-waits.md).
+
+Two scripts failed to starve a wide read itself. One stopped two shards' leaders in turn for 1.2 s each. The other stopped them for 400 ms of every 700, so that one was always stopped. The read ended within 10 s in both.

@@ -59,6 +59,51 @@ That was wrong: it ended 70 s before the run did. The run had three phases, and 
 
 The sum of these is estimated at about 700 s. No whole run had been timed when this was written.
 
+## Applications are compiled without optimization
+
+An edit of the engine compiles every application again, and the tests' applications cost more than Loom. These are the compiler's CPU-seconds without debug information, on a machine with a load of 30 to 70.
+
+| unit | level 1 | level 0 |
+| --- | --- | --- |
+| the simulator's scripts, now a package of their own | 571 (an earlier measurement) | 106 |
+| `testing/apps` | 284 | 67 |
+| from an edit of the engine to a finished script: the engine, the lane, the node, the runtime, the game, those two and the simulator | 1,472 | 790 |
+
+The last row adds up the units of one build each, with little incremental state. The engine (206) and the simulator (175) are now the largest parts.
+
+Level 0 for `testing/apps` costs the seeds some time. Four samples took 11.1, 9.5, 7.7 and 20.8 CPU-seconds before, and 10.8, 9.4, 8.7 and 25.6 after, one run each. The later build also counts cases.
+So CI gains little by it, though on its longest chain, and each edit gains 217 s. The 195 tests of real nodes that were run pass with it.
+
+The reproductions' applications were tried at level 0 on a Loom at level 1, four clusters at a time on four cores, which is about twice CI's load. The 51 programs compiled in about 540 CPU-seconds, and 362 of 364 checks passed.
+
+| check | why it failed | what was done |
+| --- | --- | --- |
+| `features_restore_in_place` | Its handlers spin through a million rounds each. | CI still optimizes the five applications that compute. |
+| `raft_checkpoint_room` | The harness counted a `window` message as a reply, and found 20,001 replies to 20,000 calls. | It leaves those out. |
+
+The wrong guess was that the fixed sleeps would fail first. About 140 stand in these checks' own bodies with no poll after them, and none lost its race in that run. One run shows no rate, and they are unchanged.
+
+## One queue for the reproductions
+
+Five steps each got every fifth check, so the run ended with the slowest fifth. The checks took 3,300 s in all, with a median of 7 s and a longest of 46 s.
+
+| option | verdict |
+| --- | --- |
+| Five runners that claim checks from a shared folder. | It needs a second queue beside the scheduler, and an audit that each check ran once. Not built. |
+| A step for each check, on two cores of its own. | A cluster could no longer burst to six cores, which changes each check's timing. Not built. |
+| **A step for each check, in crowds of three on six cores.** | The load is as before. Each check gets its own log, recorded time and `--repeat`. They start once no longer step is waiting, and so fill the end of the run. |
+
+The runner now imports only the module of a check that is named alone, since all modules take most of a second.
+
+`npm test` built the TypeScript client's `dist` again while others read it, so `typescript`, `clients` and all reproductions formed a chain. That build is now a `pretest`, which CI leaves out.
+
+No whole run had been timed with these changes when this was written.
+
+## Seeds must show that they reach their case
+
+Ten tests of seeds asserted only that nothing failed. Each run now counts its faults, its events by name and outcome, and a few rarer things, and each test demands a floor.
+The first count showed the need: one of the two seeds of `a_viewer_that_is_turned_away_…` no longer turned any viewer away. About one seed of that kind in twenty does, so a floor on fixed seeds would fail by chance. That test plays on until one has.
+
 ## What did not help
 
 - **Optimizing the simulator more.** Twelve seeds took 15.5 CPU-seconds at level 1 and 13.5 at level 2. That does not pay for the compiler's time.
