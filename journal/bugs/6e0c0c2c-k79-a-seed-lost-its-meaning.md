@@ -3,7 +3,7 @@
 2027-01-09 · events · current
 
 Seed 3009101413 fails `waits` at 6e0c0c2c, among hanging handlers and wrong clocks. Once messages between shards carried contexts' identities, the seed took another course, and passed.
-That is no fix. The test that expected its failure is gone, the bug stays among the known issues, and it has no test until somebody turns the old trace into a script:
+That is no fix. The test that expected its failure is gone, the bug stays among the known issues, and it had no test until the old trace was turned into a script:
 
     git checkout 6e0c0c2c && cargo run --release -p loom-sim -- 3009101413 --trace
 
@@ -22,3 +22,5 @@ So these were probably two stalls of [raft-9](raft-9-no-event-starts-during-a-la
 Seed 853, in which `/` was moved among 37 moves, was not traced. It may have been [seeds-4](e50d84f8-seeds-4-a-change-of-owner-waits.md).
 
 Two scripts failed to starve a wide read itself. One stopped two shards' leaders in turn for 1.2 s each. The other stopped them for 400 ms of every 700, so that one was always stopped. The read ended within 10 s in both.
+
+**Test.** `a_survey_behind_other_calls_is_answered_within_10_s_beside_large_writes` stages those settings, and is expected to fail. With values of 60 KB, the survey waited 0.4 s alone, 6.4 s behind three small events, and over 12 s behind seven. The bug is open.
