@@ -203,6 +203,24 @@ test("dead letters are retried once, whatever is clicked twice or lost, or are d
   await expect.poll(received, patiently).toEqual([51, ...range(50).map((index) => index + 1)]);
 });
 
+test("a dead letter that has never met its receiver is retried only by itself, and after a warning", async () => {
+  const cluster = await founded({ program: "test-app", env: { LOOM_TEST_APP: "caravan" } });
+  const [bob, ada] = ["/camp:0/wagon:0/rider:bob", "/camp:0/wagon:0/rider:ada"];
+  await cluster.call("/", "join", { camp: "0", wagon: "0", rider: "bob" });
+  await cluster.call(bob, "write", { to: ada, first: 1, count: 2, fallback: "Nothing" });
+  const page = await openPage(cluster.url());
+  await openView(page, "Dead letters 2");
+  await cluster.call("/", "join", { camp: "0", wagon: "0", rider: "ada" });
+  const [letters, dialog] = [panel(page, "Dead letters"), page.getByRole("dialog")];
+  await expect.poll(() => letters.getByText("Receiver unknown.").count(), patiently).toBe(2);
+  expect(await letters.getByRole("button", { name: "Retry these" }).count()).toBe(0);
+
+  await letters.getByRole("button", { name: "Retry", exact: true }).first().click();
+  await dialog.getByText("It has never met its receiver.").waitFor();
+  await dialog.getByRole("button", { name: "Retry 1 dead letter" }).click();
+  await expect.poll(async () => (await cluster.call(ada, "diary")).received, patiently).toEqual([1]);
+});
+
 test("parked tasks are listed, retried and discarded", async () => {
   const cluster = await founded({ program: "unruly" });
   await cluster.call("/", "start_blocking", { ms: 3500 });

@@ -17,3 +17,5 @@ The manual also said to retry every marked letter that its receiver never had. T
 **Tests.** `desk_restored_letter_charges_again` and `desk_restored_letter_pays_again`, which failed before the fix. `desk_letter_between_restored_rooms` is expected to fail.
 
 **Cost.** A restored letter grows by its border's path and a few bytes. The tasks that its retry starts need an operator, even if it was never retried before.
+
+**Since then.** What was left open here has ended with [a rule for all such letters](../decisions/letters-are-not-aimed-by-a-guess.md).

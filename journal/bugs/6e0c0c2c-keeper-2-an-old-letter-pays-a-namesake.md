@@ -13,3 +13,5 @@
 **Tests.** `keeper_old_letter_pays_a_namesake`, expected to fail.
 
 **Cost.** None yet.
+
+**Since then.** What was left open here has ended with [a rule for all such letters](../decisions/letters-are-not-aimed-by-a-guess.md).

@@ -1,6 +1,6 @@
 //! `dead-letters`: the follow-ups that were rejected, and that no handler took back.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -9,8 +9,8 @@ use loom_client::{Operator, Path};
 use serde_json::{Value, json};
 
 use crate::connection::Connection;
-use crate::listing::{Listing, change, report, report_retry};
-use crate::screen::{Column, Form, Screen};
+use crate::listing::{Listing, change, report};
+use crate::screen::{Column, Form, Screen, text};
 
 const OUTLASTS_FAILOVER: Duration = Duration::from_secs(30);
 
@@ -28,8 +28,34 @@ const COLUMNS: &[Column] = &[
     Column("EVENT", "event", Form::Text),
     Column("REJECTED WITH", "code", Form::Text),
     Column("MAY BE APPLIED", "may_be_applied", Form::Text),
+    Column("UNDONE", "undone", Form::Text),
+    Column("RECEIVER UNKNOWN", "receiver_unknown", Form::Text),
     Column("NOT HANDLED BECAUSE", "why", Form::Text),
 ];
+
+/// Why a retry of a subtree's letters leaves one. Each has its field in a listed letter, and in the command's JSON.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Obstacle {
+    field: &'static str,
+    reason: &'static str,
+    advice: &'static str,
+}
+
+const UNDONE: Obstacle =
+    Obstacle { field: "undone", reason: "a restore has undone their sending", advice: "Discard those." };
+const MAY_BE_APPLIED: Obstacle = Obstacle {
+    field: "may_be_applied",
+    reason: "they may have had their effects before a restore",
+    advice: "To retry those too, add --even-if-applied.",
+};
+const RECEIVER_UNKNOWN: Obstacle = Obstacle {
+    field: "receiver_unknown",
+    reason: "they have never met their receivers",
+    advice: "To send those to the contexts that have their addresses now, add --to-occupant.",
+};
+
+/// How many letters were left for each reason.
+type Left = BTreeMap<&'static Obstacle, usize>;
 
 #[derive(Args)]
 #[command(args_conflicts_with_subcommands = true)]
@@ -56,6 +82,10 @@ enum Action {
         /// Send them to this context instead
         #[arg(long, value_name = "PATH")]
         to: Option<Path>,
+        /// Also send those that have never met their receivers, each to the context at its address, unless that address still
+        /// knows of another that it may be for
+        #[arg(long, conflicts_with = "to")]
+        to_occupant: bool,
         /// Also send those that may have had their effects before their senders were restored from a backup
         #[arg(long)]
         even_if_applied: bool,
@@ -87,14 +117,26 @@ pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Scr
     let operator = cluster.operator()?;
     match args.action {
         None => LISTING.show(&operator, screen, &args.from, args.after, args.limit).await,
-        Some(Action::Retry { choice, to, even_if_applied, drop_retired }) => {
-            let (ids, left) = choice.ids(&operator, even_if_applied).await?;
-            let body = json!({ "to": to, "even_if_applied": even_if_applied, "drop_retired": drop_retired });
+        Some(Action::Retry { choice, to, to_occupant, even_if_applied, drop_retired }) => {
+            let mut obstacles = vec![&UNDONE];
+            obstacles.extend((!even_if_applied).then_some(&MAY_BE_APPLIED));
+            obstacles.extend((to.is_none() && !to_occupant).then_some(&RECEIVER_UNKNOWN));
+            let (ids, left) = choice.ids(&operator, &obstacles).await?;
+            let body = json!({
+                "to": to,
+                "to_occupant": to_occupant,
+                "even_if_applied": even_if_applied,
+                "drop_retired": drop_retired,
+            });
             let found = change(&operator, "dead-letters/retry", &ids, body).await?;
-            report_retry(screen, "Sent again", found, ids.len(), left)
+            if left.is_empty() {
+                report(screen, "Sent again", found, ids.len())
+            } else {
+                report_left(screen, found, &left)
+            }
         }
         Some(Action::Discard { choice, yes }) => {
-            let (ids, _) = choice.ids(&operator, true).await?;
+            let (ids, _) = choice.ids(&operator, &[]).await?;
             if !yes && !ids.is_empty() {
                 screen.confirm(&format!("Dead letters that will never be applied: {}.", ids.len()))?;
             }
@@ -102,6 +144,15 @@ pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Scr
             report(screen, "Discarded", found, ids.len())
         }
     }
+}
+
+fn report_left(screen: Screen, found: usize, left: &Left) -> Result<()> {
+    let (mut answer, mut said) = (json!({ "found": found }), format!("Sent again: {found}."));
+    for (Obstacle { field, reason, advice }, count) in left {
+        answer[field] = json!(count);
+        said += &format!(" Left, since {reason}: {count}. {advice}");
+    }
+    screen.show(&answer, |_| said.clone())
 }
 
 /// The addresses in a subtree at which dead letters are kept.
@@ -117,9 +168,16 @@ pub(crate) async fn senders(operator: &Operator, subtree: &Path) -> Result<Vec<P
 
 impl Choice {
     /// All are listed before any is retried, since one that is rejected again would be listed anew.
-    /// Also counts those that are left out because they may have been applied.
-    async fn ids(self, operator: &Operator, even_if_applied: bool) -> Result<(Vec<String>, usize)> {
-        let Some(subtree) = &self.from else { return Ok((self.ids, 0)) };
-        LISTING.choose(operator, subtree, |_| true, even_if_applied).await
+    /// Those of a subtree that meet one of the `obstacles` are only counted, under the first.
+    async fn ids(self, operator: &Operator, obstacles: &[&'static Obstacle]) -> Result<(Vec<String>, Left)> {
+        let (mut ids, mut left) = (self.ids, Left::new());
+        if let Some(subtree) = &self.from {
+            let choose = |letter: &Value| match obstacles.iter().find(|obstacle| letter[obstacle.field] == true) {
+                Some(obstacle) => *left.entry(obstacle).or_default() += 1,
+                None => ids.push(text(&letter["id"])),
+            };
+            LISTING.visit(operator, subtree, None, usize::MAX, choose).await?;
+        }
+        Ok((ids, left))
     }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::addressee::Journey;
 use crate::scheduling::time_slice::TimeSlice;
-use crate::state::layout::{EXISTS, FORWARDING, Key, identity_of, parse_page_key};
+use crate::state::layout::{EXISTS, FORWARDING, Key, OwnPage, identity_of, parse_page_key};
 use crate::state::{Page, Scan, Slot, State};
 
 /// The clock is read once for so many pages.
@@ -100,7 +100,8 @@ impl Search {
         } else {
             let scan = self.stored.get_or_insert_with(|| Scan::new(state, Key::from_slice(b"/")));
             let Some(key) = scan.next(state) else { return false };
-            let is_it = key.strip_suffix(b"/").is_some_and(|path| path.ends_with(ending.as_bytes()));
+            let path = OwnPage::of(&key).and_then(|page| page.key().strip_suffix(b"/"));
+            let is_it = path.is_some_and(|path| path.ends_with(ending.as_bytes()));
             is_it.then(|| parse_page_key(&key)).flatten().map(|(path, _)| path)
         };
         self.candidate = address.map(|path| (path, 0));

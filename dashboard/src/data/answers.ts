@@ -158,6 +158,8 @@ export interface DeadLetter {
   code: string;
   message: string;
   may_be_applied: boolean;
+  undone: boolean;
+  receiver_unknown: boolean;
   why: string;
   at: number;
 }

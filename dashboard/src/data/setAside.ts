@@ -17,6 +17,10 @@ export interface Item {
   orphaned: boolean;
   /** It may have had its effect before a restore. */
   mayBeApplied: boolean;
+  /** A restore has undone its sending, so it can only be discarded. */
+  undone: boolean;
+  /** It has never met its receiver, and another context may have that address by now. */
+  receiverUnknown: boolean;
 }
 
 export interface Listing extends Gathered {
@@ -57,13 +61,17 @@ export async function fetchPage(endpoint: Endpoint, after?: string): Promise<Lis
 
 /** Whether it may be retried among others. The nodes retry the rest only if they are told that the operator insists. */
 export function isHarmless(item: Item): boolean {
-  return !item.orphaned && !item.mayBeApplied;
+  return !item.orphaned && !item.mayBeApplied && !item.receiverUnknown;
 }
 
 /** Retries or discards items, and gives how many of them were still there. Their ids make it safe to repeat. */
 export async function settle(endpoint: Endpoint, verb: "retry" | "discard", items: Item[]): Promise<number> {
   const alone = items.length === 1 && verb === "retry" ? items[0] : undefined;
-  const insistence = { even_if_orphaned: alone?.orphaned, even_if_applied: alone?.mayBeApplied };
+  const insistence = {
+    even_if_orphaned: alone?.orphaned,
+    even_if_applied: alone?.mayBeApplied,
+    to_occupant: alone?.receiverUnknown,
+  };
   let found = 0;
   for (const context of new Set(items.map((item) => item.context))) {
     const ids = items.filter((item) => item.context === context).map((item) => item.id);
@@ -80,7 +88,8 @@ export async function settle(endpoint: Endpoint, verb: "retry" | "discard", item
   return found;
 }
 
-function ofLetter({ id, sender, to, event, args, code, message, why, at, may_be_applied }: DeadLetter): Item {
+function ofLetter(letter: DeadLetter): Item {
+  const { id, sender, to, event, args, code, message, why, at, may_be_applied, undone, receiver_unknown } = letter;
   const rejection = message ? `${code} (${message})` : code;
   return {
     id,
@@ -91,6 +100,8 @@ function ofLetter({ id, sender, to, event, args, code, message, why, at, may_be_
     at,
     orphaned: false,
     mayBeApplied: may_be_applied,
+    undone,
+    receiverUnknown: receiver_unknown,
   };
 }
 
@@ -104,5 +115,7 @@ function ofTask({ id, context, task, input, orphaned, why, at, may_be_applied }:
     at,
     orphaned,
     mayBeApplied: may_be_applied,
+    undone: false,
+    receiverUnknown: false,
   };
 }

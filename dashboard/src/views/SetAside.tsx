@@ -28,8 +28,9 @@ function risksOf(items: Item[]): string {
   const orphaned =
     "Its context was deleted. The one that is at its address now gets the result, even if it is a stranger.";
   const applied = "It may have had its effect before a restore, and would then have it twice.";
+  const unknown = "It has never met its receiver. The context at that address may get it, even if that is a stranger.";
   return items
-    .flatMap((item) => [item.orphaned && orphaned, item.mayBeApplied && applied])
+    .flatMap((item) => [item.orphaned && orphaned, item.mayBeApplied && applied, item.receiverUnknown && unknown])
     .filter(Boolean)
     .join(" ");
 }
@@ -68,7 +69,8 @@ export function SetAside({ endpoint, everyMs }: { endpoint: Endpoint; everyMs: n
       title: "Why",
       cell: (item) => (
         <span class="prose">
-          {item.mayBeApplied && <strong>May be applied. </strong>}
+          {item.mayBeApplied && <strong>{item.undone ? "Undone by a restore. " : "May be applied. "}</strong>}
+          {item.receiverUnknown && !item.undone && <strong>Receiver unknown. </strong>}
           {item.why} <time class="quiet">{dateAndClock(item.at)}</time>
         </span>
       ),
@@ -77,7 +79,7 @@ export function SetAside({ endpoint, everyMs }: { endpoint: Endpoint; everyMs: n
       title: "Actions",
       cell: (item) => (
         <span class="actions">
-          <button onClick={() => propose("retry", [item])}>Retry</button>{" "}
+          {!item.undone && <button onClick={() => propose("retry", [item])}>Retry</button>}{" "}
           <button onClick={() => propose("discard", [item])}>Discard</button>
         </span>
       ),

@@ -74,7 +74,7 @@ def admin_old_visit_loses_its_context(control):
 @check
 def admin_old_dead_letter_is_rejected_again(control):
     """A payment is sent to a bag that was deleted before, and becomes a dead letter. After the upgrade the bag is
-    created, and the dead letter retried. It must arrive. In the control this build keeps the dead letter."""
+    created, and the dead letter is sent to it. It must arrive. In the control this build keeps the dead letter."""
     hero = "/room:a/hero:h"
     with Upgradable("record_world", is_old=not control) as world:
         open_world(world)
@@ -86,7 +86,7 @@ def admin_old_dead_letter_is_rejected_again(control):
         world.upgrade()
         world.await_health()
         run(world, hero, ["create", "bag", "b", []])
-        world.must("dead-letters", "retry", "--from", "/")
+        world.must("dead-letters", "retry", "--from", "/", "--to", f"{hero}/bag:b")
         coins = poll(lambda: int(run(world, f"{hero}/bag:b", ["sum"], event="ask")), 3) or 0
         letters = [letter["code"] for letter in world.listed("dead-letters")]
     return coins == 7, f"{coins} of 7 coins arrived, dead letters {letters}"

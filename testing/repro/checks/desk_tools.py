@@ -82,7 +82,7 @@ def desk_letter_between_restored_rooms(control):
         require(poll(lambda: world.listed("dead-letters"), 30), "nothing was held")
         for letter in world.listed("dead-letters"):
             if letter["to"] == till:
-                world.must("dead-letters", "retry", letter["id"], "--even-if-applied")
+                world.must("dead-letters", "retry", letter["id"], "--even-if-applied", "--to-occupant")
         poll(lambda: coins(world) > 7, 3)
         got = coins(world)
     return got == 7, f"one payment of 7 coins brought {got}"

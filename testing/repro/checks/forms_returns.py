@@ -103,7 +103,8 @@ def faults_in(cluster):
 def verdict(cluster):
     poll(lambda: not faults_in(cluster)[0], 45, 2)
     if letters := dead_letters(cluster):
-        code, output = cluster.command("dead-letters", "retry", *(letter["id"] for letter in letters), limit=60)
+        ids = [letter["id"] for letter in letters]
+        code, output = cluster.command("dead-letters", "retry", *ids, "--to-occupant", limit=60)
         require(code == 0, output)
         time.sleep(3)
         poll(lambda: not faults_in(cluster)[0], 20, 2)

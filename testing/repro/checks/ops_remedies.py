@@ -93,7 +93,7 @@ def ops_dead_letter_loses_its_argument(control):
         require(not json.loads(world.must("waits", "--json"))["waits"], "something is pending")
         world.deploy("plain" if control else "renamed")
         world.do(town, "adopt", {"pet": "rex"})
-        _, said = world.loom("dead-letters", "retry", "--from", "/")
+        _, said = world.loom("dead-letters", "retry", "--from", "/", "--to-occupant")
         time.sleep(2)
         coins, left = world.do(f"{town}/pet:rex", "balance"), len(world.listed("dead-letters"))
     return (coins, left) in [

@@ -23,7 +23,7 @@ def twin_rejected_letter_is_taken_back_twice(control):
         if not control:
             held = poll(lambda: [it["id"] for it in world.listed("dead-letters") if it["to"] == receiver], 30)
             require(held, "the follow-up was not held")
-            world.must("dead-letters", "retry", *held, "--even-if-applied")
+            world.must("dead-letters", "retry", *held, "--even-if-applied", "--to-occupant")
         poll(lambda: len(facts(world, "back")) > 1, 3)
         count = len(facts(world, "back"))
     return count == 1, f"one rejection is in the feed {count} times"

@@ -82,3 +82,37 @@ pub(crate) fn they_are_kept_through_failures_and_a_restore_and_retried_once() {
     loom.soon_says(&format!("--json call {NEW} diary"), r#""received":[1,2,3,5,6]"#);
     loom.says("dead-letters", "There are no dead letters.");
 }
+
+fn write_to_nobody(loom: &Shell) {
+    call(loom, "/", "join", &json!({"camp": "0", "wagon": "0", "rider": "bob"}));
+    call(loom, SENDER, "write", &json!({"to": OLD, "first": 1, "count": 2, "fallback": "Nothing"}));
+    loom.soon_says("status", "not handled: 2");
+}
+
+pub(crate) fn a_retry_of_all_says_which_it_leaves_for_want_of_a_receiver() {
+    let (_cluster, loom) = start(1);
+    write_to_nobody(&loom);
+    call(&loom, "/", "join", &json!({"camp": "1", "wagon": "1", "rider": "ada"}));
+    let letter = loom.json("dead-letters")["dead_letters"][0].take();
+    loom.ends_with(1, &format!("dead-letters retry {}", letter["id"].as_str().unwrap()), "--to-occupant");
+    loom.says("dead-letters retry --from /", "add --to-occupant");
+    assert_eq!(loom.json("dead-letters retry --from /"), json!({"found": 0, "receiver_unknown": 2}));
+    loom.says("dead-letters retry --from / --to-occupant", "Sent again: 2.");
+    loom.soon_says(&format!("--json call {OLD} diary"), r#""received":[1,2]"#);
+}
+
+pub(crate) fn a_move_after_a_restore_takes_no_output_for_their_tally() {
+    let (old, loom) = start(1);
+    write_to_nobody(&loom);
+    let file = old.folder().join("backup").display().to_string();
+    loom.soon_says(&format!("backup {file} --force"), "contexts");
+
+    // The stamps are large now, so the 67th output's cell begins as a tally's does.
+    let (cluster, loom) = start(3);
+    loom.says(&format!("restore {file}"), "Restored");
+    (0..70).for_each(|verse| call(&loom, SENDER, "sing", &json!({"verse": verse, "bytes": 0})));
+    let next = (cluster.host_of("/camp:0").unwrap() + 1) % 3;
+    loom.soon_says(&format!("move /camp:0 {}", cluster.name(next)), " is on ");
+    call(&loom, SENDER, "write", &json!({"to": OLD, "first": 3, "count": 1, "fallback": "Nothing"}));
+    await_metric(&cluster, "loom_dead_letters", 3.0);
+}

@@ -28,6 +28,26 @@ fn await_metrics(cluster: &LocalCluster, lines: &[&str]) {
     panic!("some of {lines:#?} are not in\n{}", page());
 }
 
+pub(crate) fn a_follow_up_by_name_counts_as_one_call_and_as_rejected_only_if_it_is() {
+    let environment = vec![(crate::APPLICATION.into(), "mint".into())];
+    let cluster = LocalCluster::start(Options { nodes: 1, environment, ..Options::default() }).unwrap();
+    let loom = Shell::of(&cluster);
+    for name in ["ada", "bob"] {
+        loom.says(&format!(r#"call / sign_up {{"region":"a","name":"{name}"}}"#), "");
+    }
+    loom.says("call /region:a/account:bob be_proud", "");
+    for to in ["ada", "ada", "ada", "bob"] {
+        loom.says(&format!(r#"call /region:a/account:ada pay_named {{"to":"{to}"}}"#), "");
+    }
+    let sum = |metric: &str| {
+        let page = cluster.operator().request(&cluster.addresses()[0], "/metrics", None).unwrap().1;
+        let lines = page.lines().filter(|line| line.starts_with(metric) && line.contains(r#"event="receive""#));
+        lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum::<f64>()
+    };
+    await_metrics(&cluster, &[r#"loom_event_calls_total{kind="account",event="receive",origin="follow_up"} 4"#]);
+    assert_eq!(["loom_event_calls_total", "loom_event_rejections_total"].map(sum), [4.0, 1.0]);
+}
+
 pub(crate) fn the_context_with_a_few_slow_events_comes_first_and_each_event_is_counted() {
     let (cluster, loom) = arcade(1);
     for coins in [1, 2, 0] {

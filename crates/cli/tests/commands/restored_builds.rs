@@ -88,6 +88,6 @@ pub(crate) fn a_dead_letter_loses_a_retired_argument_only_if_the_operator_agrees
     game.loom.soon_says("dead-letters", "reap");
     game.restart(0, "retired");
     game.settle("b");
-    game.loom.ends_with(1, "dead-letters retry --from /", "`reap.coins`");
-    game.loom.says("dead-letters retry --from / --drop-retired", "Sent again: 1.");
+    game.loom.ends_with(1, "dead-letters retry --from / --to-occupant", "`reap.coins`");
+    game.loom.says("dead-letters retry --from / --to-occupant --drop-retired", "Sent again: 1.");
 }

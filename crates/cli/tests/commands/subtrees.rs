@@ -150,7 +150,7 @@ pub(crate) fn a_payment_between_regions_that_are_taken_out_of_a_world_is_made_on
         await_coins(&loom, BOB, 2);
         assert!(dead_letters(&loom, 2).iter().all(|letter| letter["code"] == "restored"));
         await_coins(&loom, EVE, 0);
-        loom.says("dead-letters retry --from /", "Sent again: 2.");
+        loom.says("dead-letters retry --from / --to-occupant", "Sent again: 2.");
         await_coins(&loom, EVE, 2);
     }
 }

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::follow_ups::forwarding::{Forwarding, forget_earlier, succession};
 use super::outputs::ageing::life_of_outputs;
-use super::outputs::incarnations::Incarnations;
+use super::outputs::incarnations::{Incarnations, forget_restored_arrival};
 use super::outputs::{Outputs, has_full_chunks};
 use crate::core::{Core, Growth};
 use crate::lifetime::SLIGHT_MS;
@@ -278,6 +278,7 @@ fn sweep_page(
         }
         forget_earlier(&mut core.state, slot, cutoff);
         succession::forget_old(&mut core.state, slot, cutoff);
+        forget_restored_arrival(&mut core.state, slot);
     }
     let is_empty = core.state.pages[slot].cells.is_empty();
     if is_empty {

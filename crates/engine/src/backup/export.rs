@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::{Fragment, is_from_outside, malformed, noted_progress};
+use crate::background::arrival_for_backup;
 use crate::expiry::Expiry;
 use crate::state::layout::{
-    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, EXPIRY, FOLLOW_UP, SHARD_FLOORS, SHARD_PAGE, TIMER, VERSION_FIELD,
-    is_closed, is_record_page, page_key, parse_page_key, read_counter,
+    self, EXISTS, EXPIRED_BEFORE, EXPIRED_STRETCHES, EXPIRY, FOLLOW_UP, INCARNATIONS, RESTORED_ARRIVAL, SHARD_FLOORS,
+    SHARD_PAGE, TIMER, VERSION_FIELD, is_closed, is_record_page, page_key, parse_page_key, read_counter,
 };
 use crate::state::{Committed, Damaged, Map, ShardFloors, read_map, read_table};
 
@@ -217,7 +218,13 @@ pub(crate) fn copy_cells(
     space: &mut usize,
     part: &mut Part,
 ) -> Option<Place> {
-    for (key, value) in cells.scan_from(&first).filter(|(key, _)| is_backed_up(extent, key)) {
+    // Of an address's incarnations, only the latest arrival is kept. No key lies between that cell's and theirs.
+    let mut arrival = arrival_for_backup(cells).map(|cell| (RESTORED_ARRIVAL, cell));
+    let backed_up = cells.scan_from(&first).filter_map(|(key, value)| match key {
+        RESTORED_ARRIVAL | INCARNATIONS => arrival.take(),
+        _ => is_backed_up(extent, key).then_some((key, value)),
+    });
+    for (key, value) in backed_up {
         let rest = value.get(offset..).unwrap_or_default();
         let taken = &rest[..rest.len().min(*space)];
         let is_last = taken.len() == rest.len();

@@ -6,7 +6,7 @@ use loom_units::{Moment, ShardId};
 use serde_bytes::ByteBuf;
 
 use super::{Executor, failed_timers};
-use crate::background::{TaskStep, awaits_report, sign};
+use crate::background::{Redirect, TaskStep, awaits_report, sign};
 use crate::backup::{LAYOUT, result, snapshot_name};
 use crate::core::Core;
 use crate::job::{Job, Origin};
@@ -65,10 +65,8 @@ impl Executor {
         let outcome = match result {
             Ok(bytes) => Outcome::Ok(stamp, Payload { encoding, bytes }),
             Err(mut rejection) => {
-                if let Origin::Call(call) = &job.origin
-                    && let Some(addressee) = &call.addressee
-                {
-                    sign(&mut rejection, &parts.core, slot, &job.to, addressee);
+                if matches!(&job.origin, Origin::Call(call) if call.addressee.is_some()) {
+                    sign(&mut rejection, &parts.core.state.pages[slot].cells, &job.to);
                 }
                 Outcome::Rejected(stamp, Box::new(rejection))
             }
@@ -123,7 +121,9 @@ impl Executor {
             (Origin::Branch(_), _) => unreachable!("a branch ends with an intent"),
         }
         core.counts.events += u64::from(!is_admin);
-        self.meter.is_rejected = Some(matches!(outcome, Outcome::Rejected(..)));
+        // A follow-up that is shown the way has not ended.
+        self.meter.is_rejected =
+            Redirect::from_outcome(&outcome).is_none().then_some(matches!(outcome, Outcome::Rejected(..)));
         core.note_activity();
         #[cfg(feature = "planted")]
         if crate::planted::answers_early(self.runner.footprint.read_only && self.runner.footprint.used.len() == 0) {

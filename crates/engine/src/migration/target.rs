@@ -359,7 +359,7 @@ impl IncomingMoves {
         let state = &mut *core.state;
         state.expiry.merge(seal.expiry);
         state.totals.contexts += seal.contexts;
-        background.dead_letters.change(0, seal.dead_letters, &mut state.log);
+        background.dead_letters.note_move(0, seal.dead_letters, &mut state.log);
         self.with_dead_letters += u64::from(seal.dead_letters > 0);
         self.with_tasks += u64::from(background.tasks.are_arriving_in(&subtree));
         for (account, bytes) in &seal.charges {

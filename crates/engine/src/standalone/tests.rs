@@ -3,6 +3,7 @@
 mod backlogs;
 mod bench;
 mod capacity;
+mod dead_letter_counts;
 mod full_disks;
 mod heat;
 mod large_views;

@@ -38,6 +38,7 @@ mod recorded_forms;
 mod refusals;
 mod removed_methods;
 mod renamed_members;
+mod restored_letters;
 mod restores;
 mod retired_arguments;
 mod returned;

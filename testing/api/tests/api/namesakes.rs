@@ -356,12 +356,14 @@ fn call(world: &mut Standalone, to: &str, event: &str, args: &Json) -> Json {
     }
 }
 
-fn retry(world: &mut Standalone, to: Option<Path>) {
+fn is_retried(world: &mut Standalone, to: Option<Path>, to_occupant: bool) -> bool {
     let [letter] = &world.dead_letters()[..] else { panic!("there is not one dead letter") };
-    assert!(matches!(
-        world.remedy(&letter.id, Remedy::Retry { to, even_if_applied: false, drop_retired: false }),
-        Outcome::Ok(..)
-    ));
+    let remedy = Remedy::Retry { to, to_occupant, even_if_applied: false, drop_retired: false };
+    matches!(world.remedy(&letter.id, remedy), Outcome::Ok(..))
+}
+
+fn retry(world: &mut Standalone, to: Option<Path>) {
+    assert!(is_retried(world, to, false));
 }
 
 #[test]
@@ -378,7 +380,7 @@ fn a_retried_dead_letter_or_timer_reaches_a_namesake_only_if_it_is_sent_there() 
             retry(world, None);
             assert_eq!(call(world, OLD, "read", &json!({})), json!([]));
             if is_deleted {
-                retry(world, None);
+                assert!(is_retried(world, None, true), "the flag is only for letters that don't know their receivers");
                 retry(world, OLD.parse().ok());
             }
             assert_eq!(call(world, if is_deleted { OLD } else { NEW }, "read", &json!({})), json!([text]));
@@ -400,9 +402,10 @@ fn a_retried_dead_letter_reaches_no_namesake_at_an_address_that_has_forgotten_it
         run(world, &[tell("gift"), delete("a")][..1 + usize::from(had_receiver)]);
         (0..3600).for_each(|_| world.advance(Duration::from_secs(1)));
         run(world, &[create("a")]);
-        retry(world, None);
-        assert_eq!(call(world, OLD, "read", &json!({})), if had_receiver { json!([]) } else { json!(["gift"]) });
-        assert_eq!(world.dead_letters().len(), usize::from(had_receiver));
+        assert!(!is_retried(world, None, false));
+        assert_eq!((call(world, OLD, "read", &json!({})), world.dead_letters().len()), (json!([]), 1));
+        assert!(is_retried(world, None, true));
+        assert_eq!((call(world, OLD, "read", &json!({})), world.dead_letters().len()), (json!(["gift"]), 0));
     }
 }
 

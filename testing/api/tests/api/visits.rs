@@ -294,7 +294,10 @@ fn a_visit_lapses_though_its_handler_fails_and_that_runs_once_later() {
             call(port, "/", "raze").unwrap();
         }
         let [letter] = &port.dead_letters()[..] else { panic!("there is not one dead letter") };
-        port.remedy(&letter.id, Remedy::Retry { to: None, even_if_applied: false, drop_retired: false });
+        port.remedy(
+            &letter.id,
+            Remedy::Retry { to: None, to_occupant: false, even_if_applied: false, drop_retired: false },
+        );
         call(port, "/", "raze").unwrap();
         let ashore = port.outputs(&"/".parse().unwrap(), 1);
         assert_eq!(Vec::from_iter(ashore.iter().map(|it| it.data.to_json().unwrap())), [json!(["ada", "lapsed"])]);

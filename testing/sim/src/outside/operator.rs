@@ -55,7 +55,10 @@ impl Operator {
             self.parked_tasks = tasks.iter().map(|task| task["id"].clone()).collect();
         }
         let is_banned = *endpoint == "bans/lift" && *status == 401;
-        let is_sensible = answer.is_none() && (is_banned || matches!(status, 200 | 404 | 409 | 412 | 429 | 503));
+        let is_unaimed = *endpoint == "dead-letters/retry"
+            && body["error"]["message"].as_str().is_some_and(|why| why.contains("has never met its receiver"));
+        let is_sensible =
+            answer.is_none() && (is_banned || is_unaimed || matches!(status, 200 | 404 | 409 | 412 | 429 | 503));
         demand("operator", is_sensible, || format!("{endpoint} was answered {answer:?}, then {status} {body}"))?;
         *answer = Some(response);
         Ok(())

@@ -68,34 +68,46 @@ fn letters_under_way_each_reach_the_lodger_who_had_the_address_when_they_were_se
     Ok(())
 }
 
-/// Whether a letter reaches the lodger who was replaced right after its sending had been answered. The clock of the sender's node is
-/// ahead by `skew_ms`, and that of the receiver's is behind by as much.
-fn reaches_its_lodger(skew_ms: i64) -> Result<bool, Violation> {
+/// Whether a letter reaches the lodger that it is for, if that one is replaced `gap_ms` after the sending has been answered. If the
+/// gap is negative, the replacement comes first. The clock of the sender's node is ahead by `skew_ms`, and that of the receiver's is
+/// behind by as much.
+fn reaches_its_lodger(skew_ms: i64, gap_ms: i64) -> Result<bool, Violation> {
     let mut inn = stage_in(&Shape::of(7))?;
     inn.cluster.skew_clock(0, skew_ms);
     inn.cluster.skew_clock(1, -skew_ms);
     inn.run_for(ms(3000))?;
     inn.cluster.hold(|packet| is_follow_up(packet, 0, 1));
-    post(&mut inn, 10, 0, 1)?;
-    turn(&mut inn, 20, 1, 2)?;
+    let steps: [fn(&mut Stage) -> Verdict; 2] = [|inn| post(inn, 10, 0, 1), |inn| turn(inn, 20, 1, 2)];
+    let is_for_newcomer = gap_ms < 0;
+    steps[usize::from(is_for_newcomer)](&mut inn)?;
+    if gap_ms != 0 {
+        inn.run_for(ms(gap_ms.unsigned_abs()))?;
+    }
+    steps[usize::from(!is_for_newcomer)](&mut inn)?;
     inn.release_all();
     inn.run_for(ms(3000))?;
-    let ([meant, _], [namesake, _]) = (letters_of(&mut inn, 1)?, letters_of(&mut inn, 20)?);
-    assert_eq!([meant.clone(), namesake].concat(), [10]);
-    Ok(meant == [10])
+    let ([former, _], [newcomer, _]) = (letters_of(&mut inn, 1)?, letters_of(&mut inn, 20)?);
+    assert_eq!([former, newcomer.clone()].concat(), [10], "exactly one of the two gets it");
+    Ok(newcomer.is_empty() != is_for_newcomer)
 }
 
 #[test]
 fn a_letter_from_another_shard_passes_a_namesake_while_the_clocks_agree() {
-    assert!(reaches_its_lodger(0).unwrap());
+    assert_eq!([0, -1].map(|gap_ms| reaches_its_lodger(0, gap_ms).unwrap()), [true; 2]);
 }
 
+/// This is the limit that the guarantees state.
 #[test]
-#[should_panic(expected = "record-3")]
-fn a_letter_from_another_shard_passes_a_namesake_though_the_clocks_differ() {
-    for skew_ms in [5, 20, 100] {
-        assert!(reaches_its_lodger(skew_ms).unwrap(), "record-3: with clocks off by {skew_ms} ms, a namesake got it");
+fn only_within_the_difference_of_two_clocks_may_a_letter_reach_the_other_lodger() -> Verdict {
+    for skew_ms in [5_i64, 20, 100, -5, -20, -100] {
+        let beyond_ms = 2 * skew_ms.abs() + 2;
+        for gap_ms in [beyond_ms, -beyond_ms] {
+            assert!(reaches_its_lodger(skew_ms, gap_ms)?, "with clocks off by {skew_ms} ms, and a gap of {gap_ms} ms");
+        }
+        // Within it, one of the two gets the letter, once.
+        reaches_its_lodger(skew_ms, if skew_ms > 0 { 0 } else { -1 })?;
     }
+    Ok(())
 }
 
 #[test]

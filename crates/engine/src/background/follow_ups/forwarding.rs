@@ -11,6 +11,8 @@
 
 pub(in crate::background) mod succession;
 
+use std::collections::BTreeSet;
+
 use loom_pages::{Cells, Write};
 use loom_protocol::backup::Extent;
 use loom_protocol::{Outcome, Path, Rejection};
@@ -18,9 +20,8 @@ use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
 
 use self::succession::Succession;
-use crate::addressee::{Addressee, DOUBT_MS, Journey};
-use crate::background::outputs::incarnations::{last_end, may_be_for_forgotten};
-use crate::core::Core;
+use crate::addressee::{Addressee, Journey};
+use crate::background::outputs::incarnations::{deletions, may_be_forgotten};
 use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, Key, decode, encode, identity_of, join};
 use crate::state::{Slot, State};
 
@@ -28,8 +29,6 @@ use crate::state::{Slot, State};
 const REDIRECTED: &str = "loom.redirected";
 /// Starts the `moved_to` that names the context which has rejected a follow-up. That too passes only between engines.
 const SIGNED: &str = "/loom.context:";
-/// Signs for an address that has no context.
-const NOBODY: u64 = Journey::ANY.id;
 
 /// Where a context went when it changed owner.
 #[derive(Serialize, Deserialize)]
@@ -104,19 +103,11 @@ impl Redirect {
 }
 
 /// Adds to the rejection of a follow-up which context it is from, so that a retry of its dead letter reaches no other.
-/// If no context has been at the address since it was sent, it says [that](NOBODY), so that a retry reaches the first to come.
-pub(crate) fn sign(rejection: &mut Rejection, core: &Core, slot: Slot, path: &Path, addressee: &Addressee) {
-    let cells = &core.state.pages[slot].cells;
-    let has_been_empty_since = |sent_ms: u64| {
-        sent_ms.saturating_add(core.retry_window.as_millis() as u64) >= core.latest_ms()
-            && last_end(cells).is_none_or(|(_, ended_ms)| ended_ms.saturating_add(DOUBT_MS) < sent_ms)
-    };
-    let signer = match (Journey::of_resident(cells, path), addressee) {
-        (Some(resident), _) => Some(resident.id).filter(|_| rejection.code != "no_such_context"),
-        (None, Addressee::AsOf(sent)) => has_been_empty_since(sent.unix_ms).then_some(NOBODY),
-        (None, _) => None,
-    };
-    if let Some(id) = signer.filter(|_| rejection.moved_to.is_none()) {
+pub(crate) fn sign(rejection: &mut Rejection, cells: &Cells, path: &Path) {
+    if let Some(Journey { id, .. }) = Journey::of_resident(cells, path)
+        && rejection.code != "no_such_context"
+        && rejection.moved_to.is_none()
+    {
         rejection.moved_to = format!("{SIGNED}{id}").parse().ok();
     }
 }
@@ -125,11 +116,9 @@ pub(crate) fn sign(rejection: &mut Rejection, core: &Core, slot: Slot, path: &Pa
 /// and it has since been after the context with the id `sought`, if any.
 pub(super) fn take_signature(rejection: &mut Rejection, first: Addressee, sought: Option<u64>) -> Addressee {
     let signature = rejection.moved_to.take_if(|to| to.as_str().starts_with(SIGNED));
-    match signature.and_then(|it| it.last()?.1.parse().ok()).or(sought) {
-        Some(NOBODY) => first.remembered(),
-        Some(id) => Addressee::of(Some(id)),
-        None => first,
-    }
+    let signer = signature.and_then(|it| it.last()?.1.parse().ok());
+    // An earlier release signed so for an address that had no context.
+    signer.filter(|&id| id != Journey::ANY.id).or(sought).map_or(first, |id| Addressee::of(Some(id)))
 }
 
 /// What a [`FORWARDING`] cell holds. One from an older backup lacks the journey, and is not followed.
@@ -152,17 +141,16 @@ impl Receiver {
             let departure = if cells.get(EXISTS).is_some() { None } else { latest_departure(cells) };
             departure.map_or(Self::Here, moved)
         };
-        let sought = match addressee {
-            Addressee::Whoever => return whoever(),
-            Addressee::AsOf(postmark) if may_be_for_forgotten(cells, postmark, now_ms) => return Self::Unknown,
-            Addressee::AsOf(postmark) | Addressee::Remembered(postmark) => {
-                match succession::first_after(cells, path, postmark, now_ms) {
-                    None => return whoever(),
-                    Some(Succession { former: Some(id), .. }) => Journey { id, leg: 0 },
-                    Some(Succession { former: None, .. }) => return Self::Unknown,
-                }
-            }
-            Addressee::Context(journey) => *journey,
+        let sought = match (addressee, addressee.postmark()) {
+            (Addressee::Context(journey), _) => *journey,
+            (_, None) => return whoever(),
+            _ if may_be_forgotten(cells, addressee, now_ms) => return Self::Unknown,
+            (_, Some(sent)) if sent.is_blank() && has_unrecorded_succession(cells, path) => return Self::Unknown,
+            (_, Some(sent)) => match succession::first_after(cells, path, sent, now_ms) {
+                None => return whoever(),
+                Some(Succession { former: Some(id), .. }) => Journey { id, leg: 0 },
+                Some(Succession { former: None, .. }) => return Self::Unknown,
+            },
         };
         if Journey::of_resident(cells, path).is_some_and(|resident| resident.id == sought.id) {
             return Self::Here;
@@ -171,6 +159,17 @@ impl Receiver {
         let mut departures = latest_departure(cells).into_iter().chain(earlier.into_iter().flatten().flatten());
         departures.find(|(_, journey)| journey.id == sought.id && journey.leg > sought.leg).map_or(Self::Unknown, moved)
     }
+}
+
+/// Whether the address knows of several contexts that had it before its first recorded succession. An earlier release recorded
+/// neither when it passed between those, nor when its work was sent, so that may be for any of them.
+#[cold]
+fn has_unrecorded_succession(cells: &Cells, path: &Path) -> bool {
+    let earlier = cells.scan(EARLIER_FORWARDINGS).flat_map(|(_, cell)| departures_in(cell));
+    let departed = latest_departure(cells).into_iter().chain(earlier).map(|(_, journey)| journey);
+    let living = Journey::of_resident(cells, path).into_iter().chain(departed).map(|journey| journey.id);
+    let newcomers = BTreeSet::from_iter(succession::newcomers(cells));
+    BTreeSet::from_iter(living.chain(deletions(cells))).difference(&newcomers).nth(1).is_some()
 }
 
 fn latest_departure(cells: &Cells) -> Option<Departure> {

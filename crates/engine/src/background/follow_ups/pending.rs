@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_protocol::backup::{DIRECTORY_PREFIX, Extent, RELIST, Restore};
-use loom_protocol::{Caller, Encoding, Path, Payload, Rejection};
+use loom_protocol::{Caller, Encoding, Path, Payload, Rejection, facts};
 use loom_units::{stable_digest, stable_hash};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
@@ -62,39 +62,18 @@ pub(crate) struct Ties {
     /// Set if it may have been delivered before its sender was restored.
     #[serde(default)]
     pub(crate) replay: Option<Box<Replay>>,
-    /// The mark that it left at the border when an operator let it across. It ends the cell, if there is one.
-    #[serde(skip)]
-    pub(crate) left_at_border: Option<Box<Replay>>,
 }
 
 impl Ties {
-    /// A cell of `parts`, and then these.
-    pub(super) fn encode_after(&self, parts: impl Serialize) -> Vec<u8> {
-        match &self.left_at_border {
-            None => encode(&(parts, self)).into_vec(),
-            Some(replay) => encode(&(parts, self, replay)).into_vec(),
-        }
-    }
-
-    /// Those that end a cell.
+    /// Those that end a cell. An earlier release kept the mark of a retried letter apart, behind the rest.
     pub(super) fn decode(end: &[u8]) -> Result<Self, Damaged> {
-        let (ties, rest) = postcard::take_from_bytes(end).map_err(|_| Damaged)?;
-        Ok(Self { left_at_border: postcard::from_bytes(rest).ok(), ..ties })
-    }
-
-    /// The mark of the event that tells its sender of a rejection, which the history that is undone may have had too.
-    pub(crate) fn replay_of_rejection(&self) -> Option<Box<Replay>> {
-        Replay::join(self.left_at_border.clone(), self.replay.clone())
+        let (ties, rest) = postcard::take_from_bytes::<Self>(end).map_err(|_| Damaged)?;
+        Ok(Self { replay: Replay::join(postcard::from_bytes(rest).ok(), ties.replay), ..ties })
     }
 
     /// Those of a follow-up that an earlier release stored. `leg` only says whether later ones are to wait for it.
-    pub(super) fn of_earlier_release(follow_up: &FollowUp, leg: Option<u64>) -> Self {
-        let is_for_address = follow_up.method == RELIST || follow_up.to.as_str().starts_with(DIRECTORY_PREFIX);
-        Self {
-            leg,
-            addressee: if is_for_address { Addressee::Whoever } else { Addressee::of(None) },
-            ..Self::default()
-        }
+    pub(super) fn of_earlier_release(leg: Option<u64>) -> Self {
+        Self { leg, addressee: Addressee::of(None), ..Self::default() }
     }
 
     /// Whether it was sent on this leg of this journey. One that an earlier release stored may have been sent on any.
@@ -199,19 +178,16 @@ impl Pending {
     pub(crate) fn sent_again(mut self, replay: &Replay) -> Self {
         self.ties.replay = Some(Box::new(replay.clone()));
         let method = &self.follow_up.method;
-        if !replay.is_in_place() || (method.starts_with("loom.") && method != loom_protocol::facts::APPEND) {
+        if !replay.is_in_place() || (method.starts_with("loom.") && method != facts::APPEND) {
             return self;
         }
         self.restored_by(&Restore { extent: Extent::subtree(replay.root.clone()), ..Restore::default() })
     }
 
-    /// An operator says that its receiver, or else `to`, has not had it. Within the border that is true even of one that was
-    /// applied in the history that is undone, so there it keeps its mark. So it does if only its receiver's name is known.
-    pub(in crate::background) fn let_across_border(&mut self, to: Option<&Path>) {
-        let next = to.or(self.redirect.as_ref().map(|redirect| &redirect.to)).unwrap_or(&self.follow_up.to);
-        let is_named = next.as_str().starts_with(DIRECTORY_PREFIX);
-        let left = self.ties.replay.take_if(|replay| !replay.root.contains(next) && !is_named);
-        self.ties.left_at_border = Replay::join(self.ties.left_at_border.take(), left);
+    /// A restore is loading it, and the time is at least `unix_ms`.
+    pub(crate) fn loaded_at(mut self, unix_ms: u64) -> Self {
+        self.ties.addressee = self.ties.addressee.restored_at(unix_ms);
+        self
     }
 
     pub(crate) fn without_arguments(mut self) -> Self {
@@ -245,10 +221,20 @@ impl Pending {
     pub(in crate::background) fn addressee(&self) -> Addressee {
         match &self.redirect {
             Some(redirect) => redirect.journey.into(),
-            // It is as old as its backup, and its receiver may have come with it.
-            None if self.restored.is_some() => self.ties.addressee.clone().remembered(),
+            None if self.ties.addressee.postmark().is_some() && self.is_for_address() => Addressee::Whoever,
             None => self.ties.addressee.clone(),
         }
+    }
+
+    /// Whether it is for whatever its address stands for: the root, a name, a feed, or an owner's part of the directory.
+    fn is_for_address(&self) -> bool {
+        let to = &self.follow_up.to;
+        to.is_root() || self.is_to_directory() || self.is_relisting() || self.follow_up.method == facts::APPEND
+    }
+
+    /// Whether nothing that it has stored names the context that it is for.
+    pub(in crate::background) fn is_receiver_unknown(&self) -> bool {
+        !self.is_for_address() && self.addressee().id().is_none()
     }
 
     pub(crate) fn is_relisting(&self) -> bool {
@@ -280,12 +266,12 @@ impl Pending {
         let ((has_handler, redirect), rest) = take_or_default(rest)?;
         let (at, rest) = take_or_default(rest)?;
         let ((caller, chase, restored), rest) = take_or_default(rest)?;
-        let ties = if rest.is_empty() { Ties::of_earlier_release(&follow_up, Some(0)) } else { Ties::decode(rest)? };
+        let ties = if rest.is_empty() { Ties::of_earlier_release(Some(0)) } else { Ties::decode(rest)? };
         Ok(Self { follow_up, has_handler, redirect, at, caller, chase, restored, ties })
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        self.ties.encode_after((self, self.at, self.caller, self.chase, &self.restored))
+        encode(&(self, self.at, self.caller, self.chase, &self.restored, &self.ties)).into_vec()
     }
 }
 

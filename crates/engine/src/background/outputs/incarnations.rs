@@ -13,12 +13,13 @@ use loom_pages::{Cells, Write};
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::addressee::Postmark;
+use crate::addressee::Addressee;
 use crate::core::Core;
 use crate::departure::{Departure, MAX_IN_VIEW};
 use crate::message::{End, Incarnation};
 use crate::state::layout::{
-    DORMANT, END, EXISTS, FIRST_INCARNATION, INCARNATIONS, Key, OUTPUTS, SHARD_PAGE, decode, encode, identity_of, join,
+    END, EXISTS, FIRST_INCARNATION, FORWARDING, INCARNATIONS, Key, OUTPUTS, RESTORED_ARRIVAL, SHARD_PAGE, decode,
+    encode, identity_of, join,
 };
 use crate::state::{Damaged, Slot, State};
 
@@ -80,7 +81,7 @@ impl Incarnations {
     }
 
     /// A context has come to the path. Returns whether that has set its count.
-    pub(in crate::background) fn begin(core: &mut Core, slot: Slot) -> bool {
+    pub(in crate::background) fn begin(core: &mut Core, slot: Slot, is_restored: bool) -> bool {
         let arrival = Arrival { unix_ms: core.earliest_ms(), memory_ms: core.retry_window.as_millis() as u64 };
         let state = &mut *core.state;
         let (mut all, cells) = (Self::load(state, slot), &state.pages[slot].cells);
@@ -88,8 +89,7 @@ impl Incarnations {
         if needs_count {
             (all.current, all.oldest) = (state.first_incarnation, state.first_incarnation);
         }
-        // A context that a restore brings back has been here before, and what was sent to it is as old as its backup.
-        let is_restored = cells.get(DORMANT).is_some();
+        // A context that a restore brings back has been here before, and its backup says when it came.
         if all.current > 0 && (all.oldest == all.current || is_restored) {
             all.after_forgotten = Some(arrival).filter(|_| !is_restored);
             all.store(state, slot);
@@ -126,8 +126,7 @@ impl Incarnations {
         let first = self.current.saturating_sub(MAX_IN_VIEW as u64).max(self.oldest);
         let departure = |incarnation| {
             let cell = state.pages[slot].cells.get(&key(incarnation)).unwrap_or_default();
-            let decoded = decode(cell).or_else(|_| decode(cell).map(|record| (record, 0)));
-            let (record, identity): (Record, u64) = state.checked(decoded);
+            let (record, identity) = state.checked(decode_end(cell));
             Departure { identity, moved_to: record.end.moved_to }
         };
         (first..self.current).map(departure).collect()
@@ -200,14 +199,57 @@ pub(crate) fn raise_first_incarnation(state: &mut State, first: u64) {
     }
 }
 
-/// Whether what was `sent` to the path may be for a context that has been forgotten. It is then for none that has come since.
+/// A restore is loading addresses that may have had contexts of which its backup has no trace. So each that comes is noted.
+pub(crate) fn note_restore(state: &mut State) {
+    raise_first_incarnation(state, 1);
+}
+
+/// The latest [`Arrival`] at the path, as it is stored.
 #[inline]
-pub(in crate::background) fn may_be_for_forgotten(cells: &Cells, sent: &Postmark, now_ms: u64) -> bool {
-    let arrival = cells.get(INCARNATIONS).and_then(|cell| Incarnations::decode(cell).ok()?.after_forgotten);
+fn stored_arrival(cells: &Cells) -> Option<&[u8]> {
+    let own = cells.get(INCARNATIONS).and_then(|cell| postcard::take_from_bytes::<Incarnations>(cell).ok());
+    own.map(|(_, rest)| rest).filter(|rest| !rest.is_empty()).or_else(|| cells.get(RESTORED_ARRIVAL))
+}
+
+fn leads_to_a_context(cells: &Cells) -> bool {
+    cells.get(EXISTS).is_some() || cells.get(FORWARDING).is_some()
+}
+
+/// The [`RESTORED_ARRIVAL`] cell that a backup of this page has.
+pub(crate) fn arrival_for_backup(cells: &Cells) -> Option<&[u8]> {
+    stored_arrival(cells).filter(|_| leads_to_a_context(cells))
+}
+
+/// Drops a backup's arrival once its context is gone. The next to come is noted anew.
+pub(in crate::background) fn forget_restored_arrival(state: &mut State, slot: Slot) {
+    let cells = &state.pages[slot].cells;
+    if cells.get(RESTORED_ARRIVAL).is_some() && !leads_to_a_context(cells) {
+        state.write(slot, Write::Remove(RESTORED_ARRIVAL));
+    }
+}
+
+/// Whether the `addressee` may be a context that the path has forgotten. It is then none that has come since.
+#[inline]
+pub(in crate::background) fn may_be_forgotten(cells: &Cells, addressee: &Addressee, now_ms: u64) -> bool {
+    let Some(sent) = addressee.postmark() else { return false };
+    let Some(Ok(Arrival { unix_ms, memory_ms })) = stored_arrival(cells).map(decode) else { return false };
+    let known_ms = match *addressee {
+        Addressee::Restored(_, restored_ms) if restored_ms <= unix_ms => return true,
+        Addressee::Vouched(_, vouched_ms) => vouched_ms,
+        _ => sent.latest_ms(),
+    };
     // An arrival that lies in the future shows that the clocks have been set back.
-    arrival.zip(sent.latest_ms()).is_some_and(|(Arrival { unix_ms, memory_ms }, sent_ms)| {
-        sent_ms.saturating_add(memory_ms) < unix_ms && unix_ms <= now_ms
-    })
+    known_ms.saturating_add(memory_ms) < unix_ms && unix_ms <= now_ms
+}
+
+/// The identities of the contexts that are still known to have been deleted at the path. It is 0 where none was recorded.
+pub(in crate::background) fn deletions(cells: &Cells) -> impl Iterator<Item = u64> {
+    let ends = cells.scan(END).filter_map(|(_, cell)| decode_end(cell).ok());
+    ends.filter(|(record, _)| record.end.moved_to.is_none()).map(|(_, identity)| identity)
+}
+
+fn decode_end(cell: &[u8]) -> Result<(Record, u64), Damaged> {
+    decode(cell).or_else(|_| decode(cell).map(|record| (record, 0)))
 }
 
 /// When the latest context left the path, if that is still known: by the shard's clock, and in Unix ms.

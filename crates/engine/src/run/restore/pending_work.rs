@@ -14,7 +14,7 @@ use crate::replay::Replay;
 use crate::run::Run;
 use crate::state::layout::{
     DEAD_LETTER, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, FOLLOW_UP, FOLLOW_UP_COUNT, REPEATED_UPGRADE,
-    TASK, TIMER, VERSION_FIELD, decode, encode, join,
+    TASK, TIMER, UNDONE, VERSION_FIELD, decode, encode,
 };
 use crate::state::manifest::version_in;
 use crate::state::{Kind, Slot};
@@ -31,6 +31,8 @@ pub(super) struct Undone {
     begun_ms: Option<u64>,
     /// See [`Import::stopped_at`].
     stopped_ms: Option<u64>,
+    /// The clock of the backup's stamp.
+    clock: u64,
     /// Whether another cluster has gone on from the backup too, where no deletion in this one has ended anything.
     has_gone_on_elsewhere: bool,
 }
@@ -42,6 +44,7 @@ impl Undone {
             has_gone_on_elsewhere: event == backup::IMPORT_COPY_IN_PLACE,
             begun_ms: import.at,
             stopped_ms: import.stopped_at,
+            clock: import.stamp.clock,
         }
     }
 
@@ -126,7 +129,12 @@ impl Run {
         if cells.get(DORMANT).is_none() {
             return;
         }
-        self.doubt_later_dead_letters(slot, 0);
+        for doubt in Vec::from_iter(cells.scan(DEAD_LETTER).map(|(key, _)| doubt_about(key))) {
+            if self.state.pages[slot].cells.get(&doubt).is_none() {
+                self.write(slot, Kind::Put, &doubt, &[]);
+            }
+        }
+        self.mark_undone_letters(slot, undone);
         let cells = &self.state.pages[slot].cells;
         let pending = [TIMER, TASK, FOLLOW_UP, DEAD_LETTER].into_iter().flat_map(|prefix| cells.scan(prefix));
         let pending = Vec::from_iter(pending.map(|(key, cell)| (key.to_vec(), cell.to_vec())));
@@ -144,7 +152,7 @@ impl Run {
         let restored = match Pending::decode(cell) {
             // Without the directory of names, a restore lists each name as it stands after these changes.
             Ok(pending) if pending.is_relisting() && !restore.extent.is_whole() => return,
-            Ok(pending) => pending.restored_by(restore).encode(),
+            Ok(pending) => pending.restored_by(restore).loaded_at(self.conditions.earliest_ms).encode(),
             // It becomes a dead letter when it is to be sent.
             Err(_) => cell.to_vec(),
         };
@@ -186,18 +194,28 @@ impl Run {
 
     /// Dead letters never expire. So in place, one that is gone has been retried or discarded.
     pub(super) fn import_dead_letter(&mut self, slot: Slot, key: &[u8], cell: &[u8], is_in_place: bool) {
-        if is_in_place && self.state.pages[slot].cells.get(key).is_none() {
+        let cells = &self.state.pages[slot].cells;
+        // This backup has its sending, though an older one may have undone that.
+        if (is_in_place && cells.get(key).is_none()) || cells.get(&doubt_about(key)) == Some(UNDONE) {
             self.write(slot, Kind::Put, &doubt_about(key), &[]);
         }
         self.write_dead_letter(slot, key, Some(cell));
     }
 
-    /// Marks the dead letters that were sent after the backup's `clock`. Their timers are back, and so is what their events paid.
-    pub(super) fn doubt_later_dead_letters(&mut self, slot: Slot, clock: u64) {
-        let first = join(&[DEAD_LETTER, &(clock + 1).to_be_bytes()]);
-        let later = self.state.pages[slot].cells.scan_from(&first).take_while(|(key, _)| key.starts_with(DEAD_LETTER));
-        for doubt in Vec::from_iter(later.map(|(key, _)| doubt_about(key))) {
-            self.write(slot, Kind::Put, &doubt, &[]);
+    /// Marks the dead letters that the backup lacks. Their timers are back, and so is what their events paid.
+    pub(super) fn mark_undone_letters(&mut self, slot: Slot, undone: &Undone) {
+        let cells = &self.state.pages[slot].cells;
+        let is_lacking = |(key, cell): &(&[u8], &[u8])| {
+            let is_later = key.last_chunk().is_some_and(|number| u64::from_be_bytes(*number) > undone.clock);
+            // Another cluster's clock does not tell. Those that its backup has are marked as repeats when they are loaded.
+            is_later || (undone.has_gone_on_elsewhere && replay_of_letter(cell).is_none())
+        };
+        // A context that an interrupted run has woken may have sent them since.
+        let is_awake = cells.get(EXISTS).is_some() && cells.get(DORMANT).is_none();
+        for doubt in Vec::from_iter(cells.scan(DEAD_LETTER).filter(is_lacking).map(|(key, _)| doubt_about(key))) {
+            if !is_awake || self.state.pages[slot].cells.get(&doubt).is_none() {
+                self.write(slot, Kind::Put, &doubt, if is_awake { &[] } else { UNDONE });
+            }
         }
     }
 

@@ -83,10 +83,11 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "forget") => Self::Consult(Wish::Forget(arguments.text("node")?.into())),
             (true, "rules") => change(Change::Rule { target: arguments.target()?, place: arguments.place()? })?,
             (true, "dead-letters/retry") => {
-                let [even_if_applied, drop_retired] =
-                    ["even_if_applied", "drop_retired"].map(|it| arguments.0[it] == true);
+                let [to_occupant, even_if_applied, drop_retired] =
+                    ["to_occupant", "even_if_applied", "drop_retired"].map(|it| arguments.0[it] == true);
                 arguments.dead_letters(Remedy::Retry {
                     to: arguments.optional_path("to")?,
+                    to_occupant,
                     even_if_applied,
                     drop_retired,
                 })?

@@ -38,6 +38,11 @@ fn newest_first(cells: &Cells) -> impl Iterator<Item = (&[u8], Succession)> {
     cells.scan(SUCCESSION).filter_map(|(key, cell)| Some((key, decode(cell).ok()?)))
 }
 
+/// The ids of the contexts that are recorded to have come after another.
+pub(super) fn newcomers(cells: &Cells) -> impl Iterator<Item = u64> {
+    newest_first(cells).map(|(_, succession)| succession.newcomer)
+}
+
 /// The id of the context that is at the address, or else of the last to have gone from there to another owner.
 pub(crate) fn holder(cells: &Cells, path: &Path) -> Option<u64> {
     Journey::of_resident(cells, path).or_else(|| Some(latest_departure(cells)?.1)).map(|journey| journey.id)
@@ -49,7 +54,18 @@ pub(super) fn first_after(cells: &Cells, path: &Path, sent: &Postmark, now_ms: u
     let all = newest_first(cells).map(|(_, succession)| succession);
     // A restore may have undone the newest.
     let standing = all.skip_while(|it| holder(cells, path).is_some_and(|holder| holder != it.newcomer));
-    standing.take_while(|it| sent.precedes(&it.at, now_ms)).last()
+    let (mut first, mut is_after) = (None, true);
+    for succession in standing {
+        // A fast clock may date the sending after the newer ones, though it is certain to precede an older one.
+        is_after = sent.surely_precedes(&succession.at) || is_after && sent.precedes(&succession.at, now_ms);
+        if is_after {
+            first = Some(succession);
+        } else if succession.at.last_clock() < sent.clock {
+            // An address's clock only rises, so no older one is of the same event, or later on the same shard.
+            break;
+        }
+    }
+    first
 }
 
 /// Completes such a cell that an event across shards has written.
