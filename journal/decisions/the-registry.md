@@ -36,6 +36,17 @@ that outranks everything. A late copy of that would undo a later change. If a co
 
 **The gate and a backup's kinds moved too,** and `forget` and the stored schemas ask the leader. So nothing counts majorities of trusted disks any more, apart from the one takeover of an earlier format.
 
+## Saving the caches
+
+Each ban had every node encode and write its whole directory, and so had each change of the cluster's shape. Five nodes with 30,000 bans were given 50 more, in one run each on a busy machine:
+
+| how the bans are saved | written by a node for each ban |
+| --- | --- |
+| In the directory | 1,626 KiB |
+| In 64 items by their subjects' hashes, which was chosen | 29 KiB |
+
+Two other ways were only reasoned. Saving lazily would lose the guarantee after a loss of power that is described below. A small item of recent changes would write less for each ban, but changes of shape would still rewrite them all.
+
 ## Wrong guesses
 
 - *The log alone would do.* After a loss of power that keeps one member away, the root shard has no leader until an operator acts, while other shards may serve. An existing script demands that an answered ban holds even then.
@@ -43,7 +54,7 @@ that outranks everything. A late copy of that would undo a later change. If a co
 - *A row that stays for good ends the return of lifted bans.* It keeps them out of the lists. But gateways go by the caches, and gossip tells only of changes. The leader therefore compares each change of its directory with the row.
   That is still not enough where some nodes have forgotten a lift and others have not: the latter reject the old ban in silence, so the leader never hears of it. Now a node that meets an outdated record gossips the newer one again.
 - *Any dispute between two clocks may refuse a ban with an end.* A reproduction demands that a restarted node with a slow clock takes one. Its peer knew the time, but told only nodes whose clocks were fast. It now tells both kinds.
-- *The code would shrink.* It grew by about 400 lines. The table, its loading and the takeover cost more than the 320 lines that went.
+- *The code would shrink.* It grew by about 500 lines. The table, its loading and the takeover cost more than the 320 lines that went.
 
 ## What it costs
 

@@ -36,8 +36,8 @@ pub struct StoppedDirectory {
     pub cluster: Option<u64>,
     /// Each with the reader of its entries and segments. A page store whose log is lost, or that was set aside, has no state.
     pub replicas: Vec<(SavedReplica, Rc<dyn Reader>)>,
-    /// The node metadata that was asked for, if its log has that.
-    pub metadata: Option<Vec<u8>>,
+    /// The node metadata that was asked for, as far as its log has that, by name.
+    pub metadata: BTreeMap<String, Vec<u8>>,
     /// What could not be read.
     pub damage: Vec<String>,
     _lock: Option<File>,
@@ -75,9 +75,9 @@ impl StoppedDirectory {
         data_directory::read_identity(path).ok()??.0.parse().ok()
     }
 
-    /// Reads the directory at `path`, with its node `metadata` of that name. It needs room in `scratch` for a copy of the log, and
+    /// Reads the directory at `path`, with its node `metadata` of those names. It needs room in `scratch` for a copy of the log, and
     /// leaves nothing there.
-    pub fn open(path: &Path, scratch: &Path, metadata: &str) -> Result<Self, Unusable> {
+    pub fn open(path: &Path, scratch: &Path, metadata: &[String]) -> Result<Self, Unusable> {
         fs::read_dir(path).map_err(Unusable::Unreadable)?;
         let lock = unless_missing(File::open(path.join("lock"))).map_err(Unusable::Unreadable)?;
         // A file system that has no locks can't have a node running on it.
@@ -167,13 +167,13 @@ type Spooled = BTreeMap<LogIndex, (Term, Range<u64>)>;
 #[derive(Default)]
 struct LogContents {
     replicas: BTreeMap<ShardId, (LoggedReplica, Spooled)>,
-    metadata: Option<Vec<u8>>,
+    metadata: BTreeMap<String, Vec<u8>>,
 }
 
 /// Writes the live entries of a log to `spool`. It fails for any trouble but proven damage.
 fn spool_log(
     log: &Path,
-    metadata: &str,
+    names: &[String],
     scratch: &Path,
     mut spool: &File,
     damage: &mut Vec<String>,
@@ -214,10 +214,15 @@ fn spool_log(
         }
         replicas.insert(shard, (replica, spooled));
     }
-    let metadata = log.metadata(metadata).or_else(|error| {
-        damage.push(format!("what it knew of its cluster can't be read: {}", proof_of_damage(error)?));
-        io::Result::Ok(None)
-    })?;
+    let mut metadata = BTreeMap::new();
+    for name in names {
+        match log.metadata(name) {
+            Ok(item) => metadata.extend(item.map(|item| (name.clone(), item))),
+            Err(error) => {
+                damage.push(format!("what it knew of its cluster can't be read: {}", proof_of_damage(error)?))
+            }
+        }
+    }
     Ok(LogContents { replicas, metadata })
 }
 

@@ -436,7 +436,8 @@ fn files_that_others_leave_beside_the_log_stop_neither_a_start_nor_a_rescue_and_
         // A script may leave the same name again.
         for text in ["first", "second"] {
             fs::write(log.join(name), text).unwrap();
-            let stopped = StoppedDirectory::open(&machine.path("data"), &machine.path(""), "cluster").unwrap();
+            let stopped =
+                StoppedDirectory::open(&machine.path("data"), &machine.path(""), &["cluster".into()]).unwrap();
             assert_eq!((stopped.replicas.len(), &stopped.damage[..]), (1, &[][..]), "{name:?}");
             drop(stopped);
             assert_eq!(saved(&machine).entries, Some(LogIndex(1)..=LogIndex(9)), "{name:?}");
@@ -454,11 +455,12 @@ fn trouble_in_the_scratch_folder_is_not_taken_for_damage_to_a_stopped_nodes_log(
     // The log is copied there, and then can't be recovered, as on a disk that has just filled up.
     let scratch = machine.path("").join(std::ffi::OsStr::from_bytes(b"\xff"));
     fs::create_dir(&scratch).unwrap();
-    let opened = StoppedDirectory::open(&machine.path("data"), &scratch, "directory").map(|stopped| stopped.damage);
+    let opened =
+        StoppedDirectory::open(&machine.path("data"), &scratch, &["directory".into()]).map(|stopped| stopped.damage);
     assert!(matches!(opened, Err(loom_storage::Unusable::Scratch(_))), "{opened:?}");
 
     fs::remove_dir_all(machine.path("data/log")).unwrap();
-    let stopped = StoppedDirectory::open(&machine.path("data"), &machine.path(""), "directory").unwrap();
+    let stopped = StoppedDirectory::open(&machine.path("data"), &machine.path(""), &["directory".into()]).unwrap();
     assert!(stopped.damage[0].contains("only its checkpoints are left"), "{:?}", stopped.damage);
 }
 

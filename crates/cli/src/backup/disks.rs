@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
-use loom_cluster::{DIRECTORY_METADATA, Directive, saved_records};
+use loom_cluster::{DIRECTORY_METADATA, Directive, SavedDirectives, saved_records};
 use loom_engine::{Committed, Damaged, is_salvage_unfinished, read_registry};
 use loom_protocol::schema::SchemaId;
 use loom_replica::{BestReplica, StoppedPages, StoppedReplica};
@@ -52,6 +52,7 @@ impl Disks {
         let limit = getrlimit(Resource::Nofile);
         let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
         let (mut directories, mut opened, mut given) = (Vec::new(), Vec::new(), BTreeSet::new());
+        let metadata = Vec::from_iter(SavedDirectives::names().chain([DIRECTORY_METADATA.into()]));
         for (place, path) in paths.iter().enumerate() {
             bar.set_message(format!("Reading {}", path.display()));
             let mut directory = Directory { path: path.display().to_string(), ..Directory::default() };
@@ -59,7 +60,7 @@ impl Disks {
                 directories.push(Directory { skipped: Some("it is given twice".into()), ..directory });
                 continue;
             }
-            match StoppedDirectory::open(path, scratch, DIRECTORY_METADATA) {
+            match StoppedDirectory::open(path, scratch, &metadata) {
                 Ok(stopped) => {
                     directory.damage.clone_from(&stopped.damage);
                     opened.push((place, stopped));
@@ -91,7 +92,12 @@ impl Disks {
         });
         let shards = choose_replicas(&opened, &mut directories, bar);
         let mut remembered = loom_cluster::Directory::default();
-        for record in opened.iter().filter_map(|(_, stopped)| saved_records(stopped.metadata.as_ref()?)).flatten() {
+        let records =
+            opened.iter().flat_map(|(_, stopped)| &stopped.metadata).filter_map(|(name, item)| match &**name {
+                DIRECTORY_METADATA => saved_records(item),
+                _ => Some(SavedDirectives::decode(item).ok()?.into_iter().map(Into::into).collect()),
+            });
+        for record in records.flatten() {
             remembered.merge(Moment::default(), record);
         }
         // The nodes have saved only copies of what the root shard has logged.

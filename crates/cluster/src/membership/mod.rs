@@ -282,14 +282,14 @@ impl Membership {
         self.state.learn(now, record);
     }
 
-    /// Call this now and then, with the cluster's time.
-    pub fn forget_old_directives(&mut self, unix_ms: u64) {
-        self.state.directory.forget_old_directives(unix_ms);
+    /// Call this now and then, with the cluster's time. Returns whether any has gone.
+    pub fn forget_old_directives(&mut self, unix_ms: u64) -> bool {
+        !self.state.directory.forget_old_directives(unix_ms).is_empty()
     }
 
-    /// Whether every rule, ban and kind in the directory, and its gate, has been in an [`Action::Save`].
-    pub fn has_saved_rules(&self) -> bool {
-        self.speaker.as_ref().is_some_and(|speaker| !speaker.saver.has_unsaved_rules(&self.state))
+    /// Whether every kind in the directory, and its gate, has been in an [`Action::Save`].
+    pub fn has_saved_gate_and_kinds(&self) -> bool {
+        self.speaker.as_ref().is_some_and(|speaker| !speaker.saver.has_unsaved_gate_or_kind(&self.state))
     }
 
     /// Tells the cluster about a shard that this lane leads.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Action;
 use super::state::State;
-use crate::{ClusterConfig, Cursor, Health, Load, NodeRecord, Record, ShardFlags, ShardRecord};
+use crate::{ClusterConfig, GateRecord, Health, Load, NodeRecord, Record, ShardFlags, ShardRecord};
 
 /// The name of the node metadata in which the directory is saved.
 pub const DIRECTORY_METADATA: &str = "cluster";
@@ -158,14 +158,14 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
     Ok(())
 }
 
-/// Saves the directory whenever the cluster has changed shape.
+/// Saves the directory whenever the cluster has changed shape. Its bans and rules are [saved apart](crate::SavedDirectives).
 #[derive(Debug, Default)]
 pub(super) struct Saver {
     saved_shape: u64,
     saved_nodes: BTreeSet<NodeId>,
     /// How many kinds were saved, and with which schema of this node's own.
     saved_schemas: (usize, Option<SchemaId>),
-    saved_rule_changes: u64,
+    saved_gate: GateRecord,
     /// A restart goes by whatever was saved. So what a new or wiped node has learnt is saved as soon as it is complete.
     was_settled: bool,
     /// The last shape that was found able to wait for the next save.
@@ -183,7 +183,7 @@ impl Saver {
         } else if now < self.next_save
             && schemas == self.saved_schemas
             && state.settled == self.was_settled
-            && !self.has_unsaved_rules(state)
+            && !self.has_unsaved_gate_or_kind(state)
             && (self.deferred_shape == directory.shape() || !self.has_unsaved_fellow(state))
         {
             self.deferred_shape = directory.shape();
@@ -192,19 +192,18 @@ impl Saver {
         self.saved_nodes = directory.nodes().map(|(id, _)| id).collect();
         self.saved_shape = directory.shape();
         (self.saved_schemas, self.was_settled) = (schemas, state.settled);
-        self.saved_rule_changes = directory.directive_changes();
+        self.saved_gate = directory.gate();
         self.next_save = now + SAVE_INTERVAL.max(SAVE_INTERVAL_PER_NODE * directory.nodes().len() as u32);
-        let records = directory.changes_since(Cursor::default()).map(|(_, record)| record).collect();
+        let records = directory.all_but_bans_and_rules().collect();
         let saved = SavedDirectory { name: state.own.name.clone(), records };
         let bytes = saved.encode().expect("a directory has nothing that postcard can't write");
         state.actions.push_back(Action::Save(bytes));
         Moment::NEVER
     }
 
-    /// A rule or a kind can't wait, since an operator may be waiting for it to be saved.
-    pub(super) fn has_unsaved_rules(&self, state: &State) -> bool {
-        self.saved_rule_changes != state.directory.directive_changes()
-            || self.saved_schemas.0 != state.directory.kind_count()
+    /// The gate or a kind can't wait, since an operator may be waiting for it to be saved.
+    pub(super) fn has_unsaved_gate_or_kind(&self, state: &State) -> bool {
+        self.saved_gate != state.directory.gate() || self.saved_schemas.0 != state.directory.kind_count()
     }
 
     /// Whether this node shares a shard with one that has appeared since the last save. That can't wait: after a

@@ -16,9 +16,11 @@ pub(super) fn check_build(config: &Config) -> anyhow::Result<Option<String>> {
     }
     // The node may have no other place to write to.
     let scratch = config.data.join(".loom-scratch");
-    let saved = fs::create_dir_all(&scratch)
-        .map_err(Unusable::Scratch)
-        .and_then(|()| Ok(StoppedDirectory::open(&config.data, &scratch, DIRECTORY_METADATA)?.metadata));
+    let saved = fs::create_dir_all(&scratch).map_err(Unusable::Scratch).and_then(|()| {
+        Ok(StoppedDirectory::open(&config.data, &scratch, &[DIRECTORY_METADATA.into()])?
+            .metadata
+            .remove(DIRECTORY_METADATA))
+    });
     let _ = fs::remove_dir_all(&scratch);
     let identity = &config.settings.identity;
     match saved {

@@ -249,3 +249,21 @@ fn every_change_is_taken_while_the_nodes_are_stopped_and_started_in_turn() -> Ve
     assert_eq!((listed(&mut stage)?.len(), banning(&stage, "ada"), banning(&stage, "p4").len()), (5, vec![], 5));
     stage.finish()
 }
+
+#[test]
+fn a_restarted_node_that_hears_nobody_has_every_ban_and_every_lift() -> Verdict {
+    let mut stage = tolerating_one(4)?;
+    let subjects = Vec::from_iter((0..300).map(|number| format!("p{number}")));
+    let backup = Vec::from_iter(subjects.iter().map(|subject| json!({"subject": subject})));
+    assert_eq!(ask(&mut stage, 0, "bans/restore", json!({"bans": backup}))?.0, 200);
+    assert_eq!(change(&mut stage, 0, "bans/lift", "p0")?, 200);
+    stage.run_for(ms(1000))?;
+    for _ in 0..2 {
+        stage.cluster.power_off(3);
+        stage.cluster.set_isolated(3, true);
+        stage.cluster.start(3);
+        stage.run_for(ms(1000))?;
+        assert!(subjects.iter().all(|subject| stage.cluster.is_banned_at(3, subject) == (subject != "p0")));
+    }
+    Ok(())
+}
