@@ -30,6 +30,6 @@ A and B start with the same disks and settings in both, and are told the same tr
 The two sides go on apart, and say so in `status`, if the real one held a recovery election before it knew of a commit beyond the old disks.
 
 **Tests.** `a_declaration_is_refused_beside_a_disk_that_another_node_knows_to_be_old` in the simulator, `a_cluster_that_a_declaration_has_revived_stops_for_good_when_it_meets_the_real_one` on real nodes, and the check `group_lost_among_unknown_nodes`.
-The model finds the bug without sightings. What is left is expected to fail in `a_declaration_is_refused_beside_an_image_that_no_node_knows_to_be_old`, and in the model's `a_declaration_revives_no_group_at_all`.
+The model finds the bug without sightings. What is left is shown by `founders_with_an_old_image_and_a_declaration_go_on_unless_a_later_node_is_heard`, and by the model's `a_declaration_revives_a_group_that_can_do_neither`.
 
 **Cost.** One to four bytes in each message between replicas. Up to about 30 bytes in the state that each append writes. One more flush at a replica and its leader when either restarts.

@@ -14,6 +14,6 @@ Replicas without a leader exchange statuses, so this comes before an election un
 **No whole fix is possible.** Let B's image be taken while C is down, let A and B commit, and let A die as B goes back. B and C are then just as they would be had B been paused, and that group must go on.
 Clocks go back with the image. Distrusting a replica after each pause would have a shard wait for an operator after one death and one pause. Some hypervisors tell a guest that it has been restored, which could not be tried here.
 
-**Tests.** `an_image_with_its_guard_is_exposed_by_a_fellow_that_has_seen_more`. `an_image_with_its_guard_is_exposed_although_no_fellow_has_seen_more` is expected to fail.
+**Tests.** `an_image_with_its_guard_is_exposed_by_a_fellow_that_has_seen_more`. The limit is in `an_image_with_its_guard_is_believed_only_while_no_replica_that_knows_of_later_writes_is_heard`.
 
 **Cost.** Up to about 30 bytes in each `status`.

@@ -26,6 +26,18 @@ Six bugs lay where changes of members meet old disks. The rules for old disks ha
 Take an old group that is cut off from all later members, and in which every node that knew of the change has lost its disk and heard nothing since. It is in the same state as a group that never changed, which must go on.
 So such nodes count as lost until they have the directory again. An image that includes the machine's memory restores the rollback guard too, and can't be seen through either.
 
+### A second look at those arguments
+
+| attack | outcome |
+| --- | --- |
+| A wiped voter waits for an operator after a blackout. | The operator's node knows no more than it does, so this turns one case into the other, and costs the promise that two lost disks need nobody. |
+| A wiped voter waits while a seed is silent. | A destroyed seed is silent too, and old settings name old seeds. |
+| `tolerates` should count a wiped former member. | The number is about the present members, and is true of them. The loss needs an old image, and every later node silent. |
+| A resumed image finds out from its clock, or from its broken connections. | A paused machine sees the same, and must vote. |
+| The revived group need not go on once it meets the real one. | **This fell.** Only a branch that began with a declaration was known for a revival, so a group that went on beside a wiped member served for ever. A branch now says whether any voter was stale, too. |
+
+The rest stands, and is in [the guarantees](../../docs/guarantees.md#old-disks-that-nothing-can-expose). Its tests run the innocent world beside the other, and show that one later node is enough to stop the old group.
+
 ## The exhaustive check
 
 `crates/replica/tests/members_model` is a model for `stateright`, with three voters among five nodes. It uses the real `Members` for quorums, and is otherwise written by hand: `Replica` can't be cloned, and its timers would swamp a search.

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_units::{Moment, NodeId};
+use loom_units::{Moment, NodeId, Silence};
 
 use crate::balancer::SETTINGS;
 use crate::spread::Spread;
-use crate::{Directory, Health, ShardRecord};
+use crate::{Directory, Health, NodeRecord, ShardRecord, Unfitness};
 
 /// The state of the cluster, as one node sees it.
 #[derive(Debug)]
@@ -40,6 +40,8 @@ pub struct ShardSummary<'a> {
     pub state: ShardState,
     /// The replicas that the leader vouched for, and that have neither gone down nor restarted since.
     pub healthy: Vec<NodeId>,
+    /// The most of those that can all dial each other. Only they are sure to elect a leader without this one.
+    pub connected: Vec<NodeId>,
 }
 
 /// Whether a shard is served, and by all its replicas.
@@ -47,7 +49,7 @@ pub struct ShardSummary<'a> {
 pub enum ShardState {
     /// All its replicas are healthy.
     Serving,
-    /// It serves, with some replicas missing.
+    /// It serves, with some replicas missing or out of each other's reach.
     Degraded,
     /// It has never had a leader.
     Founding,
@@ -165,16 +167,17 @@ impl<'a> ShardSummary<'a> {
 
     fn of(directory: &Directory, record: &'a ShardRecord, wanted: usize) -> Self {
         let healthy: Vec<_> = directory.healthy_replicas(record).collect();
+        let connected = directory.largest_connected(&healthy);
         let state = if !record.is_founded() {
             ShardState::Founding
         } else if !healthy.contains(&record.leader) || healthy.len() * 2 <= record.members.len() {
             ShardState::Unavailable
-        } else if healthy.len() < wanted.max(record.members.len()) {
+        } else if connected.len() < wanted.max(record.members.len()) {
             ShardState::Degraded
         } else {
             ShardState::Serving
         };
-        Self { record, state, healthy }
+        Self { record, state, healthy, connected }
     }
 
     /// Whether it has a leader and a quorum.
@@ -191,13 +194,17 @@ impl<'a> ShardSummary<'a> {
     pub fn could_move(&self, now: Moment, node: NodeId, directory: &Directory) -> bool {
         let (members, wanted) = (&self.record.members, directory.config().map_or(0, |config| config.replicas()));
         let (spread, others) = (Spread::new(now, directory, wanted), members.iter().copied().filter(|&id| id != node));
-        let mut outsiders = directory.nodes().filter(|(id, other)| other.takes_work() && !members.contains(id));
+        let is_new = |id| directory.steady_since(id).is_some_and(|since| now - since < Silence::Hopeless.after());
+        let may_take_it = |id, other: &NodeRecord| other.takes_replicas() || other.is_starting() && is_new(id);
+        let is_parted = |id| self.connected.iter().any(|&fellow| fellow != node && directory.are_parted(id, fellow));
+        let mut outsiders =
+            directory.nodes().filter(|&(id, other)| may_take_it(id, other) && !members.contains(&id) && !is_parted(id));
         others.clone().count() >= wanted || outsiders.any(|(_, other)| spread.admits(others.clone(), other))
     }
 
     /// Whether it keeps a quorum without any one zone. A node that has no label may be in that zone too.
     fn tolerates_zone(&self, directory: &Directory) -> bool {
-        let zones = || self.healthy.iter().filter_map(|&id| directory.node(id)?.zone.as_ref());
+        let zones = || self.connected.iter().filter_map(|&id| directory.node(id)?.zone.as_ref());
         let left = zones().map(|lost| zones().filter(|&zone| zone != lost).count()).min();
         left.is_some_and(|left| left * 2 > self.record.members.len())
     }
@@ -205,7 +212,7 @@ impl<'a> ShardSummary<'a> {
     /// How many machines may be lost, those with most replicas first, before it has no quorum. With fewer members than
     /// the cluster config asks for, that is less than it promised.
     fn spare_machines(&self, directory: &Directory) -> usize {
-        let nodes = self.healthy.iter().filter_map(|&id| directory.node(id));
+        let nodes = self.connected.iter().filter_map(|&id| directory.node(id));
         let machines: BTreeSet<_> = nodes.map(|node| node.failure_unit()).collect();
         machines.len().saturating_sub(self.record.members.len() / 2 + 1)
     }
@@ -245,7 +252,9 @@ impl Capacity {
         for (id, node) in directory.nodes() {
             cores_used += nodes[&id].cpu * node.lanes as f32;
             full_lanes += nodes[&id].load * node.lanes as f32;
-            if node.takes_work() {
+            // More machines would not help a fork to open.
+            if node.takes_work() || node.is_up() && !node.draining && node.fitness.unfit == Some(Unfitness::ClosedFork)
+            {
                 cores += node.lanes;
                 smallest = smallest.min(node.lanes);
                 *machines.entry(node.failure_unit()).or_default() += nodes[&id].capacity;

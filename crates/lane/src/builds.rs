@@ -73,7 +73,7 @@ impl KnownBuilds {
     fn revise(&mut self, membership: &Membership) {
         let (directory, own) = (membership.directory(), membership.build());
         self.shape = directory.shape();
-        let (running, later) = (directory.running_kinds(), directory.later_kinds(self.id));
+        let (running, later) = (directory.running_kinds(self.id), directory.later_kinds(self.id));
         let is_alone = directory.has_only_schema(self.id);
         let runs_same = running == self.running_digests && later == self.later_digests && is_alone == self.is_alone;
         let has_new_kinds = self.kind_count != directory.kind_count();

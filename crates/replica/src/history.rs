@@ -10,9 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::log::Position;
 
-/// How a branch's id begins if its election has left out voters that were declared lost, and if not. The ids of earlier
-/// releases are all random.
-const DECLARED: [u8; 3] = *b"los";
+/// How a branch's id begins if its election has had to do without disks, which were stale or declared lost, and if not. The
+/// ids of earlier releases are all random.
+const AFTER_LOSS: [u8; 3] = *b"los";
 const UNANIMOUS: [u8; 3] = *b"all";
 
 /// The first entry of a recovery election. The default stands for the shard's founding.
@@ -79,13 +79,13 @@ impl History {
         !has_timeline || onwards.next().is_some_and(|next| next.at.index <= commit.index)
     }
 
-    /// Whether it has left `other` by a declaration that nodes were lost, at an entry beyond which `other` has gone on with no
+    /// Whether it has left `other` by an election that did without some disks, at an entry beyond which `other` has gone on with no
     /// recovery election. Then `other` is the shard, and this history has been made of old disks.
     pub fn is_revival_of(&self, other: &Self) -> bool {
         let shared = self.branches.iter().zip(&other.branches).take_while(|(ours, theirs)| ours == theirs).count();
         self.branches.get(shared).is_some_and(|ours| {
             let is_overtaken = other.branches.get(shared).is_none_or(|theirs| theirs.follows_commit_of(ours.at.index));
-            ours.id.to_be_bytes().starts_with(&DECLARED) && is_overtaken && other.committed.index >= ours.at.index
+            ours.id.to_be_bytes().starts_with(&AFTER_LOSS) && is_overtaken && other.committed.index >= ours.at.index
         })
     }
 
@@ -139,9 +139,9 @@ impl Tip {
 
 impl Branch {
     /// The winner has `open` entries that it does not know to be committed. The id tells how many bits that number has.
-    pub(crate) fn draw_id(random: u64, omits_voters: bool, open: u64) -> u64 {
+    pub(crate) fn draw_id(random: u64, has_lost_disks: bool, open: u64) -> u64 {
         let mut id = random.to_be_bytes();
-        id[..3].copy_from_slice(if omits_voters { &DECLARED } else { &UNANIMOUS });
+        id[..3].copy_from_slice(if has_lost_disks { &AFTER_LOSS } else { &UNANIMOUS });
         id[3] = (u64::BITS - open.leading_zeros()) as u8;
         u64::from_be_bytes(id)
     }
@@ -150,7 +150,7 @@ impl Branch {
     fn follows_commit_of(self, index: LogIndex) -> bool {
         let [a, b, c, open_bits, ..] = self.id.to_be_bytes();
         let distance = self.at.index.0.saturating_sub(index.0);
-        matches!([a, b, c], DECLARED | UNANIMOUS) && distance.unbounded_shr(open_bits.into()) > 0
+        matches!([a, b, c], AFTER_LOSS | UNANIMOUS) && distance.unbounded_shr(open_bits.into()) > 0
     }
 
     /// Short, since every message between shards has one. That of the founding is 0.

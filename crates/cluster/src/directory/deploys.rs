@@ -4,7 +4,7 @@ use loom_protocol::schema::{Kind, SchemaId};
 use loom_units::NodeId;
 
 use super::{Directory, Importance, Key};
-use crate::{DeployRecord, Health, NodeRecord, ShardRecord};
+use crate::{DeployRecord, NodeRecord, ShardRecord};
 
 impl Directory {
     /// The record of a deploy that begins now.
@@ -21,10 +21,10 @@ impl Directory {
         let is_news = self.builds.len() > 1 && number > self.last_completed();
         // A minority may have called the others lost by mistake, while those serve on.
         let can_do_without_the_lost = |shard: &ShardRecord| {
-            let is_lost = |&&id: &&NodeId| self.node(id).is_some_and(|node| node.health >= Health::Lost);
+            let is_lost = |&&id: &&NodeId| self.node(id).is_some_and(NodeRecord::is_written_off);
             shard.is_abandoned() || shard.members.iter().filter(is_lost).count() * 2 < shard.members.len()
         };
-        let has_reached_all = || self.nodes().all(|(_, node)| node.health >= Health::Lost || has_it(node));
+        let has_reached_all = || self.nodes().all(|(_, node)| node.is_written_off() || has_it(node));
         (is_news && has_reached_all() && self.shards().all(can_do_without_the_lost))
             .then_some(DeployRecord { id, number })
     }

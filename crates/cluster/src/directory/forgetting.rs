@@ -7,7 +7,7 @@ use std::time::Duration;
 use loom_units::{Moment, NodeId};
 
 use super::Directory;
-use crate::{NodeRecord, ShardRecord};
+use crate::NodeRecord;
 
 /// Until then `status` shows the node as down.
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
@@ -17,8 +17,7 @@ const WORD_KEPT: Duration = Duration::from_secs(24 * 3600);
 impl Directory {
     /// Whether any shard has a replica at the node.
     pub fn is_in_a_shard(&self, id: NodeId) -> bool {
-        let names_it = |shard: &ShardRecord| shard.members.contains(&id) || shard.learner == Some(id);
-        self.shards().filter(|shard| !shard.is_abandoned()).any(names_it)
+        self.shards().filter(|shard| !shard.is_abandoned()).any(|shard| shard.holders().any(|holder| holder == id))
     }
 
     pub(crate) fn node_or_forgotten(&self, id: NodeId) -> Option<&NodeRecord> {

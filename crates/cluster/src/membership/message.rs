@@ -1,9 +1,9 @@
 //! What memberships say to each other, between nodes and between the lanes of one node.
 
-use loom_units::{GenerationId, LaneKey};
+use loom_units::{GenerationId, LaneKey, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Cursor, Record};
+use crate::{ClusterId, Cursor, LaneFitness, Record};
 
 /// A message from one [`Membership`](super::Membership) to another. It may be lost, repeated or delayed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,6 +33,12 @@ pub(super) enum Body {
         in_company: bool,
         uptime_ms: u64,
     },
+    /// Asks a node's first lane to dial this node, and to answer if it can.
+    Dial(NodeId),
+    /// That answer, with the process that was reached.
+    Dialled(NodeId, GenerationId),
+    /// From another lane of a node to its first.
+    Fitness(LaneFitness),
 }
 
 /// What changed in the sender's directory between two of its cursors. An empty one is a heartbeat.

@@ -3,6 +3,7 @@
 //! A node's first lane gossips with a constant number of other nodes, and speaks for the node. Its other lanes gossip
 //! with the first, in just the same way. So what a node sends and receives does not grow with the cluster.
 
+mod dials;
 mod founding;
 mod link;
 mod message;
@@ -11,7 +12,9 @@ mod own_shards;
 mod saved;
 mod schema_check;
 mod seeds;
+mod self_check;
 mod state;
+mod vetting;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,7 +29,8 @@ pub use message::Message;
 pub use saved::{DIRECTORY_METADATA, saved_records};
 
 use crate::record::LANES;
-use crate::{ClusterId, Directory, GateRecord, Health, HistoryRecord, Record, ShardRecord, Standing};
+use crate::{ClusterId, Directory, GateRecord, Health, HistoryRecord, LaneFitness, Record, ShardRecord, Standing};
+use dials::Dials;
 use founding::Founding;
 use link::Link;
 use message::{Body, Delta, FoundingVote};
@@ -35,6 +39,7 @@ use own_shards::OwnShards;
 use saved::Saver;
 use schema_check::SchemaCheck;
 use seeds::Seeds;
+use self_check::SelfCheck;
 use state::State;
 
 /// Between the lanes of a node, heartbeats only mend a lost packet.
@@ -95,6 +100,8 @@ pub enum Action {
     },
     /// Find out who is at this address, for [`Membership::handle_greeted`].
     Greet(String),
+    /// Open a new connection to this node and shake hands, for [`Membership::handle_dialled`].
+    Dial(NodeId),
     /// A node's peer port is here.
     LearnAddress(NodeId, String),
     /// A subject is banned from this node until this Unix time in ms, which may have passed.
@@ -120,12 +127,16 @@ pub struct Membership {
     lanes: BTreeMap<LaneKey, Link>,
     speaker: Option<Speaker>,
     next_forgetting: Moment,
+    /// When a lane other than the first next tells that one of its fitness.
+    next_report: Moment,
 }
 
 /// The parts that only the first lane runs.
 #[derive(Debug)]
 struct Speaker {
     neighbours: Neighbours,
+    dials: Dials,
+    self_check: SelfCheck,
     seeds: Seeds,
     founding: Founding,
     schema_check: SchemaCheck,
@@ -147,11 +158,13 @@ impl Membership {
                 return None;
             }
             state.publish_own(now);
-            let (neighbours, founding, own_shards, saver) = Default::default();
+            let (neighbours, dials, self_check, founding, own_shards, saver) = Default::default();
             let seeds = Seeds::new(&identity.seeds, &mut state);
             let schema_check = SchemaCheck::new(identity.forced_schema);
             Some(Speaker {
                 neighbours,
+                dials,
+                self_check,
                 seeds,
                 founding,
                 schema_check,
@@ -160,7 +173,7 @@ impl Membership {
                 was_restored: saved.is_some(),
             })
         });
-        Self { state, lanes, speaker: speaker.flatten(), next_forgetting: now }
+        Self { state, lanes, speaker: speaker.flatten(), next_forgetting: now, next_report: now }
     }
 
     /// Call this before the first turn. The node will never help to found a cluster, nor join another.
@@ -254,6 +267,31 @@ impl Membership {
         }
     }
 
+    /// Whether this lane has heard that its node drains.
+    pub fn is_draining(&self) -> bool {
+        let own = self.directory().node(self.state.id);
+        own.is_some_and(|own| own.generation == self.state.own.generation && own.draining)
+    }
+
+    /// What this lane knows of its node's fitness. Call it before each turn.
+    pub fn set_fitness(&mut self, now: Moment, fitness: LaneFitness) {
+        if self.state.lane_fitness != fitness {
+            (self.state.lane_fitness, self.next_report) = (fitness, now);
+        }
+    }
+
+    /// Whether the first node of each pair has lately dialled the second. If not, they are asked to: call again soon.
+    pub fn vet(&mut self, now: Moment, links: Vec<(NodeId, NodeId)>) -> bool {
+        self.state.vet(now, links)
+    }
+
+    /// An [`Action::Dial`] has ended, and has `found` this process of the node.
+    pub fn handle_dialled(&mut self, now: Moment, node: NodeId, found: Option<GenerationId>) {
+        if let Some(speaker) = &mut self.speaker {
+            speaker.dials.end(now, node, found, &mut self.state);
+        }
+    }
+
     /// Tells the cluster that a node which is down will not come back with its disk, so that its replicas are replaced at once.
     /// That is only a hint, and any later record of the node ends it.
     pub fn declare_lost(&mut self, now: Moment, node: NodeId) {
@@ -328,11 +366,31 @@ impl Membership {
     pub fn handle_message(&mut self, now: Moment, from: NodeId, message: Message) {
         let Message { cluster, generation, lane, body } = message;
         let state = &mut self.state;
+        // What an earlier generation of this node sent comes late, and is dropped.
+        if from == state.id && generation != state.own.generation {
+            return;
+        }
+        let is_foreign = cluster.zip(state.cluster()).is_some_and(|(theirs, ours)| theirs != ours);
+        let body = match (body, &mut self.speaker) {
+            (Body::Dial(node), Some(speaker)) if !is_foreign => {
+                return speaker.dials.ask(now, (from, lane), node, state);
+            }
+            (Body::Dialled(node, found), speaker) if !is_foreign => {
+                if let Some(speaker) = speaker {
+                    speaker.own_shards.hurry();
+                    if (node, found) == (state.id, state.own.generation) {
+                        speaker.self_check.note_dial(now, from, state);
+                    }
+                }
+                return state.vetting.note(now, (from, node), found);
+            }
+            (Body::Fitness(report), Some(speaker)) if from == state.id && self.lanes.contains_key(&lane) => {
+                return speaker.self_check.note_report(now, lane, report);
+            }
+            (body, _) => body,
+        };
         if from == state.id {
-            // What an earlier generation of this node sent comes late, and is dropped.
-            if let (Body::Gossip(mut delta), Some(link)) = (body, self.lanes.get_mut(&lane))
-                && generation == state.own.generation
-            {
+            if let (Body::Gossip(mut delta), Some(link)) = (body, self.lanes.get_mut(&lane)) {
                 let merged = merge(now, state, &mut delta);
                 let is_current = link.receive(now, generation, &delta, merged);
                 if lane == LaneKey::FIRST {
@@ -343,7 +401,6 @@ impl Membership {
         }
         // Other nodes talk to the first lane only, which has no speaker if it has asked the node to halt.
         let Some(speaker) = &mut self.speaker else { return };
-        let is_foreign = cluster.zip(state.cluster()).is_some_and(|(theirs, ours)| theirs != ours);
         if cluster.is_some() {
             speaker.founding.heard_of_cluster(state);
         }
@@ -351,7 +408,7 @@ impl Membership {
             Body::Foreign { in_company, uptime_ms } if is_foreign => {
                 speaker.seeds.turned_away(now, from, in_company, Duration::from_millis(uptime_ms), state);
             }
-            Body::Foreign { .. } => {}
+            Body::Foreign { .. } | Body::Dial(_) | Body::Dialled(..) | Body::Fitness(_) => {}
             _ if is_foreign => {
                 let uptime_ms = (now - state.started).as_millis() as u64;
                 state.send(from, lane, Body::Foreign { in_company: speaker.seeds.in_company(), uptime_ms });
@@ -392,9 +449,17 @@ impl Membership {
                 .min(speaker.seeds.turn(now, state, is_isolated))
                 .min(speaker.founding.turn(now, state, &speaker.seeds))
                 .min(speaker.schema_check.turn(now, state))
+                .min(speaker.dials.turn(now, state, is_isolated))
+                .min(speaker.self_check.turn(now, state, &speaker.dials))
                 .min(speaker.own_shards.turn(now, state))
                 .min(speaker.neighbours.turn(now, state))
                 .min(speaker.saver.turn(now, state));
+        } else if state.lane != LaneKey::FIRST {
+            if now >= self.next_report {
+                self.next_report = now + self_check::REPORT_INTERVAL;
+                state.send(state.id, LaneKey::FIRST, Body::Fitness(state.lane_fitness.clone()));
+            }
+            deadline = self.next_report;
         }
         for (&lane, link) in &mut self.lanes {
             if let Some(delta) = link.poll(now, &state.directory, state.settled, LANE_HEARTBEAT) {

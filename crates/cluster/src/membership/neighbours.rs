@@ -53,7 +53,7 @@ struct Peer {
     accusations: u32,
 }
 
-fn patience(state: &State) -> Duration {
+pub(super) fn patience(state: &State) -> Duration {
     PATIENCE.max(PATIENCE_PER_NODE * state.directory.nodes().len() as u32)
 }
 

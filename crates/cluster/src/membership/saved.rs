@@ -18,13 +18,71 @@ const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 /// The directory grows with the cluster, so it is saved less often in a large one.
 const SAVE_INTERVAL_PER_NODE: Duration = Duration::from_millis(20);
 
-/// The byte that `postcard` begins a [`Record::Shard`] with.
+/// The bytes that `postcard` begins a [`Record::Node`] and a [`Record::Shard`] with.
+const NODE_TAG: u8 = 1;
 const SHARD_TAG: u8 = 2;
 
-/// On disk: the format, the name, the number of records, and each record as it is gossiped, but a shard's as a [`SavedShard`].
+/// On disk: the format, the name, the number of records, and each record as it is gossiped, but a node's as a [`SavedNode`], and a
+/// shard's as a [`SavedShard`].
 struct SavedDirectory {
     name: String,
     records: Vec<Record>,
+}
+
+/// A node's record on disk, without what holds only while the node runs.
+#[derive(Serialize, Deserialize)]
+struct SavedNode {
+    name: String,
+    version: u64,
+    generation: GenerationId,
+    health: Health,
+    client_address: String,
+    peer_address: String,
+    machine: String,
+    zone: Option<String>,
+    lanes: usize,
+    draining: bool,
+    adopting: Vec<ShardId>,
+    schema: Option<SchemaId>,
+}
+
+impl From<NodeRecord> for SavedNode {
+    fn from(node: NodeRecord) -> Self {
+        Self {
+            name: node.name,
+            version: node.version,
+            generation: node.generation,
+            health: if node.was_lost { node.health.max(Health::Lost) } else { node.health },
+            client_address: node.client_address,
+            peer_address: node.peer_address,
+            machine: node.machine,
+            zone: node.zone,
+            lanes: node.lanes,
+            draining: node.draining,
+            adopting: node.adopting,
+            schema: node.schema,
+        }
+    }
+}
+
+impl From<SavedNode> for NodeRecord {
+    fn from(node: SavedNode) -> Self {
+        Self {
+            name: node.name,
+            version: node.version,
+            generation: node.generation,
+            health: node.health,
+            client_address: node.client_address,
+            peer_address: node.peer_address,
+            machine: node.machine,
+            zone: node.zone,
+            lanes: node.lanes,
+            draining: node.draining,
+            adopting: node.adopting,
+            schema: node.schema,
+            ..Self::default()
+        }
+    }
 }
 
 /// A shard's record on disk. It stays the same when the figures of load that are gossiped change.
@@ -84,6 +142,7 @@ impl SavedDirectory {
     fn encode(self) -> postcard::Result<Vec<u8>> {
         let head = postcard::to_stdvec(&(FORMAT, &self.name, self.records.len()))?;
         self.records.into_iter().try_fold(head, |bytes, record| match record {
+            Record::Node(node) => postcard::to_extend(&(NODE_TAG, SavedNode::from(node)), bytes),
             Record::Shard(shard) => postcard::to_extend(&(SHARD_TAG, SavedShard::from(shard)), bytes),
             other => postcard::to_extend(&other, bytes),
         })
@@ -94,11 +153,14 @@ impl SavedDirectory {
             postcard::take_from_bytes::<(String, usize)>(bytes.strip_prefix(&[FORMAT])?).ok()?;
         let mut records = Vec::new();
         for _ in 0..count {
-            let taken = match rest.strip_prefix(&[SHARD_TAG]) {
-                Some(rest) => {
+            let taken = match rest {
+                [NODE_TAG, rest @ ..] => {
+                    postcard::take_from_bytes::<SavedNode>(rest).map(|(it, rest)| (Record::Node(it.into()), rest))
+                }
+                [SHARD_TAG, rest @ ..] => {
                     postcard::take_from_bytes::<SavedShard>(rest).map(|(it, rest)| (Record::Shard(it.into()), rest))
                 }
-                None => postcard::take_from_bytes(rest),
+                _ => postcard::take_from_bytes(rest),
             };
             let (record, after) = taken.ok()?;
             records.push(record);
@@ -147,9 +209,12 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
         // Addresses and members are worth remembering. Who was well is not, so all of it ranks below any live record.
         let record = match record {
             Record::Node(node) if node.health == Health::Forgotten => continue,
-            Record::Node(node) if node.name != saved.name => {
-                Record::Node(NodeRecord { version: 0, health: Health::Down, ..node })
-            }
+            Record::Node(node) if node.name != saved.name => Record::Node(NodeRecord {
+                version: 0,
+                health: Health::Down,
+                was_lost: node.health == Health::Lost,
+                ..node
+            }),
             Record::Shard(shard) => Record::Shard(ShardRecord { counter: 0, healthy: Vec::new(), ..shard }),
             other => other,
         };
@@ -211,10 +276,8 @@ impl Saver {
     fn has_unsaved_fellow(&self, state: &State) -> bool {
         let directory = &state.directory;
         let is_unsaved = |id| directory.node(id).is_some() && !self.saved_nodes.contains(&id);
-        let is_shared = |shard: &ShardRecord| {
-            let mut nodes = shard.members.iter().copied().chain(shard.learner);
-            nodes.clone().any(|node| node == state.id) && nodes.any(is_unsaved)
-        };
+        let is_shared =
+            |shard: &ShardRecord| shard.holders().any(|node| node == state.id) && shard.holders().any(is_unsaved);
         directory.nodes().any(|(node, _)| is_unsaved(node)) && directory.shards().any(is_shared)
     }
 }

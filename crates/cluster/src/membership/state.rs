@@ -7,8 +7,9 @@ use loom_protocol::schema::{Build, SchemaId};
 use loom_units::{LaneKey, Moment, NodeId, Now, Random};
 
 use super::message::{Body, Message};
+use super::vetting::Vetting;
 use super::{Action, FormerCluster, Identity};
-use crate::{ClusterId, Directory, Health, NodeRecord, Record};
+use crate::{ClusterId, Directory, Fitness, Health, LaneFitness, NodeRecord, Record, Unfitness};
 
 /// A node that returns skips to the next multiple of this. So it also outranks the last versions of its earlier run, which only a
 /// node that is cut off may know, and may have called lost.
@@ -36,6 +37,9 @@ pub(super) struct State {
     pub(super) schema: SchemaId,
     /// How often it has met an outdated ban or rule, and told of the newer one again.
     pub(super) restated: u64,
+    /// What this lane was last told of itself.
+    pub(super) lane_fitness: LaneFitness,
+    pub(super) vetting: Vetting,
     pub(super) random: Random,
     /// Emptied by the driver after every turn.
     pub(super) actions: VecDeque<Action>,
@@ -51,6 +55,7 @@ impl State {
             machine: identity.machine.clone(),
             zone: identity.zone.clone(),
             lanes: identity.lanes,
+            fitness: Fitness { unfit: Some(Unfitness::Starting), ..Fitness::default() },
             ..NodeRecord::default()
         };
         Self {
@@ -68,6 +73,8 @@ impl State {
             restated: 0,
             build: identity.build.clone(),
             schema: identity.build.id(),
+            lane_fitness: LaneFitness::default(),
+            vetting: Vetting::default(),
             actions: VecDeque::new(),
         }
     }
@@ -93,7 +100,8 @@ impl State {
     }
 
     pub(super) fn send(&mut self, to: NodeId, lane: LaneKey, body: Body) {
-        assert!(to == self.id || self.lane == LaneKey::FIRST, "only the first lane talks to other nodes");
+        let may_send = to == self.id || self.lane == LaneKey::FIRST || matches!(body, Body::Dial(_));
+        assert!(may_send, "only the first lane speaks for the node");
         let message = Message { cluster: self.cluster(), generation: self.own.generation, lane: self.lane, body };
         self.actions.push_back(Action::Send { to, lane, message });
     }

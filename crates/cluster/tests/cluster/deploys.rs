@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use loom_cluster::Health;
 use loom_protocol::schema::{Build, Kind};
 
 use crate::network::{Network, id};
@@ -82,6 +83,23 @@ fn the_end_of_a_deploy_outlasts_a_restart_of_all_nodes() {
         (0..LAST).for_each(|node| network.restart(node));
         assert!(is_refused(&mut network, LAST));
     }
+}
+
+#[test]
+fn a_lost_node_is_refused_though_all_others_were_stopped_before_the_deploy() {
+    let mut network = first_version();
+    network.nodes[LAST].lanes.clear();
+    network.run(5.0);
+    declare_lost(&mut network);
+    for _ in ["once", "twice"] {
+        network.run(1.0);
+        (0..LAST).for_each(|node| network.restart(node));
+    }
+    network.run(1.0);
+    (0..LAST).for_each(|node| network.nodes[node].lanes.clear());
+    deploy(&mut network, 0..LAST, 2);
+    assert_eq!(network.directory(0).node(id(LAST)).unwrap().health, Health::Down, "it may have run since");
+    assert!(is_refused(&mut network, LAST));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use loom_cluster::{ClusterId, FormerCluster, Health, InitError, Place, ShardRecord};
+use loom_cluster::{ClusterId, FormerCluster, Health, InitError, Place, Record, ShardRecord, Unfitness};
 use loom_units::{GenerationId, Term};
 
 use crate::network::{Network, id};
@@ -382,6 +382,39 @@ fn an_idle_nodes_peers_and_messages_do_not_grow_with_the_cluster() {
         assert!(all_up(&network));
         assert!(network.nodes.iter().all(|node| node.peers.len() <= 4 && node.sent <= 40), "with {count} nodes");
     }
+}
+
+#[test]
+fn nodes_dial_only_their_fellows_and_at_a_rate_that_does_not_grow_with_the_cluster() {
+    for count in [25, 400] {
+        let mut network = Network::founded(count, 1);
+        network.run(6.0);
+        assert_eq!(network.directory(0).shards().len(), count);
+        let dials: usize = network.nodes.iter().map(|node| BTreeSet::from_iter(&node.dials).len()).sum();
+        assert!(dials <= 10 * count, "{dials} pairs among {count} nodes");
+        network.nodes.iter_mut().for_each(|node| node.dials.clear());
+        network.run(4.0);
+        assert!(network.nodes.iter().all(|node| node.dials.len() <= 8), "with {count} nodes");
+    }
+}
+
+#[test]
+fn a_node_that_joins_a_closed_fork_founds_no_shard_until_that_opens() {
+    let mut network = Network::founded(5, 1);
+    for node in 0..5 {
+        let identity = &mut network.nodes[node].identity;
+        (identity.fork, identity.is_unproven_fork) = (Some(ClusterId(7)), true);
+        network.restart(node);
+    }
+    let newcomer = network.join(1, 0..3);
+    network.run(5.0);
+    let has_shard = |network: &Network| network.directory(0).shards().any(|it| it.preferred_leader == id(newcomer));
+    assert_eq!(network.directory(0).node(id(newcomer)).unwrap().fitness.unfit, Some(Unfitness::ClosedFork));
+    assert!(!has_shard(&network));
+    let config = network.directory(0).config().unwrap();
+    network.nodes[0].lanes[0].handle_record(network.now, Record::Config(config));
+    network.run(2.0);
+    assert!(has_shard(&network));
 }
 
 #[test]

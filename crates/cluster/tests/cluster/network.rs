@@ -18,6 +18,7 @@ pub(crate) struct Node {
     pub(crate) halted: Option<String>,
     pub(crate) peers: BTreeSet<NodeId>,
     pub(crate) sent: usize,
+    pub(crate) dials: Vec<NodeId>,
     /// How far its wall clock is ahead.
     pub(crate) skew_ms: i64,
     /// When its monotonic clock read zero. Unless this is set, all nodes share one.
@@ -175,6 +176,16 @@ impl Network {
                     if self.reaches(node, seed) && self.nodes[node].halted.is_none() {
                         self.wrong_addresses.retain(|&pair| pair != (node, seed) && pair != (seed, node));
                         self.nodes[node].lanes[0].handle_greeted(now, &address, id(seed));
+                    }
+                }
+                Action::Dial(other) => {
+                    self.nodes[node].dials.push(other);
+                    let is_reached =
+                        |&to: &usize| self.reaches(node, to) && !self.wrong_addresses.contains(&(node, to));
+                    let found = self.index.get(&other).copied().filter(is_reached);
+                    let found = found.map(|to| self.nodes[to].identity.generation);
+                    if let Some(first) = self.nodes[node].lanes.first_mut() {
+                        first.handle_dialled(now, other, found);
                     }
                 }
                 Action::LearnAddress(other, address) => {

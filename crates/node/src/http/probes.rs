@@ -41,7 +41,8 @@ pub(super) fn alive(node: &Node) -> Verdict {
     if node.metrics().iter().any(|lane| now - lane.at > STUCK_AFTER) { Err("a lane is stuck") } else { Ok(()) }
 }
 
-/// `/healthz` says whether the node takes players' calls.
+/// `/healthz` says whether the node takes players' calls. Machines that fail it get destroyed, so each lasting reason must
+/// also keep replicas away, as an `Unfitness`.
 pub(super) fn serving(node: &Node) -> Verdict {
     serving_operators(node)?;
     if node.config.cluster.lacks_id() {

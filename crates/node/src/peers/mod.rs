@@ -13,5 +13,7 @@ pub(crate) mod names;
 mod retransmission;
 
 pub(crate) use admission::is_name_held_at;
-pub(crate) use dialling::{greet, judge_links_again, serve, spread_ban, spread_quarantine, spread_revival, vouch};
+pub(crate) use dialling::{
+    greet, judge_links_again, serve, spread_ban, spread_quarantine, spread_revival, try_dial, vouch,
+};
 pub(crate) use links::Links;

@@ -1,4 +1,4 @@
-//! Stops, for good, a cluster that `loom lost` has made of old disks, once it has met the one that went on without them.
+//! Stops, for good, a cluster that has gone on from old disks, once it has met the one that went on without them.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -29,7 +29,7 @@ pub(super) fn end(node: &Arc<Node>, shard: ShardId) -> String {
 fn explanation(data: &Path, shard: ShardId) -> String {
     let data = data.display();
     format!(
-        "`loom lost` has revived an old state of this cluster: its shard {:016x} had gone on among other nodes, which serve it. \
+        "An old disk, beside empty ones or `loom lost`, has revived an old state of this cluster: its shard {:016x} had gone on among other nodes, which serve it. \
          They lack what this side has confirmed since. To get at that, give this side's directories to `loom rescue`, or run \
          `fork --data {data} --label LABEL` on each. To join those nodes, start with an empty directory",
         shard.0

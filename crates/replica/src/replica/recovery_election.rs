@@ -384,7 +384,11 @@ impl Replica {
             let voters = recovery_election.named.iter().filter_map(|node| self.outbox.contact(*node));
             let mut lineages: Vec<_> = voters.map(|contact| (contact.node, contact.lineage)).collect();
             lineages.push((self.host.node, self.writer.lineage()));
-            lineages.extend(self.new_branch(!recovery_election.omitted.is_empty()));
+            let is_stale = |&node: &NodeId| self.outbox.recovery_status_of(node) == Some(RecoveryStatus::Stale);
+            let has_lost_disks = !recovery_election.omitted.is_empty()
+                || self.recovery_status == RecoveryStatus::Stale
+                || recovery_election.named.iter().any(is_stale);
+            lineages.extend(self.new_branch(has_lost_disks));
             recovery_election.named.push(self.host.node);
             self.consensus.win_recovery_election(payload::encode_lineages(&lineages));
             self.take_lead(now, recovery_election.named);

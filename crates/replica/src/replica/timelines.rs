@@ -33,10 +33,10 @@ impl Replica {
     }
 
     /// The branch that the winner of a recovery election logs beside its voters' lineages. A founding has nothing to branch from.
-    pub(super) fn new_branch(&self, omits_voters: bool) -> Option<(NodeId, u64)> {
+    pub(super) fn new_branch(&self, has_lost_disks: bool) -> Option<(NodeId, u64)> {
         let open = self.log().last().index.entries_since(self.committed());
         (self.log().last() > FOUNDING)
-            .then_some((BRANCH, Branch::draw_id(self.outbox.generation.0, omits_voters, open)))
+            .then_some((BRANCH, Branch::draw_id(self.outbox.generation.0, has_lost_disks, open)))
     }
 
     /// Whether a message may count. One that may not changes nothing here, not even the term.

@@ -178,13 +178,11 @@ fn machines_that_boot_once_with_old_volumes_do_not_take_their_right_ones_for_old
 }
 
 /// An image of node 1 with its memory, and so with its rollback guard. Node 1 then commits with node 0 alone, and goes back to it.
-fn resume_image(world: &mut World, is_seen_since: bool) {
+fn resume_image(world: &mut World) {
     let image = Machine { directory: world.directory(1), rollback_guard: *world.nodes[1].disk.rollback_guard.borrow() };
-    if is_seen_since {
-        world.plan_transfer(0, 2).unwrap();
-        world.run_until("node 2 leads", |world| world.leader() == Some(2));
-        (0..10).for_each(|_| world.write(1));
-    }
+    world.plan_transfer(0, 2).unwrap();
+    world.run_until("node 2 leads", |world| world.leader() == Some(2));
+    (0..10).for_each(|_| world.write(1));
     world.kill(2);
     world.write(10);
     world.kill(0);
@@ -197,18 +195,49 @@ fn resume_image(world: &mut World, is_seen_since: bool) {
 #[test]
 fn an_image_with_its_guard_is_exposed_by_a_fellow_that_has_seen_more() {
     let mut world = three();
-    resume_image(&mut world, true);
+    resume_image(&mut world);
     assert_eq!(world.recovery_status(1), Some(RecoveryStatus::Stale));
     world.start(0);
     world.write(1);
     world.settle();
 }
 
-/// Nodes 1 and 2 are then just as they would be had both only been stopped.
+/// The limit that the guarantees state. Nodes 1 and 2 start from the very same machines, whether or not node 1 has confirmed
+/// more since its image. If it has not, they must go on. So they can be stopped only by a replica that knows better.
 #[test]
-#[should_panic(expected = "the leader of 3 lost")]
-fn an_image_with_its_guard_is_exposed_although_no_fellow_has_seen_more() {
-    resume_image(&mut three(), false);
+fn an_image_with_its_guard_is_believed_only_while_no_replica_that_knows_of_later_writes_is_heard() {
+    for has_confirmed_more in [false, true] {
+        let mut world = three();
+        world.kill(2);
+        let rollback_guard = *world.nodes[1].disk.rollback_guard.borrow();
+        let image = Machine { directory: world.directory(1), rollback_guard };
+        if has_confirmed_more {
+            world.write(10);
+            world.change_machine(1, image);
+            world.run_until("it is exposed", |world| world.recovery_status(1) == Some(RecoveryStatus::Stale));
+            world.start(2);
+        } else {
+            world.kill(0);
+            world.change_machine(1, image);
+            world.start(2);
+            world.write(1);
+            world.start(0);
+        }
+        world.write(1);
+        world.settle();
+    }
+}
+
+#[test]
+fn an_old_group_that_has_gone_on_beside_a_wiped_member_is_known_for_a_revival() {
+    let mut real = World::five();
+    let mut old = real.copy(2);
+    old.restart_with(4, DataDirectory::default());
+    let [real, old] = [&mut real, &mut old].map(|world| {
+        world.write(5);
+        world.replica(world.leader().unwrap()).history()
+    });
+    assert!(old.is_revival_of(&real) && !real.is_revival_of(&old));
 }
 
 #[test]

@@ -170,6 +170,17 @@ impl Cluster {
         self.network.routes[from][to].is_cut = is_cut && from != to;
     }
 
+    /// Has a firewall drop the new connections from `from` to `to`, or stops that.
+    pub fn set_wall(&mut self, from: usize, to: usize, is_walled: bool) {
+        self.network.routes[from][to].is_walled = is_walled && from != to;
+    }
+
+    /// Tells the node's present process whether its settings lack the cluster's id.
+    pub fn set_lacks_id(&mut self, node: usize, lacks_id: bool) {
+        trace!("n{node} {} the cluster's id", if lacks_id { "lacks" } else { "has" });
+        self.tell_lanes(node, || Input::LacksId(lacks_id));
+    }
+
     /// Cuts the node off from all others in both directions, or reconnects it.
     pub fn set_isolated(&mut self, node: usize, is_isolated: bool) {
         trace!("n{node} is {}", if is_isolated { "cut off" } else { "reconnected" });
@@ -234,7 +245,7 @@ impl Cluster {
         let held = self.stop_holding();
         self.release(held);
         self.network.weather = Weather::default();
-        self.network.routes.iter_mut().flatten().for_each(|route| route.is_cut = false);
+        self.network.routes.iter_mut().flatten().for_each(|route| (route.is_cut, route.is_walled) = (false, false));
         for node in 0..self.size() {
             let machine = &mut self.machines[node];
             (machine.flush_time, machine.skew_ms, machine.disk.borrow_mut().is_full) = (USUAL_FLUSH_TIME, 0, false);

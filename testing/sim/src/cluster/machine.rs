@@ -83,6 +83,7 @@ pub(crate) enum Input {
     Quarantine(u64, Quarantine),
     TryEnded(ShardId, Box<(TryId, TryEnding)>),
     Shutdown,
+    LacksId(bool),
 }
 
 /// What a lane asked of its driver.
@@ -95,6 +96,7 @@ pub(crate) enum Effect {
     TryTask(ShardId, Box<TaskTry>),
     LearnAddress(NodeId),
     Greet(String),
+    Dial(NodeId),
     Ban(String, u64),
     Halt(String),
     /// It has sent a reply whose stages do not add up.
@@ -178,6 +180,7 @@ impl Core {
                 Input::CpuUse(share) => lane.handle_cpu_use(share),
                 Input::Quarantine(fingerprint, quarantine) => lane.handle_quarantine(now, fingerprint, quarantine),
                 Input::TryEnded(shard, ended) => lane.handle_try_ending(now, shard, &ended.0, ended.1),
+                Input::LacksId(lacks_id) => lane.handle_lack_of_id(lacks_id),
                 Input::Shutdown => lane.handle_shutdown(now),
             }
         }
@@ -305,6 +308,10 @@ impl Driver for Recorder<'_> {
 
     fn greet(&mut self, address: &str) {
         self.0.push(Effect::Greet(address.to_owned()));
+    }
+
+    fn dial(&mut self, node: NodeId) {
+        self.0.push(Effect::Dial(node));
     }
 
     fn ban_subject(&mut self, subject: &str, until_ms: u64) {

@@ -342,6 +342,7 @@ impl Cluster {
                 Effect::Ban(subject, until_ms) => {
                     self.machines[node].process.as_mut().map(|process| process.bans.insert(subject, until_ms));
                 }
+                Effect::Dial(peer) => self.dial(node, peer),
                 Effect::Greet(address) => self.greet(node, address),
                 // That check takes a turn for a moment, so it can't judge a strained run whose every turn takes time.
                 Effect::WrongStages(_) if self.excuses_stalls && self.tuning.stopwatch.is_some() => {}

@@ -17,6 +17,7 @@ const PIECE_INTERVAL: Duration = ms(50);
 /// A packet is dropped if those before it will keep its link for this long.
 const MAX_QUEUE: Duration = ms(3000);
 const GREETING_TIMEOUT: Duration = ms(1000);
+const DIAL_TIMEOUT: Duration = ms(1500);
 
 /// What befalls packets between nodes, each in parts of a thousand.
 #[derive(Clone, Copy, Debug, Default)]
@@ -87,6 +88,8 @@ pub(crate) struct Network {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Route {
     pub(crate) is_cut: bool,
+    /// The sender can open no link, though it can use one that the other end has opened.
+    pub(crate) is_walled: bool,
     is_linked: bool,
     /// Packets keep their order unless the weather says otherwise.
     last_arrival: Moment,
@@ -197,6 +200,9 @@ impl Cluster {
         if self.network.routes[from][to].is_cut {
             return self.set_linked(from, to, false);
         }
+        if self.network.routes[from][to].is_walled && !self.network.routes[from][to].is_linked {
+            return;
+        }
         if self.machines[to].process.is_none() {
             return self.dial_closed_port(from, to);
         }
@@ -239,12 +245,22 @@ impl Cluster {
 
     pub(super) fn greet(&mut self, from: usize, address: String) {
         let to = self.machines.iter().position(|machine| machine.settings.identity.peer_address == address);
-        let to = to.filter(|&to| self.can_talk(from, to) && self.machines[to].has_power);
+        let to = to.filter(|&to| self.can_dial(from, to) && self.machines[to].has_power);
         let found = to.filter(|&to| self.machines[to].is_running()).map(|to| self.machines[to].id);
         let is_refused = to.is_some_and(|to| self.machines[to].process.is_none());
         found.into_iter().for_each(|peer| self.learn_address(from, peer));
         let wait = if found.is_some() || is_refused { self.network.latency * 4 } else { GREETING_TIMEOUT };
         self.news_later(from, wait, LinkNews::Greeted(address, found));
+    }
+
+    pub(super) fn dial(&mut self, from: usize, peer: NodeId) {
+        let to = self.index_of(peer).filter(|&to| self.can_dial(from, to) && self.machines[to].has_power);
+        let found = to.map(|to| &self.machines[to]).filter(|machine| machine.is_running());
+        let found = found.map(|machine| machine.settings.identity.generation);
+        let is_refused = to.is_some_and(|to| self.machines[to].process.is_none());
+        let wait = if found.is_some() || is_refused { self.network.latency * 4 } else { DIAL_TIMEOUT };
+        let news = Input::Link(LinkNews::Dialled(peer, found));
+        self.schedule.add(self.time() + wait, Happening::Input(from, self.machines[from].generation, 0, news));
     }
 
     pub(super) fn learn_address(&mut self, node: usize, peer: NodeId) {
@@ -264,6 +280,10 @@ impl Cluster {
 
     fn news_later(&mut self, node: usize, wait: Duration, news: LinkNews) {
         self.schedule.add(self.time() + wait, Happening::News(node, self.machines[node].generation, news));
+    }
+
+    fn can_dial(&self, from: usize, to: usize) -> bool {
+        self.can_talk(from, to) && !self.network.routes[from][to].is_walled
     }
 
     fn can_talk(&self, one: usize, other: usize) -> bool {

@@ -56,6 +56,43 @@ fn machines_that_are_drained_together_may_all_be_destroyed() -> Verdict {
     Ok(())
 }
 
+/// The leader stands still just as it adds a replica, so no record tells of that. Its packets are late, or have arrived.
+#[test]
+fn a_node_whose_drain_has_succeeded_gets_no_vote_from_a_leader_that_was_paused() -> Verdict {
+    const NEW: usize = 2;
+    for has_arrived in [false, true] {
+        let mut stage = Stage::found(&Shape { tolerate: 0, ..Shape::of(3) }, 1)?;
+        stage.run_for(ms(1500))?;
+        stage.place(&room_path(0), NEW)?;
+        assert_eq!(drain(&mut stage, NEW)?.0, 200);
+        let shard = stage.shard_of(look(0))?;
+        let leader = stage.cluster.voters(shard)[0];
+        stage.cluster.kill(NEW);
+        stage.cluster.hold(|packet| packet.to == NEW && is_append(packet));
+        stage.cluster.start(NEW);
+        stage.await_held()?;
+        stage.cluster.set_paused(leader, true);
+        if has_arrived {
+            stage.release_all();
+        }
+        let request = stage.ask(1 - leader, "drain", json!({"node": node_name(NEW)}));
+        stage.run_for(ms(5000))?;
+        let has_succeeded = stage.answer(request).is_some_and(|answer| answer.status == 200);
+        assert_eq!(has_succeeded, !has_arrived);
+        // Gossip is slower than Raft.
+        stage.release_all();
+        stage.cluster.hold_if_any(move |packet| packet.to == leader && !packet.has_raft(|_| true));
+        stage.cluster.set_paused(leader, false);
+        stage.run_for(ms(1000))?;
+        assert!(!has_succeeded || stage.cluster.voters(shard) == [leader], "{:?}", stage.cluster.voters(shard));
+        stage.release_all();
+        assert_eq!(drain(&mut stage, NEW)?.0, 200);
+        stage.destroy(NEW);
+        assert_is_served(&mut stage)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_drain_that_needs_the_nodes_which_are_down_says_so_and_succeeds_once_they_are_back() -> Verdict {
     let mut stage = stage_in(&Shape::of(5))?;

@@ -127,16 +127,6 @@ fn an_old_disk_does_not_refuse_a_declaration_for_a_former_members_sake() -> Verd
     grant(&mut stage)
 }
 
-/// Both disks are then just as they would be had the cluster never grown.
-#[test]
-#[should_panic(expected = "`succession` failed")]
-fn a_declaration_is_refused_beside_an_image_that_no_node_knows_to_be_old() {
-    let mut stage = founders().unwrap();
-    stage.cluster.kill(AWAY);
-    stage.cluster.back_up(RESTORED);
-    declare_among_founders(stage).unwrap();
-}
-
 /// The wiped node has heard of the later group and saved that. The node that is away has run all the time, cut off.
 #[test]
 fn a_wiped_former_member_refuses_its_old_group_whatever_a_left_over_node_gossips() -> Verdict {
@@ -160,20 +150,57 @@ fn a_wiped_former_member_refuses_its_old_group_whatever_a_left_over_node_gossips
     assert_nobody_is_elected(&mut stage)
 }
 
-/// A known issue. The founders are then just as they would be after a blackout that had cost one disk.
+/// What has happened to the cluster since the image was taken.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Since {
+    /// It has confirmed nothing, so the founders are the cluster.
+    Nothing,
+    /// It has gone on among later nodes, of which one runs again.
+    LaterNodeIsHeard,
+    /// It has gone on among later nodes, which all stay silent.
+    LaterNodesAreSilent,
+}
+
+/// The limit that the guarantees state. After a blackout one founder has its own old disk, one an image that nobody knows to
+/// be old, and the third is wiped or declared lost. They must go on if nothing has happened since, and only a later node
+/// can tell them otherwise.
+fn founders_go_on_unless_a_later_node_is_heard(is_declared: bool) -> Verdict {
+    for since in [Since::Nothing, Since::LaterNodeIsHeard, Since::LaterNodesAreSilent] {
+        let mut stage = founders()?;
+        stage.cluster.kill(AWAY);
+        stage.cluster.back_up(RESTORED);
+        if since != Since::Nothing {
+            move_on(&mut stage, if is_declared { &[RESTORED, RETIRED] } else { &[RETIRED] })?;
+        }
+        (0..stage.cluster.size()).for_each(|node| stage.cluster.power_off(node));
+        stage.cluster.harm(RETIRED, Harm::Wipe);
+        restore_image(&mut stage);
+        if since == Since::LaterNodeIsHeard {
+            stage.cluster.start(LATER[0]);
+            stage.run_for(ms(3000))?;
+        }
+        stage.cluster.start(AWAY);
+        if is_declared {
+            stage.run_for(ms(5000))?;
+            stage.ask(AWAY, "lost", json!({"node": node_name(RETIRED)}));
+        } else {
+            stage.cluster.start(RETIRED);
+        }
+        let broken = stage.run_for(ms(15_000)).err().map(|violation| violation.check);
+        assert_eq!(broken.as_deref(), (since == Since::LaterNodesAreSilent).then_some("succession"), "{since:?}");
+        if since == Since::Nothing {
+            grant(&mut stage)?;
+        }
+    }
+    Ok(())
+}
+
 #[test]
-#[should_panic(expected = "`succession` failed")]
-fn an_old_disk_is_tolerated_although_a_former_member_has_been_wiped() {
-    let mut stage = founders().unwrap();
-    stage.cluster.kill(AWAY);
-    stage.cluster.back_up(RESTORED);
-    move_on(&mut stage, &[RETIRED]).unwrap();
-    stage.cluster.power_off(RETIRED);
-    stage.cluster.harm(RETIRED, Harm::Wipe);
-    stage.run_for(ms(3000)).unwrap();
-    stage.insist("status", json!({}), |answer| answer.body["tolerates"] == 1).unwrap();
-    (0..6).for_each(|node| stage.cluster.power_off(node));
-    restore_image(&mut stage);
-    [AWAY, RETIRED].into_iter().for_each(|node| stage.cluster.start(node));
-    assert_nobody_is_elected(&mut stage).unwrap();
+fn founders_with_an_old_image_and_a_declaration_go_on_unless_a_later_node_is_heard() -> Verdict {
+    founders_go_on_unless_a_later_node_is_heard(true)
+}
+
+#[test]
+fn founders_with_an_old_image_and_a_wiped_disk_go_on_unless_a_later_node_is_heard() -> Verdict {
+    founders_go_on_unless_a_later_node_is_heard(false)
 }

@@ -529,6 +529,25 @@ fn an_old_node_shows_no_value_without_its_new_member_while_a_new_node_is_up() ->
 }
 
 #[test]
+fn an_old_node_shows_no_value_without_its_new_member_until_the_new_node_that_is_down_is_declared_lost() -> Verdict {
+    let mut stage = stage(1)?;
+    roll::<second::Town>(&mut stage, &[0])?;
+    serve_gems(&mut stage, &[0], "in the rollout")?;
+    stage.cluster.kill(0);
+    stage.run_for(ms(3000))?;
+    let while_down = mirror(&mut stage, 2);
+    stage.run_for(ms(500))?;
+    assert_eq!(view(&stage, while_down), Err(ErrorCode::Unavailable));
+
+    stage.insist("lost", json!({"node": "n0"}), |answer| answer.status == 200)?;
+    stage.run_for(ms(500))?;
+    let turned_back = mirror(&mut stage, 2);
+    stage.run_for(ms(500))?;
+    assert_eq!(view(&stage, turned_back), Ok(json!({"purse": {"coins": 0}, "plan": 2})));
+    Ok(())
+}
+
+#[test]
 fn an_old_node_stops_showing_a_field_that_has_lost_its_mark() -> Verdict {
     let mut stage = stage(1)?;
     let before = mirror(&mut stage, 2);

@@ -52,6 +52,8 @@ fn leaves(fair: &mut Ground) -> Result<Value, Violation> {
 #[test]
 fn a_visit_outlasts_a_move_and_failovers_and_lapses_once_its_node_is_dead() -> Verdict {
     let mut fair = ground()?;
+    // Its death must leave no shard to the tent's lane, which would pass one on. A new leader counts the time afresh.
+    fair.insist("drain", json!({"node": loom_sim::node_name(GATEWAY)}), |answer| answer.status == 200)?;
     let address = attend(&mut fair)?;
     keep(&mut fair, GATEWAY, &address, 9);
     fair.place(&path("/tent:0"), SPARE)?;

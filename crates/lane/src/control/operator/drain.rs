@@ -5,12 +5,15 @@
 //!
 //! Gossip can't show that, since it may be late with the news of another drain. So those nodes are asked, and only once
 //! this one is known to be draining. Of several drains, the last to begin then counts on none of the others' nodes.
+//!
+//! Nor can a shard's record show that the node has no replica, since its leader may have stalled while adding one. So a draining
+//! node begins no replica, and itself lists those that it has.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_cluster::{Directory, NodeRecord, Overview, ShardState, ShardSummary};
-use loom_units::{GenerationId, LaneKey, Moment, NodeId};
+use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
 use serde_json::json;
 
 use super::Progress;
@@ -67,6 +70,13 @@ impl Drain {
         let is_stuck = now - self.last_headway > STUCK_AFTER;
         if !movable.is_empty() && !is_stuck {
             return Ok(None);
+        } else if !is_accounted_for(node, directory) {
+            let refusal = format!(
+                "do not stop {} yet: it may have a replica that is being added or removed, and whose shard has not said so. \
+                 See `loom status`, start the missing nodes, and try again",
+                node.name
+            );
+            return if is_stuck { Err(ApiError::unavailable(refusal)) } else { Ok(None) };
         }
 
         let others: BTreeSet<_> = hosted.iter().flat_map(|shard| working_replicas(shard, directory)).collect();
@@ -106,6 +116,9 @@ impl Drain {
 
 /// Whether a draining node has got that far, by gossip alone.
 pub(super) fn is_drained(now: Moment, node: NodeId, overview: &Overview, directory: &Directory) -> bool {
+    if !directory.node(node).is_some_and(|node| is_accounted_for(node, directory)) {
+        return false;
+    }
     overview.shards.iter().filter(|shard| has_replica(node, shard)).all(|shard| {
         let is_moving = shard.record.learner.is_some() || shard.state == ShardState::Serving;
         let is_leading = shard.record.is_founded() && shard.record.leader == node;
@@ -128,13 +141,21 @@ pub(super) fn needed_nodes(now: Moment, overview: &Overview, directory: &Directo
     needed.into_iter().collect()
 }
 
-fn has_replica(node: NodeId, shard: &ShardSummary) -> bool {
-    shard.record.members.contains(&node) || shard.record.learner == Some(node)
+/// Whether a draining node has listed its replicas, and the shards' records know of each.
+fn is_accounted_for(node: &NodeRecord, directory: &Directory) -> bool {
+    let is_known = |&shard: &ShardId| {
+        directory.shard(shard).is_some_and(|it| it.is_abandoned() || it.holders().any(|holder| holder == node.id()))
+    };
+    node.fitness.replicas_left.as_ref().is_some_and(|shards| shards.iter().all(is_known))
 }
 
-/// The replicas that work, and whose nodes take work. A shard that is being founded has nobody to vouch for them yet.
+fn has_replica(node: NodeId, shard: &ShardSummary) -> bool {
+    shard.record.holders().any(|holder| holder == node)
+}
+
+/// The replicas that work together, and whose nodes take work. A shard that is being founded has nobody to vouch for them yet.
 fn working_replicas(shard: &ShardSummary, directory: &Directory) -> impl Iterator<Item = NodeId> {
-    let replicas = if shard.record.is_founded() { &shard.healthy } else { &shard.record.members };
+    let replicas = if shard.record.is_founded() { &shard.connected } else { &shard.record.members };
     replicas.iter().copied().filter(|&id| directory.node(id).is_some_and(NodeRecord::takes_work))
 }
 

@@ -13,6 +13,7 @@ mod records;
 mod request;
 mod rounds;
 mod status;
+mod unfit;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -12,6 +12,7 @@ use loom_units::{Moment, NodeId, ShardId};
 use serde_json::{Value, json};
 
 use super::drain::{is_drained, needed_nodes};
+use super::unfit::Findings;
 use crate::control::{name_of, rounded};
 
 /// So many of the contexts that are nearly full are named.
@@ -97,10 +98,11 @@ fn status(
     });
     let awaited: Vec<_> = overview.awaited.iter().filter_map(|&id| directory.node(id)).collect();
     let capacity = overview.capacity;
+    let findings = Findings::of(now, directory);
     let advice = if let Some(why) = &awaited_cluster {
         vec![why.to_string()]
     } else {
-        advice(directory, &overview, &awaited, failing_disks, isolated)
+        advice(directory, &overview, &awaited, failing_disks, &findings, isolated)
     };
     json!({
         "ready": overview.ready && !isolated,
@@ -119,6 +121,8 @@ fn status(
         "full_shards": overview.full_shards(),
         "torn_shards": torn_shards(&overview),
         "failing_disks": names(directory, failing_disks),
+        "unfit": findings.unfit(),
+        "broken_links": findings.broken_links(),
         "needed": names(directory, &needed_nodes(now, &overview, directory)),
         "dead_letters": dead_letters(&overview),
         "parked_tasks": parked_tasks(&overview),
@@ -182,6 +186,7 @@ fn advice(
     overview: &Overview,
     awaited: &[&NodeRecord],
     failing_disks: &[NodeId],
+    findings: &Findings,
     isolated: bool,
 ) -> Vec<String> {
     if isolated {
@@ -278,6 +283,7 @@ fn advice(
                 .into(),
         );
     }
+    advice.extend(findings.advice());
     if overview.capacity.advice == Advice::NeedsMore && overview.ready {
         advice.push("The cluster is short of machines. Start more nodes; they join by themselves.".into());
     }
