@@ -171,6 +171,18 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [The order of backups: eras and stamps](decisions/the-order-of-backups.md)
 - [One reader of JSON for nodes and the Rust client](decisions/one-reader-of-json.md)
 - [Large pages are cleaned a segment at a time](decisions/thinning-large-pages.md)
+- [A directory has one host, and a node one id, until an operator says otherwise](decisions/a-disk-has-one-host.md)
+- [A full feed has its events wait](decisions/a-full-feed-has-events-wait.md)
+- [A name is taken only by a holder](decisions/a-name-is-taken-only-by-a-holder.md)
+- [A restore assumes the worst](decisions/a-restore-assumes-the-worst.md)
+- [A table of the contexts that are near a limit](decisions/a-table-of-full-contexts.md)
+- [A node shows that it is fit before it gets a vote](decisions/fit-for-a-vote.md)
+- [A dead letter is not aimed by a guess](decisions/letters-are-not-aimed-by-a-guess.md)
+- [One caller at every node](decisions/one-caller-at-every-node.md)
+- [Bans and rules in the root shard's log](decisions/the-registry.md)
+- [Tokens after a machine's sleep](decisions/tokens-after-a-sleep.md)
+- [A type that clients see must survive JSON](decisions/types-that-survive-json.md)
+- [What a caller is told when Loom does not know](decisions/unknown-outcomes.md)
 
 ## Bugs
 
@@ -806,6 +818,11 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [shift-3: a fork takes no bans from its original's later backup](bugs/6e0c0c2c-shift-3-a-fork-lacks-later-bans.md)
 - [shift-5: Ctrl-C at a restore's question leaves the restore begun](bugs/6e0c0c2c-shift-5-ctrl-c-at-the-question.md)
 - [shift-8: `loom keys` takes malformed hosts, and overwrites a secret](bugs/6e0c0c2c-shift-8-keys-as-typed.md)
+
+### Found in 7a0581c4 and its fixes
+- [A move invents dead letters](bugs/7a0581c4-a-move-invents-dead-letters.md)
+- [Three leads: a caller's audience, a mirror beyond the limit, and late timers in the checker](bugs/7a0581c4-three-leads-in-clients-and-checks.md)
+- [promises-8: a full lane overrates its contexts, so none fits anywhere](bugs/promises-8-a-full-lane-overrates-its-contexts.md)
 
 ## Runs
 

@@ -11,6 +11,7 @@ use regex_lite::Regex;
 
 const KNOWN_ISSUES: &str = "docs/known-issues.md";
 const KNOWN_ISSUES_IN_README: &str = "\n## Known issues\n";
+const GRAVE_ISSUES: [&str; 2] = ["\n## Lost data\n", "\n## Wrong answers\n"];
 
 /// What belongs in the journal and not in the manual, with a pattern that finds it.
 const HISTORY: &[(&str, &str)] = &[
@@ -115,14 +116,25 @@ fn section<'a>(text: &'a str, heading: &str) -> &'a str {
     text.split_once(heading).and_then(|(_, rest)| rest.split("\n## ").next()).unwrap_or_default()
 }
 
-/// The README has one line for each open bug: the bold sentence with which its entry begins.
+/// The bold sentences with which entries begin.
+fn bugs_in(text: &str) -> BTreeSet<&str> {
+    text.lines().filter_map(|line| Some(line.strip_prefix("- **")?.split_once("**")?.0)).collect()
+}
+
+/// The README counts the open bugs, and names some by their bold sentences: at least all that lose data or answer wrongly.
 fn differences_in_known_issues(readme: &str, known_issues: &str) -> Vec<String> {
-    let lines = section(readme, KNOWN_ISSUES_IN_README).lines();
-    let named = BTreeSet::from_iter(lines.filter_map(|line| line.strip_prefix("- ")));
-    let entries = known_issues.lines().take_while(|line| *line != "## Limits");
-    let open = BTreeSet::from_iter(entries.filter_map(|line| Some(line.strip_prefix("- **")?.split_once("**")?.0)));
-    let fault = |bug| format!("only one of README.md and {KNOWN_ISSUES} has \"{bug}\"");
-    named.symmetric_difference(&open).map(fault).collect()
+    let summary = section(readme, KNOWN_ISSUES_IN_README);
+    let named = BTreeSet::from_iter(summary.lines().filter_map(|line| line.strip_prefix("- ")));
+    let open = bugs_in(known_issues.split("\n## Limits\n").next().unwrap_or_default());
+    let grave = GRAVE_ISSUES.iter().flat_map(|heading| bugs_in(section(known_issues, heading)));
+
+    let mut faults = Vec::from_iter(named.difference(&open).map(|bug| format!("{KNOWN_ISSUES} lacks \"{bug}\"")));
+    faults.extend(grave.filter(|bug| !named.contains(bug)).map(|bug| format!("README.md lacks \"{bug}\"")));
+    let count = format!("[{} open bugs]", open.len());
+    if !summary.contains(&count) {
+        faults.push(format!("README.md should say \"{count}\""));
+    }
+    faults
 }
 
 #[cfg(test)]
@@ -155,10 +167,13 @@ mod tests {
     }
 
     #[test]
-    fn the_readme_names_every_open_bug_and_no_other() {
-        let readme = "# Loom\n- Other.\n## Known issues\n- Both.\n- Fixed.\n## Licence\n- Other.";
-        let faults =
-            differences_in_known_issues(readme, "- **Both.** How.\n- **New.** How.\n## Limits\n- **A limit.**");
-        assert!(matches!(&faults[..], [first, second] if first.contains("Fixed.") && second.contains("New.")));
+    fn the_readme_counts_the_open_bugs_and_names_the_grave_ones() {
+        let known =
+            "\n## Wrong answers\n- **Grave.** How.\n## Waits\n- **Slow.**\n- **Rare.**\n## Limits\n- **A limit.**";
+        let faults = |summary| differences_in_known_issues(&format!("- Other.\n## Known issues\n{summary}"), known);
+        assert!(faults("[3 open bugs]\n- Grave.\n- Slow.\n## Licence\n- Other.").is_empty());
+        assert!(matches!(&faults("[3 open bugs]\n- Slow.")[..], [fault] if fault.contains("Grave.")));
+        assert!(matches!(&faults("[3 open bugs]\n- Grave.\n- Fixed.")[..], [fault] if fault.contains("Fixed.")));
+        assert!(matches!(&faults("[13 open bugs]\n- Grave.")[..], [fault] if fault.contains("[3 open bugs]")));
     }
 }
