@@ -5,9 +5,8 @@ use std::rc::Rc;
 
 use loom_cluster::Membership;
 use loom_engine::{BetweenShards, Builds};
+use loom_gateway::network::packet::Authors;
 use loom_protocol::schema::{Build, Kind, SchemaId};
-
-use crate::network::packet::Authors;
 
 pub(crate) struct KnownBuilds {
     pub(crate) builds: Rc<Builds>,

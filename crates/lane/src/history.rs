@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use loom_cluster::Directory;
+use loom_gateway::network::control_message::Reading;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -33,18 +34,6 @@ pub struct Second {
     pub p99_ms: f64,
     /// As a share of the node's cores.
     pub cpu: f64,
-}
-
-/// A node's figures around one whole second, in few bytes.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Reading {
-    unix_s: u64,
-    nodes_up: usize,
-    events_per_s: f32,
-    calls_per_s: f32,
-    p50_ms: f32,
-    p99_ms: f32,
-    pub(crate) cpu: f32,
 }
 
 /// Kept by a node's first lane.

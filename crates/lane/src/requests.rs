@@ -6,11 +6,11 @@
 use std::rc::Rc;
 
 use loom_engine::{FromGateway, Incoming, Request};
+use loom_gateway::network::packet::Peer;
+use loom_gateway::timing::{Activity, Receipt};
 use loom_protocol::{Call, CallError, Caller};
 use loom_units::{Now, ShardId};
 
-use crate::network::packet::Peer;
-use crate::timing::{Activity, Receipt};
 use crate::{ConnectionId, Lane};
 
 /// Requests that have come one after another from one gateway.

@@ -1,13 +1,13 @@
 //! A lane's answers to the requests of a backup.
 
 use loom_engine::ExportError;
+use loom_gateway::network::control_message::{Row, TaskId};
+use loom_gateway::network::packet::Peer;
 use loom_protocol::backup::{Keep, Read};
 use loom_units::{Moment, ShardId};
 
 use crate::Lane;
 use crate::hosted_shard::exports;
-use crate::network::control_message::{Row, TaskId};
-use crate::network::packet::Peer;
 
 impl Lane {
     pub(super) fn keep_backup(&mut self, now: Moment, Keep { snapshot, shards }: &Keep) -> Vec<Row> {

@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
+use loom_gateway::network::control_message::{Message, Row, TaskId};
+use loom_gateway::network::packet::Peer;
 use loom_units::{Moment, ShardId, Term};
 
 use super::Effect;
 use crate::Lane;
-use crate::network::control_message::{Message, Row, TaskId};
-use crate::network::packet::Peer;
 
 /// The node that asked waits for a second, and is to get the rows of the lane's other shards within that.
 const LIMIT: Duration = Duration::from_millis(800);

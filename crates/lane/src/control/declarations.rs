@@ -1,10 +1,10 @@
 //! Hands an operator's declaration that nodes are lost to this lane's replicas, and says how they stand.
 
+use loom_gateway::network::control_message::{Latest, Stance, Stances, Testimony};
 use loom_replica::Occasion;
 use loom_units::{Moment, NodeId, ShardId};
 
 use crate::Lane;
-use crate::network::control_message::{Latest, Stance, Stances, Testimony};
 
 impl Lane {
     /// Only the replicas that have an occasion are told.

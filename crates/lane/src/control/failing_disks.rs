@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_cluster::Directory;
+use loom_gateway::network::control_message::Message;
 use loom_units::{LaneKey, Moment, NodeId};
 
 use super::Effect;
-use crate::network::control_message::Message;
 
 const INTERVAL: Duration = Duration::from_secs(1);
 /// A lane tells of it less often in a large cluster, since many disks may fail at once.

@@ -5,10 +5,10 @@
 use std::time::Duration;
 
 use loom_cluster::Record;
+use loom_gateway::network::control_message::Message;
 use loom_units::Moment;
 
 use super::{Control, Effect};
-use crate::network::control_message::Message;
 use crate::{Driver, Lane};
 
 const ASK_EVERY: Duration = Duration::from_millis(100);

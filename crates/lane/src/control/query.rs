@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use loom_cluster::{Directory, Heat, NodeRecord};
 use loom_engine::{DeadLetter, ParkedTask, Route};
+use loom_gateway::network::control_message::{Message, Question, Row, TaskId};
+use loom_gateway::timing::why;
 use loom_protocol::Path;
 use loom_units::{LaneKey, Moment, NodeId, ShardId};
 use serde_json::{Value, json};
 
 use super::{Effect, rounded, top};
 use crate::history;
-use crate::network::control_message::{Message, Question, Row, TaskId};
-use crate::timing::why;
 
 /// Bounds a tree, and each lane's part of it. The busiest entries are kept.
 pub(super) const MAX_TREE: usize = 100_000;
@@ -223,7 +223,7 @@ impl ClusterQuery {
         let mut rows: Vec<_> = self.rows.iter().collect();
         rows.sort_by(|(_, a), (_, b)| a.rank().total_cmp(&b.rank()));
         let dropped = rows.len().saturating_sub(limit);
-        rows.into_iter().skip(dropped).map(|(node, row)| row.to_json(*node, names))
+        rows.into_iter().skip(dropped).map(|(node, row)| row_to_json(row, *node, names))
     }
 
     fn dead_letters(&self, limit: usize) -> Value {
@@ -316,58 +316,36 @@ impl ClusterQuery {
     }
 }
 
-impl Row {
-    /// The shard whose stored state it lists.
-    pub(super) fn listed_shard(&self) -> Option<ShardId> {
-        match *self {
-            Self::DeadLetters { shard, .. } | Self::ParkedTasks { shard, .. } => Some(shard),
-            _ => None,
+fn row_to_json(row: &Row, node: NodeId, names: &Names) -> Value {
+    let node = names.get(&node);
+    match row {
+        Row::NearlyFull(it) => {
+            json!({ "context": it.context, "node": node, "limit": it.limit, "used": it.used, "most": it.most })
         }
-    }
-
-    /// Busier, longer and later are higher.
-    pub(super) fn rank(&self) -> f64 {
-        match *self {
-            Self::Here { events_per_s, .. } | Self::Beneath { events_per_s, .. } => events_per_s.into(),
-            Self::Wait { waited_ms, .. } => waited_ms.into(),
-            Self::Move { at, .. } | Self::Failover { at, .. } => at as f64,
-            Self::NearlyFull(ref context) => context.ratio(),
-            Self::Led(_) => f64::INFINITY,
-            _ => 0.0,
+        Row::Wait { context, event, waited_ms, on } => {
+            json!({ "context": context, "event": event, "node": node, "waited_ms": rounded(*waited_ms, 1), "on": on })
         }
-    }
-
-    fn to_json(&self, node: NodeId, names: &Names) -> Value {
-        let node = names.get(&node);
-        match self {
-            Self::NearlyFull(it) => {
-                json!({ "context": it.context, "node": node, "limit": it.limit, "used": it.used, "most": it.most })
-            }
-            Self::Wait { context, event, waited_ms, on } => {
-                json!({ "context": context, "event": event, "node": node, "waited_ms": rounded(*waited_ms, 1), "on": on })
-            }
-            Self::Move { context, to, at, pause_ms, why } => {
-                let (to, pause_ms) = (names.get(to), rounded(*pause_ms, 2));
-                json!({ "context": context, "from": node, "to": to, "at": at, "pause_ms": pause_ms, "why": why })
-            }
-            Self::Failover { shard, from, at, term, was_handed_over, pause_ms, contexts, subtrees, more_subtrees } => {
-                json!({
-                    "shard": format!("{:016x}", shard.0),
-                    "from": names.get(from),
-                    "to": node,
-                    "at": at,
-                    "term": term,
-                    "why": if *was_handed_over { "handover" } else { "failure" },
-                    "pause_ms": pause_ms.map(|ms| rounded(ms, 1)),
-                    "contexts": contexts,
-                    "subtrees": subtrees,
-                    "more_subtrees": more_subtrees,
-                })
-            }
-            Self::DeadLetters { listing, .. } => listing.letters.iter().map(DeadLetter::to_json).collect(),
-            Self::Cut(shard) => json!([shard.0, node]),
-            _ => Value::Null,
+        Row::Move { context, to, at, pause_ms, why } => {
+            let (to, pause_ms) = (names.get(to), rounded(*pause_ms, 2));
+            json!({ "context": context, "from": node, "to": to, "at": at, "pause_ms": pause_ms, "why": why })
         }
+        Row::Failover { shard, from, at, term, was_handed_over, pause_ms, contexts, subtrees, more_subtrees } => {
+            json!({
+                "shard": format!("{:016x}", shard.0),
+                "from": names.get(from),
+                "to": node,
+                "at": at,
+                "term": term,
+                "why": if *was_handed_over { "handover" } else { "failure" },
+                "pause_ms": pause_ms.map(|ms| rounded(ms, 1)),
+                "contexts": contexts,
+                "subtrees": subtrees,
+                "more_subtrees": more_subtrees,
+            })
+        }
+        Row::DeadLetters { listing, .. } => listing.letters.iter().map(DeadLetter::to_json).collect(),
+        Row::Cut(shard) => json!([shard.0, node]),
+        _ => Value::Null,
     }
 }
 

@@ -4,11 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use loom_engine::{Search, Sought};
+use loom_gateway::network::control_message::{Row, TaskId};
+use loom_gateway::network::packet::Peer;
 use loom_units::{Moment, ShardId, Term};
 
 use crate::Lane;
-use crate::network::control_message::{Row, TaskId};
-use crate::network::packet::Peer;
 
 /// After this the node that asked has stopped waiting.
 pub(super) const SEARCH_LIMIT: Duration = Duration::from_secs(8);

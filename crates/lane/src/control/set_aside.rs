@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use loom_cluster::ShardRecord;
+use loom_gateway::network::packet::Peer;
 use loom_replica::RecoveryStatus;
 use loom_units::{LaneKey, Moment, ShardId};
 
 use crate::Lane;
-use crate::network::packet::Peer;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 

@@ -7,11 +7,11 @@
 
 use loom_cluster::Directory;
 use loom_engine::{GatewayId, Multicast};
+use loom_gateway::network::outbox::Outbox;
+use loom_gateway::network::packet::{Envelope, Peer};
 use loom_units::{Moment, NodeId, ShardId};
 
 use crate::Lane;
-use crate::network::outbox::Outbox;
-use crate::network::packet::{Envelope, Peer};
 
 /// To how many other nodes a lane passes one feed at most. Three hops then reach 584 nodes.
 const FAN_OUT: usize = 8;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use loom_engine::{Application, HandlerProbe, Quarantine, TaskTry, TryEnding, TryId};
 use loom_lane::{
     ConnectionId, ConnectionState, Driver, Lane, LinkNews, NodeSettings, OperatorRequest, OperatorRequestId,
-    OperatorResponse, PacketClass, PacketDelay, Start,
+    OperatorResponse, PacketClass, PacketDelay, Start, Transport,
 };
 use loom_protocol::{Caller, ClientMessage, NodeMessage, Role};
 use loom_replica::Completion;
@@ -281,7 +281,7 @@ pub(crate) fn viewer_name(player: u32) -> String {
 
 struct Recorder<'a>(&'a mut Vec<Effect>);
 
-impl Driver for Recorder<'_> {
+impl Transport for Recorder<'_> {
     fn send_packet(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, packet: Vec<u8>) {
         self.0.push(Effect::Packet(to, lane, class, packet));
     }
@@ -293,7 +293,9 @@ impl Driver for Recorder<'_> {
     fn close_client(&mut self, connection: ConnectionId) {
         self.0.push(Effect::Close(connection));
     }
+}
 
+impl Driver for Recorder<'_> {
     fn answer_operator(&mut self, id: OperatorRequestId, response: OperatorResponse) {
         self.0.push(Effect::Operator(id, response));
     }

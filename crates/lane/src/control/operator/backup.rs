@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use loom_cluster::Directory;
 use loom_engine::{ExportError, PackedStretch};
+use loom_gateway::network::control_message::{Message, TaskId};
 use loom_protocol::backup::{Read, SNAPSHOT_LOST};
 use loom_units::{Moment, ShardId};
 use serde_json::json;
 
 use super::{Progress, running_node};
 use crate::control::Effect;
-use crate::network::control_message::{Message, TaskId};
 use crate::{OperatorRequestId, OperatorResponse};
 
 /// It doubles each time, since a slow link may still be carrying the answer.

@@ -13,13 +13,13 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use loom_cluster::{Directory, NodeRecord, Overview, ShardState, ShardSummary};
+use loom_gateway::network::control_message::{Message, TaskId};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
 use serde_json::json;
 
 use super::Progress;
 use super::error::ApiError;
 use crate::control::{Effect, name_of};
-use crate::network::control_message::{Message, TaskId};
 
 /// If no replica could be moved for this long, the drain has got as far as it will.
 const STUCK_AFTER: Duration = Duration::from_secs(8);

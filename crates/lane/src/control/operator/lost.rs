@@ -12,12 +12,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Directory, Membership, ShardRecord};
+use loom_gateway::network::control_message::{Latest, Message, Stance, Stances, TaskId, Testimony};
 use loom_units::{LaneKey, Moment, NodeId, ShardId};
 use serde_json::json;
 
 use super::{ApiError, Progress, known_node};
 use crate::control::{Effect, name_of};
-use crate::network::control_message::{Latest, Message, Stance, Stances, TaskId, Testimony};
 
 const ASK_INTERVAL: Duration = Duration::from_millis(100);
 /// Lanes are asked less often in a large cluster.

@@ -18,28 +18,28 @@ mod unfit;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use backup::BackupRead;
+use drain::Drain;
+use error::{ApiError, marked};
+use inspection::Target;
 use loom_cluster::{Directory, InitError, MAX_RULES, Membership, NodeRecord, Overview, Place, ShardState, Why};
 use loom_engine::{AdminOp, ExportError, PackedStretch};
+use loom_gateway::network::control_message::{Message, Question, Row, Stances, TaskId};
 use loom_protocol::{Outcome, Path};
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Now, ShardId};
+use lost::Declaration;
+use pursuit::Pursuit;
+use records::{Change, Consultation, Wish};
+use request::Request;
 use serde_json::{Value, json};
+use status::Survey;
 
 use super::failing_disks::FailingDisks;
 use super::query::ClusterQuery;
 use super::searches::SEARCH_LIMIT;
 use super::{Effect, name_of};
 use crate::history::{RECORDED_WITHIN_MS, REMEMBERED_MS};
-use crate::network::control_message::{Message, Question, Row, Stances, TaskId};
 use crate::{OperatorRequest, OperatorRequestId, OperatorResponse};
-use backup::BackupRead;
-use drain::Drain;
-use error::{ApiError, marked};
-use inspection::Target;
-use lost::Declaration;
-use pursuit::Pursuit;
-use records::{Change, Consultation, Wish};
-use request::Request;
-use status::Survey;
 
 /// More open requests than this are answered `overloaded`.
 const MAX_TASKS: usize = 256;

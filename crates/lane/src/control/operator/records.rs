@@ -5,6 +5,7 @@
 //! nothing, whichever version the operator gave.
 
 use loom_cluster::{BanRecord, Directive, Directory, GateRecord, Membership, Place, Record, RuleRecord, Topic};
+use loom_gateway::network::control_message::{Errand, TaskId};
 use loom_protocol::schema::Kind;
 use loom_units::{Moment, NodeId, Now, ShardId};
 use serde_json::{Value, json};
@@ -13,7 +14,6 @@ use super::error::ApiError;
 use super::rounds::{Inquiry, Spreading};
 use super::{bans, forget, status};
 use crate::control::Effect;
-use crate::network::control_message::{Errand, TaskId};
 
 /// So many of a backup's bans go into one entry of the log.
 const RESTORED_AT_ONCE: usize = 1024;

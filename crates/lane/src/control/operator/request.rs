@@ -5,6 +5,8 @@ use std::time::Duration;
 use loom_cluster::{BanRecord, Place, Topic};
 use loom_engine::limits::PATH_BYTES;
 use loom_engine::{CostOrder, DeadLetterId, Remedy, Sought, TaskKey, TaskRef, TaskRemedy};
+use loom_gateway::network::control_message::Question;
+use loom_gateway::timing::WhyQuestion;
 use loom_protocol::backup::Read;
 use loom_protocol::{Path, is_name};
 use serde::Deserialize;
@@ -17,8 +19,6 @@ use super::inspection::Target;
 use super::records::{Change, Wish};
 use crate::OperatorRequest;
 use crate::control::query::{MAX_HISTORY, MAX_TREE};
-use crate::network::control_message::Question;
-use crate::timing::WhyQuestion;
 
 const DEFAULT_TOLERATE: u64 = 2;
 const DEFAULT_LIST: u64 = 20;

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use loom_cluster::{Directory, Record, ShardRecord, Topic};
+use loom_gateway::network::control_message::{Errand, Message, TaskId};
 use loom_units::{LaneKey, Moment, NodeId, ShardId, Term};
 
 use crate::control::Effect;
-use crate::network::control_message::{Errand, Message, TaskId};
 
 /// How long an answer is awaited before the message is repeated, if both are short or if one may have megabytes.
 const SHORT_PAUSE: Duration = Duration::from_millis(100);

@@ -17,14 +17,14 @@ use std::time::Duration;
 
 use loom_cluster::{Cursor, Directive, Directory, Membership, Record, Topic};
 use loom_engine::{RegistryHead, RegistryPart, RegistryTable};
+use loom_gateway::network::control_message::{Errand, Row, TaskId};
+use loom_gateway::network::packet::Peer;
 use loom_units::{HashSet, LaneKey, Moment, NodeId, Now, ShardId, Term, stable_hash};
+pub(super) use takeover::Takeover;
 
 use super::Effect;
 use crate::Lane;
 use crate::hosted_shard::{HostedShard, Leading};
-use crate::network::control_message::{Errand, Row, TaskId};
-use crate::network::packet::Peer;
-pub(super) use takeover::Takeover;
 
 /// So many rows are published, or compared with the directory, in one turn.
 const ROWS_PER_TURN: usize = 512;

@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use loom_cluster::{Cursor, Directory, Health, Record};
+use loom_gateway::network::control_message::Message;
 use loom_replica::Members;
 use loom_units::{LaneKey, Moment, NodeId};
 
 use crate::control::Effect;
-use crate::network::control_message::Message;
 
 /// An answer may have megabytes.
 const PAUSE: Duration = Duration::from_millis(250);

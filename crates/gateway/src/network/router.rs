@@ -23,7 +23,7 @@ const INTEREST_LASTS: Duration = Duration::from_secs(2);
 /// A redirect has the shard's whole map fetched, at most this often, so that its other routes are known beforehand.
 const MAP_EVERY: Duration = Duration::from_secs(1);
 
-pub(crate) struct Router {
+pub struct Router {
     me: NodeId,
     /// Shared with the lane's engines, which use and correct the same guesses.
     routes: Rc<RefCell<Routes>>,
@@ -35,7 +35,7 @@ pub(crate) struct Router {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Change {
+pub enum Change {
     Leader,
     Routes,
 }
@@ -98,20 +98,22 @@ impl Search {
 }
 
 impl Router {
-    pub(crate) fn new(me: NodeId) -> Self {
+    pub fn new(me: NodeId) -> Self {
         Self { me, routes: Rc::default(), shards: HashMap::default(), changed: Vec::new(), deadline: Moment::NEVER }
     }
 
     /// The routes, for an engine that starts on this lane.
-    pub(crate) fn share_routes(&self) -> Rc<RefCell<Routes>> {
+    pub fn share_routes(&self) -> Rc<RefCell<Routes>> {
         self.routes.clone()
     }
 
-    pub(crate) fn root(&self) -> Option<ShardId> {
+    #[inline]
+    pub fn root(&self) -> Option<ShardId> {
         self.routes.borrow().root
     }
 
-    pub(crate) fn set_root(&mut self, root: Option<ShardId>) {
+    #[inline]
+    pub fn set_root(&mut self, root: Option<ShardId>) {
         self.routes.borrow_mut().root = root;
     }
 
@@ -126,19 +128,20 @@ impl Router {
         self.routes.borrow_mut().correct(from, path, hint);
     }
 
-    pub(crate) fn has_changes(&self) -> bool {
+    #[inline]
+    pub fn has_changes(&self) -> bool {
         !self.changed.is_empty()
     }
 
     /// The shards whose senders should send again, and why.
-    pub(crate) fn take_changes(&mut self) -> Vec<(ShardId, Change)> {
+    pub fn take_changes(&mut self) -> Vec<(ShardId, Change)> {
         self.changed.dedup();
         std::mem::take(&mut self.changed)
     }
 
     /// Where to send an envelope for the engine of `shard`. None while it has no known leader.
     #[inline]
-    pub(crate) fn address(
+    pub fn address(
         &mut self,
         now: Moment,
         shard: ShardId,
@@ -164,7 +167,7 @@ impl Router {
 
     /// An envelope has come from an engine of `shard` at `node`.
     #[inline]
-    pub(crate) fn hear(&mut self, now: Moment, shard: ShardId, node: NodeId) {
+    pub fn hear(&mut self, now: Moment, shard: ShardId, node: NodeId) {
         let contact = self.shards.entry(shard).or_insert_with(|| Contact { leader: Some(node), ..Contact::default() });
         if contact.leader == Some(node) {
             if contact.search.take().is_some() {
@@ -208,7 +211,8 @@ impl Router {
         out.map(|(&shard, _)| shard).collect()
     }
 
-    pub(crate) fn leader(&self, shard: ShardId) -> Option<NodeId> {
+    #[inline]
+    pub fn leader(&self, shard: ShardId) -> Option<NodeId> {
         self.shards.get(&shard)?.leader
     }
 
@@ -223,7 +227,7 @@ impl Router {
         }
     }
 
-    pub(crate) fn handle_leader_info(&mut self, now: Moment, from: NodeId, info: LeaderInfo) {
+    pub fn handle_leader_info(&mut self, now: Moment, from: NodeId, info: LeaderInfo) {
         let (shard, contact) = (info.shard, self.shards.entry(info.shard).or_default());
         if !info.members.is_empty() {
             contact.members = info.members;
@@ -265,7 +269,7 @@ impl Router {
 
     /// Takes in the changes of leader that gossip has brought, so that a lane which was not writing to a shard at the
     /// time does not first try a node that may have stopped since.
-    pub(crate) fn follow(&mut self, directory: &Directory) {
+    pub fn follow(&mut self, directory: &Directory) {
         for (&shard, contact) in &mut self.shards {
             if let Some(record) = directory.shard(shard).filter(|record| record.term > contact.term) {
                 (contact.term, contact.leader) = (record.term, Some(record.leader));
@@ -275,7 +279,7 @@ impl Router {
     }
 
     /// The node's process is gone.
-    pub(crate) fn handle_refused(&mut self, now: Moment, node: NodeId) {
+    pub fn handle_refused(&mut self, now: Moment, node: NodeId) {
         for contact in self.shards.values_mut().filter(|contact| contact.leader == Some(node)) {
             contact.leader = None;
             contact.ask_at = now;
@@ -285,19 +289,19 @@ impl Router {
     }
 
     /// What was lately sent to the node, or by it, may have been lost.
-    pub(crate) fn handle_new_link(&mut self, node: NodeId) {
+    pub fn handle_new_link(&mut self, node: NodeId) {
         let led_there = self.shards.iter().filter(|(_, contact)| contact.leader == Some(node));
         self.changed.extend(led_there.map(|(&shard, _)| (shard, Change::Leader)));
     }
 
     /// Whether the echo of a probe from `node` is still awaited.
-    pub(crate) fn take_echo(&mut self, shard: ShardId, node: NodeId) -> bool {
+    pub fn take_echo(&mut self, shard: ShardId, node: NodeId) -> bool {
         let search = self.shards.get_mut(&shard).and_then(|contact| contact.search.as_mut());
         search.is_some_and(|it| !it.answered.contains(&node) && it.probed.take_if(|probed| *probed == node).is_some())
     }
 
     /// Asks about the shards that are silent, and returns when to look again.
-    pub(crate) fn poll(&mut self, now: Moment, directory: &Directory, outbox: &mut Outbox) -> Moment {
+    pub fn poll(&mut self, now: Moment, directory: &Directory, outbox: &mut Outbox) -> Moment {
         if now < self.deadline {
             return self.deadline;
         }

@@ -50,7 +50,7 @@ impl Bench {
 fn with_gateway(test: impl FnOnce(&mut Bench)) {
     let placement = |kind: &str| if kind == "player" { Placement::WithOwner } else { Placement::Free };
     let windows = Windows::new(Timeouts::STANDARD, Box::new(placement));
-    let calls = Calls::new(0, crate::MemoryShares::default().open_calls, Duration::ZERO, Timeouts::STANDARD, windows);
+    let calls = Calls::new(0, 256 << 20, Duration::ZERO, Timeouts::STANDARD, windows);
     test(&mut Bench {
         now: Moment(0),
         limit: usize::MAX,

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use loom_units::{LaneKey, NodeId};
 
 use crate::network::packet::{Envelope, Header, Peer, Relay, Signal, VERSION};
-use crate::{Driver, PacketClass, Usage};
+use crate::timing::Usage;
+use crate::{PacketClass, Transport};
 
 /// A packet is closed at about this size, so that a link can put vital ones in between.
 const PACKET_BYTES: usize = 256 << 10;
@@ -13,7 +14,7 @@ const PACKET_BYTES: usize = 256 << 10;
 const MAX_HEADER_BYTES: usize = 128;
 
 /// What a lane has to send, to other lanes and to itself.
-pub(crate) struct Outbox {
+pub struct Outbox {
     me: Peer,
     lanes: usize,
     /// Envelopes from this lane to itself, which are never encoded.
@@ -33,18 +34,20 @@ struct Packet {
 }
 
 impl Outbox {
-    pub(crate) fn new(node: NodeId, lane: usize, lanes: usize) -> Self {
+    pub fn new(node: NodeId, lane: usize, lanes: usize) -> Self {
         assert!(lane < lanes, "a node of {lanes} lanes has no lane {lane}");
         let key = LaneKey(lane.try_into().expect("a lane is selected by one byte"));
         Self { me: Peer(node, key), lanes, local: VecDeque::new(), packets: Vec::new(), detours: BTreeMap::new() }
     }
 
     /// This lane.
-    pub(crate) fn me(&self) -> Peer {
+    #[inline]
+    pub fn me(&self) -> Peer {
         self.me
     }
 
-    pub(crate) fn is_me(&self, Peer(node, lane): Peer) -> bool {
+    #[inline]
+    pub fn is_me(&self, Peer(node, lane): Peer) -> bool {
         node == self.me.0 && lane.index(self.lanes) == usize::from(self.me.1.0)
     }
 
@@ -55,27 +58,28 @@ impl Outbox {
     }
 
     #[inline]
-    pub(crate) fn send(&mut self, to: Peer, envelope: Envelope) {
+    pub fn send(&mut self, to: Peer, envelope: Envelope) {
         if self.is_me(to) { self.local.push_back(envelope) } else { self.send_away(to, &envelope) }
     }
 
     /// Sends to another lane.
-    pub(crate) fn send_away(&mut self, to: Peer, envelope: &Envelope) {
+    pub fn send_away(&mut self, to: Peer, envelope: &Envelope) {
         let via = self.detours.get(&to.0).copied().filter(|_| envelope.takes_detours());
         self.append(to, via, envelope);
     }
 
     /// Sends a signal through another node.
-    pub(crate) fn send_via(&mut self, via: NodeId, to: Peer, signal: Signal) {
+    pub fn send_via(&mut self, via: NodeId, to: Peer, signal: Signal) {
         self.append(to, Some(via), &Envelope::Detour(signal));
     }
 
-    pub(crate) fn set_detour(&mut self, to: NodeId, via: Option<NodeId>) {
+    pub fn set_detour(&mut self, to: NodeId, via: Option<NodeId>) {
         self.detours.remove(&to);
         self.detours.extend(via.map(|via| (to, via)));
     }
 
-    pub(crate) fn has_detour(&self, to: NodeId) -> bool {
+    #[inline]
+    pub fn has_detour(&self, to: NodeId) -> bool {
         self.detours.contains_key(&to)
     }
 
@@ -114,23 +118,26 @@ impl Outbox {
     }
 
     /// Whether the lane has sent itself something that it has not taken yet.
-    pub(crate) fn has_local(&self) -> bool {
+    #[inline]
+    pub fn has_local(&self) -> bool {
         !self.local.is_empty()
     }
 
     /// Whether it has anything for other lanes.
-    pub(crate) fn has_packets(&self) -> bool {
+    #[inline]
+    pub fn has_packets(&self) -> bool {
         !self.packets.is_empty()
     }
 
     /// Trades an empty queue for the envelopes that the lane has sent itself.
-    pub(crate) fn take_local(&mut self, into: &mut VecDeque<Envelope>) {
+    #[inline]
+    pub fn take_local(&mut self, into: &mut VecDeque<Envelope>) {
         assert!(into.is_empty(), "envelopes would be delivered out of order");
         std::mem::swap(&mut self.local, into);
     }
 
     /// Hands the packets for other lanes to the driver.
-    pub(crate) fn flush(&mut self, cluster: u64, unix_ms: u64, turn: Usage, driver: &mut impl Driver) {
+    pub fn flush(&mut self, cluster: u64, unix_ms: u64, turn: Usage, driver: &mut impl Transport) {
         let mut buffer = [0; MAX_HEADER_BYTES];
         let header = Header { version: VERSION, cluster, lane: self.me.1, unix_ms, turn };
         let header = postcard::to_slice(&header, &mut buffer).expect("a header fits its room");

@@ -22,11 +22,12 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use loom_cluster::{Directory, Membership};
 use loom_engine::{Application, Builds, OutdatedRules, Purpose, Request, ToGateway, Viewer, limits};
 use loom_protocol::schema::Kind;
-use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path, Role, Stamp, following, visit};
+use loom_protocol::{Call, CallError, Caller, ErrorCode, NodeMessage, Path, Role, Stamp, Timeouts, following, visit};
 use loom_units::{Moment, Random, ShardId};
 
 use self::calls::{Calls, Queries};
@@ -38,20 +39,34 @@ pub use self::pacing::unsent_share;
 use self::spare_requests::SpareRequests;
 pub use self::subscriptions::Start;
 use self::subscriptions::{Addressee, Subscriptions};
-pub(crate) use self::uplink::Uplink;
+pub use self::uplink::Uplink;
 use self::visits::Visits;
 use self::windows::Windows;
-use crate::builds::KnownBuilds;
 use crate::network::census::Census;
 use crate::network::packet::Peer;
 use crate::network::router::Change;
 use crate::timing::{Activity, CallTimes, SlowCalls, Timing};
-use crate::{ConnectionId, Driver, Tuning};
+use crate::{ConnectionId, Transport};
+
+/// A gateway's bounds on time and memory.
+#[derive(Clone, Copy, Debug)]
+pub struct Settings {
+    /// How long calls may wait.
+    pub timeouts: Timeouts,
+    /// No call that is quicker than this is explained.
+    pub slow_call: Duration,
+    /// For the calls that are open.
+    pub open_call_bytes: usize,
+    /// For the buffers of its clients' connections.
+    pub connection_bytes: usize,
+    /// For the views that its clients mirror, beside the largest.
+    pub view_bytes: usize,
+}
 
 /// The part of a lane that serves client connections.
 ///
 /// Its lane calls any number of `handle_*` methods, then [`Gateway::poll`], and [`Gateway::flush`] at the end of the turn.
-pub(crate) struct Gateway {
+pub struct Gateway {
     application: Arc<dyn Application>,
     builds: Rc<Builds>,
     /// The kinds of the other builds that are running.
@@ -59,7 +74,7 @@ pub(crate) struct Gateway {
     /// The cluster may yet refuse this node's build, which must not decide where a call runs or what a mirror shows.
     awaits_schema_check: bool,
     /// See [`Gate::of`].
-    pub(crate) lacks_id: bool,
+    pub lacks_id: bool,
     gate: Gate,
     calls: Calls,
     spare_requests: SpareRequests,
@@ -80,13 +95,14 @@ pub struct ConnectionState {
 }
 
 impl Gateway {
-    pub(crate) fn new(application: Arc<dyn Application>, tuning: &Tuning, random: &mut Random) -> Self {
+    /// A gateway without connections. It draws its seeds from `random`.
+    pub fn new(application: Arc<dyn Application>, settings: Settings, random: &mut Random) -> Self {
         let placer = application.clone();
-        let windows = Windows::new(tuning.timeouts, Box::new(move |kind| placer.placement(kind)));
+        let windows = Windows::new(settings.timeouts, Box::new(move |kind| placer.placement(kind)));
         let queries = Queries::of(&application.schema());
         let mut gateway = Self {
             // Its seed is not drawn, so that the lane's other choices are the same whether or not anything is mirrored.
-            mirrors: Mirrors::new(application.views(), tuning.memory.views, !random.0),
+            mirrors: Mirrors::new(application.views(), settings.view_bytes, !random.0),
             guide: Guide::new(random.0.rotate_left(32)),
             visits: Visits::new(Random(random.0.rotate_left(16))),
             application,
@@ -95,9 +111,15 @@ impl Gateway {
             awaits_schema_check: false,
             lacks_id: false,
             gate: Gate::default(),
-            calls: Calls::new(random.next_u64(), tuning.memory.open_calls, tuning.slow_call, tuning.timeouts, windows),
+            calls: Calls::new(
+                random.next_u64(),
+                settings.open_call_bytes,
+                settings.slow_call,
+                settings.timeouts,
+                windows,
+            ),
             spare_requests: SpareRequests::default(),
-            subscriptions: Subscriptions::new(random.next_u64(), tuning.memory.connections),
+            subscriptions: Subscriptions::new(random.next_u64(), settings.connection_bytes),
             clients: ClientOutbox::default(),
         };
         gateway.calls.queries = queries;
@@ -106,10 +128,10 @@ impl Gateway {
 
     /// Takes in what the lane knows of other builds. It costs nothing if that is the same as before.
     #[inline]
-    pub(crate) fn follow_builds(&mut self, known: &KnownBuilds, membership: &Membership) {
+    pub fn follow_builds(&mut self, builds: &Rc<Builds>, running: &Rc<[Kind]>, membership: &Membership) {
         self.awaits_schema_check = membership.directory().kind_count() > 0 && !membership.has_passed_schema_check();
-        if !Rc::ptr_eq(&self.builds, &known.builds) || !Rc::ptr_eq(&self.running, &known.running) {
-            (self.builds, self.running) = (known.builds.clone(), known.running.clone());
+        if !Rc::ptr_eq(&self.builds, builds) || !Rc::ptr_eq(&self.running, running) {
+            (self.builds, self.running) = (builds.clone(), running.clone());
             self.calls.builds = self.builds.clone();
             self.mirrors.narrow(&mut self.clients, &self.application.views(), &self.running, &self.builds);
             self.subscriptions.send_players_away(&mut self.clients, |it| self.builds.outdated.cover_subscription(it));
@@ -118,7 +140,7 @@ impl Gateway {
 
     /// Takes in whom the cluster serves.
     #[inline]
-    pub(crate) fn follow_gate(&mut self, directory: &Directory) {
+    pub fn follow_gate(&mut self, directory: &Directory) {
         let gate = Gate::of(directory, self.lacks_id);
         if std::mem::replace(&mut self.gate, gate) != gate && gate != Gate::Open {
             // Unlike an end of their subscriptions, this has them ask again.
@@ -133,7 +155,7 @@ impl Gateway {
     /// A client's call, which came at `arrived_ms` by the cluster's clock, on a connection with this limit on its open calls. An
     /// earlier call is left in its place. Returns whether the calls that have come should be [admitted](Self::admit_arrivals) now.
     #[inline]
-    pub(crate) fn handle_call(
+    pub fn handle_call(
         &mut self,
         uplink: &Uplink<'_>,
         (connection, limit): (ConnectionId, usize),
@@ -174,12 +196,13 @@ impl Gateway {
 
     /// Whether calls have come that are not admitted yet.
     #[inline]
-    pub(crate) fn has_arrivals(&self) -> bool {
+    pub fn has_arrivals(&self) -> bool {
         self.calls.has_arrivals()
     }
 
     /// Sends those calls on their way, or refuses them.
-    pub(crate) fn admit_arrivals(&mut self, uplink: &mut Uplink<'_>) {
+    #[inline]
+    pub fn admit_arrivals(&mut self, uplink: &mut Uplink<'_>) {
         self.calls.admit_arrivals(uplink, &mut self.clients);
     }
 
@@ -219,7 +242,7 @@ impl Gateway {
     }
 
     /// A call that the driver has refused with `error`. It joins those that await admission, and so keeps its place among them.
-    pub(crate) fn handle_refused_call(
+    pub fn handle_refused_call(
         &mut self,
         uplink: &Uplink<'_>,
         connection: ConnectionId,
@@ -234,18 +257,19 @@ impl Gateway {
 
     /// Whether the driver should read more of the connection now.
     #[inline]
-    pub(crate) fn may_read_on(&mut self, now: Moment, connection: ConnectionId) -> bool {
+    pub fn may_read_on(&mut self, now: Moment, connection: ConnectionId) -> bool {
         self.calls.windows().may_read_on(now, connection)
     }
 
     /// An admin operation of this node's own. [`Gateway::flush`] hands its reply back.
-    pub(crate) fn handle_admin_request(&mut self, uplink: &mut Uplink<'_>, request: Request) {
+    pub fn handle_admin_request(&mut self, uplink: &mut Uplink<'_>, request: Request) {
         assert!(matches!(request.purpose, Purpose::Admin(_)), "an event must come from a client, and be authorized");
         self.calls.add_arrival(uplink, (ADMIN, usize::MAX), request.into(), None);
         self.admit_arrivals(uplink);
     }
 
-    pub(crate) fn handle_subscribe(
+    /// A client's request for a context's outputs, or for a visit.
+    pub fn handle_subscribe(
         &mut self,
         now: Moment,
         connection: ConnectionId,
@@ -278,24 +302,30 @@ impl Gateway {
         self.clients.send(connection, NodeMessage::Error { context: Some(context), error });
     }
 
-    pub(crate) fn give_way_to_calls(&mut self) {
+    /// The lane has calls to run, so this turn gives watchers less of its time.
+    #[inline]
+    pub fn give_way_to_calls(&mut self) {
         self.clients.give_way_to_calls();
     }
 
-    pub(crate) fn handle_guide(&mut self, connection: ConnectionId) {
+    /// A client's wish to be told where its later subscriptions and mirrors are best served.
+    pub fn handle_guide(&mut self, connection: ConnectionId) {
         self.guide.add(connection);
     }
 
-    pub(crate) fn handle_census(&mut self, uplink: &Uplink<'_>, from: Peer, census: (Path, Census)) {
+    /// What another gateway says of a context's watchers.
+    pub fn handle_census(&mut self, uplink: &Uplink<'_>, from: Peer, census: (Path, Census)) {
         self.guide.handle_census(uplink, &mut self.clients, Feeds(&self.subscriptions, &self.mirrors), from, census);
     }
 
-    pub(crate) fn handle_unsubscribe(&mut self, connection: ConnectionId, context: &Path) {
+    /// The end of a subscription or a visit.
+    pub fn handle_unsubscribe(&mut self, connection: ConnectionId, context: &Path) {
         self.subscriptions.unsubscribe(connection, context);
         self.visits.unsubscribe(connection, context);
     }
 
-    pub(crate) fn handle_withdrawal(&mut self, connection: ConnectionId, context: Path) {
+    /// The same, with an answer to the request if that has had none.
+    pub fn handle_withdrawal(&mut self, connection: ConnectionId, context: Path) {
         let is_unanswered = self.subscriptions.is_unconfirmed(connection, &context);
         self.handle_unsubscribe(connection, &context);
         if is_unanswered {
@@ -304,7 +334,8 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn handle_mirror(
+    /// A client's request for a mirror, with its connection and its id.
+    pub fn handle_mirror(
         &mut self,
         uplink: &Uplink<'_>,
         (connection, id): (ConnectionId, u32),
@@ -334,31 +365,36 @@ impl Gateway {
         }
     }
 
-    pub(crate) fn handle_sync(&mut self, now: Moment, connection: ConnectionId, id: u32, n: u64) {
+    /// A client's request that a mirror reflect every event which has been answered.
+    pub fn handle_sync(&mut self, now: Moment, connection: ConnectionId, id: u32, n: u64) {
         self.mirrors.sync(now, (connection, id), n);
     }
 
-    pub(crate) fn handle_unmirror(&mut self, connection: ConnectionId, id: u32) {
+    /// The end of a mirror.
+    pub fn handle_unmirror(&mut self, connection: ConnectionId, id: u32) {
         self.mirrors.close((connection, id));
     }
 
-    pub(crate) fn mirrors_of(&self, connection: ConnectionId) -> usize {
+    /// How many mirrors the connection has.
+    pub fn mirrors_of(&self, connection: ConnectionId) -> usize {
         self.mirrors.count_of(connection)
     }
 
     /// The connection has lost its right to subscribe, so each of its subscriptions and mirrors ends with `error`.
-    pub(crate) fn handle_revocation(&mut self, connection: ConnectionId, error: &CallError) {
+    pub fn handle_revocation(&mut self, connection: ConnectionId, error: &CallError) {
         self.subscriptions.revoke(&mut self.clients, connection, error);
         self.mirrors.revoke(&mut self.clients, connection, error);
         self.visits.revoke(&mut self.clients, connection, error);
     }
 
-    pub(crate) fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {
+    /// The connection has begun or ceased to have too much unsent.
+    pub fn handle_congestion(&mut self, connection: ConnectionId, congested: bool) {
         self.subscriptions.handle_congestion(connection, congested);
         self.mirrors.handle_congestion(connection, congested);
     }
 
-    pub(crate) fn handle_close(&mut self, connection: ConnectionId) {
+    /// The connection has ended.
+    pub fn handle_close(&mut self, connection: ConnectionId) {
         self.calls.handle_close(connection);
         self.subscriptions.handle_close(connection);
         self.mirrors.handle_close(connection);
@@ -367,11 +403,12 @@ impl Gateway {
     }
 
     /// When the oldest of the connection's open calls came.
-    pub(crate) fn oldest_open_call(&self, connection: ConnectionId) -> Option<Moment> {
+    pub fn oldest_open_call(&self, connection: ConnectionId) -> Option<Moment> {
         self.calls.oldest_of(connection)
     }
 
-    pub(crate) fn release(&mut self, connection: ConnectionId) -> Option<ConnectionState> {
+    /// Gives a connection up for another lane, unless it has an open call or a message to send.
+    pub fn release(&mut self, connection: ConnectionId) -> Option<ConnectionState> {
         if self.clients.has_any_for(connection) {
             return None;
         }
@@ -385,7 +422,8 @@ impl Gateway {
         })
     }
 
-    pub(crate) fn adopt(&mut self, uplink: &Uplink<'_>, connection: ConnectionId, state: ConnectionState) {
+    /// Takes over a connection that another lane has [released](Self::release).
+    pub fn adopt(&mut self, uplink: &Uplink<'_>, connection: ConnectionId, state: ConnectionState) {
         self.calls.adopt(uplink.now(), connection, state.calls);
         self.subscriptions.adopt(uplink.now(), connection, state.subscriptions);
         self.mirrors.adopt(uplink, connection, state.mirrors);
@@ -402,14 +440,14 @@ impl Gateway {
 
     /// The last of a run of [messages](Self::handle_message) has come. This must be told before any other input.
     #[inline]
-    pub(crate) fn end_messages(&mut self, uplink: &mut Uplink<'_>) {
+    pub fn end_messages(&mut self, uplink: &mut Uplink<'_>) {
         self.calls.handle_responses(uplink, &mut self.clients);
         self.calls.times().set_explanation(None);
     }
 
     /// A message from an engine of the shard `from`. It may be late, repeated, or from a deposed leader.
     #[inline]
-    pub(crate) fn handle_message(&mut self, uplink: &mut Uplink<'_>, from: ShardId, message: ToGateway) {
+    pub fn handle_message(&mut self, uplink: &mut Uplink<'_>, from: ShardId, message: ToGateway) {
         let clients = &mut self.clients;
         match message {
             ToGateway::Response(id, response) => self.calls.add_response(uplink, clients, from, id, response),
@@ -424,12 +462,12 @@ impl Gateway {
     }
 
     /// This lane no longer leads the shard.
-    pub(crate) fn handle_engine_stop(&mut self, uplink: &mut Uplink<'_>, shard: ShardId) {
+    pub fn handle_engine_stop(&mut self, uplink: &mut Uplink<'_>, shard: ShardId) {
         self.calls.handle_change(uplink, &mut self.clients, shard, Change::Leader);
     }
 
     /// What was sent to `shard` may have gone to the wrong node or the wrong shard.
-    pub(crate) fn handle_change(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, change: Change) {
+    pub fn handle_change(&mut self, uplink: &mut Uplink<'_>, shard: ShardId, change: Change) {
         self.calls.handle_change(uplink, &mut self.clients, shard, change);
         self.subscriptions.handle_change(uplink.now(), shard);
         self.mirrors.handle_change(uplink, shard);
@@ -437,7 +475,7 @@ impl Gateway {
     }
 
     /// Does what is due, and returns when to call again.
-    pub(crate) fn poll(&mut self, uplink: &mut Uplink<'_>) -> Moment {
+    pub fn poll(&mut self, uplink: &mut Uplink<'_>) -> Moment {
         let mut deadline = self.calls.poll(uplink, &mut self.clients);
         deadline = deadline.min(self.subscriptions.poll(uplink, &mut self.clients));
         deadline = deadline.min(self.visits.poll(uplink, &mut self.clients));
@@ -446,7 +484,7 @@ impl Gateway {
     }
 
     /// Explains the slow ones among the calls that this turn answers, in `record` and in their replies.
-    pub(crate) fn explain_replies(
+    pub fn explain_replies(
         &mut self,
         timing: &mut Timing,
         record: &mut SlowCalls,
@@ -462,56 +500,63 @@ impl Gateway {
     }
 
     /// Hands all that is for clients to the driver, and the replies to admin operations to `admin_reply`.
-    pub(crate) fn flush(&mut self, now: Moment, driver: &mut impl Driver, admin_reply: impl FnMut(NodeMessage)) {
+    pub fn flush(&mut self, now: Moment, driver: &mut impl Transport, admin_reply: impl FnMut(NodeMessage)) {
         self.calls.report_answered(now, driver);
         self.clients.flush(driver, admin_reply);
     }
 
     /// The account of its calls' time, to which the lane adds what only it knows.
-    pub(crate) fn call_times(&mut self) -> &mut CallTimes {
+    #[inline]
+    pub fn call_times(&mut self) -> &mut CallTimes {
         self.calls.times()
     }
 
-    pub(crate) fn open_calls(&self) -> usize {
+    /// How many calls await an answer.
+    #[inline]
+    pub fn open_calls(&self) -> usize {
         self.calls.len()
     }
 
     /// How many calls have had their outcomes from this lane's own engines, since the start.
-    pub(crate) fn direct_calls(&self) -> u64 {
+    pub fn direct_calls(&self) -> u64 {
         self.calls.direct()
     }
 
     /// How many calls it has itself refused as overloaded since the start.
-    pub(crate) fn turned_away(&self) -> u64 {
+    pub fn turned_away(&self) -> u64 {
         self.calls.turned_away()
     }
 
     /// About how much memory it keeps for a connection's clients, beside their open calls.
-    pub(crate) fn connection_bytes(&self, connection: ConnectionId) -> usize {
+    #[inline]
+    pub fn connection_bytes(&self, connection: ConnectionId) -> usize {
         self.calls.connection_bytes(connection)
     }
 
     /// The size of the arguments of the connection's open calls.
-    pub(crate) fn open_call_bytes(&self, connection: ConnectionId) -> usize {
+    #[inline]
+    pub fn open_call_bytes(&self, connection: ConnectionId) -> usize {
         self.calls.open_bytes(connection)
     }
 
-    pub(crate) fn mirrored_bytes(&self, connection: ConnectionId) -> usize {
+    /// The memory that the views of the connection's mirrors take.
+    pub fn mirrored_bytes(&self, connection: ConnectionId) -> usize {
         self.mirrors.view_bytes(connection)
     }
 
     /// What is left to send of the connection's long update.
-    pub(crate) fn unsent_update_bytes(&self, connection: ConnectionId) -> usize {
+    pub fn unsent_update_bytes(&self, connection: ConnectionId) -> usize {
         self.mirrors.unsent_bytes(connection)
     }
 
     /// How many subscriptions the connection has, confirmed or not, apart from any to `context`.
-    pub(crate) fn other_subscriptions(&self, connection: ConnectionId, context: &Path) -> usize {
+    pub fn other_subscriptions(&self, connection: ConnectionId, context: &Path) -> usize {
         self.subscriptions.of(connection).map_or(0, |all| all.len() - usize::from(all.contains(context)))
             + self.visits.count_of(connection, Some(context))
     }
 
-    pub(crate) fn has_visits(&self, connection: ConnectionId) -> bool {
+    /// Whether the connection keeps a visit open.
+    pub fn has_visits(&self, connection: ConnectionId) -> bool {
         self.visits.count_of(connection, None) > 0
     }
 }

@@ -13,23 +13,23 @@ use crate::timing::{Activity, Served, Stages, Usage};
 pub(crate) const VERSION: u8 = 1;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Header {
+pub struct Header {
     pub(crate) version: u8,
     /// Zero from a node that belongs to no cluster yet.
-    pub(crate) cluster: u64,
+    pub cluster: u64,
     /// The sending lane.
-    pub(crate) lane: LaneKey,
+    pub lane: LaneKey,
     /// The sender's wall clock.
-    pub(crate) unix_ms: u64,
+    pub unix_ms: u64,
     /// What the sending lane did in the turn that made the packet.
-    pub(crate) turn: Usage,
+    pub turn: Usage,
 }
 
 /// The builds that may have written the values in a message: the id of its sender's, and the digests of kinds of later ones.
-pub(crate) type Authors = SmallVec<[u64; 1]>;
+pub type Authors = SmallVec<[u64; 1]>;
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Envelope {
+pub enum Envelope {
     /// Between two replicas of a shard.
     Raft(ShardId, loom_replica::Message),
     /// For a shard's engine, from the sending lane's gateway.
@@ -55,9 +55,9 @@ pub(crate) enum Envelope {
     Relay(Relay),
     /// A packet that the sender passes on from its node.
     Relayed(Relay),
-    /// Between the two ends of a [detour](crate::network::detours).
+    /// Between the two ends of a detour.
     Detour(Signal),
-    /// From a shard's engine at `leader`, for several gateways. The receiving lane [passes it on](crate::network::relays).
+    /// From a shard's engine at `leader`, for several gateways. The receiving lane passes it on.
     Multicast { shard: ShardId, leader: NodeId, multicast: Box<loom_engine::Multicast> },
     /// Between gateways, about a context's watchers.
     Census(Box<(loom_protocol::Path, crate::network::census::Census)>),
@@ -67,17 +67,17 @@ pub(crate) enum Envelope {
 
 /// A whole packet on a detour.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Relay {
-    pub(crate) node: NodeId,
+pub struct Relay {
+    pub node: NodeId,
     /// The lane that it is for.
-    pub(crate) lane: LaneKey,
+    pub lane: LaneKey,
     #[serde(with = "serde_bytes")]
-    pub(crate) packet: Vec<u8>,
+    pub packet: Vec<u8>,
 }
 
 /// The first three go through another node, and the last two directly.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Signal {
+pub enum Signal {
     /// For the leader of this shard, which has been silent.
     Probe(ShardId),
     Echo(ShardId),
@@ -119,7 +119,7 @@ impl Envelope {
         postcard::serialize_with_flavor(self, Appender(packet)).expect("an envelope always encodes");
     }
 
-    pub(crate) fn takes_detours(&self) -> bool {
+    pub fn takes_detours(&self) -> bool {
         match self {
             Self::FromGateway(..) | Self::ToGateway(..) | Self::Served(_) | Self::Between { .. } => true,
             Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Multicast { .. } | Self::Census(_) => true,
@@ -130,7 +130,7 @@ impl Envelope {
 
     /// What a lane that takes it is doing.
     #[inline]
-    pub(crate) fn activity(&self) -> Activity {
+    pub fn activity(&self) -> Activity {
         match self {
             Self::FromGateway(..) | Self::Between { .. } => Activity::Events,
             Self::ToGateway(..) | Self::Served(_) => Activity::Clients,
@@ -144,19 +144,19 @@ impl Envelope {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct LeaderInfo {
-    pub(crate) shard: ShardId,
+pub struct LeaderInfo {
+    pub shard: ShardId,
     /// The term of its engine, or else the one in which it has been elected, if any.
-    pub(crate) term: Term,
+    pub term: Term,
     /// Whether the sender runs the shard's engine.
-    pub(crate) serving: bool,
-    pub(crate) members: Vec<NodeId>,
-    pub(crate) map: Option<Vec<Route>>,
+    pub serving: bool,
+    pub members: Vec<NodeId>,
+    pub map: Option<Vec<Route>>,
 }
 
 /// A lane of some node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Peer(pub(crate) NodeId, pub(crate) LaneKey);
+pub struct Peer(pub NodeId, pub LaneKey);
 
 impl From<Peer> for GatewayId {
     fn from(Peer(node, lane): Peer) -> Self {
@@ -165,7 +165,7 @@ impl From<Peer> for GatewayId {
 }
 
 /// A packet's header and its envelopes, as far as they can be read.
-pub(crate) fn open(packet: &[u8]) -> Option<(Header, impl Iterator<Item = Envelope>)> {
+pub fn open(packet: &[u8]) -> Option<(Header, impl Iterator<Item = Envelope>)> {
     let (header, mut rest) = postcard::take_from_bytes::<Header>(packet).ok()?;
     let envelopes = std::iter::from_fn(move || {
         let (envelope, after) = postcard::take_from_bytes(rest).ok()?;

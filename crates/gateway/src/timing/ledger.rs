@@ -141,7 +141,7 @@ pub struct ThreadTimes {
 /// Reads the calling thread's [`ThreadTimes`]. A simulated lane has no thread.
 pub type ThreadMeter = Option<fn() -> ThreadTimes>;
 
-/// Accounts for every microsecond of one lane. Its driver tells it of the work and the waits outside [`crate::Lane`].
+/// Accounts for every microsecond of one lane. Its driver tells it of the work and the waits outside the lane.
 pub struct Ledger {
     stopwatch: Stopwatch,
     meter: ThreadMeter,
@@ -232,7 +232,7 @@ impl Ledger {
     }
 
     /// Reads the clock.
-    pub(crate) fn advance_to_present(&mut self) {
+    pub fn advance_to_present(&mut self) {
         if let Some(stopwatch) = self.stopwatch {
             self.advance(stopwatch());
         }

@@ -13,12 +13,11 @@ use loom_replica::{Members, Occasion, Position, ShortMark, Sightings};
 use loom_units::{GenerationId, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::history::Reading;
 use crate::timing::{LaneReport, WhyQuestion};
 
 /// From one lane's control to another's.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Message {
+pub enum Message {
     /// The only kind that is taken from a node of no cluster, or of another.
     Membership(loom_cluster::Message),
     /// Asks the process of this generation to drain.
@@ -73,49 +72,49 @@ impl Message {
 
 /// What the root shard's leader is to change, and then to tell. The leader of any other shard only tells.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Errand {
+pub struct Errand {
     /// Each is made only if its row has no later version than `replaces`.
-    pub(crate) changes: Vec<Directive>,
-    pub(crate) replaces: u64,
+    pub changes: Vec<Directive>,
+    pub replaces: u64,
     /// Kinds to remember, in JSON.
-    pub(crate) kinds: Vec<String>,
-    pub(crate) topics: Vec<Topic>,
+    pub kinds: Vec<String>,
+    pub topics: Vec<Topic>,
 }
 
 impl Errand {
-    pub(crate) fn writes(&self) -> bool {
+    pub fn writes(&self) -> bool {
         !self.changes.is_empty() || !self.kinds.is_empty()
     }
 
-    pub(crate) fn is_large(&self) -> bool {
+    pub fn is_large(&self) -> bool {
         self.changes.len() > 1 || !self.kinds.is_empty()
     }
 }
 
 /// One for each of a lane's replicas.
-pub(crate) type Stances = Vec<Testimony>;
+pub type Stances = Vec<Testimony>;
 
 /// What a replica says to the node at which others are being declared lost.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Testimony {
-    pub(crate) shard: ShardId,
-    pub(crate) stance: Stance,
-    pub(crate) latest: Latest,
-    pub(crate) unverified_mark: Option<ShortMark>,
-    pub(crate) sightings: Sightings,
+pub struct Testimony {
+    pub shard: ShardId,
+    pub stance: Stance,
+    pub latest: Latest,
+    pub unverified_mark: Option<ShortMark>,
+    pub sightings: Sightings,
     /// Those of the declared nodes that are its members.
-    pub(crate) fellows: Vec<NodeId>,
+    pub fellows: Vec<NodeId>,
 }
 
 /// The last entry and the last membership that are known to be committed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Latest {
-    pub(crate) committed: Position,
-    pub(crate) members: Members,
+pub struct Latest {
+    pub committed: Position,
+    pub members: Members,
 }
 
 impl Latest {
-    pub(crate) fn learn(&mut self, other: &Self) {
+    pub fn learn(&mut self, other: &Self) {
         self.committed = self.committed.max(other.committed);
         if other.members.version > self.members.version {
             self.members.clone_from(&other.members);
@@ -125,7 +124,7 @@ impl Latest {
 
 /// How a replica stands towards an operator's declaration that nodes are lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Stance {
+pub enum Stance {
     /// It leads, and has a quorum without them.
     Serves,
     /// It has a leader, which may not serve.
@@ -139,11 +138,11 @@ pub(crate) enum Stance {
 /// Names an operator's request that is open at a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(transparent)]
-pub(crate) struct TaskId(pub(crate) u64);
+pub struct TaskId(pub u64);
 
 /// What a cluster query asks of each lane.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Question {
+pub enum Question {
     Tree { context: Path, depth: usize, limit: usize },
     Top { subtree: Path, order: CostOrder, limit: usize },
     TopEvents { order: CostOrder, limit: usize },
@@ -161,9 +160,21 @@ pub(crate) enum Question {
     KeepBackup(Keep),
 }
 
+/// A node's figures around one whole second, in few bytes.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Reading {
+    pub unix_s: u64,
+    pub nodes_up: usize,
+    pub events_per_s: f32,
+    pub calls_per_s: f32,
+    pub p50_ms: f32,
+    pub p99_ms: f32,
+    pub cpu: f32,
+}
+
 /// One row of a lane's answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Row {
+pub enum Row {
     /// The lane has this context. Its calls a second, with those beneath it that get no row of their own.
     Here {
         context: String,
@@ -243,4 +254,26 @@ pub(crate) enum Row {
         shard: ShardId,
         records: Vec<Record>,
     },
+}
+
+impl Row {
+    /// The shard whose stored state it lists.
+    pub fn listed_shard(&self) -> Option<ShardId> {
+        match *self {
+            Self::DeadLetters { shard, .. } | Self::ParkedTasks { shard, .. } => Some(shard),
+            _ => None,
+        }
+    }
+
+    /// Busier, longer and later are higher.
+    pub fn rank(&self) -> f64 {
+        match *self {
+            Self::Here { events_per_s, .. } | Self::Beneath { events_per_s, .. } => events_per_s.into(),
+            Self::Wait { waited_ms, .. } => waited_ms.into(),
+            Self::Move { at, .. } | Self::Failover { at, .. } => at as f64,
+            Self::NearlyFull(ref context) => context.ratio(),
+            Self::Led(_) => f64::INFINITY,
+            _ => 0.0,
+        }
+    }
 }

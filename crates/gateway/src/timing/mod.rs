@@ -27,18 +27,19 @@ mod threshold;
 
 use std::time::Duration;
 
-pub(crate) use calls::{CallClock, CallTimes, Explanation};
+pub(crate) use calls::CallClock;
+pub use calls::{CallTimes, Explanation};
 use ledger::micros_between;
 pub use ledger::{Activity, Ledger, ThreadMeter, ThreadTimes, Usage};
 pub use log::Flush;
-pub(crate) use log::LogTimes;
+pub use log::LogTimes;
 use loom_engine::Stopwatch;
 use loom_protocol::timing::{Cause, Span, Stage};
 use loom_units::{Moment, NodeId};
-pub(crate) use report::why;
-pub(crate) use requests::{Served, ShardTimes};
+pub use report::why;
+pub use requests::{Served, ShardTimes};
 pub use slow_calls::MachineTimes;
-pub(crate) use slow_calls::{LaneReport, SlowCalls, WhyQuestion};
+pub use slow_calls::{LaneReport, SlowCalls, WhyQuestion};
 
 /// Stages as nodes keep them and tell each other.
 pub(crate) type Stages = loom_protocol::timing::Stages<NodeId>;
@@ -56,7 +57,7 @@ pub struct PacketDelay {
 
 /// The coming of one packet, or of the envelopes that a lane has sent itself.
 #[derive(Clone, Copy)]
-pub(crate) struct Receipt {
+pub struct Receipt {
     from: NodeId,
     at: Moment,
     unsent: u32,
@@ -65,42 +66,46 @@ pub(crate) struct Receipt {
 }
 
 /// A lane's ledger, and its means of turning times into spans.
-pub(crate) struct Timing {
-    pub(crate) ledger: Ledger,
+pub struct Timing {
+    pub ledger: Ledger,
     me: NodeId,
     /// The envelopes that a turn sends are explained up to this moment. Their packet's header tells the rest.
     turn_began: Moment,
     /// The flush whose completions are being handled.
-    pub(crate) flush: Flush,
+    pub flush: Flush,
 }
 
 impl Timing {
-    pub(crate) fn new(now: Moment, me: NodeId, stopwatch: Stopwatch, meter: ThreadMeter) -> Self {
+    pub fn new(now: Moment, me: NodeId, stopwatch: Stopwatch, meter: ThreadMeter) -> Self {
         let ledger = Ledger::new(now, stopwatch, meter);
         Self { turn_began: ledger.now(), ledger, me, flush: Flush::default() }
     }
 
     #[inline]
-    pub(crate) fn now(&self) -> Moment {
+    pub fn now(&self) -> Moment {
         self.ledger.now()
     }
 
-    pub(crate) fn begin_turn(&mut self, now: Moment) {
+    #[inline]
+    pub fn begin_turn(&mut self, now: Moment) {
         self.ledger.advance(now);
         self.turn_began = self.now();
     }
 
-    pub(crate) fn end_turn(&mut self) {
+    #[inline]
+    pub fn end_turn(&mut self) {
         self.ledger.switch_to(Activity::Peers);
         self.ledger.end_turn();
     }
 
     /// What the lane has done since the turn began.
-    pub(crate) fn usage_in_turn(&self) -> Usage {
+    #[inline]
+    pub fn usage_in_turn(&self) -> Usage {
         self.ledger.between(self.turn_began, self.now())
     }
 
-    pub(crate) fn receipt(&self, from: NodeId, delay: PacketDelay) -> Receipt {
+    #[inline]
+    pub fn receipt(&self, from: NodeId, delay: PacketDelay) -> Receipt {
         let micros = |delay: Duration| delay.as_micros().try_into().unwrap_or(u32::MAX);
         let PacketDelay { unsent, relayed, unread } = delay;
         Receipt { from, at: self.now(), unsent: micros(unsent), relayed: micros(relayed), unread: micros(unread) }
@@ -139,11 +144,11 @@ impl Timing {
 }
 
 /// What another lane says of its part in a round trip, and how that came.
-pub(crate) struct Answer {
+pub struct Answer {
     /// From when the question can have reached it until the turn began in which it answered.
-    pub(crate) stages: Stages,
-    pub(crate) their_turn: Usage,
-    pub(crate) receipt: Receipt,
+    pub stages: Stages,
+    pub their_turn: Usage,
+    pub receipt: Receipt,
 }
 
 /// The idle moments within a wait for a lane are those in which it let calls gather, or only looked for input.

@@ -51,19 +51,19 @@ pub(super) struct Flushes {
 
 /// What an operator asks of each lane's record.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct WhyQuestion {
+pub struct WhyQuestion {
     /// How far back to look.
-    pub(crate) period: Duration,
+    pub period: Duration,
     /// How many single calls to list, slowest first.
-    pub(crate) limit: usize,
+    pub limit: usize,
     /// Only the calls with this client and `seq`.
-    pub(crate) call: Option<(CompactString, u64)>,
+    pub call: Option<(CompactString, u64)>,
     /// Only the call that made the attempt of this name, as another call's span gave it.
-    pub(crate) attempt: Option<CompactString>,
+    pub attempt: Option<CompactString>,
     /// Only the calls whose target or home is in this subtree.
-    pub(crate) subtree: Option<Path>,
+    pub subtree: Option<Path>,
     /// Whether the answer is to say how each lane spent its time.
-    pub(crate) wants_lanes: bool,
+    pub wants_lanes: bool,
 }
 
 impl WhyQuestion {
@@ -84,7 +84,7 @@ impl WhyQuestion {
 
 /// One lane's answer to a [`WhyQuestion`].
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct LaneReport {
+pub struct LaneReport {
     pub(super) lane: usize,
     pub(super) usage: Usage,
     pub(super) machine: MachineTimes,
@@ -94,7 +94,7 @@ pub(crate) struct LaneReport {
 }
 
 /// Its size is bounded by the number of periods.
-pub(crate) struct SlowCalls {
+pub struct SlowCalls {
     current: Period,
     /// Oldest first.
     past: VecDeque<Period>,
@@ -117,13 +117,13 @@ struct Period {
 }
 
 impl SlowCalls {
-    pub(crate) fn new(now: Moment) -> Self {
+    pub fn new(now: Moment) -> Self {
         let current = Period { began: now, ..Period::default() };
         Self { current, past: VecDeque::new(), machine: MachineTimes::default(), slowest_seconds: BTreeMap::new() }
     }
 
     /// Begins a new period if it is time.
-    pub(crate) fn poll(&mut self, ledger: &Ledger) {
+    pub fn poll(&mut self, ledger: &Ledger) {
         if ledger.now() - self.current.began < PERIOD {
             return;
         }
@@ -139,11 +139,11 @@ impl SlowCalls {
         self.past.push_back(std::mem::replace(&mut self.current, next));
     }
 
-    pub(crate) fn note_machine(&mut self, times: MachineTimes) {
+    pub fn note_machine(&mut self, times: MachineTimes) {
         self.machine = times;
     }
 
-    pub(crate) fn note_flush(&mut self, flush: Flush) {
+    pub fn note_flush(&mut self, flush: Flush) {
         let took = flush.ended - flush.began;
         self.current.flushes.absorb(Flushes { count: 1, total: took, longest: took });
     }
@@ -181,12 +181,12 @@ impl SlowCalls {
         period.calls.insert((latency, period.serial), slow_call);
     }
 
-    pub(crate) fn slowest_seconds(&self) -> impl Iterator<Item = (Cause, NodeId, f64)> {
+    pub fn slowest_seconds(&self) -> impl Iterator<Item = (Cause, NodeId, f64)> {
         self.slowest_seconds.iter().map(|(&(cause, node), &seconds)| (cause, node, seconds))
     }
 
     /// Covers whole periods, and so up to one more than was asked for.
-    pub(crate) fn report(&self, ledger: &Ledger, lane: usize, question: &WhyQuestion) -> LaneReport {
+    pub fn report(&self, ledger: &Ledger, lane: usize, question: &WhyQuestion) -> LaneReport {
         let mut report = LaneReport { lane, ..LaneReport::default() };
         let mut calls = Vec::new();
         for period in std::iter::once(&self.current).chain(self.past.iter().rev()) {

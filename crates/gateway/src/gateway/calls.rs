@@ -47,7 +47,7 @@ use super::uplink::Uplink;
 use super::windows::Windows;
 use crate::network::router::Change;
 use crate::timing::CallTimes;
-use crate::{Answered, ConnectionId, Driver};
+use crate::{Answered, ConnectionId, Transport};
 
 /// Each open call is in the pipeline of its client.
 pub(super) struct Calls {
@@ -241,7 +241,7 @@ impl Calls {
     }
 
     /// Tells the driver of the calls that this turn answers.
-    pub(super) fn report_answered(&mut self, now: Moment, driver: &mut impl Driver) {
+    pub(super) fn report_answered(&mut self, now: Moment, driver: &mut impl Transport) {
         for &(connection, arrived, replies) in &self.answered {
             let open_bytes = self.open_bytes(connection);
             driver.note_answered(connection, Answered { replies, waited: now - arrived, open_bytes });

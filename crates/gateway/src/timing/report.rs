@@ -10,7 +10,7 @@ use serde_json::{Map, Value, json};
 use super::slow_calls::{LaneReport, SlowCall, WhyQuestion};
 
 /// The body of the answer. A node that the directory does not know has `null` for a name.
-pub(crate) fn why(question: &WhyQuestion, lanes: &[(NodeId, &LaneReport)], names: &BTreeMap<NodeId, String>) -> Value {
+pub fn why(question: &WhyQuestion, lanes: &[(NodeId, &LaneReport)], names: &BTreeMap<NodeId, String>) -> Value {
     let mut calls: Vec<_> =
         lanes.iter().flat_map(|(gateway, lane)| lane.calls.iter().map(move |call| (gateway, call))).collect();
     calls.sort_by_key(|(_, call)| Reverse(call.stages.micros()));

@@ -9,7 +9,7 @@ use loom_protocol::{NodeMessage, Outcome, Reply};
 use loom_units::{HashMap, HashSet};
 
 use super::pacing::FeedBudget;
-use crate::{ConnectionId, Driver};
+use crate::{ConnectionId, Transport};
 
 /// The `via` and `lane` with which a reply would draw its connection to a context's leader.
 pub(super) type LeaderHint = RefCell<(Option<CompactString>, Option<u8>)>;
@@ -131,7 +131,7 @@ impl ClientOutbox {
         &mut self.messages
     }
 
-    pub(super) fn flush(&mut self, driver: &mut impl Driver, mut admin_reply: impl FnMut(NodeMessage)) {
+    pub(super) fn flush(&mut self, driver: &mut impl Transport, mut admin_reply: impl FnMut(NodeMessage)) {
         self.for_outputs.end_turn();
         self.for_updates.end_turn();
         for (connection, outputs) in self.replays.drain(..) {

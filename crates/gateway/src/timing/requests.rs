@@ -26,7 +26,7 @@ type RequestKey = (GatewayId, RequestId);
 
 /// What a shard's leader keeps for one term.
 #[derive(Default)]
-pub(crate) struct ShardTimes {
+pub struct ShardTimes {
     receipts: Receipts,
     /// The waits of calls whose responses have not left yet.
     waits: HashMap<RequestKey, WaitLog>,
@@ -43,13 +43,13 @@ type Group = (Moment, Option<usize>);
 
 /// A shard's part in the calls whose responses follow this in a packet.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Served {
+pub struct Served {
     /// None if it has forgotten when the requests came.
     pub(super) stages: Option<Stages>,
 }
 
 /// What a shard's part in some calls depends on, beside when their requests came.
-pub(crate) struct ShardPart {
+pub struct ShardPart {
     engine_started: Moment,
     /// Each with the node that had to end it.
     waits: Vec<(WaitedFor, NodeId, Range<Moment>)>,
@@ -93,47 +93,53 @@ impl Ration {
 
 impl ShardTimes {
     /// A run of requests has come from another lane.
-    pub(crate) fn note_requests(&mut self, gateway: GatewayId, ids: impl Iterator<Item = RequestId>, receipt: Receipt) {
+    #[inline]
+    pub fn note_requests(&mut self, gateway: GatewayId, ids: impl Iterator<Item = RequestId>, receipt: Receipt) {
         self.receipts.note(gateway, ids, receipt);
     }
 
     /// The response to this request, which is yet to leave, was held up by these waits.
-    pub(crate) fn note_waits(&mut self, key: RequestKey, waits: WaitLog) {
+    #[inline]
+    pub fn note_waits(&mut self, key: RequestKey, waits: WaitLog) {
         self.waits.insert(key, waits);
     }
 
-    pub(crate) fn note_engine_start(&mut self, timing: &Timing) {
+    pub fn note_engine_start(&mut self, timing: &Timing) {
         self.engine_started = timing.now();
     }
 
-    pub(crate) fn note_seal(&mut self, timing: &Timing, index: LogIndex) {
+    #[inline]
+    pub fn note_seal(&mut self, timing: &Timing, index: LogIndex) {
         self.batches.note_seal(timing.now(), index);
     }
 
     /// The follower has been sent the entries up to `index`.
-    pub(crate) fn note_sent(&mut self, timing: &Timing, follower: NodeId, index: LogIndex) {
+    #[inline]
+    pub fn note_sent(&mut self, timing: &Timing, follower: NodeId, index: LogIndex) {
         self.batches.note_sent(timing.now(), follower, index);
     }
 
     /// This node's disk has the entries up to `index`.
-    pub(crate) fn note_flush(&mut self, timing: &Timing, index: LogIndex) {
+    pub fn note_flush(&mut self, timing: &Timing, index: LogIndex) {
         self.batches.note_own_flush(timing.me, index, timing.flush);
     }
 
     /// A follower's disk has the entries up to `index`.
-    pub(crate) fn note_acknowledged(&mut self, index: LogIndex, answer: Answer) {
+    #[inline]
+    pub fn note_acknowledged(&mut self, index: LogIndex, answer: Answer) {
         self.batches.note_acknowledged(index, answer);
     }
 
     /// The oldest batch has committed, which has put its messages at these `places` of the engine's outbox.
-    pub(crate) fn note_commit(&mut self, timing: &Timing, members: &Members, places: Range<usize>) {
+    #[inline]
+    pub fn note_commit(&mut self, timing: &Timing, members: &Members, places: Range<usize>) {
         self.released.push_back((places, Rc::new(self.batches.commit(timing, members))));
     }
 
     /// Takes the response at `place` in the outbox, which is for this lane's own gateway. Returns the shard's part, unless that
     /// is as for the gateway's response before.
     #[inline]
-    pub(crate) fn note_own_response(
+    pub fn note_own_response(
         &mut self,
         timing: &Timing,
         place: usize,
@@ -146,7 +152,7 @@ impl ShardTimes {
 
     /// The same for a response to another lane.
     #[inline]
-    pub(crate) fn note_response(
+    pub fn note_response(
         &mut self,
         timing: &Timing,
         place: usize,
@@ -211,7 +217,8 @@ impl ShardTimes {
         }
     }
 
-    pub(crate) fn note_empty_outbox(&mut self) {
+    #[inline]
+    pub fn note_empty_outbox(&mut self) {
         self.released.clear();
         self.last_told.clear();
     }

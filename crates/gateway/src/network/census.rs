@@ -4,7 +4,7 @@ use loom_units::NodeId;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Census {
+pub enum Census {
     /// For the lane that leads the context.
     Count { watchers: u32, wants_plan: bool },
     /// From that lane.
@@ -12,7 +12,7 @@ pub(crate) enum Census {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Plan {
+pub struct Plan {
     pub(crate) is_crowd: bool,
     /// How many watchers the receiving lane is to keep.
     pub(crate) keep: u64,

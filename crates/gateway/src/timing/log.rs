@@ -33,7 +33,7 @@ impl Default for Flush {
 
 /// The appends that a follower has taken, until it has told their leader how they fared.
 #[derive(Default)]
-pub(crate) struct LogTimes {
+pub struct LogTimes {
     /// Each one's last index.
     unflushed: VecDeque<(LogIndex, Receipt)>,
     /// The oldest one that has been flushed since the last acknowledgement. The later ones end with it, and began later.
@@ -41,7 +41,7 @@ pub(crate) struct LogTimes {
 }
 
 impl LogTimes {
-    pub(crate) fn note_append(&mut self, last_index: LogIndex, receipt: Receipt) {
+    pub fn note_append(&mut self, last_index: LogIndex, receipt: Receipt) {
         // Another leader's entries replace what the last one left.
         self.unflushed.pop_back_if(|(index, _)| *index > last_index);
         while self.unflushed.pop_front_if(|(_, earlier)| earlier.from != receipt.from).is_some() {}
@@ -50,14 +50,14 @@ impl LogTimes {
         }
     }
 
-    pub(crate) fn note_flush(&mut self, flushed_index: LogIndex, flush: Flush) {
+    pub fn note_flush(&mut self, flushed_index: LogIndex, flush: Flush) {
         while let Some((_, receipt)) = self.unflushed.pop_front_if(|(index, _)| *index <= flushed_index) {
             self.flushed.get_or_insert((receipt, flush));
         }
     }
 
     /// What to send with an acknowledgement, if it is the first since a flush.
-    pub(crate) fn take_stages(&mut self, timing: &Timing) -> Option<Stages> {
+    pub fn take_stages(&mut self, timing: &Timing) -> Option<Stages> {
         let (receipt, flush) = self.flushed.take()?;
         let mut stages = Stages::with_spare_capacity();
         timing.explain_receipt(&mut stages, &receipt);

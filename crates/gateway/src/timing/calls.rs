@@ -33,14 +33,15 @@ pub(crate) struct CallClock {
 }
 
 /// What explains a group of responses.
-pub(crate) enum Explanation {
+pub enum Explanation {
     FromAfar(Answer),
     FromThisLane(ShardPart),
 }
 
 impl Explanation {
     /// `their_turn` is from the header of the packet that `served` came in.
-    pub(crate) fn from_afar(served: Served, receipt: Receipt, their_turn: Usage) -> Option<Self> {
+    #[inline]
+    pub fn from_afar(served: Served, receipt: Receipt, their_turn: Usage) -> Option<Self> {
         Some(Self::FromAfar(Answer { stages: served.stages?, their_turn, receipt }))
     }
 }
@@ -53,7 +54,7 @@ struct Ended {
 }
 
 /// What a gateway keeps for all its calls.
-pub(crate) struct CallTimes {
+pub struct CallTimes {
     /// No call that is read now came before this.
     unread_since: Moment,
     /// Of the responses that are being read.
@@ -154,7 +155,8 @@ impl CallTimes {
         }
     }
 
-    pub(crate) fn set_unread_since(&mut self, since: Moment) {
+    #[inline]
+    pub fn set_unread_since(&mut self, since: Moment) {
         self.unread_since = since;
     }
 
@@ -169,7 +171,7 @@ impl CallTimes {
 
     /// It holds for the responses that follow.
     #[inline]
-    pub(crate) fn set_explanation(&mut self, explanation: Option<Explanation>) {
+    pub fn set_explanation(&mut self, explanation: Option<Explanation>) {
         self.explanation = explanation.map(Rc::new);
     }
 

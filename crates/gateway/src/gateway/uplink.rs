@@ -17,7 +17,7 @@ use crate::timing::Timing;
 
 /// The gateway's way to the shards, and its clock. The lane lends it for one input at a time, since its engines use the same
 /// router and outbox.
-pub(crate) struct Uplink<'a> {
+pub struct Uplink<'a> {
     now: Moment,
     router: &'a mut Router,
     outbox: &'a mut Outbox,
@@ -26,8 +26,9 @@ pub(crate) struct Uplink<'a> {
 }
 
 impl<'a> Uplink<'a> {
+    /// Borrows the lane's parts for one input.
     #[inline]
-    pub(crate) fn new(
+    pub fn new(
         now: Moment,
         router: &'a mut Router,
         outbox: &'a mut Outbox,
