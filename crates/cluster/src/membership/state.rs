@@ -106,6 +106,20 @@ impl State {
         self.actions.push_back(Action::Send { to, lane, message });
     }
 
+    /// Whether the first node of each pair has lately dialled the second. Those that have not said so are asked to.
+    pub(super) fn vet(&mut self, now: Moment, links: impl IntoIterator<Item = (NodeId, NodeId)>) -> bool {
+        let mut are_all_proven = true;
+        for link @ (dialler, target) in links {
+            if !self.vetting.is_proven(now, link, self.directory.node(target).map(|node| node.generation)) {
+                are_all_proven = false;
+                if self.vetting.ask(now, link) {
+                    self.send(dialler, LaneKey::FIRST, Body::Dial(target));
+                }
+            }
+        }
+        are_all_proven
+    }
+
     /// Publishes a new version of our own record.
     pub(super) fn publish_own(&mut self, now: Moment) {
         assert_eq!(self.lane, LaneKey::FIRST, "only the first lane speaks for the node");
