@@ -1,4 +1,4 @@
-# Made by deploy/helm/render, from the chart whose digest is 248ba2571ffb861d.
+# Made by deploy/helm/render, from the chart whose digest is 26bcdbbda985ca87.
 ---
 # Source: loom/templates/network-policy.yaml
 # Anyone may reach the client port, and only this release's nodes the peer port.

@@ -57,6 +57,16 @@ pub struct NodeArgs {
     /// [default: the advertised host, and the port of --listen]
     #[arg(long, env = "LOOM_PUBLIC_ADDRESS", value_name = "ADDRESS")]
     pub public_address: Option<String>,
+    /// The addresses or ranges, such as 10.0.1.0/24, from which your proxies connect. They are believed about their clients'
+    /// addresses, and nobody else is. It needs --proxy-protocol or --proxy-header.
+    #[arg(long, env = "LOOM_PROXIES", value_name = "RANGE,...", value_delimiter = ',')]
+    pub proxies: Vec<String>,
+    /// The proxies begin each client's connection with the PROXY protocol, version 1 or 2.
+    #[arg(long, env = "LOOM_PROXY_PROTOCOL", value_parser = BoolishValueParser::new())]
+    pub proxy_protocol: Option<bool>,
+    /// The proxies end TLS, and add the client's address to this header of each request, such as X-Forwarded-For or Forwarded.
+    #[arg(long, env = "LOOM_PROXY_HEADER", value_name = "NAME")]
+    pub proxy_header: Option<String>,
     /// The unit of failure: no two replicas of anything share one [default: the running kernel, which all containers on a host
     /// share]
     #[arg(long, env = "LOOM_MACHINE", value_name = "LABEL")]

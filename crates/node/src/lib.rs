@@ -28,6 +28,7 @@ mod os;
 mod peer_protocol;
 mod peers;
 mod process;
+mod proxies;
 mod supervision;
 mod tasks;
 mod transport;

@@ -48,11 +48,21 @@ spread:
   # its pods. Without it the nodes learn no zone, and the chart refuses more than 2 x `tolerate` + 1 of them.
   podsHaveZoneLabel: false
 
-# The address for clients. A load balancer must pass TCP through.
+# The address for clients. A load balancer that hides their addresses belongs in `proxies`.
 service:
   type: ClusterIP
   port: 7700
   annotations: {}
+
+# Load balancers and ingress controllers that connect from addresses of their own. Unless they are named here, all their
+# clients share one address's limits. See "Behind a proxy" in docs/operations.md.
+proxies:
+  # Their addresses or ranges, as in ["10.0.1.0/24"]. Whatever runs there can claim any client's address.
+  addresses: []
+  # Whether they send the PROXY protocol. Set this before you turn it on at the load balancer.
+  protocol: false
+  # Or, if they end TLS, the header to which they add the client's address, such as X-Forwarded-For.
+  header: ""
 
 # Lets only the nodes reach the peer port. Turn it off if you have a policy of your own, since policies only add up.
 networkPolicy: true

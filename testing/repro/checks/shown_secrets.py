@@ -1,11 +1,8 @@
-"""Known issues of guards and strangers. Each check fails while its bug is open."""
+"""Known issues of guards. Each check fails while its bug is open."""
 
-import contextlib
 import signal
-import time
 
 import lab
-from checks.access_strangers import STRANGER, dial
 from checks.away_calls import rooms, travel
 from checks.second_retries import FLAGS
 from lab import check, outcome
@@ -57,16 +54,3 @@ def shown_guarded_call_meets_a_namesake(control):
         rejection = spend(target)
     way = rejection.get("moved_to")
     return way == "/room:c/hero:h", f"Ada got `{rejection['code']}`, and was sent to {way}"
-
-
-@check
-def shown_stranger_behind_a_proxy(control):
-    """K39. A stranger without a token holds all connections of the address that a player has too, as behind a proxy.
-    The player must be served. In the control the stranger has an address of its own."""
-    flags = [*FLAGS, "--address-connections", "32"]
-    with lab.Cluster("clients_app", 1, 0, flags) as cluster, contextlib.ExitStack() as held:
-        for _ in range(64):
-            held.enter_context(dial(cluster.address(0), STRANGER if control else "127.0.0.1"))
-            time.sleep(0.02)  # Connections of the set-up may still be giving up their places.
-        got = outcome(cluster.call("/", "add", token=cluster.token("ada"), limit=2))
-    return got == 1, f"within 2 s the player got {got}"

@@ -4,7 +4,7 @@
 //! again, and the node would go on signing for sockets that nobody holds.
 //!
 //! An address that has asked for a health check has a queue of its own. So a crowd or a flood delays its next check by a few
-//! handshakes, and does not get the node taken out of service.
+//! handshakes, and does not get the node taken out of service. The proxies that share their connections have one together.
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -19,6 +19,9 @@ use tokio::net::TcpStream;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::logging::Throttle;
+use crate::proxies::{Origin, preamble};
+
 /// A handshake that has not begun by then would hardly end within the 5 s that Loom's clients allow a dial.
 const MAX_WAIT: Duration = Duration::from_secs(4);
 /// So many addresses have their own queues. The first to ask keep them, since a flood's addresses could ask too.
@@ -29,6 +32,8 @@ const CHECKER_LAPSES: Duration = Duration::from_secs(300);
 pub(super) struct Handshakes {
     /// One for each thread. A turn never waits for its client, so a slow one keeps nobody out.
     turns: Arc<Semaphore>,
+    /// As many, since all their clients come that way.
+    proxies_turns: Arc<Semaphore>,
     /// Each with the time of its last health check.
     checkers: Mutex<HashMap<IpAddr, (Arc<Semaphore>, Instant)>>,
 }
@@ -37,10 +42,14 @@ impl Handshakes {
     /// For the runtime on which it is called.
     pub(super) fn new() -> Self {
         let threads = tokio::runtime::Handle::current().metrics().num_workers();
-        Self { turns: Arc::new(Semaphore::new(threads)), checkers: Mutex::default() }
+        let turns = || Arc::new(Semaphore::new(threads));
+        Self { turns: turns(), proxies_turns: turns(), checkers: Mutex::default() }
     }
 
-    pub(super) fn note_health_check(&self, from: IpAddr) {
+    pub(super) fn note_health_check(&self, Origin { address: from, is_shared }: Origin) {
+        if is_shared {
+            return;
+        }
         let (mut checkers, now) = (self.checkers.lock(), Instant::now());
         if let Some((_, asked_at)) = checkers.get_mut(&from) {
             *asked_at = now;
@@ -56,12 +65,18 @@ impl Handshakes {
     pub(super) async fn run<F: Future>(
         &self,
         socket: TcpStream,
-        from: IpAddr,
+        Origin { address: from, is_shared }: Origin,
         handshake: impl FnOnce(TcpStream) -> F,
     ) -> Option<F::Output> {
         // `readable` may return although nothing has come.
-        socket.peek(&mut [0]).await.ok()?;
-        let turns = self.checkers.lock().get(&from).map_or(&self.turns, |(own, _)| own).clone();
+        let mut first = [0; preamble::SIGNATURE_BYTES];
+        let length = socket.peek(&mut first).await.ok()?;
+        if preamble::begins(&first[..length]) {
+            log_unexpected_preamble(from);
+            return None;
+        }
+        let common = if is_shared { &self.proxies_turns } else { &self.turns };
+        let turns = self.checkers.lock().get(&from).filter(|_| !is_shared).map_or(common, |(own, _)| own).clone();
         let mut turn = Some(timeout(MAX_WAIT, turns.acquire()).await.ok()?);
         // The handshakes that are under way go first.
         tokio::task::yield_now().await;
@@ -75,6 +90,13 @@ impl Handshakes {
             handshake.as_mut().poll(cx)
         };
         Some(poll_fn(step).await)
+    }
+}
+
+fn log_unexpected_preamble(from: IpAddr) {
+    static LINES: Throttle = Throttle::new();
+    if let Some(skipped) = LINES.pass() {
+        tracing::warn!(%from, skipped, "refused a PROXY preamble. If this is your proxy, set --proxies and --proxy-protocol");
     }
 }
 
@@ -118,8 +140,8 @@ mod tests {
         }
     }
 
-    fn address(number: u8) -> IpAddr {
-        [127, 0, 0, number].into()
+    fn address(number: u8) -> Origin {
+        Origin { address: [127, 0, 0, number].into(), is_shared: false }
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! The client port: HTTP, and the upgrade to a WebSocket. It runs on the acceptor, off the lanes' threads, so a storm of
 //! handshakes delays no event.
 
+mod arrivals;
 mod call;
 mod dashboard;
 mod event_metrics;
@@ -14,8 +15,8 @@ mod upgrade;
 
 use std::convert::Infallible;
 use std::net::IpAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Once};
 use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
@@ -30,16 +31,17 @@ use loom_keys::Grant;
 use loom_protocol::{CallError, ErrorCode, Role};
 use parking_lot::Mutex;
 use serde_json::json;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 
+pub(crate) use self::arrivals::serve;
 use self::call::Names;
 use self::handshakes::Handshakes;
 use self::upgrade::Upgrade;
-use crate::limits::{BodyMemory, ByteMeter, Permit, cost};
-use crate::logging::Throttle;
+use crate::limits::{Account, BodyMemory, ByteMeter, Permit, cost};
 use crate::node::{Node, check_agreed};
 use crate::os::clock;
+use crate::proxies::Origin;
 use crate::transport::hang_up::HangUp;
 use crate::transport::stream;
 
@@ -65,11 +67,11 @@ struct Visit {
     node: Arc<Node>,
     names: Arc<Names>,
     handshakes: Arc<Handshakes>,
-    from: IpAddr,
+    origin: Origin,
     hang_up: HangUp,
+    /// Absent on an insecure node. A shared connection has that of its latest request's client.
+    by_address: Mutex<Option<Permit>>,
     /// Absent on an insecure node.
-    by_address: Option<Permit>,
-    /// Likewise.
     meter: Option<Arc<ByteMeter>>,
     has_had_request: AtomicBool,
     /// Set once a request was granted an upgrade.
@@ -96,44 +98,6 @@ impl<T> AsRef<[u8]> for Unsent<T> {
     }
 }
 
-/// Serves the client port.
-pub(crate) async fn serve(node: Arc<Node>, listener: TcpListener) {
-    static REFUSALS: Throttle = Throttle::new();
-    let names = Arc::new(Names::default());
-    let handshakes = Arc::new(Handshakes::new());
-    loop {
-        let (socket, from) = stream::next_connection(&listener).await;
-        while node.connection_limits.is_making_way() {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-        if let Some((permit, by_address)) = permits(&node, from) {
-            let (has_had_request, upgrade, idle_memory) = Default::default();
-            let meter = by_address.as_ref().map(|by_address| Arc::new(node.connection_limits.meter(by_address)));
-            let visit = Visit {
-                node: node.clone(),
-                names: names.clone(),
-                handshakes: handshakes.clone(),
-                from,
-                hang_up: HangUp::of(&socket),
-                by_address,
-                meter,
-                has_had_request,
-                upgrade,
-                idle_memory,
-            };
-            tokio::spawn(visit.serve_until_evicted(socket, permit));
-        } else if let Some(skipped) = REFUSALS.pass() {
-            tracing::warn!(%from, skipped, "refused a client: over the open-file limit, or --address-connections");
-        }
-    }
-}
-
-fn permits(node: &Node, from: IpAddr) -> Option<(Permit, Option<Permit>)> {
-    let by_address =
-        if node.config.keys.is_some() { Some(node.connection_limits.permit_for_address(from)?) } else { None };
-    Some((node.connection_limits.permit_for_connection()?, by_address))
-}
-
 impl Visit {
     async fn serve_until_evicted(self, socket: TcpStream, permit: Permit) {
         let meter = self.meter.clone();
@@ -150,15 +114,15 @@ impl Visit {
     }
 
     async fn serve(self, socket: TcpStream, permit: Permit) {
-        if let Some(by_address) = &self.by_address {
-            by_address.account().pay(cost::HANDSHAKE).await;
+        if let Some(address) = self.address_account() {
+            address.pay(cost::HANDSHAKE).await;
         }
         let tls = self.node.tls();
         let tls = tls.as_ref().map(|tls| &tls.for_clients);
         let accept = |socket| stream::accept(socket, tls, self.meter.clone());
         let accepted = async {
             if tls.is_some() {
-                self.handshakes.run(socket, self.from, accept).await
+                self.handshakes.run(socket, self.origin, accept).await
             } else {
                 Some(accept(socket).await)
             }
@@ -177,8 +141,35 @@ impl Visit {
             .serve_connection(TokioIo::new(stream), service);
         let _client_misbehaved = connection.with_upgrades().await;
         if let Some(upgrade) = self.upgrade.into_inner() {
-            upgrade.finish(&self.node, permit, self.by_address).await;
+            upgrade.finish(&self.node, permit, self.by_address.into_inner()).await;
         }
+    }
+
+    fn address_account(&self) -> Option<Arc<Account>> {
+        self.by_address.lock().as_ref().map(Permit::share_account)
+    }
+
+    /// Has a shared connection count against the client of its new request. False if that has no room for it.
+    fn pass_to(&self, client: IpAddr, head_bytes: usize) -> bool {
+        let Some(meter) = &self.meter else { return true };
+        let mut by_address = self.by_address.lock();
+        *by_address = None;
+        *by_address = self.node.connection_limits.permit_for_address(client);
+        by_address.as_ref().is_some_and(|by_address| meter.pass_to(by_address, head_bytes).is_ok())
+    }
+
+    /// A proxy would blame the node for a closed connection, so the client gets an answer. It waits for that as for any other,
+    /// or else it could have the proxy dial again and again. Meanwhile the connection is one of those that make way.
+    async fn turn_away(&self, client: IpAddr) -> Response {
+        arrivals::log_refusal(client);
+        if let Some(meter) = &self.meter {
+            meter.note_stranger();
+        }
+        self.node.connection_limits.account_of_address(client).pay(cost::HANDSHAKE).await;
+        let why = "this address has too many connections at this node, or they take too much memory";
+        let mut response = refusal(&CallError::new(ErrorCode::Overloaded, why));
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        response
     }
 
     /// Answers a request, and charges it to its sender, or else to its address.
@@ -186,13 +177,24 @@ impl Visit {
         let is_first = !self.has_had_request.swap(true, Relaxed);
         let headers = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
         let head_bytes = headers.sum::<usize>() + request.uri().path_and_query().map_or(0, |it| it.as_str().len());
+        let (from, is_shared) =
+            (self.node.config.proxies.client(self.origin, request.headers()), self.origin.is_shared);
+        if is_shared && !self.pass_to(from, head_bytes) {
+            return self.turn_away(from).await;
+        }
         let sender = authenticate_patiently(&self.node, &request).await.and_then(|grant| {
             Ok(Sender { permit: self.node.connection_limits.permit_for_caller(&grant.caller)?, grant })
         });
         if let Ok(sender) = &sender {
             sender.permit.account().charge(clock::moment(), if is_first { cost::HANDSHAKE } else { cost::TOKEN });
-            if is_first && let Some(by_address) = &self.by_address {
-                by_address.account().refund(cost::HANDSHAKE);
+            if is_first
+                && !is_shared
+                && let Some(address) = self.address_account()
+            {
+                address.refund(cost::HANDSHAKE);
+            }
+            if sender.grant.caller.role == Role::Player && self.node.config.proxies.includes(from) {
+                warn_of_unnamed_player(from);
             }
         }
 
@@ -204,14 +206,19 @@ impl Visit {
             }
             request.extensions_mut().insert(meter.clone());
         }
-        let (mut head, body) = self.respond(request, sender.as_ref().map_err(Clone::clone)).await.into_parts();
+        let (mut head, body) = self.respond(request, from, sender.as_ref().map_err(Clone::clone)).await.into_parts();
         drop(serving);
-        if sender.as_ref().is_ok_and(|sender| !self.may_stay_idle(sender)) {
+        let may_stay = match &sender {
+            Ok(sender) => self.may_stay_idle(sender),
+            // Its next client is not to answer for buffers that a stranger has grown.
+            Err(_) => !(is_shared && self.meter.as_ref().is_some_and(|meter| meter.has_grown())),
+        };
+        if !may_stay {
             head.headers.entry(header::CONNECTION).or_insert(HeaderValue::from_static("close"));
         }
         let Ok(mut body) = body.collect().await.map(|whole| whole.to_bytes());
         let bytes = (head_bytes + body.len()) as u64;
-        match (sender, &self.by_address) {
+        match (sender, self.address_account()) {
             (Ok(sender), _) => {
                 sender.permit.account().charge(clock::moment(), bytes);
                 match &mut *self.upgrade.lock() {
@@ -219,9 +226,13 @@ impl Visit {
                     None => body = Bytes::from_owner(Unsent { body, _kept: sender.permit }),
                 }
             }
+            // The proxy has dialled for this request, or loses the connection to it.
+            (Err(_), Some(address)) if is_shared && (is_first || self.upgrade.lock().is_some()) => {
+                address.pay(cost::HANDSHAKE + bytes).await;
+            }
             // It has waited for its turn already, before the handshake.
-            (Err(_), Some(by_address)) if is_first => by_address.account().charge(clock::moment(), bytes),
-            (Err(_), Some(by_address)) => by_address.account().pay(cost::TOKEN + bytes).await,
+            (Err(_), Some(address)) if is_first => address.charge(clock::moment(), bytes),
+            (Err(_), Some(address)) => address.pay(cost::TOKEN + bytes).await,
             (Err(_), None) => {}
         }
         Response::from_parts(head, Full::new(body))
@@ -235,10 +246,10 @@ impl Visit {
         idle_memory.is_some()
     }
 
-    async fn respond(&self, request: Request, sender: Result<&Sender, CallError>) -> Response {
+    async fn respond(&self, request: Request, from: IpAddr, sender: Result<&Sender, CallError>) -> Response {
         let config = &self.node.config;
         if config.keys.is_none()
-            && let Err(error) = sites::check(request.headers(), self.from, &config.allowed_sites)
+            && let Err(error) = sites::check(request.headers(), from, &config.allowed_sites)
         {
             return refusal(&error);
         }
@@ -266,7 +277,7 @@ impl Visit {
     async fn route(&self, request: Request, sender: Result<&Sender, CallError>) -> Result<Response, CallError> {
         let (node, uri) = (&self.node, request.uri().clone());
         let check = |verdict| {
-            self.handshakes.note_health_check(self.from);
+            self.handshakes.note_health_check(self.origin);
             Ok(probes::answer(verdict))
         };
         match (request.method().clone(), uri.path()) {
@@ -302,13 +313,25 @@ impl Visit {
             (Method::GET | Method::POST, path) if let Some(endpoint) = path.strip_prefix("/v1/") => {
                 let operator = require_operator(sender?)?;
                 // `loom status` must work in a flood too.
-                self.handshakes.note_health_check(self.from);
+                self.handshakes.note_health_check(self.origin);
                 operator::answer(node, operator, endpoint, request).await
             }
             (Method::GET | Method::HEAD, path) => Ok(dashboard::file(path, &request)),
             _ => Ok(wrong_method()),
         }
     }
+}
+
+/// It is what shows that a proxy does not do as the settings say.
+fn warn_of_unnamed_player(proxy: IpAddr) {
+    static WARNING: Once = Once::new();
+    WARNING.call_once(|| {
+        tracing::warn!(
+            %proxy,
+            "a player came from one of --proxies without an address of its own. If that is a proxy, its players share one \
+             address's limits and can forge addresses, until it sends what --proxy-protocol or --proxy-header says"
+        );
+    });
 }
 
 /// The first token of a key that its issuer has just added waits here, while the issuer's keys are fetched.

@@ -3,6 +3,8 @@
 //! Much can be sent that never becomes part of a request: TLS records without data, empty lines, a head that does not end.
 //! Until a request has shown a token, its bytes count against the rate and the memory of its address. From then on, those
 //! that carry none of its data count against its sender.
+//!
+//! On a connection that a proxy shares among its clients, nobody knows whose a head is until it is whole. It is counted then.
 
 use std::io;
 use std::sync::Arc;
@@ -33,14 +35,14 @@ const MEMORY_PER_BYTE: usize = 3;
 
 /// One connection's.
 pub(crate) struct ByteMeter {
-    address: Arc<Account>,
-    stranger: Stranger,
+    is_shared: bool,
     eviction: Arc<Notify>,
     reading: Mutex<Reading>,
 }
 
-#[derive(Default)]
 struct Reading {
+    address: Arc<Account>,
+    stranger: Stranger,
     /// What has been read for the present request.
     raw_bytes: usize,
     /// While a request with a token is served: how much of its head and its body has come.
@@ -66,10 +68,21 @@ pub(crate) struct Serving<'a> {
 }
 
 impl ByteMeter {
-    pub(super) fn new(address: Arc<Account>, strangers: &Arc<Strangers>) -> Self {
+    pub(super) fn new(address: Arc<Account>, is_shared: bool, strangers: &Arc<Strangers>) -> Self {
         let eviction = Arc::new(Notify::new());
-        let notice = eviction.clone();
-        Self { address, stranger: strangers.add(move || notice.notify_one()), eviction, reading: Mutex::default() }
+        let reading = Reading {
+            address,
+            stranger: strangers.add(notice(&eviction)),
+            raw_bytes: 0,
+            data_bytes: None,
+            chunks: 0,
+            spare_bytes: 0,
+            is_stranger: false,
+            memory_bytes: 0,
+            kept_bytes: 0,
+            largest_bytes: 0,
+        };
+        Self { is_shared, eviction, reading: Mutex::new(reading) }
     }
 
     /// Waits until the connection must be closed, to make room for others that have shown no token either.
@@ -85,31 +98,29 @@ impl ByteMeter {
             let is_padded = reading.raw_bytes > 2 * data_bytes + reading.chunks * CHUNK_BYTES + MAX_SPARE_BYTES;
             return if is_padded { Err(io::ErrorKind::QuotaExceeded.into()) } else { Ok(Duration::ZERO) };
         }
-        if reading.raw_bytes <= FREE_BYTES {
-            return Ok(Duration::ZERO);
-        }
-        let now = clock::moment();
-        self.address.charge(now, bytes.min(reading.raw_bytes - FREE_BYTES) as u64 * cost::TLS_BYTE);
-        let memory_bytes = reading.raw_bytes * MEMORY_PER_BYTE;
-        self.grow_to(&mut reading, memory_bytes)?;
-        Ok(if reading.raw_bytes > UNPAUSED_BYTES { self.address.debt(now).max(MIN_PAUSE) } else { Duration::ZERO })
+        if self.is_shared { Ok(Duration::ZERO) } else { reading.charge_address(bytes) }
+    }
+
+    /// A head has come on a shared connection, from the client that has this permit. Nothing that earlier clients have sent
+    /// counts against it. Returns an error if the connection must be closed.
+    pub(crate) fn pass_to(&self, by_address: &Permit, head_bytes: usize) -> io::Result<()> {
+        let reading = &mut *self.reading.lock();
+        reading.address.change_memory(reading.memory_bytes, 0);
+        reading.address = by_address.account.clone();
+        (reading.memory_bytes, reading.kept_bytes, reading.spare_bytes) = (0, 0, 0);
+        reading.raw_bytes = head_bytes;
+        reading.charge_address(head_bytes).map(drop)
+    }
+
+    /// Whether its buffers count against its address.
+    pub(crate) fn has_grown(&self) -> bool {
+        self.reading.lock().memory_bytes > 0
     }
 
     /// The socket takes no more for now. Returns an error if the connection must be closed.
     pub(crate) fn note_unsent(&self) -> io::Result<()> {
         let mut reading = self.reading.lock();
-        if reading.is_stranger { self.grow_to(&mut reading, UNSENT_BYTES) } else { Ok(()) }
-    }
-
-    fn grow_to(&self, reading: &mut Reading, memory_bytes: usize) -> io::Result<()> {
-        if memory_bytes > reading.memory_bytes {
-            self.stranger.grow(memory_bytes - reading.memory_bytes);
-            self.address.change_memory(std::mem::replace(&mut reading.memory_bytes, memory_bytes), memory_bytes);
-            if self.address.is_too_much_memory(memory_bytes) {
-                return Err(io::ErrorKind::QuotaExceeded.into());
-            }
-        }
-        Ok(())
+        if reading.is_stranger { reading.grow_to(UNSENT_BYTES) } else { Ok(()) }
     }
 
     /// A request's head has come, without a token that is good for it.
@@ -118,14 +129,18 @@ impl ByteMeter {
         reading.raw_bytes = 0;
         reading.is_stranger = true;
         reading.kept_bytes = reading.memory_bytes;
+        // An earlier client's token does not stand for this one.
+        if self.is_shared {
+            reading.stranger.renew(notice(&self.eviction));
+        }
     }
 
     /// A request's head has come, with a token. Its address gets back what it has paid for the request.
     pub(crate) fn begin_serving<'a>(&'a self, sender: &'a Permit, head_bytes: usize) -> Serving<'a> {
-        self.stranger.remove();
         let mut reading = self.reading.lock();
-        self.address.refund(reading.raw_bytes.saturating_sub(FREE_BYTES) as u64 * cost::TLS_BYTE);
-        self.address.change_memory(reading.memory_bytes, reading.kept_bytes);
+        reading.stranger.remove();
+        reading.address.refund(reading.raw_bytes.saturating_sub(FREE_BYTES) as u64 * cost::TLS_BYTE);
+        reading.address.change_memory(reading.memory_bytes, reading.kept_bytes);
         reading.memory_bytes = reading.kept_bytes;
         reading.data_bytes = Some(head_bytes);
         reading.chunks = 0;
@@ -148,6 +163,35 @@ impl ByteMeter {
     }
 }
 
+fn notice(eviction: &Arc<Notify>) -> impl FnOnce() + Send + use<> {
+    let eviction = eviction.clone();
+    move || eviction.notify_one()
+}
+
+impl Reading {
+    /// For the last `bytes` of `raw_bytes`. Returns how long the next read must wait.
+    fn charge_address(&mut self, bytes: usize) -> io::Result<Duration> {
+        if self.raw_bytes <= FREE_BYTES {
+            return Ok(Duration::ZERO);
+        }
+        let now = clock::moment();
+        self.address.charge(now, bytes.min(self.raw_bytes - FREE_BYTES) as u64 * cost::TLS_BYTE);
+        self.grow_to(self.raw_bytes * MEMORY_PER_BYTE)?;
+        Ok(if self.raw_bytes > UNPAUSED_BYTES { self.address.debt(now).max(MIN_PAUSE) } else { Duration::ZERO })
+    }
+
+    fn grow_to(&mut self, memory_bytes: usize) -> io::Result<()> {
+        if memory_bytes > self.memory_bytes {
+            self.stranger.grow(memory_bytes - self.memory_bytes);
+            self.address.change_memory(std::mem::replace(&mut self.memory_bytes, memory_bytes), memory_bytes);
+            if self.address.is_too_much_memory(memory_bytes) {
+                return Err(io::ErrorKind::QuotaExceeded.into());
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Drop for Serving<'_> {
     fn drop(&mut self) {
         let mut reading = self.meter.reading.lock();
@@ -162,8 +206,70 @@ impl Drop for Serving<'_> {
     }
 }
 
-impl Drop for ByteMeter {
+impl Drop for Reading {
     fn drop(&mut self) {
-        self.address.change_memory(self.reading.get_mut().memory_bytes, 0);
+        self.address.change_memory(self.memory_bytes, 0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::task::{Context, Waker};
+
+    use super::*;
+    use crate::limits::{ConnectionLimits, Limits, Quota, STRANGER_BYTES};
+
+    fn limits(strangers_bytes: usize) -> ConnectionLimits {
+        let quota = Quota { rate: 1.try_into().ok(), memory_bytes: 100 << 10, ..Quota::UNLIMITED };
+        ConnectionLimits::new(Limits {
+            client_connections: 9,
+            peer_handshakes: 0,
+            strangers_bytes,
+            address: quota,
+            player: quota,
+            server: Quota::UNLIMITED,
+            player_calls: 0,
+            player_subscriptions: 0,
+        })
+    }
+
+    #[test]
+    fn what_a_stranger_sends_on_a_shared_connection_counts_against_no_other_client() {
+        let limits = limits(usize::MAX);
+        let meter = limits.shared_meter(&limits.permit_for_connection().unwrap());
+        let [stranger, player] = [1, 2].map(|host| limits.permit_for_address([192, 0, 2, host].into()).unwrap());
+        let is_in_debt = |permit: &Permit| !permit.account.debt(clock::moment()).is_zero();
+
+        assert_eq!(meter.count(30 << 10).unwrap(), Duration::ZERO);
+        meter.pass_to(&stranger, 30 << 10).unwrap();
+        meter.note_stranger();
+        assert!(is_in_debt(&stranger) && stranger.account.memory_bytes() == 90 << 10);
+
+        // The stranger's body, and then a player's head.
+        assert_eq!(meter.count(60 << 10).unwrap(), Duration::ZERO);
+        meter.pass_to(&player, 300).unwrap();
+        drop(meter.begin_serving(&player, 300));
+        assert!(!is_in_debt(&player) && player.account.memory_bytes() == 0);
+        assert!(meter.pass_to(&stranger, 60 << 10).is_err());
+        drop(meter);
+        assert_eq!(stranger.account.memory_bytes(), 0);
+    }
+
+    #[test]
+    fn a_shared_connection_makes_way_only_while_a_stranger_has_it() {
+        let limits = limits(STRANGER_BYTES);
+        let meter = limits.shared_meter(&limits.permit_for_connection().unwrap());
+        let client = limits.permit_for_address([192, 0, 2, 1].into()).unwrap();
+        let makes_way = || {
+            let _newer = limits.stranger(|| {});
+            pin!(meter.eviction()).poll(&mut Context::from_waker(Waker::noop())).is_ready()
+        };
+        meter.pass_to(&client, 300).unwrap();
+        drop(meter.begin_serving(&client, 300));
+        assert!(!makes_way());
+        meter.pass_to(&client, 300).unwrap();
+        meter.note_stranger();
+        assert!(makes_way());
     }
 }

@@ -16,8 +16,8 @@ use loom_protocol::{CallError, Caller, Overload, Role, Timeouts};
 use loom_units::Moment;
 use parking_lot::Mutex;
 
-use self::account::{Account, BURST};
-pub(crate) use self::account::{Quota, cost};
+use self::account::BURST;
+pub(crate) use self::account::{Account, Quota, cost};
 pub(crate) use self::byte_meter::ByteMeter;
 use self::seats::Seat;
 use self::strangers::Strangers;
@@ -46,6 +46,8 @@ pub(crate) struct ConnectionLimits {
     limits: Limits,
     accounts: Mutex<Accounts>,
     strangers: Arc<Strangers>,
+    /// Proxies' connections whose preambles have yet to come. They make way only for each other.
+    unnamed: Arc<Strangers>,
     errands: Arc<()>,
 }
 
@@ -82,7 +84,8 @@ pub(crate) struct Permit {
 impl ConnectionLimits {
     pub(crate) fn new(limits: Limits) -> Self {
         let strangers = Arc::new(Strangers::new(limits.strangers_bytes));
-        Self { limits, accounts: Mutex::default(), strangers, errands: Arc::default() }
+        let unnamed = Arc::new(Strangers::new(limits.strangers_bytes / 2));
+        Self { limits, accounts: Mutex::default(), strangers, unnamed, errands: Arc::default() }
     }
 
     pub(crate) fn errand(&self) -> Errand {
@@ -104,9 +107,24 @@ impl ConnectionLimits {
         self.permit(Holder::Address(host(address)), self.limits.address)
     }
 
+    /// For work that is done for an address although it has got no permit.
+    pub(crate) fn account_of_address(&self, address: IpAddr) -> Arc<Account> {
+        self.accounts.lock().open(clock::moment(), Holder::Address(host(address)), self.limits.address).clone()
+    }
+
     /// For an HTTP connection, which has this permit for its address.
     pub(crate) fn meter(&self, by_address: &Permit) -> ByteMeter {
-        ByteMeter::new(by_address.account.clone(), &self.strangers)
+        ByteMeter::new(by_address.account.clone(), false, &self.strangers)
+    }
+
+    /// For a connection that a proxy shares among its clients, and which has this permit as a connection.
+    pub(crate) fn shared_meter(&self, permit: &Permit) -> ByteMeter {
+        ByteMeter::new(permit.account.clone(), true, &self.strangers)
+    }
+
+    /// For a proxy's connection, until its preamble has come. `evict` is called if it must make way for newer ones.
+    pub(crate) fn awaiting_preamble(&self, evict: impl FnOnce() + Send + 'static) -> Stranger {
+        self.unnamed.add(evict)
     }
 
     /// For a WebSocket that has shown no token yet. `evict` is called if it must make way for newer ones.
@@ -132,12 +150,7 @@ impl ConnectionLimits {
     fn permit(&self, holder: Holder, quota: Quota) -> Option<Permit> {
         let now = clock::moment();
         let mut accounts = self.accounts.lock();
-        accounts.forget_some(now);
-        let Accounts { by_holder, to_review } = &mut *accounts;
-        let account = by_holder.entry(holder).or_insert_with_key(|holder| {
-            to_review.push_back((now + BURST, holder.clone()));
-            Arc::new(Account::new(quota))
-        });
+        let account = accounts.open(now, holder, quota);
         // Those that have made way still count until they have ended.
         let may_displace = account.connections() < quota.connections.saturating_mul(2) && account.debt(now).is_zero();
         if account.connections() >= quota.connections && !(may_displace && account.seats.make_way(now)) {
@@ -161,6 +174,14 @@ pub(crate) fn host(address: IpAddr) -> IpAddr {
 }
 
 impl Accounts {
+    fn open(&mut self, now: Moment, holder: Holder, quota: Quota) -> &Arc<Account> {
+        self.forget_some(now);
+        self.by_holder.entry(holder).or_insert_with_key(|holder| {
+            self.to_review.push_back((now + BURST, holder.clone()));
+            Arc::new(Account::new(quota))
+        })
+    }
+
     /// Looks at a few accounts for each that may be opened, so they are forgotten as fast as they come, and in small steps.
     fn forget_some(&mut self, now: Moment) {
         for _ in 0..4 {
@@ -178,6 +199,10 @@ impl Permit {
     #[inline]
     pub(crate) fn account(&self) -> &Account {
         &self.account
+    }
+
+    pub(crate) fn share_account(&self) -> Arc<Account> {
+        self.account.clone()
     }
 
     /// Its connection is a player's WebSocket, and has just spoken.

@@ -65,6 +65,14 @@ impl Stranger {
         }
     }
 
+    /// Lists the connection again, unless it is listed.
+    pub(super) fn renew(&mut self, evict: impl FnOnce() + Send + 'static) {
+        let is_listed = self.strangers.list.lock().by_serial.contains_key(&self.serial);
+        if !is_listed {
+            *self = self.strangers.add(evict);
+        }
+    }
+
     /// The connection has shown a token, or has ended.
     pub(super) fn remove(&self) {
         let mut list = self.strangers.list.lock();

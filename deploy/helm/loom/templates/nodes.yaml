@@ -2,6 +2,10 @@
 {{- if lt (int .Values.replicas) (int $needed) }}
 {{- fail (printf "a cluster that tolerates %d losses needs %d replicas" (int .Values.founding.tolerate) $needed) }}
 {{- end }}
+{{- $proxies := .Values.proxies | default dict }}
+{{- if ne (empty $proxies.addresses) (empty (or $proxies.protocol $proxies.header)) }}
+{{- fail "proxies needs both its addresses, and either protocol or header" }}
+{{- end }}
 {{- $learnsZones := or .Values.spread.podsHaveZoneLabel (semverCompare ">=1.35.0-0" .Capabilities.KubeVersion.Version) }}
 {{- if and .Values.spread.zones (gt (int .Values.replicas) (int $needed)) (not $learnsZones) }}
 {{- fail (printf "before Kubernetes 1.35 the nodes learn no zone, so with over %d of them a zone's loss could lose data. Have something copy each machine's label topology.kubernetes.io/zone to its pods, and set spread.podsHaveZoneLabel. If no zone's loss needs to be survived, turn spread.zones off" (int $needed)) }}
@@ -73,6 +77,15 @@ spec:
             - { name: LOOM_CORES, value: {{ quote .Values.cores }} }
             - { name: LOOM_DRAIN_ON_STOP, value: {{ quote .Values.drainSeconds }} }
             - { name: LOOM_LOG_JSON, value: "true" }
+            {{- with $proxies.addresses }}
+            - { name: LOOM_PROXIES, value: {{ join "," . | quote }} }
+            {{- end }}
+            {{- with $proxies.protocol }}
+            - { name: LOOM_PROXY_PROTOCOL, value: {{ quote . }} }
+            {{- end }}
+            {{- with $proxies.header }}
+            - { name: LOOM_PROXY_HEADER, value: {{ quote . }} }
+            {{- end }}
             {{- range $name, $value := .Values.settings }}
             - { name: {{ $name }}, value: {{ kindIs "string" $value | ternary $value (toJson $value) | quote }} }
             {{- end }}
