@@ -29,6 +29,9 @@ The worst case is the default, and the operator can give the missing fact: `--st
 
 The list has root shards and not cluster ids, since a fork has its original's past. It is for the whole cluster, so it can name a cluster that this subtree has never seen. The price is that a cluster which was founded earlier, or was rescued, never has a list.
 
+That list first told only whether contexts had gone from here to there. A second reading found that both clusters may have got them from a third: a sheep came here under one farm, changed owner at home, and came again under another. Its timer paid 2 coins for 1.
+So the two lists are now compared, and a cluster in common means "unknown". That alone would ask at the second subtree of one backup. The notes of sources can't excuse it, since a later restore at the same root replaces one. So a cluster's own list also names each backup that it has restored.
+
 The first plan was to mark such a subtree's work and ask nothing. But clients' payments across the border would then be doubled in silence, so it asks.
 A restore in place leaves out the file's spools of facts, since the cluster has delivered those. Where it is only *possibly* in place, that would lose facts, so they are loaded and become dead letters.
 

@@ -243,6 +243,8 @@ pub struct Source {
 }
 
 /// The ids of the root shards of all clusters in which any of some contexts may have lived. Nothing if those are not all known.
+///
+/// A cluster's own also names each backup that it has restored.
 pub type Lineage = Option<BTreeSet<String>>;
 
 /// Asks for a subtree's [`Source`] to be noted, in place of any earlier one.
@@ -503,6 +505,10 @@ pub struct Premises {
     pub owners: BTreeMap<Path, Owner>,
     /// Whether the cluster has come through the backup's moment, and so has its bans already, or has lifted them.
     pub has_had_bans: bool,
+    /// Whether the subtree is known to have been in this world, and does not just count as [in place](Progress::is_in_place).
+    /// The note of an earlier release does not say.
+    #[serde(default, deserialize_with = "default_if_cut_off")]
+    pub has_been_here: Option<bool>,
 }
 
 /// What a restore relies on in an owner of its root.

@@ -3,10 +3,14 @@
 use anyhow::Result;
 use loom_client::Operator;
 use loom_protocol::Stamp;
+use loom_protocol::backup::Lineage;
 use serde::Deserialize;
 
 use super::file::Header;
 use super::old_nodes;
+
+/// Begins an entry of a cluster's own lineage that names a backup which it has restored. No file has those entries.
+const BACKUP_MARK: char = '@';
 
 /// All of it is empty in a node that is in no cluster.
 #[derive(Default, Deserialize)]
@@ -49,12 +53,36 @@ impl Kinship {
         if header.cluster.is_some() { header.cluster == self.cluster } else { self.has_shard_of(header.stamp) }
     }
 
-    /// Whether contexts have gone from here to the backup's cluster, by whatever way, if the file tells.
-    pub(super) fn is_ancestor_of(&self, header: &Header) -> Option<bool> {
-        Some(header.lineage.as_ref()?.contains(self.root_shard.as_ref()?))
+    /// What a backup of this cluster, which has that lineage, says of its contexts.
+    pub(super) fn lineage_of_backup(&self, own: Lineage) -> Lineage {
+        let clusters = own?.into_iter().filter(|it| !it.starts_with(BACKUP_MARK));
+        Some(clusters.chain([self.root_shard.clone()?]).collect())
+    }
+
+    /// Whether the backup's cluster has had contexts that have been in this one, if the two lineages tell.
+    ///
+    /// They have if they went from here to there. They may have if both clusters got some from a third, under whatever owners,
+    /// unless this one has only had other subtrees of this very backup.
+    pub(super) fn has_had_contexts_of(&self, header: &Header, own: &Lineage) -> Option<bool> {
+        let theirs = header.lineage.as_ref()?;
+        if theirs.contains(self.root_shard.as_ref()?) {
+            return Some(true);
+        }
+        let (own, mark) = (own.as_ref()?, mark_of(header));
+        let has_had_others = own.iter().any(|it| it.starts_with(BACKUP_MARK) && *it != mark);
+        (!has_had_others || own.is_disjoint(theirs)).then_some(false)
     }
 
     fn has_shard_of(&self, stamp: Stamp) -> bool {
         self.shards.iter().any(|it| it.id == format!("{:016x}", stamp.shard))
     }
+}
+
+/// What a restore of the backup adds to its cluster's lineage.
+pub(super) fn heritage(header: &Header) -> Lineage {
+    Some(header.lineage.clone()?.into_iter().chain([mark_of(header)]).collect())
+}
+
+fn mark_of(header: &Header) -> String {
+    format!("{BACKUP_MARK}{}", header.stamp)
 }

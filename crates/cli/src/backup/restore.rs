@@ -21,7 +21,7 @@ use serde_json::{Value, json};
 
 use super::consent::{Consent, MustAsk};
 use super::file::Header;
-use super::kinship::Kinship;
+use super::kinship::{Kinship, heritage};
 use super::owners::Linker;
 use super::selection::{self, Selection};
 use super::series::parse_time;
@@ -38,7 +38,7 @@ const WAKES_PER_EVENT: usize = 128;
 const NAMES_AT_ONCE: usize = 256;
 const UNRECORDED: &str = "What clients' events have paid out of the subtree since the backup is doubled, and what they have paid in \
                           is lost. No disk records those events.";
-const UNKNOWN_ORIGIN: &str = "The file can't tell whether the subtree has been in this cluster before. If it has not, add \
+const UNKNOWN_ORIGIN: &str = "Neither the file nor this cluster can tell whether the subtree has been in this cluster before. If it has not, add \
                               --never-here. Otherwise this is a restore in place. ";
 /// By so much the command's idea of the cluster's time may be behind.
 const CLOCKS_DIFFER_MS: u64 = 2000;
@@ -71,7 +71,7 @@ pub(crate) struct RestoreArgs {
     /// Agree only that a restore in place doubles or loses what clients' events have paid across the subtree's border
     #[arg(long, env = "LOOM_RESTORE_IN_PLACE", value_parser = clap::builder::BoolishValueParser::new())]
     in_place: bool,
-    /// Say that the subtree has never been in this cluster, in its original or in a fork, where the file can't tell
+    /// Say that the subtree has never been in this cluster, in its original or in a fork, where Loom can't tell
     #[arg(long)]
     never_here: bool,
     /// The time in UTC since which nothing that the backup holds has run in any cluster. Work that was due later is no repeat
@@ -163,13 +163,13 @@ async fn load(
         stopped_at.is_none_or(|time| time <= client.time() + CLOCKS_DIFFER_MS),
         "by this cluster's clocks, --stopped-at is in the future; give the time in UTC, or set the clocks right"
     );
-    let is_ancestor = kinship.is_ancestor_of(header);
-    let has_been_here = !header.root.is_root() && (is_own || !earlier.is_empty() || is_ancestor == Some(true));
+    let by_lineage = kinship.has_had_contexts_of(header, &call(&session, &Path::root(), backup::LINEAGE, &()).await?);
+    let has_been_here = !header.root.is_root() && (is_own || !earlier.is_empty() || by_lineage == Some(true));
     ensure!(
         !(has_been_here && args.never_here),
         "--never-here is refused: this cluster has had the subtree, or some of the backup's cluster has come from this one"
     );
-    let is_in_place = has_been_here || (!header.root.is_root() && is_ancestor.is_none() && !args.never_here);
+    let is_in_place = has_been_here || (!header.root.is_root() && by_lineage.is_none() && !args.never_here);
     if resume && is_whole_world && founding::only_awaits_opening(operator, &session, &source).await? {
         return Ok(format!("\n{}", founding::open(operator).await?));
     }
@@ -178,7 +178,11 @@ async fn load(
     let resumes = stage > Stage::Checking;
     // The note of an earlier release does not say, and its claim has replaced the source that would.
     let may_be_in_place = resume && premises.is_none() && !header.root.is_root() && !args.never_here;
+    // For the same reason only the note knows whether the first run was sure.
+    let was_sure = premises.as_ref().is_some_and(|it| it.has_been_here.unwrap_or(was_in_place));
+    let has_been_here = has_been_here || was_sure;
     let (is_in_place, mut premises) = (was_in_place || is_in_place || may_be_in_place, premises.unwrap_or_default());
+    premises.has_been_here = Some(has_been_here);
     let is_no_older = |other: &Source| other.cluster == header.cluster && other.stamp >= header.stamp;
     premises.has_had_bans |= !is_copy || (!is_whole_world && earlier.iter().any(is_no_older));
     if !resumes {
@@ -238,7 +242,7 @@ async fn load(
             founding::close(operator, &loader.session, &loader.restore).await?;
         }
         if is_copy {
-            call::<IgnoredAny>(&loader.session, &Path::root(), backup::INHERIT, &header.lineage).await?;
+            call::<IgnoredAny>(&loader.session, &Path::root(), backup::INHERIT, &heritage(header)).await?;
         }
         bans::restore(operator, bans).await?;
         operator.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;

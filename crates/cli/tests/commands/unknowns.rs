@@ -1,9 +1,11 @@
 //! Where a backup or a restore's note does not say, the restore assumes the worst, or asks.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use loom_local::LocalCluster;
-use loom_protocol::backup::{IMPORT, NOTE, PROGRESS};
+use loom_protocol::backup::{IMPORT, NOTE, PROGRESS, SPOOL_KIND, WAKE};
 use serde_json::json;
 
 use crate::in_place::{letters, with_timer_of};
@@ -149,4 +151,65 @@ pub(crate) fn a_timer_that_was_due_after_the_old_cluster_had_stopped_is_no_repea
     new.loom.ends_with(1, &format!("{restore} 2999-01-01T00:00:00Z"), "in the future");
     new.loom.says(&format!("{restore} {stopped}"), "Restored");
     new.awaits_coins("inn", 1);
+}
+
+/// The file's cluster has never had anything of this one. But both have had the sheep, at different addresses.
+pub(crate) fn a_context_that_has_been_here_under_another_owner_is_in_place() {
+    let in_time = (0..4).find_map(|doublings| {
+        let (origin, ms, start) = (Game::with_farms("first", &["a", "b"]), 3000 << doublings, Instant::now());
+        origin.call("/farm:a lamb");
+        origin.call(&format!(r#"/farm:a/sheep:dolly tithe {{"to":"/farm:inn","ms":{ms}}}"#));
+        let before = origin.back_up("/farm:a");
+        origin.call(r#"/ drive {"from":"/farm:a","to":"/farm:b"}"#);
+        let after = origin.back_up("/");
+        (start.elapsed().as_millis() < ms).then_some((origin, before, after))
+    });
+    let (_origin, before, after) = in_time.expect("no backup was taken in time");
+    // With the later file's `a` in between, no note of a source tells of the earlier file any more.
+    for farms in [&["b"][..], &["a", "b"]] {
+        let game = Game::with_farms("first", &["inn"]);
+        game.loom.says(&format!("restore {before}"), "Restored");
+        game.awaits_coins("inn", 1);
+        game.call(r#"/ raze {"farm":"a"}"#);
+        farms.iter().for_each(|it| game.loom.says(&format!("restore {after} --context /farm:{it} --yes"), "Restored"));
+        assert_held(&game, 1);
+    }
+}
+
+pub(crate) fn subtrees_of_one_backup_are_all_new_to_a_cluster() {
+    let (old, new) = (Game::with_farms("first", &["a", "b"]), Game::with_farms("first", &[]));
+    let file = old.back_up("/");
+    for farm in ["a", "b"] {
+        let (code, said) = new.loom.run_with(&format!("restore {file} --context /farm:{farm}"), &[]);
+        assert!(code == 0 && !said.contains("is held"), "{said}");
+    }
+}
+
+/// The claim of a second restore replaces the source by which the command knew that the subtree had been here.
+pub(crate) fn a_second_restore_leaves_out_the_spools_of_facts_also_if_it_is_resumed() {
+    let mut old = Game::of(LocalCluster::start(Game::options("manor", 2)).unwrap());
+    let root = usize::from(old.loom.json("where /")["node"] == "n1");
+    old.settle("a");
+    old.loom.says(&format!("move /farm:a n{}", 1 - root), "");
+    old.call("/farm:a earn");
+    old.cluster.kill(root);
+    old.call(r#"/farm:a harvest {"ms":0}"#);
+    let file = old.file("farm");
+    old.loom.says(&format!("backup {file} --context /farm:a --without-latest-bans"), "contexts");
+
+    let (game, restore) = (Game::with_farms("manor", &[]), format!("restore {file} --yes"));
+    game.loom.says(&format!("{restore} --never-here"), "Restored");
+    game.awaits(1, |game| letters(game).len().into());
+    let discard = format!("dead-letters discard --yes {}", letters(&game)[0]["id"].as_str().unwrap());
+    game.loom.says(&discard, "Discarded: 1.");
+    game.call(r#"/ raze {"farm":"a"}"#);
+    let paused = Paused::start(&game.loom, &restore, |sent| sent.contains(IMPORT));
+    let sent_spool = Arc::new(AtomicBool::new(false));
+    let noted = sent_spool.clone();
+    let resumed = Paused::start(&game.loom, &format!("{restore} --resume"), move |sent| {
+        noted.fetch_or(sent.contains(SPOOL_KIND), Ordering::Relaxed);
+        sent.contains(WAKE)
+    });
+    assert!(resumed.finish().0 == 0 && paused.finish().0 != 0);
+    assert!(!sent_spool.load(Ordering::Relaxed), "the resumed restore has loaded the spool");
 }
