@@ -272,6 +272,10 @@ impl<'a> Comparison<'a> {
     pub(super) fn reads(&mut self, new: &'a Type, old: &'a Type, place: &str) -> Result<(), Mismatch> {
         let changed = || Mismatch { place: place.to_owned(), how: format!("was {old}, and is {new}") };
         let fits = match (new, old) {
+            // What was recorded as any value may have been JSON. What was recorded as a float was not.
+            (Type::Special(Special::Json, _), _) if !self.is_exact => {
+                parts_within(old, self.old_types).into_iter().all(|part| *part.form() == Type::Any || part.is_json())
+            }
             (Type::Special(..), _) | (_, Type::Special(..)) if !self.is_exact => {
                 return self.reads(new.form(), old.form(), place);
             }
