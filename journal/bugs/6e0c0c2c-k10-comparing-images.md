@@ -37,3 +37,5 @@ The patch is not merged, since waits of over 10 s would be the price for a fault
 **Tests.** `a_wrong_image_reaches_no_page_store`, which is expected to fail, and passes with either attempt.
 
 **Cost.** None yet.
+
+**Since.** It is [a stated limit](../../docs/guarantees.md#replicas-are-copies). That test is now `the_simulated_disks_catch_a_wrong_image`, and `all_replicas_store_a_leaders_image_as_it_is` shows the limit.

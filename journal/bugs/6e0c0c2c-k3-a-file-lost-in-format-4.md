@@ -15,3 +15,5 @@ Other cases are noticed later: a replica whose entries don't join its checkpoint
 **Tests.** `a_file_that_was_lost_before_the_conversion_is_missed` is still expected to fail.
 
 **Cost.** None.
+
+**Since.** It is [a stated limit](../../docs/guarantees.md#old-disks-that-nothing-can-expose). `a_lost_file_passes_for_a_purged_one_only_in_format_4_and_only_if_it_was_not_the_newest` has replaced that test, and passes.

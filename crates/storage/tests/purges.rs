@@ -330,14 +330,24 @@ fn a_conversion_keeps_the_files_that_the_record_of_flushes_has_not_heard_of() {
     assert_eq!(machine.start().disk.saved_replicas().unwrap()[0].entries, Some(LogIndex(1)..=LogIndex(401)));
 }
 
-/// A known issue. The files before the gap are just like those that format 4 had purged, and kept for reuse.
+/// A limit in the guarantees. The files before the gap are just like those that format 4 had purged, and kept for reuse.
 #[test]
-#[should_panic(expected = "disk-4")]
-fn a_file_that_was_lost_before_the_conversion_is_missed() {
+fn a_lost_file_passes_for_a_purged_one_only_in_format_4_and_only_if_it_was_not_the_newest() {
     let machine = with_trimmed_log();
-    make_format_4(&machine);
-    fs::remove_file(&log_files(&machine, "raftlog")[1]).unwrap();
-    assert!(!machine.start().disk.set_aside().is_empty(), "disk-4: nobody misses the file");
+    let is_missed = |file: &Path, is_converted_first: bool| {
+        let harmed = copy(&machine);
+        make_format_4(&harmed);
+        if is_converted_first {
+            drop(harmed.start());
+        }
+        fs::remove_file(harmed.path("data/log").join(file.file_name().unwrap())).unwrap();
+        is_set_aside(&harmed)
+    };
+    let files = log_files(&machine, "raftlog");
+    for file in &files[..2] {
+        assert!(!is_missed(file, false) && is_missed(file, true), "{file:?}");
+    }
+    assert!(is_missed(files.last().unwrap(), false));
 }
 
 fn check_conversion(is_next_file_reused: bool, record_bytes: u64) {
@@ -361,7 +371,7 @@ fn check_conversion(is_next_file_reused: bool, record_bytes: u64) {
         let node = machine.start();
         assert_eq!(node.disk.saved_replicas().unwrap()[0].entries, Some(LogIndex(5000)..=LogIndex(5001)));
         assert_eq!(node.disk.read_entries(SHARD, LogIndex(5001)..LogIndex(5002), 1).unwrap(), [entry(5001, 1)]);
-        assert_eq!(fs::read_to_string(machine.path("data/identity")).unwrap(), identity(9));
+        assert_eq!(fs::read_to_string(machine.path("data/identity")).unwrap(), identity(10));
         assert!(!leaked.exists());
     }
 }

@@ -93,10 +93,37 @@ def rescue_known_copy_takes_its_originals_place(control):
     return not is_ok(reply) or outcome(reply) == 1, f"the balance is `{outcome(reply)}` of 1"
 
 
+def balance_with_an_old_disk(size, reboots):
+    """One node's disk is copied before the only donation, and later takes its original's place, under the same host."""
+    with Game(size, size // 2) as game:
+        town = game.town("east", "a")
+        game.stop_all()
+        shutil.copytree(game.data(0), game.folder / "copy")
+        game.start_all()
+        game.do(town, "donate")
+        game.stop_all()
+        shutil.rmtree(game.data(0))
+        game.settings[0] = {"data": "copy"} | ({"witness": "elsewhere"} if reboots else {})
+        game.start_all()
+        require(poll(lambda: game.status(0), 20), "the node did not start")
+        reply = game.call(town, "balance", limit=30 if reboots else 5)
+    return outcome(reply) if is_ok(reply) else None
+
+
+@check
+def rescue_known_copy_under_its_originals_host(control):
+    """K7, a limit in docs/guarantees.md. A copy starts under its original's host, on another machine or after a reboot.
+    One of three nodes must then lose nothing, and a lone node serves the copy's state. In the control the lone node's
+    machine has not rebooted, and it must serve nothing."""
+    balances = [balance_with_an_old_disk(size, not control) for size in ([1] if control else [3, 1])]
+    return balances == ([None] if control else [1, 0]), f"the balances are {balances}, where 1 was confirmed"
+
+
 @check
 def rescue_known_wiped_nodes_are_founded_again(control):
     """K9. A lone node loses its disk, and its keys are installed anew without the id. A script runs `loom init`. No
-    game server may be told that the town does not exist. In the control the keys keep the id."""
+    game server may be told that the town does not exist. In the control the keys keep the id, and `loom init` must be
+    refused."""
     with Game() as game:
         town = game.town("east", "a")
         game.stop_all(signal.SIGKILL)
@@ -106,6 +133,8 @@ def rescue_known_wiped_nodes_are_founded_again(control):
             game.take_id()
         game.start_all()
         require(poll(lambda: game.status(0), 20), "the node did not start")
-        _, said = game.loom("init", "--tolerate", "0")
+        founded, said = game.loom("init", "--tolerate", "0")
         reply = game.call(town, "balance", limit=5)
-    return reply is None, f"`loom init` said: {said[:60]}; a game server got `{outcome(reply)}`"
+        # Only a second founding tests the gate, and a node that has died would answer nobody.
+        is_as_stated = not founded if control else founded and game.status(0).get("operators_only") is True
+    return is_as_stated and reply is None, f"`loom init` said: {said[:60]}; a game server got `{outcome(reply)}`"

@@ -82,9 +82,14 @@ fn restore_at(unix_ms: u64, import: &Import) -> Standalone {
 
 /// How many of a chain's hourly tasks are parked before one is tried, after the restore of a backup that is a day old.
 fn parked_of_a_chain(change: impl FnOnce(Import) -> Import) -> usize {
+    parked_of_a_chain_after(24, change)
+}
+
+/// The same for one that is so many hours old by the new cluster's clocks.
+fn parked_of_a_chain_after(hours: u64, change: impl FnOnce(Import) -> Import) -> usize {
     let mut old = shop_at(START_MS);
     call(&mut old, "/", "renew", &json!({"hour": 0}));
-    let mut shop = restore_at(START_MS + 24 * HOUR_MS, &change(back_up(&mut old)));
+    let mut shop = restore_at(START_MS + hours * HOUR_MS, &change(back_up(&mut old)));
     while shop.tries().is_empty() {
         assert!(shop.parked_tasks().len() < 100, "its tasks are parked for good");
         shop.advance(HOUR);
@@ -133,7 +138,13 @@ fn a_cursor_into_expired_records_of_an_unknown_history_passes_over_nothing() {
     }
 }
 
-/// The limit under "Restores" in the guarantees.
+/// A limit under "Backups and restores" in the guarantees. The old cluster may have run for a day.
+#[test]
+fn work_that_is_due_after_the_time_of_slow_clocks_counts_as_new() {
+    assert_eq!(parked_of_a_chain_after(3, |import| import), 3);
+}
+
+/// Another limit there.
 #[test]
 fn stamps_rise_across_restores_unless_the_new_clock_is_behind_the_replaced_one() {
     let sell = |shop: &mut Standalone| call(shop, "/", "sell", &json!({"count": 0})).0;

@@ -48,6 +48,11 @@ mod build {
             self.studios.at_once(|studio| studio.film(1));
         }
 
+        #[event]
+        fn order_later(&self, cx: &Cx<Self>) {
+            cx.timer("order").after(Duration::from_millis(1)).order();
+        }
+
         #[query]
         fn orders(&self) -> i64 {
             self.orders.get()
@@ -190,5 +195,31 @@ fn facts_that_a_restore_has_yet_to_wake_hold_up_no_event() -> Verdict {
     world.advance(ms(1000));
     let batch = run(world, FILMS, "loom.feed.read", &json!({"consumer": "ada"}));
     assert_eq!(batch["records"].as_array().unwrap().len() as u64 + batch["behind"].as_u64().unwrap(), made + 2);
+    Ok(())
+}
+
+/// As every call that has to wait, it gets an outcome before its id expires.
+#[test]
+fn a_call_that_has_waited_for_half_a_retry_window_is_rejected() -> Verdict {
+    let (mut town, made) = with_a_full_spool()?;
+    let mut late = call(&town, "late", (STUDIO, "film", json!({"bytes": 1})));
+    late.at -= Tuning::default().retry_window.as_millis() as u64 / 2 + 1000;
+    let outcome = send(&mut town, 0, &late)?;
+    assert!(matches!(&outcome, Outcome::Rejected(_, why) if why.code == "handler_failed"), "{outcome:?}");
+    assert_all_arrive(&mut town, made)
+}
+
+/// The waiting event is the root's, on a shard that has room.
+#[test]
+fn a_timer_whose_callee_has_no_room_waits_through_a_failover_and_runs_once() -> Verdict {
+    let (mut town, made) = with_a_full_spool()?;
+    get(&mut town, "/", "order_later")?;
+    town.run_for(ms(2000))?;
+    town.cluster.kill(0);
+    town.cluster.start(0);
+    town.run_for(ms(5000))?;
+    assert_eq!(get(&mut town, "/", "orders")?, 0);
+    assert_all_arrive(&mut town, made + 1)?;
+    assert_eq!(get(&mut town, "/", "orders")?, 1);
     Ok(())
 }
