@@ -1,5 +1,6 @@
 """A whole world's restore that is interrupted or spread, and work that a restore holds."""
 
+import functools
 import signal
 import threading
 import time
@@ -7,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from checks.admin_common import Upgradable
 from checks.backup_common import World, scratch
+from checks.clients_lab import Proxy
 from checks.record_namesakes import facts, open_world, run
 from checks.restore_common import Game
 from lab import check, is_ok, outcome, poll, require
@@ -23,6 +25,31 @@ def interrupt(world, file, is_time, *more):
         command.kill()
         said = command.communicate()[0]
     require(command.returncode == -signal.SIGKILL, f"the restore ended by itself: {said}")
+
+
+class Turnstile(Proxy):
+    """Calls `look` before it passes anything on to the node, so a command takes no step that a check has not seen."""
+
+    def __init__(self, target, look):
+        self.look, self.lock = look, threading.Lock()
+        super().__init__(target)
+
+    def may_pass(self):
+        with self.lock:
+            return self.look()
+
+
+def interrupt_exactly(world, file, is_time, *more):
+    """Kills a restore before its first request after `is_time()`. The nodes must give it no address of their own."""
+    is_due = threading.Event()
+
+    def look():
+        if not is_due.is_set() and is_time():
+            is_due.set()
+        return not is_due.is_set()
+
+    with Turnstile(world.address(0), look) as way:
+        interrupt(world, file, is_due.is_set, *more, "--address", way.address)
 
 
 def back_up_towns(file, count):
@@ -50,22 +77,32 @@ def border_resume_opens_an_empty_world(control):
     while it loads, and so is the second."""
     with scratch() as folder:
         towns = back_up_towns(file := folder / "world", 6)
-        with World(3, 1, founded=False) as new:
+        with World(3, 1, founded=False, flags=["--public-address", "none"]) as new:
+
+            def has_reached(wanted):
+                return new.status(0).get("founded") and stage(new) == wanted
+
             if control:
-                interrupt(new, file, lambda: stage(new) == "loading")
+                interrupt_exactly(new, file, lambda: has_reached("loading"))
                 interrupt(new, file, lambda: time.sleep(0.1) or True, "--resume")
             else:
-                interrupt(new, file, lambda: stage(new) == "none")
+                interrupt_exactly(new, file, lambda: has_reached("none"))
                 new.await_health()
                 paused = new.processes[max({1, 2} - {new.where("/")})]
-                with new.spawn("restore", file) as command:
-                    poll(lambda: stage(new) == "checking", 30, 0)
-                    paused.send_signal(signal.SIGSTOP)
-                    poll(lambda: new.do("/", "loom.restore.sources", token=new.operator), 30, 0)
-                    command.kill()
-                paused.send_signal(signal.SIGCONT)
+
+                def pause_when_checking():
+                    if stage(new) == "checking":
+                        paused.send_signal(signal.SIGSTOP)
+                    return True
+
+                with Turnstile(new.address(0), pause_when_checking) as way:
+                    has_claimed = functools.partial(new.do, "/", "loom.restore.sources", token=new.operator)
+                    interrupt(new, file, has_claimed, "--address", way.address)
+                    way.look = lambda: False
+                    with way.lock:
+                        paused.send_signal(signal.SIGCONT)
                 require(stage(new) == "checking", "the first command was killed too late")
-                interrupt(new, file, lambda: stage(new) != "checking", "--resume")
+                interrupt_exactly(new, file, lambda: stage(new) == "none", "--resume")
             is_restored, said = new.restore(file, "--resume")
             if "without --resume" in said:
                 is_restored, said = new.restore(file)
@@ -176,12 +213,14 @@ def border_held_facts_arrive_once(control):
         run(world, "/room:a/room:x", ["every", "t", 100, "tick", []])
         world.must("backup", world.folder / "world")
         time.sleep(4)
+        poll(lambda: control or facts(world, "ring").count("/room:a") >= 5, 10)
         run(world, "/", ["delete", "room", "a"])
         world.must("restore", world.folder / "world", "--context", "/room:a")
         time.sleep(4)
         held, before = len(world.listed("dead-letters")), facts(world, "ring").count("/room:a")
         world.must("dead-letters", "retry", "--from", "/", "--even-if-applied")
-        time.sleep(2)
+        poll(lambda: control or facts(world, "ring").count("/room:a") >= 10, 10)
+        time.sleep(2)  # For a second copy.
         left, after = len(world.listed("dead-letters")), facts(world, "ring").count("/room:a")
     is_right = (before, after, left) == ((0, 0, 0) if control else (5, 10, 0))
     return is_right, f"{held} were held and {left} are left; the feed had {before}, and has {after}"

@@ -109,6 +109,10 @@ class Proxy:
             with contextlib.suppress(OSError):
                 each.shutdown(socket.SHUT_RDWR)
 
+    def may_pass(self):
+        """Whether to pass on what a client has just sent."""
+        return True
+
     def _accept(self):
         with contextlib.suppress(OSError):
             while True:
@@ -131,7 +135,8 @@ class Proxy:
         with contextlib.suppress(OSError):
             while data := source.recv(4096 if self.bytes_per_s else 1 << 18):
                 time.sleep(self.delay + (len(data) / self.bytes_per_s if self.bytes_per_s else 0))
-                if not (is_reply and self.swallows_replies):
+                is_passed = not self.swallows_replies if is_reply else self.may_pass()
+                if is_passed:
                     sink.sendall(data)
         for each in (source, sink):
             with contextlib.suppress(OSError):

@@ -56,7 +56,8 @@ def ops_restore_makes_a_second_owner(control):
         pet = f"{a if control else b}/pet:rex"
         restored, said = world.loom("restore", file, "--context", f"{a}/pet:rex/bag:red")
         world.do(b, "pay", {"pet": f"{a}/pet:rex", "coins": 7})
-        time.sleep(2)
+        poll(lambda: world.do(pet, "balance"), 10)
+        time.sleep(2)  # For a second copy.
         coins, found = world.do(pet, "balance"), world.do("/", "loom.find", {"kind": "pet", "name": "rex"})["paths"]
     is_told = not control and (not restored or pet in said)
     return (coins, found) == (

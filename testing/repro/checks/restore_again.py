@@ -89,7 +89,8 @@ def end_a_restored_visit(end):
         delete_and_restore(game, "east", file)
         require(game.do(town, "present") == 1, "the restored visit has lapsed too soon")
         end(game, town, visit, token)
-        time.sleep(2)
+        poll(lambda: game.do("/", "players_online") <= 0, 10)
+        time.sleep(2)  # For a second leave.
         online = game.do("/", "players_online")
     return online == 0, f"after one join, the root counts {online} players online"
 
