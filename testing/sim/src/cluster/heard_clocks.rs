@@ -18,6 +18,7 @@ const FAR_AHEAD_MS: i64 = 10_000;
 pub(crate) struct HeardClocks {
     /// For each machine, when it last heard each other one since its start, and whether that one's clock was far ahead.
     heard: BTreeMap<usize, BTreeMap<usize, (Moment, bool)>>,
+    has_heard_fast_clock: bool,
     misled: Vec<RangeInclusive<Moment>>,
 }
 
@@ -26,6 +27,11 @@ impl HeardClocks {
     pub(super) fn note(&mut self, now: Moment, from: (usize, i64), to: (usize, i64)) {
         let heard = self.heard.entry(to.0).or_default();
         heard.extend([from, to].map(|(machine, skew_ms)| (machine, (now, skew_ms > FAR_AHEAD_MS))));
+        // The right clocks that were heard before any went wrong count too, so only the rest of the work can be spared.
+        self.has_heard_fast_clock |= from.1.max(to.1) > FAR_AHEAD_MS;
+        if !self.has_heard_fast_clock {
+            return;
+        }
         let recent = heard.values().filter(|(at, _)| now - *at <= HEARD_WITHIN);
         let fast = recent.clone().filter(|(_, is_fast)| *is_fast).count();
         // One wrong clock excuses nothing.

@@ -214,10 +214,8 @@ impl Cluster {
                 self.tell_lanes(node, || Input::Link(LinkNews::Up(peer)));
             }
         }
-        if !self.wrong_clocks.is_empty() {
-            let [sender, receiver] = [from, to].map(|machine| (machine, self.machines[machine].skew_ms));
-            self.heard_clocks.note(self.time(), sender, receiver);
-        }
+        let [sender, receiver] = [from, to].map(|machine| (machine, self.machines[machine].skew_ms));
+        self.heard_clocks.note(self.time(), sender, receiver);
         let lane = lane.index(self.machines[to].settings.identity.lanes);
         self.post(to, lane, Input::Packet(self.machines[from].id, bytes));
     }
