@@ -42,6 +42,16 @@ pub enum Unfitness {
     DiskFull,
 }
 
+/// Why a link is to be tried.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Urgency {
+    /// No shard is the worse for it if the answer never comes.
+    #[default]
+    Routine,
+    /// A shard is short of replicas that it can count on.
+    Repair,
+}
+
 /// What one lane knows of its node's [`Fitness`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LaneFitness {

@@ -12,7 +12,7 @@ use loom_units::{GenerationId, LaneKey, Moment, NodeId};
 use super::message::Body;
 use super::state::State;
 use super::{Action, neighbours};
-use crate::NodeRecord;
+use crate::{NodeRecord, Urgency};
 
 /// A node makes a routine dial no more often than this, and to one peer no more often than [`SHORTEST_ROUND`].
 const DIAL_INTERVAL: Duration = Duration::from_millis(500);
@@ -25,7 +25,8 @@ const FRESH_FOR: Duration = Duration::from_secs(2);
 const BEYOND_GOSSIP: Duration = Duration::from_secs(2);
 /// A repair may be waiting to hear of any other node, and can as well use the next. This is less than one silent dial takes.
 const PATIENCE_WITH_STRANGERS: Duration = Duration::from_millis(1400);
-/// How many nodes other than fellows stay in the record, so that placers don't try them again.
+/// How many nodes other than fellows stay in the record, so that placers don't try them again. A repair would wait for ever
+/// for one that is left out, so the nodes that it asks about are listed beyond this.
 const MAX_UNREACHED_STRANGERS: usize = 32;
 /// Bounds how often the fellows are worked out.
 const CHOICE_INTERVAL: Duration = Duration::from_millis(500);
@@ -44,6 +45,8 @@ struct Target {
     is_fellow: bool,
     /// The lanes that wait for the next dial.
     askers: BTreeSet<(NodeId, LaneKey)>,
+    /// The highest of any question.
+    urgency: Urgency,
     kept_until: Moment,
     due: Moment,
     dialling_since: Option<Moment>,
@@ -65,11 +68,18 @@ impl Dials {
     }
 
     /// A lane wants to hear once this node has dialled `node`. It repeats its question, and a failure gets no answer.
-    pub(super) fn ask(&mut self, now: Moment, asker: (NodeId, LaneKey), node: NodeId, state: &mut State) {
+    pub(super) fn ask(
+        &mut self,
+        now: Moment,
+        asker: (NodeId, LaneKey),
+        node: NodeId,
+        urgency: Urgency,
+        state: &mut State,
+    ) {
         let Some(record) = state.directory.node(node).filter(|it| it.is_up() && node != state.id) else { return };
         let target = self.targets.entry(node).or_default();
         target.follow(record);
-        target.kept_until = now + FRESH_FOR;
+        (target.kept_until, target.urgency) = (now + FRESH_FOR, target.urgency.max(urgency));
         if target.reached.is_some_and(|then| now - then < FRESH_FOR) {
             state.send(asker.0, asker.1, Body::Dialled(node, target.generation));
         } else {
@@ -99,6 +109,7 @@ impl Dials {
             is_overdue && record.is_some_and(NodeRecord::is_up)
         } else {
             // A node that knows itself to be unfit needs no mention in every other's record.
+            let has_room = has_room || target.urgency == Urgency::Repair;
             failing_for >= PATIENCE_WITH_STRANGERS && has_room && record.is_some_and(NodeRecord::takes_work)
         };
         (target.reached, target.due) = (None, now + if target.is_fellow { RETRY } else { round });

@@ -3,7 +3,7 @@
 use loom_units::{GenerationId, LaneKey, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Cursor, LaneFitness, Record};
+use crate::{ClusterId, Cursor, LaneFitness, Record, Urgency};
 
 /// A message from one [`Membership`](super::Membership) to another. It may be lost, repeated or delayed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,7 +34,7 @@ pub(super) enum Body {
         uptime_ms: u64,
     },
     /// Asks a node's first lane to dial this node, and to answer if it can.
-    Dial(NodeId),
+    Dial(NodeId, Urgency),
     /// That answer, with the process that was reached.
     Dialled(NodeId, GenerationId),
     /// From another lane of a node to its first.

@@ -29,7 +29,9 @@ pub use message::Message;
 pub use saved::{DIRECTORY_METADATA, saved_records};
 
 use crate::record::LANES;
-use crate::{ClusterId, Directory, GateRecord, Health, HistoryRecord, LaneFitness, Record, ShardRecord, Standing};
+use crate::{
+    ClusterId, Directory, GateRecord, Health, HistoryRecord, LaneFitness, Record, ShardRecord, Standing, Urgency,
+};
 use dials::Dials;
 use founding::Founding;
 use link::Link;
@@ -281,8 +283,8 @@ impl Membership {
     }
 
     /// Whether the first node of each pair has lately dialled the second. If not, they are asked to: call again soon.
-    pub fn vet(&mut self, now: Moment, links: Vec<(NodeId, NodeId)>) -> bool {
-        self.state.vet(now, links)
+    pub fn vet(&mut self, now: Moment, links: Vec<(NodeId, NodeId)>, urgency: Urgency) -> bool {
+        self.state.vet(now, links, urgency)
     }
 
     /// An [`Action::Dial`] has ended, and has `found` this process of the node.
@@ -372,8 +374,8 @@ impl Membership {
         }
         let is_foreign = cluster.zip(state.cluster()).is_some_and(|(theirs, ours)| theirs != ours);
         let body = match (body, &mut self.speaker) {
-            (Body::Dial(node), Some(speaker)) if !is_foreign => {
-                return speaker.dials.ask(now, (from, lane), node, state);
+            (Body::Dial(node, urgency), Some(speaker)) if !is_foreign => {
+                return speaker.dials.ask(now, (from, lane), node, urgency, state);
             }
             (Body::Dialled(node, found), speaker) if !is_foreign => {
                 if let Some(speaker) = speaker {
@@ -408,7 +410,7 @@ impl Membership {
             Body::Foreign { in_company, uptime_ms } if is_foreign => {
                 speaker.seeds.turned_away(now, from, in_company, Duration::from_millis(uptime_ms), state);
             }
-            Body::Foreign { .. } | Body::Dial(_) | Body::Dialled(..) | Body::Fitness(_) => {}
+            Body::Foreign { .. } | Body::Dial(..) | Body::Dialled(..) | Body::Fitness(_) => {}
             _ if is_foreign => {
                 let uptime_ms = (now - state.started).as_millis() as u64;
                 state.send(from, lane, Body::Foreign { in_company: speaker.seeds.in_company(), uptime_ms });

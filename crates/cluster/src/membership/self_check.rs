@@ -8,7 +8,7 @@ use loom_units::{LaneKey, Moment, NodeId, Silence};
 use super::dials::Dials;
 use super::message::Body;
 use super::state::State;
-use crate::{Fitness, LaneFitness, Unfitness};
+use crate::{Fitness, LaneFitness, Unfitness, Urgency};
 
 /// How often each lane repeats its report.
 pub(super) const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -106,7 +106,7 @@ impl SelfCheck {
             let fellows = Vec::from_iter(dials.fellows().filter(|&id| is_early && state.directory.is_up(id)));
             let fellow = turn.checked_rem(fellows.len()).map(|at| fellows[at]);
             if let Some(node) = fellow.or_else(|| dialler(state, turn)) {
-                state.send(node, LaneKey::FIRST, Body::Dial(state.id));
+                state.send(node, LaneKey::FIRST, Body::Dial(state.id, Urgency::Routine));
                 (self.asked, self.unanswered) = (self.asked + 1, self.unanswered.saturating_add(1));
                 self.was_dialled &= self.unanswered <= MAX_UNANSWERED;
                 self.next_ask = now + if is_early { FIRST_ASK_INTERVAL } else { ASK_INTERVAL };

@@ -9,7 +9,7 @@ use loom_units::{LaneKey, Moment, NodeId, Now, Random};
 use super::message::{Body, Message};
 use super::vetting::Vetting;
 use super::{Action, FormerCluster, Identity};
-use crate::{ClusterId, Directory, Fitness, Health, LaneFitness, NodeRecord, Record, Unfitness};
+use crate::{ClusterId, Directory, Fitness, Health, LaneFitness, NodeRecord, Record, Unfitness, Urgency};
 
 /// A node that returns skips to the next multiple of this. So it also outranks the last versions of its earlier run, which only a
 /// node that is cut off may know, and may have called lost.
@@ -100,20 +100,25 @@ impl State {
     }
 
     pub(super) fn send(&mut self, to: NodeId, lane: LaneKey, body: Body) {
-        let may_send = to == self.id || self.lane == LaneKey::FIRST || matches!(body, Body::Dial(_));
+        let may_send = to == self.id || self.lane == LaneKey::FIRST || matches!(body, Body::Dial(..));
         assert!(may_send, "only the first lane speaks for the node");
         let message = Message { cluster: self.cluster(), generation: self.own.generation, lane: self.lane, body };
         self.actions.push_back(Action::Send { to, lane, message });
     }
 
     /// Whether the first node of each pair has lately dialled the second. Those that have not said so are asked to.
-    pub(super) fn vet(&mut self, now: Moment, links: impl IntoIterator<Item = (NodeId, NodeId)>) -> bool {
+    pub(super) fn vet(
+        &mut self,
+        now: Moment,
+        links: impl IntoIterator<Item = (NodeId, NodeId)>,
+        urgency: Urgency,
+    ) -> bool {
         let mut are_all_proven = true;
         for link @ (dialler, target) in links {
             if !self.vetting.is_proven(now, link, self.directory.node(target).map(|node| node.generation)) {
                 are_all_proven = false;
                 if self.vetting.ask(now, link) {
-                    self.send(dialler, LaneKey::FIRST, Body::Dial(target));
+                    self.send(dialler, LaneKey::FIRST, Body::Dial(target, urgency));
                 }
             }
         }

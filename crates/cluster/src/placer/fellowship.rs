@@ -7,7 +7,7 @@ use loom_units::{Moment, NodeId};
 
 use super::{GRACE, ReplicaPlacer, Step};
 use crate::fitness::links_between;
-use crate::{Directory, NodeRecord, ShardRecord, Unfitness};
+use crate::{Directory, NodeRecord, ShardRecord, Unfitness, Urgency};
 
 #[derive(Debug, Default)]
 pub(super) struct Fellowship {
@@ -66,6 +66,12 @@ impl ReplicaPlacer {
         let others = self.fellowship.core.iter().copied().filter(|&id| id != leader && Some(id) != old);
         let fellows = others.filter(|&id| directory.is_up(id)).chain([leader]);
         links_between(new, &Vec::from_iter(fellows.filter(|&id| !directory.are_parted(new, id)))).collect()
+    }
+
+    /// That of the links which are vetted for its next step.
+    pub fn urgency(&self, directory: &Directory) -> Urgency {
+        let is_short = directory.config().is_some_and(|config| self.fellowship.core.len() < config.replicas());
+        if is_short { Urgency::Repair } else { Urgency::Routine }
     }
 
     /// Whether a healthy replica is one to hand the lead to.

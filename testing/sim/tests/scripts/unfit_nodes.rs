@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use loom_sim::{Shape, Violation, node_name};
+use loom_sim::{Harm, Shape, Violation, node_name};
 use serde_json::{Value, json};
 
 use crate::stage::*;
@@ -225,5 +225,54 @@ fn a_drain_counts_on_no_unfit_node() -> Verdict {
     let drain = stage.ask(0, "drain", json!({"node": node_name(SPARE)}));
     stage.run_until("the drain", |stage| stage.answer(drain).is_some())?;
     assert_eq!(stage.answer(drain).unwrap().status, 503);
+    Ok(())
+}
+
+/// A node's record lists only so many of the nodes that it was asked to dial in vain.
+#[test]
+fn a_repair_finds_the_one_node_that_its_leader_can_dial_among_very_many() -> Verdict {
+    let mut stage = Stage::found(&Shape { tolerate: 1, ..Shape::of(3) }, 1)?;
+    stage.run_for(ms(3000))?;
+    let newcomers = Vec::from_iter((0..40).map(|_| stage.cluster.add_node(1)));
+    newcomers.iter().for_each(|&node| stage.cluster.set_wall(0, node, true));
+    stage.run_for(ms(80_000))?;
+    let tried = status(&mut stage, 0)?["broken_links"].take();
+    let is_untried = |&&node: &&usize| tried.as_array().unwrap().iter().all(|link| link["to"] != node_name(node));
+    let spare = *newcomers.iter().rfind(is_untried).unwrap();
+    stage.cluster.set_wall(0, spare, false);
+    stage.cluster.kill(1);
+    stage.run_for(ms(40_000))?;
+    let status = status(&mut stage, 0)?;
+    let own = status["shards"].as_array().unwrap().iter().find(|shard| shard["leader"] == node_name(0)).unwrap();
+    assert!(own["copies"].as_array().unwrap().contains(&node_name(spare).into()), "{own}");
+    Ok(())
+}
+
+/// Its last leader is up, and has no quorum to take an offer.
+#[test]
+fn an_orphan_that_nobody_can_adopt_keeps_no_newcomer_from_founding_a_shard() -> Verdict {
+    let mut stage = Stage::found(&Shape { tolerate: 1, ..Shape::of(7) }, 1)?;
+    stage.run_for(ms(3000))?;
+    let own = status(&mut stage, 0)?["shards"].take();
+    let id = &own.as_array().unwrap().iter().find(|shard| shard["leader"] == node_name(6)).unwrap()["id"];
+    stage.cluster.kill(6);
+    stage.run_for(ms(20_000))?;
+    let shards = status(&mut stage, 0)?["shards"].take();
+    let orphan = shards.as_array().unwrap().iter().find(|shard| shard["id"] == *id).unwrap();
+    let follows = |&node: &usize| {
+        orphan["leader"] != node_name(node) && orphan["copies"].as_array().unwrap().contains(&node_name(node).into())
+    };
+    for node in (0..6).filter(follows) {
+        stage.cluster.kill(node);
+        stage.cluster.harm(node, Harm::Wipe);
+        stage.cluster.start(node);
+    }
+    stage.run_for(ms(3000))?;
+    let newcomer = stage.cluster.add_node(1);
+    for (pause, leads) in [(4000, 0), (4000, 1)] {
+        stage.run_for(ms(pause))?;
+        let status = status(&mut stage, newcomer)?;
+        assert_eq!(status["nodes"][newcomer]["leads"], leads, "{:#}", status["shards"]);
+    }
     Ok(())
 }
