@@ -124,7 +124,7 @@ impl Clocks {
     /// The cluster's time, and the peers to tell: those whose clocks differ from it, if most clocks have confirmed it.
     /// Such a peer may have just started, and can't tell whether its own clock is wrong or this node's.
     pub(crate) fn testify(&self, now: Moment) -> (u64, Vec<NodeId>) {
-        let knows = self.is_confirmed && !self.has_followed_own_step;
+        let knows = self.knows_time();
         let off = self.readings.iter().filter(|(_, (offset, _))| knows && (offset - self.agreed).abs() >= TOLERANCE);
         let mut peers = Vec::from_iter(off.map(|(&node, _)| node));
         peers.sort_unstable();
@@ -266,9 +266,14 @@ impl Clocks {
         slept.max(by_others) as u64 / 1000
     }
 
+    /// Whether most clocks have agreed, and this node's own has not moved the time since.
+    fn knows_time(&self) -> bool {
+        self.is_confirmed && !self.has_followed_own_step
+    }
+
     /// The time, unless this node can only guess it. Its own clock is all that a cluster's only node will ever have.
     pub(crate) fn known_ms(&self, now: Moment, is_only_node: bool) -> Option<u64> {
-        if self.is_confirmed || is_only_node && self.latest - self.earliest < TOLERANCE {
+        if self.knows_time() || is_only_node && self.latest - self.earliest < TOLERANCE {
             Some(self.for_clients(now))
         } else {
             self.testimony.map(|(offset, _)| unix_ms(offset, now))

@@ -661,3 +661,20 @@ fn full_disks_judge_a_deletion_across_shards_as_a_whole() -> Verdict {
     assert!(committed(&orchard.grove.reply(growing)?));
     orchard.grove.finish()
 }
+
+/// They are rows in the root shard's log, and may be just what ends the filling.
+#[test]
+fn bans_and_rules_are_taken_while_all_disks_are_full() -> Verdict {
+    let mut orchard = Orchard::plant(64 << 20, Some(DISK_BYTES), 300)?;
+    orchard.shrink_disks()?;
+    let grove = &mut orchard.grove;
+    for (endpoint, change) in
+        [("bans", json!({"subject": "eve"})), ("rules", json!({"target": "branch", "place": "with_owner"}))]
+    {
+        let request = grove.ask(SPARE, endpoint, change);
+        grove.run_until("an answer", |grove| grove.answer(request).is_some())?;
+        assert_eq!(grove.answer(request).unwrap().status, 200, "{endpoint}");
+    }
+    assert!((0..NODES).all(|node| grove.cluster.is_banned_at(node, "eve")));
+    Ok(())
+}

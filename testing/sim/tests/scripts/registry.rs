@@ -117,6 +117,39 @@ fn a_node_with_a_wrong_clock_dates_a_ban_by_one_that_has_seen_the_clocks_agree()
     Ok(())
 }
 
+/// A node that hears nobody comes to believe its own clock.
+#[test]
+fn nor_does_a_node_date_a_ban_by_a_step_of_its_clock_that_it_has_followed_alone() -> Verdict {
+    for skew_ms in [DAY_MS, -DAY_MS] {
+        let mut stage = tolerating_one(3)?;
+        stage.cluster.set_isolated(0, true);
+        stage.cluster.skew_clock(0, skew_ms);
+        stage.run_for(ms(620_000))?;
+        stage.cluster.kill(2);
+        stage.cluster.set_isolated(0, false);
+        stage.run_for(ms(5000))?;
+        let (_, answer) = ask(&mut stage, 0, "bans", json!({"subject": "eve", "seconds": 3600}))?;
+        assert!(answer["until"].as_u64().unwrap().abs_diff(stage.cluster.unix_ms() + HOUR_MS) < 2000, "{answer}");
+    }
+    Ok(())
+}
+
+/// No disk is ever idle, since each has more to save whenever it has finished.
+#[test]
+fn a_ban_in_a_steady_wave_waits_for_no_later_one() -> Verdict {
+    let mut stage = tolerating_one(3)?;
+    (0..3).for_each(|node| stage.cluster.slow_disk(node, Some(ms(10 + 10 * node as u64))));
+    let mut requests = Vec::new();
+    for number in 0..600usize {
+        requests.push(stage.ask(number % 3, "bans", json!({"subject": format!("p{number}")})));
+        stage.run_for(ms(10))?;
+        if let Some(earlier) = number.checked_sub(50) {
+            assert_eq!(stage.answer(requests[earlier]).map(|answer| answer.status), Some(200), "ban {earlier}");
+        }
+    }
+    Ok(())
+}
+
 /// Lifts Ada's ban, and then lets over a week pass with so many ended bans that gossip forgets them all.
 fn lift_and_forget(stage: &mut Stage, node: usize) -> Verdict {
     assert_eq!(change(stage, node, "bans/lift", "ada")?, 200);
