@@ -228,6 +228,20 @@ fn an_image_with_its_guard_is_believed_only_while_no_replica_that_knows_of_later
     }
 }
 
+/// The other side of that limit. Nodes 1 and 2 are just as they were in the world above in which nothing more was confirmed.
+#[test]
+#[should_panic(expected = "the leader of 3 lost")]
+fn what_such_an_image_has_confirmed_since_is_lost_if_no_such_replica_is_heard() {
+    let mut world = three();
+    world.kill(2);
+    let image = Machine { directory: world.directory(1), rollback_guard: *world.nodes[1].disk.rollback_guard.borrow() };
+    world.write(10);
+    world.kill(0);
+    world.change_machine(1, image);
+    world.start(2);
+    world.write(1);
+}
+
 #[test]
 fn an_old_group_that_has_gone_on_beside_a_wiped_member_is_known_for_a_revival() {
     let mut real = World::five();
