@@ -18,7 +18,7 @@ const QUICK_PROGRAMS: &[(&str, &[&str])] = &[
     ("api", &["crates/macros", "crates/runtime", "testing/api"]),
     ("cluster", &["crates/cluster"]),
     ("golden", &["crates/protocol"]),
-    ("group", &["crates/replica"]),
+    ("group", &["crates/replica", "crates/store"]),
     ("model", &["crates/pages"]),
     ("properties", &["crates/protocol"]),
     ("rules", &["emberfall/game"]),

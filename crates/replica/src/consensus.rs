@@ -12,10 +12,10 @@ use raft::eraftpb::{
 };
 use raft::{GetEntriesContext, INVALID_ID, Raft, RaftState, StateRole, StorageError};
 
-use crate::disk::{DiskError, LogEntry};
 use crate::lineages::LoggedLineages;
 use crate::log::{Log, Position};
 use crate::message::{Ballot, Body};
+use crate::{DiskError, LogEntry};
 use crate::{Members, payload};
 
 /// How `raft` marks the vote requests of a leadership transfer.

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use loom_store::Fullness;
 use loom_units::{GenerationId, LogIndex, NodeId, Term};
 use serde::{Deserialize, Serialize};
 
-use crate::budget::{Fullness, Headroom};
+use crate::budget::Headroom;
 use crate::history::Tip;
 use crate::lineages::Rejoined;
 use crate::log::Position;

@@ -3,6 +3,8 @@
 use std::ops::RangeInclusive;
 
 use bytes::Bytes;
+use loom_store::SegmentFile;
+use loom_store::renewal::Renewal;
 use loom_units::{LogIndex, Term};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -10,8 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::ancestry::Ancestry;
 use crate::lineages::Lineages;
 use crate::log::Position;
-use crate::renewal::Renewal;
-use crate::{DiskError, FlushMark, Members, RecoveryStatus, SegmentId, Sightings};
+use crate::{DiskError, FlushMark, Members, RecoveryStatus, Sightings};
 
 const FORMAT_VERSION: u8 = 1;
 
@@ -147,14 +148,6 @@ impl Manifest {
         // The zeros are the defaults of the fields that an earlier format lacks, and are not read otherwise.
         postcard::from_bytes(&[fields, &[0; 7]].concat()).ok()
     }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct SegmentFile {
-    pub(crate) id: SegmentId,
-    /// Where its last block starts, which holds its index.
-    pub(crate) index_offset: u64,
-    pub(crate) bytes: u64,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {

@@ -10,9 +10,9 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use indicatif::{HumanBytes, HumanCount};
-use loom_engine::{Rescue, Side, Sort};
 use loom_protocol::backup::Extent;
 use loom_protocol::operator::Ban;
+use loom_rescue::{Rescue, Side, Sort};
 use serde_json::json;
 
 use super::destination::Destination;

@@ -168,7 +168,7 @@ impl Spool {
 }
 
 /// The follow-up that takes one fact of the event at `stamp` to its feed, as the chunk `id`.
-pub(crate) fn follow_up_of_fact(id: Stamp, stamp: Stamp, fact: &[u8]) -> Pending {
+pub fn follow_up_of_fact(id: Stamp, stamp: Stamp, fact: &[u8]) -> Pending {
     let ((feed, record), mut chunk) = (split(fact), FactChunk { id, ..FactChunk::default() });
     chunk.push(stamp, record);
     let time_ms = chunk.records().next().map_or(0, |(_, record)| record.time_ms);

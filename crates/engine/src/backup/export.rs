@@ -19,8 +19,9 @@ use crate::state::layout::{
 use crate::state::{Committed, Damaged, Map, ShardFloors, read_map, read_table};
 
 /// A chunk is imported by one event, so it is small, and has few pages.
-pub(crate) const CHUNK_BYTES: usize = 128 << 10;
-pub(crate) const PAGES_PER_CHUNK: usize = 128;
+pub const CHUNK_BYTES: usize = 128 << 10;
+/// A chunk of a backup is closed at so many pages.
+pub const PAGES_PER_CHUNK: usize = 128;
 /// Listing keys costs about the same for few or many.
 const KEYS_AT_ONCE: usize = 8192;
 
@@ -179,7 +180,7 @@ impl Gathered {
 
 /// Calls that were forgotten here must stay `expired` after a restore, even into a cluster with a longer window.
 /// This comes first in its subtree, and moves take it along from there.
-pub(crate) fn expiry_part(expiry: &Expiry, floors: &ShardFloors, root: &Path) -> Option<Part> {
+pub fn expiry_part(expiry: &Expiry, floors: &ShardFloors, root: &Path) -> Option<Part> {
     let (mut cells, floors) = (Vec::new(), floors.list());
     let mut add = |key: &[u8], value: &[u8]| cells.extend(layout::encode(&Fragment { key, value, is_last: true }));
     if expiry.end() > 0 {
@@ -211,7 +212,7 @@ fn check_restored(cells: &Cells, path: &Path, extent: &Extent) -> Result<(), Rej
 }
 
 /// Fills `part` from a place in the page on. If the room runs out, returns the place where it did.
-pub(crate) fn copy_cells(
+pub fn copy_cells(
     cells: &Cells,
     extent: &Extent,
     (first, mut offset): Place,

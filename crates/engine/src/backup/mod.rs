@@ -21,7 +21,7 @@ use loom_protocol::backup::{self, Extent, Part, Progress};
 use loom_protocol::{CallError, Caller, Encoding, ErrorCode, Path, Payload, Rejection, Role, is_name};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::export::{CHUNK_BYTES, PAGES_PER_CHUNK, copy_cells, expiry_part};
+pub use self::export::{CHUNK_BYTES, PAGES_PER_CHUNK, copy_cells, expiry_part};
 pub use self::export::{Export, ExportError, part_that_expires};
 #[cfg(feature = "packing")]
 pub use self::packing::PackedStretch;
@@ -107,7 +107,7 @@ pub(crate) fn lists_outside(extent: &Extent, owner: &Path, key: &[u8]) -> bool {
 }
 
 /// How far the restore has come whose root has these cells.
-pub(crate) fn noted_progress(cells: &Cells) -> Option<Progress> {
+pub fn noted_progress(cells: &Cells) -> Option<Progress> {
     layout::decode(cells.get(RESTORING)?).ok()
 }
 

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use loom_protocol::{CallError, Caller, ErrorCode, Path};
+use loom_views::{Assembly, DeferredDrop, Viewer, Views};
 use serde_json::Value;
 
 use super::{GATEWAY, Standalone};
 use crate::message::view_stream::ViewAsk;
 use crate::message::{FromGateway, Incoming, ToGateway};
-use crate::view::{Assembly, DeferredDrop, Viewer, Views};
 
 /// An upgrade that fails would otherwise hang the test.
 const PATIENCE: Duration = Duration::from_secs(5);

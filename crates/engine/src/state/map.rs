@@ -19,7 +19,8 @@ use crate::routes::Route;
 /// Shards that have given a subtree away, each with the entry that this left in its map.
 pub(crate) type Givers = Vec<(ShardId, Route)>;
 
-pub(crate) struct Map {
+/// Which paths the shard owns, and to whom it has given others.
+pub struct Map {
     me: ShardId,
     routes: BTreeMap<Path, Route>,
     /// Rises when a subtree is given away, so that resident pages know to check that they are still owned.
@@ -49,12 +50,13 @@ impl Map {
     }
 
     /// The map of the shard `me` that has these entries.
-    pub(crate) fn of(me: ShardId, routes: &[Route]) -> Self {
+    pub fn of(me: ShardId, routes: &[Route]) -> Self {
         let routes = routes.iter().map(|route| (route.prefix.clone(), route.clone())).collect();
         Self { me, routes, version: 0, changes: 0, sources: BTreeMap::new() }
     }
 
-    pub(crate) fn routes(&self) -> impl Iterator<Item = &Route> {
+    /// All its entries.
+    pub fn routes(&self) -> impl Iterator<Item = &Route> {
         self.routes.values()
     }
 
@@ -84,7 +86,8 @@ impl Map {
         draw.checked_rem(choices.len() as u64).map(|nth| choices[nth as usize]).or_else(|| self.route(path))
     }
 
-    pub(crate) fn owns(&self, path: &Path) -> bool {
+    /// Whether the shard owns this path.
+    pub fn owns(&self, path: &Path) -> bool {
         self.route(path).is_some_and(|route| route.shard == self.me)
     }
 

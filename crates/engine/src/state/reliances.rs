@@ -10,10 +10,11 @@ use super::layout::{RELIANCES_PAGE, decode, encode};
 use super::{Committed, Damaged, Log, read_table};
 
 /// The latest of each shard, for each of this shard's own timelines. So a copy never overwrites what its original had logged.
-pub(crate) struct Reliances(HashMap<(u32, ShardId), Commit>);
+pub struct Reliances(HashMap<(u32, ShardId), Commit>);
 
 impl Reliances {
-    pub(crate) fn load(committed: &dyn Committed) -> Result<Self, Damaged> {
+    /// Reads their table.
+    pub fn load(committed: &dyn Committed) -> Result<Self, Damaged> {
         let cells = read_table(committed, RELIANCES_PAGE)?;
         cells.scan(&[]).map(|(key, commit)| Ok((decode(key)?, decode(commit)?))).collect::<Result<_, _>>().map(Self)
     }
@@ -27,7 +28,7 @@ impl Reliances {
     }
 
     /// Each with the timeline of this shard's on which it was logged, in no order.
-    pub(crate) fn all(&self) -> impl Iterator<Item = (u32, ShardId, Commit)> {
+    pub fn all(&self) -> impl Iterator<Item = (u32, ShardId, Commit)> {
         self.0.iter().map(|(&(timeline, shard), &commit)| (timeline, shard, commit))
     }
 }

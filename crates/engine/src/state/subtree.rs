@@ -7,10 +7,11 @@ use crate::routes::Route;
 
 /// A context with all that it owns, less the `holes`, which other shards own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Subtree {
-    pub(crate) prefix: Path,
+pub struct Subtree {
+    /// Its root.
+    pub prefix: Path,
     /// Sorted by their paths.
-    pub(crate) holes: Vec<Route>,
+    pub holes: Vec<Route>,
 }
 
 impl Subtree {
@@ -19,7 +20,7 @@ impl Subtree {
     }
 
     /// Every write asks this during a move, and a region that has spread has hundreds of holes.
-    pub(crate) fn covers(&self, path: &str) -> bool {
+    pub fn covers(&self, path: &str) -> bool {
         let is_hole = |top: &str| self.holes.binary_search_by(|hole| hole.prefix.as_str().cmp(top)).is_ok();
         let lineage = || path.match_indices('/').map(|(end, _)| &path[..end]).chain([path]);
         self.prefix.contains(path) && (self.holes.is_empty() || !lineage().any(is_hole))

@@ -21,23 +21,26 @@ pub(crate) struct Coordinator {
     decisions: BTreeMap<AttemptId, Decision>,
 }
 
+/// A coordinator's record that an attempt has committed.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Decision {
-    pub(crate) stamp: Stamp,
+pub struct Decision {
+    /// The event's stamp.
+    pub stamp: Stamp,
     /// Each participant that has not confirmed, with the intents that it is to apply.
-    pub(crate) unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
+    pub unconfirmed: BTreeMap<ShardId, Vec<IntentId>>,
     /// See [`Resolution::decided_ms`]. It is stored behind the rest, where earlier formats have nothing.
     #[serde(skip)]
     decided_ms: Option<u64>,
     /// That of a move. It is stored in a table of its own.
     #[serde(skip)]
-    pub(crate) remainder: Option<Rc<Chunk>>,
+    pub remainder: Option<Rc<Chunk>>,
     #[serde(skip)]
     resend_at: Moment,
 }
 
 impl Decision {
-    pub(crate) fn load_all(pages: &dyn Committed) -> Result<BTreeMap<AttemptId, Self>, Damaged> {
+    /// Reads all that the shard has stored.
+    pub fn load_all(pages: &dyn Committed) -> Result<BTreeMap<AttemptId, Self>, Damaged> {
         let (decisions, remainders) = (read_table(pages, DECISIONS_PAGE)?, read_table(pages, REMAINDERS_PAGE)?);
         let load = |(key, value)| {
             // One that was stored without its `first_incarnation` gets 0 for that.

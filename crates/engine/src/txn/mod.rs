@@ -17,8 +17,10 @@ use std::time::Duration;
 use loom_units::ShardId;
 
 pub(crate) use self::answers::Answers;
-pub(crate) use self::coordinator::{Coordinator, Decision};
-pub(crate) use self::participant::{Intent, Participant};
+pub(crate) use self::coordinator::Coordinator;
+pub use self::coordinator::Decision;
+pub use self::participant::Intent;
+pub(crate) use self::participant::Participant;
 pub(crate) use self::snapshot_reads::{Cut, CutProgress, SnapshotReads, SnapshotStatus, barrier_limit};
 use crate::core::Core;
 use crate::message::{AttemptId, BetweenShards, Resolution};

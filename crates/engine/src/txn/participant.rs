@@ -39,15 +39,19 @@ struct Prepared {
     wound_at: Moment,
 }
 
+/// A participant's part of an attempt, which awaits the decision.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Intent {
-    pub(crate) attempt: AttemptId,
-    pub(crate) id: IntentId,
+pub struct Intent {
+    /// Whose part it is.
+    pub attempt: AttemptId,
+    /// Tells it from the attempt's other intents here.
+    pub id: IntentId,
     priority: Priority,
     /// `locks` and `effects` name pages by their place here.
-    pub(crate) pages: Vec<Path>,
+    pub pages: Vec<Path>,
     locks: Vec<(usize, Access)>,
-    pub(crate) effects: Vec<(usize, Kind, Key, ByteBuf)>,
+    /// What it does if the attempt commits.
+    pub effects: Vec<(usize, Kind, Key, ByteBuf)>,
     /// The shards that the branch called in turn, to pass an abort on to.
     called: Vec<ShardId>,
     #[serde(skip)]

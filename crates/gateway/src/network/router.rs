@@ -3,7 +3,7 @@
 //! The directory is the first guess. When a shard's leader refuses connections, says that it does not lead, or is
 //! silent, all the shard's replicas are asked. Each remembers who asked, and the one that wins the election tells them.
 //! If most of them don't answer either, it is this node that is cut off, and its clients had better go elsewhere.
-//! If only the leader does not answer, there may be a [way round](crate::network::detours) to it.
+//! If only the leader does not answer, there may be a way round to it.
 //! Envelopes are not kept meanwhile: their senders are told of the new leader, and send what is still open again.
 
 use std::cell::RefCell;

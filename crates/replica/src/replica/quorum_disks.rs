@@ -1,10 +1,11 @@
 //! How much room there is on the disks that a leader's commits need.
 
+use loom_store::Fullness;
 use loom_units::{LogIndex, Moment};
 
 use super::Replica;
 use super::peer::Peer;
-use crate::budget::{Fullness, Headroom};
+use crate::budget::Headroom;
 
 /// Disks often fill together, and every follower tells of its own within so many ticks.
 const TICKS_TO_TELL: u32 = 3;

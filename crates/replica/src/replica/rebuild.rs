@@ -11,6 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use loom_store::SegmentFile;
 use loom_units::{Moment, NodeId, Term};
 
 use super::storing::Store;
@@ -18,7 +19,7 @@ use super::writer::{OpenLogJob, OpenPageJob};
 use super::{Lifecycle, Replica};
 use crate::log::{Log, Position};
 use crate::message::{Body, Chunk};
-use crate::saved::{self, Contents, Manifest, SegmentFile};
+use crate::saved::{self, Contents, Manifest};
 use crate::{LogJob, PageJob, RecoveryStatus, SegmentId, SegmentPart};
 
 /// A snapshot that is being received.

@@ -260,7 +260,7 @@ fn the_formats_stay_as_they_are() {
         assert!(matches!(payload::decode(&data.into()), Ok(payload::Payload::Members(read)) if read == changing));
     }
     let id = SegmentId { term: Term(4), number: 5 };
-    let segments = vec![saved::SegmentFile { id, index_offset: 6, bytes: 7 }];
+    let segments = vec![loom_store::SegmentFile { id, index_offset: 6, bytes: 7 }];
     let (entry, covers, public_page, lineages) = (at(8, 10), at(8, 9), "p".into(), Lineages::default());
     let mut manifest =
         saved::Manifest { entry, covers, members, segments, public_page, lineages, ..Default::default() };
@@ -278,7 +278,7 @@ fn the_formats_stay_as_they_are() {
     // Nor have those of format 5 a renewal.
     let record = saved::Manifest::decode(&[&[1][..], &fields].concat()).unwrap();
     assert_eq!(saved::encode(&record), saved::encode(&manifest));
-    manifest.renewal = crate::renewal::Renewal::NEEDLESS;
+    manifest.renewal = loom_store::renewal::Renewal::NEEDLESS;
     let fields = [&fields[..], &[1, 0, 0, 0, 0]].concat();
     // Nor have those of formats 6 and 7 any weights of garbage.
     let record = saved::Manifest::decode(&[&[1][..], &fields].concat()).unwrap();

@@ -7,10 +7,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use loom_store::StoppedPages;
 use loom_units::{Commit, Term};
 
 use super::StoppedReplica;
-use crate::store::StoppedPages;
 use crate::{DiskError, History, Kinship, Members};
 
 const KEYS_AT_ONCE: usize = 4096;

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use loom_engine::{Committed, Damaged, Finding, Rescue, Side};
+use loom_engine::{Committed, Damaged};
 use loom_protocol::backup::Part;
 use loom_protocol::{Path, Stamp};
 use loom_replica::{BestReplica, Disk, StoppedPages, StoppedReplica};
+use loom_rescue::{Finding, Rescue, Side};
 use loom_units::{NodeId, ShardId};
 
 use super::disk::LaneDisk;

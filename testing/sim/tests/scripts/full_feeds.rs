@@ -1,9 +1,10 @@
 //! A shard that can't reach a feed keeps every fact, and has the events wait that would record more.
 
-use loom_engine::{Rescue, Standalone};
+use loom_engine::Standalone;
 use loom_lane::Tuning;
 use loom_protocol::backup::{self, Import, Restore};
 use loom_protocol::{Caller, Encoding, ErrorCode, Outcome, Payload, Role};
+use loom_rescue::Rescue;
 use loom_sim::{Shape, Simulation, Violation};
 use serde_json::{Value, json};
 

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use loom_engine::{Rescue, Sort, Standalone};
+use loom_engine::Standalone;
 use loom_protocol::backup::{self, Enlist, EnlistStep, Import, Progress, Restore, Step};
 use loom_protocol::{Caller, Encoding, Outcome, Path, Payload, Role};
+use loom_rescue::{Rescue, Sort};
 use loom_sim::{Harm, Rescued, Shape, Simulation, Violation, node_name};
 use loom_units::{Random, ShardId};
 use serde::{Deserialize, Serialize};

@@ -1,10 +1,10 @@
 //! Shorthand for the scripts in which nodes of different builds run side by side.
 
 use loom::Root;
-use loom_engine::Rescue;
 use loom_lane::ConnectionId;
 use loom_protocol::backup::{self, Import, Restore};
 use loom_protocol::{Call, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Payload};
+use loom_rescue::Rescue;
 use loom_sim::workloads::Workload;
 use loom_sim::{Rescued, Shape, Simulation, Violation};
 use serde_json::Value;

@@ -1,11 +1,12 @@
 //! Visits, feeds, guards and shared tables, at the moments that seeds seldom reach.
 
-use loom_engine::{Rescue, Sharing, SharingAnswer, Standalone};
+use loom_engine::{Sharing, SharingAnswer, Standalone};
 use loom_lane::{ConnectionId, Start};
 use loom_protocol::backup::{self, Import, Restore};
 use loom_protocol::{
     Call, Caller, ClientMessage, Encoding, ErrorCode, NodeMessage, Outcome, Path, Payload, Role, visit,
 };
+use loom_rescue::Rescue;
 use loom_sim::workloads::{Fair, FairEvent, Workload};
 use loom_sim::{AS_VISITOR, Shape, Simulation, Violation};
 use serde_json::{Value, json};

@@ -16,13 +16,12 @@ use std::collections::BTreeSet;
 use loom_pages::{Cells, Write};
 use loom_protocol::backup::Extent;
 use loom_protocol::{Outcome, Path, Rejection};
-use loom_units::stable_hash;
 use serde::{Deserialize, Serialize};
 
 use self::succession::Succession;
 use crate::addressee::{Addressee, Journey};
 use crate::background::outputs::incarnations::{deletions, may_be_forgotten};
-use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, JOURNEY, Key, decode, encode, identity_of, join};
+use crate::state::layout::{EARLIER_FORWARDINGS, EXISTS, FORWARDING, Key, decode, encode, join};
 use crate::state::{Slot, State};
 
 /// The code of the rejection that carries a [`Redirect`]. It passes only between engines.
@@ -41,38 +40,6 @@ impl Forwarding {
     /// The [`FORWARDING`] cell of an alias for whatever lives at `to`. It never grows old.
     pub(crate) fn of_alias(to: &Path) -> Departure {
         (Self { to: to.clone(), since_ms: u64::MAX }, Journey::ANY)
-    }
-}
-
-impl Journey {
-    /// That of the context in `cells`, which are at `path`. None if no context is there.
-    #[inline]
-    pub(crate) fn of_resident(cells: &Cells, path: &Path) -> Option<Self> {
-        (cells.get(EXISTS).is_some() || path.is_root()).then(|| {
-            Self::so_far(cells).unwrap_or_else(|| {
-                // One that has no identity is known by its first address, which it has not left yet.
-                let identity = Some(identity_of(cells)).filter(|&identity| identity != 0);
-                Self { id: identity.unwrap_or_else(|| stable_hash(path.as_str().as_bytes())), leg: 0 }
-            })
-        })
-    }
-
-    /// The same, if the context has ever changed owner.
-    pub(crate) fn so_far(cells: &Cells) -> Option<Self> {
-        decode(cells.get(JOURNEY)?).ok()
-    }
-
-    /// The client's name for the follow-ups that are after this leg and come from the sender's queue `queue`. Each
-    /// queue acknowledges at its own pace, and a follow-up may visit an address twice, so both are part of the name.
-    pub(in crate::background) fn client_name(self, queue: &[u8]) -> String {
-        let queue: String = queue.iter().map(|byte| format!("{byte:02x}")).collect();
-        format!("{:x}.{:x}.{queue}", self.id, self.leg)
-    }
-
-    /// Reads a [`Self::client_name`].
-    pub(super) fn from_client_name(name: &str) -> Option<Self> {
-        let mut numbers = name.split('.').map(|number| u64::from_str_radix(number, 16).ok());
-        Some(Self { id: numbers.next()??, leg: numbers.next()?? })
     }
 }
 

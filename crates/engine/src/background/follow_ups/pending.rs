@@ -31,7 +31,7 @@ pub(crate) struct FollowUp {
 
 /// What a [`FOLLOW_UP`] cell holds.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Pending {
+pub struct Pending {
     pub(crate) follow_up: FollowUp,
     /// See [`Undelivered::has_handler`].
     pub(in crate::background) has_handler: bool,
@@ -209,7 +209,7 @@ impl Pending {
         self.follow_up.to.as_str().starts_with(DIRECTORY_PREFIX)
     }
 
-    pub(crate) fn receiver(&self) -> &Path {
+    pub fn receiver(&self) -> &Path {
         &self.follow_up.to
     }
 
@@ -270,7 +270,7 @@ impl Pending {
         Ok(Self { follow_up, has_handler, redirect, at, caller, chase, restored, ties })
     }
 
-    pub(crate) fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         encode(&(self, self.at, self.caller, self.chase, &self.restored, &self.ties)).into_vec()
     }
 }
@@ -346,7 +346,7 @@ impl Undelivered {
 ///
 /// Clients choose paths, so two receivers may share a key. They then only wait for each other, since each cell names
 /// its own receiver.
-pub(crate) fn queue_key(receiver: &Path) -> Key {
+pub fn queue_key(receiver: &Path) -> Key {
     join(&[FOLLOW_UP, &stable_hash(receiver.as_str().as_bytes()).to_be_bytes()])
 }
 

@@ -175,22 +175,6 @@ impl<'a> StoredTask<'a> {
     }
 }
 
-impl TaskKey {
-    pub(crate) fn cell(self) -> Key {
-        join(&[TASK, &self.0])
-    }
-
-    pub(crate) fn orphan_cell(self) -> Key {
-        join(&[ORPHANED_TASK, &self.0])
-    }
-
-    /// The key of the task in this cell, if it holds one.
-    #[inline]
-    pub(crate) fn of_cell(cell: &[u8]) -> Option<Self> {
-        Some(Self(cell.strip_prefix(TASK).or(cell.strip_prefix(ORPHANED_TASK))?.try_into().ok()?))
-    }
-}
-
 /// The keys of all the tasks at an address.
 pub(super) fn keys(cells: &Cells) -> impl Iterator<Item = TaskKey> {
     cells.scan(TASK).chain(cells.scan(ORPHANED_TASK)).filter_map(|(cell, _)| TaskKey::of_cell(cell))

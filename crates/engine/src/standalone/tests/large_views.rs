@@ -4,12 +4,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use loom_protocol::ErrorCode;
 use loom_protocol::schema::Audience;
+use loom_views::{Assembly, Group, IsDeclared, KindView, Shown, ViewField, ViewShape, Viewer, Views};
 use serde_json::Value;
 
 use super::bench::*;
 use super::*;
 use crate::message::view_stream::{News, Record, Step, ViewFeed};
-use crate::view::{Assembly, Group, IsDeclared, KindView, Shown, ViewField, ViewShape, Viewer, Views};
 
 const TILES: u64 = 50_000;
 

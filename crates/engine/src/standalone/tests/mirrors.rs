@@ -1,11 +1,11 @@
 //! Views that are assembled while a subtree is being restored, or while commits are slow.
 
 use loom_protocol::backup::{self, Import};
+use loom_views::{Assembly, Viewer};
 
 use super::bench::*;
 use super::*;
 use crate::message::view_stream::{News, Record, Slice, Step, ViewAsk, ViewFeed};
-use crate::view::{Assembly, Viewer};
 
 #[test]
 fn a_view_that_was_copied_during_a_restore_shows_the_subtree_once_its_owner_lists_it() {

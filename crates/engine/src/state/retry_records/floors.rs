@@ -22,10 +22,11 @@ const MAX_FLOORS: usize = 1024;
 const MAX_OF_A_SUBJECT: usize = 64;
 
 /// By the key of the client's heads.
-pub(crate) struct ShardFloors(BTreeMap<Key, Floor>);
+pub struct ShardFloors(BTreeMap<Key, Floor>);
 
 impl ShardFloors {
-    pub(crate) fn load(committed: &dyn Committed) -> Result<Self, Damaged> {
+    /// Reads their table.
+    pub fn load(committed: &dyn Committed) -> Result<Self, Damaged> {
         let cells = read_table(committed, FLOORS_PAGE)?;
         let floors = cells.scan(&[]).map(|(client, floor)| Ok((client.into(), decode(floor)?)));
         Ok(Self(floors.collect::<Result<_, Damaged>>()?))

@@ -6,10 +6,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use loom_store::read_checked;
 use loom_units::{LogIndex, Moment, ShardId};
 
 use crate::replica::Replica;
-use crate::store::read_checked;
 use crate::{Disk, DiskError, LogEntry, Reader, RecoveryStatus, SegmentId};
 
 /// One step reads about this much, on the lane's own thread.
