@@ -32,6 +32,7 @@ mod proxies;
 mod supervision;
 mod tasks;
 mod transport;
+mod unfit;
 mod watchdog;
 mod worker;
 
@@ -40,4 +41,5 @@ pub use commands::container::{InitArgs, ProbeArgs};
 pub use commands::fork::ForkArgs;
 pub use loom_keys::{KeysArgs, TokenArgs};
 pub use peer_protocol::handshake::VERSION as PEER_PROTOCOL;
-pub use process::{Unfit, run};
+pub use process::run;
+pub use unfit::Unfit;

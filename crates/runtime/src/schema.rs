@@ -7,7 +7,6 @@ use loom_engine::{FieldId, Scope};
 use schemars::{Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
 
-pub(crate) use self::client_types::ClientType;
 use crate::context::{FieldVisitor, events_of};
 use crate::view::ViewBuilder;
 use crate::{Context, Data, Root};

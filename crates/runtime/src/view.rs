@@ -11,9 +11,9 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::Data;
+use crate::client_type::ClientType;
 use crate::data::{Exact, Reading, read_stored};
 use crate::encoding::{decode, try_encode_public};
-use crate::schema::ClientType;
 
 /// An author's function from a value to its groups.
 pub(crate) type GroupsOf<T> = fn(&T) -> Vec<Group>;

@@ -72,3 +72,19 @@ impl Directory {
         self.log_change(key, Some(previous), Importance::News);
     }
 }
+
+impl Topic {
+    /// What the directory has of it.
+    pub fn records(&self, directory: &Directory) -> Vec<Record> {
+        match self {
+            Self::Rules => directory.rules().filter(|rule| rule.place.is_some()).cloned().map(Record::Rule).collect(),
+            Self::Bans => directory.bans().cloned().map(Record::Ban).collect(),
+            Self::Rule(_) | Self::Ban(_) | Self::Gate => Vec::from_iter(directory.directive(self).map(Record::from)),
+            Self::Schemas => {
+                let all = directory.changes_since(Cursor::default()).map(|(_, record)| record);
+                all.filter(|record| matches!(record, Record::Kind(_) | Record::Build(_) | Record::Node(_))).collect()
+            }
+            &Self::Node(id) => Vec::from_iter(directory.node(id).cloned().map(Record::Node)),
+        }
+    }
+}

@@ -10,7 +10,7 @@ use loom_storage::{Fork, Provenance, StoppedDirectory};
 
 use crate::config::Config;
 use crate::peers;
-use crate::process::Unfit;
+use crate::unfit::Unfit;
 
 /// From this data format on, a shard records what it relies on in other shards.
 const FIRST_PROVABLE_FORMAT: u32 = 9;

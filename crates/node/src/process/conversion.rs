@@ -6,8 +6,8 @@ use anyhow::bail;
 use loom_lane::DIRECTORY_METADATA;
 use loom_storage::{StoppedDirectory, Unusable};
 
-use super::Unfit;
 use crate::config::Config;
+use crate::unfit::Unfit;
 
 /// Returns the peer address that the node had, if this has read the directory.
 pub(super) fn check_build(config: &Config) -> anyhow::Result<Option<String>> {

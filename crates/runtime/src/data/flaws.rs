@@ -2,8 +2,6 @@
 
 use std::any::type_name;
 
-use super::{Exact, Types};
-
 /// What a type's values are in JSON, as far as an option or a map around it has to know.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum JsonForm {
@@ -48,13 +46,6 @@ pub struct Flaws {
     found: Vec<Flaw>,
     /// The named types that are being described, each with the member that is.
     open: Vec<(String, Option<&'static str>)>,
-}
-
-/// The flaws of a `T`, at any depth.
-pub fn flaws<T: Exact>() -> Flaws {
-    let mut types = Types::default();
-    T::describe(&mut types);
-    types.flaws
 }
 
 impl Flaws {

@@ -242,3 +242,10 @@ impl Types {
 fn some_nil(somes: usize) -> Type {
     Type::Other(format!("{}None{}", "Some(".repeat(somes), ")".repeat(somes)))
 }
+
+/// The flaws of a `T`, at any depth.
+pub fn flaws<T: Exact>() -> Flaws {
+    let mut types = Types::default();
+    T::describe(&mut types);
+    types.flaws
+}

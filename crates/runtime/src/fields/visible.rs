@@ -6,7 +6,7 @@ use std::sync::Arc;
 use loom_engine::{IsDeclared, ViewShape};
 
 use super::{Children, Counter, Map, MapKey, Ranked, Recent, Value};
-use crate::schema::ClientType;
+use crate::client_type::ClientType;
 use crate::view::{Audience, GroupsOf, ViewBuilder, Visible, read, read_data, shown};
 use crate::{Context, Data, Name};
 

@@ -3,25 +3,11 @@
 use std::collections::BTreeSet;
 
 use loom_protocol::schema::{Difference, explain};
-use schemars::{Schema, SchemaGenerator};
 
 use crate::context::{FieldVisitor, MethodSchemas, events_of};
 use crate::data::{FindFlaws, Types, flaws};
 use crate::view::ViewBuilder;
 use crate::{Context, Data, Fact, Root};
-
-/// A type that clients get.
-#[derive(Clone, Copy)]
-pub(crate) struct ClientType {
-    pub(crate) schema: fn(&mut SchemaGenerator) -> Schema,
-    pub(crate) flaws: FindFlaws,
-}
-
-impl ClientType {
-    pub(crate) fn of<T: Data>() -> Self {
-        Self { schema: SchemaGenerator::subschema_for::<T::Schema>, flaws: flaws::<T> }
-    }
-}
 
 /// # Errors
 /// Each place where clients of the application whose root is an `R` would meet such a type, with what to write instead.
