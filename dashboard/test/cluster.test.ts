@@ -50,6 +50,12 @@ test("in the demo, a newcomer calls a room, opens a festival and kills the node 
   const kills: string[] = [];
   page.on("request", (request) => request.url().endsWith("/kill") && kills.push(request.postDataJSON().node));
   await nodeRow(page, server).click();
+  // A node that the festival has starved hands its shard over for a while, and its death would then cause no failover.
+  const leaders = async () => {
+    const status: { shards: { leader?: string }[] } = await (await fetch(new URL("/v1/status", url))).json();
+    return status.shards.map((shard) => shard.leader);
+  };
+  await expect.poll(leaders, patiently).toContain(server);
   await page.getByRole("button", { name: `Kill ${server}` }).dblclick();
   await page.keyboard.press("Enter");
   await expect.poll(source, patiently).not.toBe(`seen from ${server}`);
