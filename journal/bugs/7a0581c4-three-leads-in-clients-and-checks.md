@@ -8,7 +8,7 @@
 
 **Cause.** A client told callers apart by a token's issuer, subject and role. A node may take the role from the audience. With a token for another audience, a client kept fields that it might no longer see, and repeated calls as another caller.
 
-**Fix.** All four clients also compare `aud`, `azp` and `client_id`. They can't know an `audience-claim` with another name, so entries of one issuer that differ only in such a claim still look alike to them.
+**Fix.** All four clients also compare `aud`, `azp` and `client_id`. They can't know an `audience-claim` with another name, so a node refuses entries of one issuer that would give such tokens different subjects or roles.
 
 **Tests.** The three scripts "… which may have another role", which failed in all four clients.
 

@@ -25,6 +25,6 @@ The cluster never forgets, so deleting `known-issuers.json` no longer permits a 
 The first design kept each node's own file as it was. A wiped node with a wrong entry would then have noted that entry, and refused its correction. The file now defers to the cluster's list.
 
 ## What is left
-A backup does not hold the list, so a restored cluster takes the first entries that it is given. An operator who raises a revision while those callers still retry can have their calls applied again.
+Backups at first did not hold the list. [They now do](../runs/2027-01-10-second-reading-of-letters-types-and-callers.md). An operator who raises a revision while those callers still retry can have their calls applied again.
 
 The tests are the `issuers_` checks. All three failed before the change.

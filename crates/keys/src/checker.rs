@@ -7,12 +7,12 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use anyhow::ensure;
 use jsonwebtoken::errors::ErrorKind;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::folder::{ISSUERS, LOGIN_KEYS, TOKEN_SECRET};
 use crate::issuers::{self, Issuer, TokenRules};
 use crate::key_source::KeySource;
-use crate::known_issuers::{KnownIssuers, standing};
+use crate::known_issuers::{KnownIssuers, from_log};
 use crate::token::{BadToken, Contents, Grant, MAX_TOKEN_BYTES, Proof};
 
 /// Checks tokens against the cluster's secret and the keys of the studio's login services.
@@ -76,8 +76,7 @@ impl TokenChecker {
 
     /// Reads the files again, and returns what is wrong. Whatever is wrong stays as it was.
     pub(crate) fn refresh(&self) -> Vec<String> {
-        let of_cluster = self.of_cluster.read().clone();
-        let deferred = self.known.lock().defer_to(&of_cluster);
+        let deferred = self.known_with_clusters().map(drop);
         let faults = [deferred, self.read_issuers(), self.check_login_keys()];
         let faults = faults.into_iter().filter_map(Result::err).map(|error| format!("{error:#}"));
         let trusted = self.trusted.read().clone();
@@ -149,8 +148,32 @@ impl TokenChecker {
 
     /// Takes in all that the cluster has logged of [those](Self::issuers_to_log), from any node and oldest first.
     pub fn follow_cluster(&self, logged: &[String]) {
-        let logged = Vec::from_iter(logged.iter().map_while(|json| serde_json::from_str(json).ok()));
-        *self.of_cluster.write() = standing(&logged);
+        *self.of_cluster.write() = from_log(logged);
+    }
+
+    /// The cluster's issuers and this node's, for a backup. It may write to the disk.
+    pub fn known_issuers(&self) -> anyhow::Result<Vec<String>> {
+        Ok(self.known_with_clusters()?.to_log())
+    }
+
+    /// Fails if a backup's callers, whose issuers [these](Self::known_issuers) were, would be others here. It may write to the disk.
+    pub fn check_heir_of(&self, earlier: &[String]) -> anyhow::Result<()> {
+        self.known_with_clusters()?.check_heir_of(&from_log(earlier))
+    }
+
+    /// The same, and has the cluster log them. Returns whether it has done so.
+    pub fn inherit(&self, earlier: &[String]) -> anyhow::Result<bool> {
+        let mut known = self.known_with_clusters()?;
+        known.inherit(&from_log(earlier))?;
+        let to_log = known.to_log();
+        let is_logged = from_log(&to_log).iter().all(|issuer| self.of_cluster.read().contains(issuer));
+        *self.to_log.lock() = to_log;
+        Ok(is_logged)
+    }
+
+    fn known_with_clusters(&self) -> anyhow::Result<MutexGuard<'_, KnownIssuers>> {
+        let (of_cluster, mut known) = (self.of_cluster.read().clone(), self.known.lock());
+        known.defer_to(&of_cluster).map(|()| known)
     }
 
     /// The first of the cluster's issuers that accepts a token says who its bearer is, until one of a higher revision does.

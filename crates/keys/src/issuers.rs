@@ -12,6 +12,8 @@ use crate::key_source::Location;
 use crate::token::{BadToken, Contents, Grant, is_subject};
 
 const MAX_PREFIX_BYTES: usize = 32;
+/// Clients take two tokens for one caller's if they agree in these, and in `iss`, `sub` and `role`.
+const AUDIENCE_CLAIMS: [&str; 3] = ["aud", "azp", "client_id"];
 
 /// The rules for the tokens of the keys in `jwks.json`, whose service may sign tokens for other uses too.
 ///
@@ -145,6 +147,14 @@ fn check_prefixes(issuers: &[Issuer]) -> anyhow::Result<()> {
                  The issuer of {LOGIN_KEYS} has the empty prefix",
                 one.name()
             );
+            ensure!(
+                !one.shares_name_with(other)
+                    || (one.has_usual_audience_claim() && other.has_usual_audience_claim())
+                    || (first == second && (one.role, one.max_role) == (other.role, other.max_role)),
+                "two entries of {} have different prefixes or roles, and clients can't tell their tokens apart: \
+                 the `audience-claim` of each must then be one of {AUDIENCE_CLAIMS:?}",
+                one.name()
+            );
         }
     }
     Ok(())
@@ -239,12 +249,19 @@ impl Issuer {
         self.names.first().map_or(LOGIN_KEYS, String::as_str)
     }
 
+    fn has_usual_audience_claim(&self) -> bool {
+        self.audience_claim.as_deref().is_none_or(|claim| AUDIENCE_CLAIMS.contains(&claim))
+    }
+
+    fn shares_name_with(&self, other: &Self) -> bool {
+        self.names.iter().any(|name| other.names.contains(name))
+    }
+
     /// Whether the settings show both to be one login service, with an audience in common.
     pub(crate) fn shares_tokens_with(&self, other: &Self) -> bool {
-        let meet = |one: &[String], other: &[String]| one.iter().any(|text| other.contains(text));
         let is_unnamed = self.names.is_empty() || other.names.is_empty();
-        let is_one_service = if is_unnamed { self.keys == other.keys } else { meet(&self.names, &other.names) };
-        is_one_service && meet(&self.audiences, &other.audiences)
+        let is_one_service = if is_unnamed { self.keys == other.keys } else { self.shares_name_with(other) };
+        is_one_service && self.audiences.iter().any(|audience| other.audiences.contains(audience))
     }
 
     /// Whether a token says that it is this issuer's, and meant for this cluster.

@@ -55,6 +55,17 @@ impl KnownIssuers {
         self.replace(standing(cluster.iter().chain(&self.issuers)))
     }
 
+    /// Notes a backup's issuers, unless they contradict these.
+    pub(crate) fn inherit(&mut self, earlier: &[Issuer]) -> anyhow::Result<()> {
+        self.check_heir_of(earlier)?;
+        self.replace(standing(self.issuers.iter().chain(earlier)))
+    }
+
+    /// Fails if these would give the callers of a backup's issuers other subjects or roles, without a higher revision.
+    pub(crate) fn check_heir_of(&self, earlier: &[Issuer]) -> anyhow::Result<()> {
+        self.issuers.iter().try_for_each(|own| check(earlier, own))
+    }
+
     /// In the form that the root shard logs.
     pub(crate) fn to_log(&self) -> Vec<String> {
         let terms = self.issuers.iter().filter_map(Issuer::terms);
@@ -70,12 +81,17 @@ impl KnownIssuers {
     }
 }
 
+/// Those that stand of what [`KnownIssuers::to_log`] has given.
+pub(crate) fn from_log(logged: &[String]) -> Vec<Issuer> {
+    standing(&Vec::from_iter(logged.iter().map_while(|json| serde_json::from_str(json).ok())))
+}
+
 fn check(earlier: &[Issuer], new: &Issuer) -> anyhow::Result<()> {
     earlier.iter().filter(|old| old.revision >= new.revision).try_for_each(|old| check_change(old, new))
 }
 
 /// Those of these issuers that neither an earlier one nor a higher revision contradicts.
-pub(crate) fn standing<'a>(oldest_first: impl IntoIterator<Item = &'a Issuer>) -> Vec<Issuer> {
+fn standing<'a>(oldest_first: impl IntoIterator<Item = &'a Issuer>) -> Vec<Issuer> {
     let mut standing = Vec::new();
     for new in oldest_first {
         if !standing.contains(new) && check(&standing, new).is_ok() {

@@ -184,6 +184,21 @@ fn a_subject_does_not_depend_on_which_key_has_signed() {
 }
 
 #[test]
+fn entries_whose_callers_differ_must_have_tokens_that_clients_tell_apart() {
+    let refusal = |claim: &str, prefix: &str, role: &str| {
+        let (folder, more) = (Folder::new(), format!("jwks = 'two.json'\naudience-claim = '{claim}'"));
+        let second = entry("two", prefix, &format!("{more}\nrole = '{role}'")).replace("'game'", "'shop'");
+        folder.write("two.json", Signer::new("k").set()).write("issuers.toml", entry("two", "two:", &more) + &second);
+        folder.try_load(None).err().map(|error| format!("{error:#}"))
+    };
+    for (prefix, role) in [("two:", "server"), ("shop:", "player")] {
+        assert!(refusal("tenant", prefix, role).is_some_and(|why| why.contains("can't tell their tokens apart")));
+        assert_eq!(refusal("azp", prefix, role), None);
+    }
+    assert_eq!(refusal("tenant", "two:", "player"), None);
+}
+
+#[test]
 fn a_running_node_does_not_take_another_prefix() {
     let (folder, key) = (Folder::new(), Signer::new("k"));
     let keys = folder.write("jwks.json", key.set()).write("two.json", key.set()).load();

@@ -4,6 +4,7 @@ import hashlib
 import hmac
 import json
 import shutil
+import tempfile
 import time
 
 import lab
@@ -14,7 +15,7 @@ SECRET = b"the secret of a login service, which is long enough"
 FIRST = 'prefix = "login:"'
 
 
-class Logins(lab.Cluster):
+class Logins(lab.CommandedCluster):
     """Three nodes, each with a key folder of its own, and a login service."""
 
     def __init__(self, entries=(FIRST,) * 3):
@@ -39,7 +40,8 @@ class Logins(lab.Cluster):
 
     def list_issuer(self, node, entry):
         draft = self.folder / "issuers.new"
-        draft.write_text(f'[[issuers]]\nissuer = "login"\naudience = "game"\nsecret = "login.secret"\n{entry}\n')
+        listed = f'[[issuers]]\nissuer = "login"\naudience = "game"\nsecret = "login.secret"\n{entry}\n'
+        draft.write_text(listed if entry else "issuers = []")
         draft.replace(self.folder / f"keys{node}/issuers.toml")
 
     def replace(self, node, entry):
@@ -121,3 +123,32 @@ def issuers_change_only_with_a_revision(control):
         call = addition("after")
         after = [poll(lambda it=node: cluster.copy_at(it, call) != "unavailable", 30) for node in cluster.nodes]
     return set(before) <= {"unavailable"} and all(after), f"without a revision: {before}; taken with one: {after}"
+
+
+@check
+def issuers_come_back_with_a_backup(control):
+    """P28. Ada's call is applied, and the world is backed up. A restore into a cluster with another prefix must be
+    refused. One into a cluster that lists no issuer must hold it to the first prefix, so that her retry is not applied
+    again when the other is listed. In the control every cluster has the first."""
+    call, later = addition(), FIRST if control else 'prefix = "other:"'
+    with tempfile.TemporaryDirectory() as folder:
+        file = f"{folder}/backup"
+        with Logins() as old:
+            require(poll(lambda: old.copy_at(0, call) == 1, 30), "the call was not applied")
+            require(old.command("backup", file, limit=60)[0] == 0, "no backup was taken")
+        with Logins([later] * 3) as heir:
+            code, said = heir.command("restore", file, "--yes", limit=60)
+            if (code == 0) != control or ("changes the prefix" in said) == control:
+                return False, f"a restore beside `{later}` gave {code}: {said}"
+        with Logins([None] * 3) as heir:
+            code, said = heir.command("restore", file, "--yes", limit=60)
+            require(code == 0, said)
+            heir.replace(2, later)
+            if control:
+                require(poll(lambda: heir.copy_at(2, call) == 1, 30), "the token is not taken")
+            else:
+                poll(
+                    lambda: "changes the prefix" in str(heir.status(2).get("advice")) or heir.copy_at(2, call) == 2, 30
+                )
+            retried, total = heir.copy_at(2, call), heir.do("/", "total")
+    return (retried, total) == (1 if control else "unavailable", 1), f"the retry got {retried}; the total is {total}"

@@ -57,6 +57,9 @@ pub(super) struct Header {
     /// That of its cluster, which is among them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(super) lineage: Lineage,
+    /// That cluster's issuers of tokens, as its nodes give them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(super) issuers: Vec<String>,
     /// See [`Extent::without`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub(super) without: Vec<String>,
@@ -305,6 +308,7 @@ mod tests {
             has_other_nodes: false,
             has_tables: None,
             lineage: None,
+            issuers: Vec::new(),
             root_shard: None,
             root: Path::root(),
             stamp: Stamp::default(),

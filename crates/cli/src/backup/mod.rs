@@ -13,6 +13,7 @@ mod founding;
 mod history;
 mod homes;
 mod inspect;
+mod issuers;
 mod keepers;
 mod kinship;
 mod mixing;

@@ -131,6 +131,7 @@ fn header(rescue: &Rescue<'_>, disks: &Disks) -> Result<Header> {
         // The cells of `/` tell.
         has_tables: None,
         lineage: None,
+        issuers: disks.remembered.issuers().to_vec(),
         root_shard: disks.remembered.root_shard().map(|shard| format!("{:016x}", shard.0)),
         cluster: disks.id(),
         nodes: disks.addresses.clone(),

@@ -27,7 +27,7 @@ use super::selection::{self, Selection};
 use super::series::parse_time;
 use super::side_by_side::{After, send_all};
 use super::spreading::{self, Room};
-use super::{bans, call, doubles, fit, founding, homes, mixing, old_nodes, once_settled, owners, summary};
+use super::{bans, call, doubles, fit, founding, homes, issuers, mixing, old_nodes, once_settled, owners, summary};
 use crate::connection::Connection;
 use crate::dead_letters;
 use crate::screen::Screen;
@@ -137,6 +137,7 @@ async fn load(
         args.renamed || was == is || was.is_empty(),
         "the backup is of `{was}`, and the cluster runs `{is}`; if they are one, add --renamed"
     );
+    issuers::vet(operator, &header.issuers).await?;
     let stopped_at = args.stopped_at.map(|time| end_of_history(header, time)).transpose()?;
     let is_whole_world = header.extent().has_every_context();
     let check_build = |build: &Build| if args.force_schema { Ok(()) } else { fit::check(build, selection) };
@@ -244,6 +245,7 @@ async fn load(
         if is_copy {
             call::<IgnoredAny>(&loader.session, &Path::root(), backup::INHERIT, &heritage(header)).await?;
         }
+        issuers::restore(operator, &header.issuers).await?;
         bans::restore(operator, bans).await?;
         operator.post::<Value>("stored-schema", &json!({ "kinds": kinds })).await?;
         if is_in_place && !was_in_place {

@@ -40,6 +40,14 @@ pub(super) async fn answer(
             let since = arguments["since"].as_str().map_or(Ok(0), str::parse).map_err(wrong)?;
             (200, json!({"node": node.config.settings.identity.name, "history": node.history.lock().after(since)}))
         }
+        (_, "issuers") => {
+            let earlier = changes.then(|| serde_json::from_value(arguments["issuers"].clone())).transpose();
+            let (node, earlier) = (node.clone(), earlier.map_err(malformed)?);
+            let answer = move || issuers(&node, earlier, arguments["check"] == true);
+            let unavailable = |why: String| CallError::new(ErrorCode::Unavailable, why);
+            let answer = tokio::task::spawn_blocking(answer).await.map_err(|error| unavailable(error.to_string()))?;
+            (200, answer.map_err(|error| unavailable(format!("{error:#}")))?)
+        }
         (true, "faults") if node.config.allow_faults => {
             *node.faults.write() = serde_json::from_value(arguments.clone()).map_err(malformed)?;
             node.tell_lanes(|| Input::FaultsChanged);
@@ -63,4 +71,16 @@ pub(super) async fn answer(
         }
     };
     Ok(respond(status, JSON, body.to_string()))
+}
+
+/// Lists the known issuers of tokens, or takes in a backup's. It may write to the disk.
+fn issuers(node: &Node, earlier: Option<Vec<String>>, only_checks: bool) -> anyhow::Result<Value> {
+    let Some(tokens) = node.config.keys.as_ref().map(|keys| keys.tokens()) else {
+        return Ok(json!({"issuers": [], "logged": true}));
+    };
+    let Some(earlier) = earlier else { return Ok(json!({"issuers": tokens.known_issuers()?})) };
+    Ok(match tokens.check_heir_of(&earlier) {
+        Err(contradiction) => json!({"contradiction": format!("{contradiction:#}")}),
+        Ok(()) => json!({"logged": !only_checks && tokens.inherit(&earlier)?}),
+    })
 }
