@@ -27,7 +27,7 @@ A restored follow-up skipped the test for a forgotten receiver, since it looks o
 | Look up the receivers' ids while loading. | The command would have to join all follow-ups with all addresses, on other shards. |
 | **The follow-up notes when it was restored, and is for no context that has come since.** | Chosen. A restore only makes its shards note each arrival, as shards do that have ever forgotten an address. |
 
-That alone failed with a second backup, which left the arrival out. The same gap let a follow-up through to a namesake that had come long before the *first* backup, as after a long outage and a rescue. Backups now have each address's latest arrival, in about 15 bytes. A backup of an earlier release lacks it, and nothing can bring it back.
+That alone failed with a second backup, which left the arrival out. The same gap let a follow-up through to a namesake that had come long before the *first* backup, as after a long outage and a rescue. Backups now have each address's latest arrival, in about 15 bytes. A backup of an earlier release lacks it, so [the worst is assumed](../runs/2027-01-10-second-reading-of-letters-types-and-callers.md) of its old follow-ups.
 
 ## Work of an earlier release
 It has no postmark, and that release recorded no successions. If the address still knows of two contexts from that time, by a forwarding address or a deletion, the work is now for neither: its sender takes it back, or it becomes a dead letter.

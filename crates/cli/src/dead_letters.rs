@@ -29,6 +29,7 @@ const COLUMNS: &[Column] = &[
     Column("REJECTED WITH", "code", Form::Text),
     Column("MAY BE APPLIED", "may_be_applied", Form::Text),
     Column("UNDONE", "undone", Form::Text),
+    Column("MAY BE UNDONE", "may_be_undone", Form::Text),
     Column("RECEIVER UNKNOWN", "receiver_unknown", Form::Text),
     Column("NOT HANDLED BECAUSE", "why", Form::Text),
 ];
@@ -43,6 +44,11 @@ struct Obstacle {
 
 const UNDONE: Obstacle =
     Obstacle { field: "undone", reason: "a restore has undone their sending", advice: "Discard those." };
+const MAY_BE_UNDONE: Obstacle = Obstacle {
+    field: "may_be_undone",
+    reason: "a restore may have undone their sending",
+    advice: "To retry those too, add --even-if-undone and --even-if-applied.",
+};
 const MAY_BE_APPLIED: Obstacle = Obstacle {
     field: "may_be_applied",
     reason: "they may have had their effects before a restore",
@@ -89,6 +95,9 @@ enum Action {
         /// Also send those that may have had their effects before their senders were restored from a backup
         #[arg(long)]
         even_if_applied: bool,
+        /// Also send those of which it is not known whether a restore has given their senders back what they carry
+        #[arg(long, requires = "even_if_applied")]
+        even_if_undone: bool,
         /// Also send those that have a value for a retired argument, which is then lost
         #[arg(long)]
         drop_retired: bool,
@@ -117,8 +126,9 @@ pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Scr
     let operator = cluster.operator()?;
     match args.action {
         None => LISTING.show(&operator, screen, &args.from, args.after, args.limit).await,
-        Some(Action::Retry { choice, to, to_occupant, even_if_applied, drop_retired }) => {
+        Some(Action::Retry { choice, to, to_occupant, even_if_applied, even_if_undone, drop_retired }) => {
             let mut obstacles = vec![&UNDONE];
+            obstacles.extend((!even_if_undone).then_some(&MAY_BE_UNDONE));
             obstacles.extend((!even_if_applied).then_some(&MAY_BE_APPLIED));
             obstacles.extend((to.is_none() && !to_occupant).then_some(&RECEIVER_UNKNOWN));
             let (ids, left) = choice.ids(&operator, &obstacles).await?;
@@ -126,6 +136,7 @@ pub(crate) async fn run(args: DeadLettersArgs, cluster: &Connection, screen: Scr
                 "to": to,
                 "to_occupant": to_occupant,
                 "even_if_applied": even_if_applied,
+                "even_if_undone": even_if_undone,
                 "drop_retired": drop_retired,
             });
             let found = change(&operator, "dead-letters/retry", &ids, body).await?;

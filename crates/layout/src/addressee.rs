@@ -31,6 +31,8 @@ pub enum Addressee {
     Restored(Box<Postmark>, u64),
     /// Like [`Self::AsOf`], but an operator has said at this Unix ms that no context is meant which the address had forgotten by then.
     Vouched(Box<Postmark>, u64),
+    /// Like [`Self::AsOf`], but the address may have forgotten that context, and can't tell whether it has. So it is for none there.
+    Forgotten(Box<Postmark>),
 }
 
 impl Addressee {
@@ -44,7 +46,11 @@ impl Addressee {
     #[inline]
     pub fn postmark(&self) -> Option<&Postmark> {
         match self {
-            Self::AsOf(sent) | Self::Remembered(sent) | Self::Restored(sent, _) | Self::Vouched(sent, _) => Some(sent),
+            Self::AsOf(sent)
+            | Self::Remembered(sent)
+            | Self::Restored(sent, _)
+            | Self::Vouched(sent, _)
+            | Self::Forgotten(sent) => Some(sent),
             Self::Whoever | Self::Context(_) => None,
         }
     }
@@ -52,7 +58,9 @@ impl Addressee {
     /// The same, once it has been [restored](Self::Restored). The first restore is the one that counts.
     pub fn restored_at(self, unix_ms: u64) -> Self {
         match self.postmark() {
-            Some(sent) if !matches!(self, Self::Restored(..)) => Self::Restored(Box::new(sent.clone()), unix_ms),
+            Some(sent) if !matches!(self, Self::Restored(..) | Self::Forgotten(_)) => {
+                Self::Restored(Box::new(sent.clone()), unix_ms)
+            }
             _ => self,
         }
     }

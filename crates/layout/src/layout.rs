@@ -132,8 +132,12 @@ pub const EARLIER_FORWARDINGS: &[u8] = &[0x40];
 pub const DEAD_LETTER: &[u8] = &[0x41];
 /// Followed by the number of a dead letter whose retry may do twice what was meant once, since its sender was restored in place.
 pub const DOUBT: &[u8] = &[0x44];
-/// A value of [`DOUBT`], which is otherwise empty: the restore has undone the sending, so the letter can only be discarded.
+/// A value of [`DOUBT`]: the restore may have undone the sending too, and nothing tells.
+pub const MAY_BE_UNDONE: &[u8] = &[];
+/// Another: it has, so the letter can only be discarded.
 pub const UNDONE: &[u8] = &[1];
+/// Another: it has not.
+pub const STILL_SENT: &[u8] = &[2];
 pub const DEAD_LETTER_TALLY: &[u8] = &[0x42];
 /// Followed by the digest of a caller: the bytes of the dead letters that its events have left.
 pub const DEAD_LETTER_SHARE: &[u8] = &[0x43];

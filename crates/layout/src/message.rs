@@ -886,6 +886,8 @@ pub enum Remedy {
         to_occupant: bool,
         /// Whether to send those too that may have been applied.
         even_if_applied: bool,
+        /// Whether to send those too whose sending [may have been undone](crate::DeadLetter::may_be_undone).
+        even_if_undone: bool,
         /// Whether to send those too that would lose the value of a retired argument.
         drop_retired: bool,
     },

@@ -268,7 +268,7 @@ pub struct Claim {
 /// use loom_protocol::backup::{Import, Opened, Part, Restore};
 ///
 /// fn import_of(parts: Vec<Part>, opened: &Opened, restore: Restore) -> Import {
-///     Import { stamp: opened.stamp, at: opened.at, stopped_at: None, parts, restore }
+///     Import { stamp: opened.stamp, at: opened.at, stopped_at: None, has_arrivals: true, parts, restore }
 /// }
 /// ```
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -281,6 +281,9 @@ pub struct Import {
     /// The time from which nothing that the backup holds has run anywhere, if the operator knows one. Otherwise it may have run until now.
     #[serde(default)]
     pub stopped_at: Option<u64>,
+    /// Whether the backup says of each address when it may have forgotten a context. Those before layout 7 don't.
+    #[serde(default)]
+    pub has_arrivals: bool,
     /// What to store.
     pub parts: Vec<Part>,
     /// The same for all parts of a restore.

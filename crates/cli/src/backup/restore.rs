@@ -34,6 +34,7 @@ use crate::screen::Screen;
 
 /// That of the first release's backups.
 const FIRST_LAYOUT: u32 = 1;
+const LAYOUT_WITH_ARRIVALS: u32 = 7;
 const WAKES_PER_EVENT: usize = 128;
 const NAMES_AT_ONCE: usize = 256;
 const UNRECORDED: &str = "What clients' events have paid out of the subtree since the backup is doubled, and what they have paid in \
@@ -374,6 +375,7 @@ impl Loader<'_> {
             stamp: self.header.stamp,
             at: Some(self.header.at),
             stopped_at: self.stopped_at,
+            has_arrivals: self.header.layout >= LAYOUT_WITH_ARRIVALS,
             parts,
             restore: self.restore.clone(),
         }

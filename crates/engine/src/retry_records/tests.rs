@@ -272,6 +272,7 @@ impl Shard {
                 stamp,
                 at: None,
                 stopped_at: None,
+                has_arrivals: true,
                 parts,
                 restore: Restore::default(),
             }));
@@ -750,7 +751,14 @@ fn a_long_value_is_logged_only_twice_when_it_is_restored() {
         let fragment = crate::backup::Fragment { key: &[0, 0x80, 0, 0], value: &stretch, is_last: number == stretches };
         let cells = crate::state::layout::encode(&fragment).into_vec().into();
         let part = Part { context: Path::root(), exists: false, sleeps: false, cells };
-        Import { stamp: Stamp::default(), at: None, stopped_at: None, parts: vec![part], restore: Restore::default() }
+        Import {
+            stamp: Stamp::default(),
+            at: None,
+            stopped_at: None,
+            has_arrivals: true,
+            parts: vec![part],
+            restore: Restore::default(),
+        }
     });
     let mut shard = roomy();
     shard.restore(crate::backup::LAYOUT, &Vec::from_iter(imports));
@@ -779,6 +787,7 @@ fn the_records_of_a_backup_without_roles_serve_every_role() {
             stamp: Stamp::default(),
             at: None,
             stopped_at: None,
+            has_arrivals: true,
             parts: vec![part],
             restore: Restore::default(),
         }],

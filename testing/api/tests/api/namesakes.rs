@@ -358,7 +358,7 @@ fn call(world: &mut Standalone, to: &str, event: &str, args: &Json) -> Json {
 
 fn is_retried(world: &mut Standalone, to: Option<Path>, to_occupant: bool) -> bool {
     let [letter] = &world.dead_letters()[..] else { panic!("there is not one dead letter") };
-    let remedy = Remedy::Retry { to, to_occupant, even_if_applied: false, drop_retired: false };
+    let remedy = Remedy::Retry { to, to_occupant, even_if_applied: false, even_if_undone: false, drop_retired: false };
     matches!(world.remedy(&letter.id, remedy), Outcome::Ok(..))
 }
 

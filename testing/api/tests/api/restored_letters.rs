@@ -178,6 +178,7 @@ struct Backup {
     root: Path,
     stamp: Stamp,
     at: u64,
+    has_arrivals: bool,
     parts: Vec<Part>,
 }
 
@@ -230,15 +231,22 @@ impl Inn {
         let root: Path = root.parse().unwrap();
         let (stamp, chunks) = self.world.back_up(&root).unwrap();
         let parts = chunks.concat().into_iter().map(|part| Part { sleeps: part.sleeps || part.exists, ..part });
-        Backup { root, stamp, at: self.unix_ms, parts: parts.collect() }
+        Backup { root, stamp, at: self.unix_ms, has_arrivals: true, parts: parts.collect() }
     }
 
-    fn import(&mut self, event: &str, Backup { root, stamp, at, parts }: &Backup) {
+    fn import(&mut self, event: &str, Backup { root, stamp, at, has_arrivals, parts }: &Backup) {
         let restore = Restore { id: self.unix_ms, extent: Extent::subtree(root.clone()), ..Restore::default() };
         self.call(
             root.as_str(),
             event,
-            Import { stamp: *stamp, at: Some(*at), stopped_at: None, parts: parts.clone(), restore },
+            Import {
+                stamp: *stamp,
+                at: Some(*at),
+                stopped_at: None,
+                has_arrivals: *has_arrivals,
+                parts: parts.clone(),
+                restore,
+            },
         );
     }
 
@@ -283,6 +291,7 @@ impl Inn {
             to: options.iter().find_map(|option| option.parse().ok()),
             to_occupant: options.contains(&"--to-occupant"),
             even_if_applied: options.contains(&"--even-if-applied"),
+            even_if_undone: options.contains(&"--even-if-undone"),
             drop_retired: false,
         };
         let letter = self.letter();
@@ -417,6 +426,43 @@ fn a_letter_that_the_backup_of_a_copy_lacks_is_undone_though_the_copys_clock_is_
     }
 }
 
+#[test]
+fn a_letter_that_one_restore_has_brought_back_may_be_undone_by_the_next() {
+    let mut inn = Inn::new();
+    let before = inn.back_up(A);
+    inn.call(A, "pay", json!({"way": [BX]}));
+    let with_letter = inn.back_up(A);
+    inn.bring_back(&before);
+    let letter = inn.letter();
+    inn.world.remedy(&letter.id, Remedy::Discard);
+    // It is later than the letter, which its room has never sent.
+    let without_letter = inn.back_up(A);
+    [with_letter, without_letter].iter().for_each(|backup| inn.bring_back(backup));
+    inn.create(BX);
+    let retried = inn.retry(&["--even-if-applied", BX]);
+    assert_eq!([inn.coins(A), inn.coins(BX)], [0, 0]);
+    assert!(retried.is_err_and(|why| why.contains("--even-if-undone")));
+    assert_eq!(inn.letter().to_json()["may_be_undone"], true);
+    // The operator has the last word, since Loom does not know.
+    inn.retry(&["--even-if-applied", "--even-if-undone", BX]).unwrap();
+    assert_eq!(inn.coins(BX), 1);
+}
+
+#[test]
+fn a_held_letter_that_the_backup_of_a_copy_lacks_may_be_undone() {
+    let mut inn = Inn::new();
+    let mut copy = inn.successor(None);
+    inn.call(A, "pay_later", json!({"way": [B]}));
+    let backup = inn.back_up(A);
+    inn.wait(2);
+    inn.bring_back(&backup);
+    assert_eq!((inn.letter().may_be_applied, inn.letter().may_be_undone), (true, false));
+    copy.wait(100);
+    inn.bring_back_by(backup::IMPORT_COPY_IN_PLACE, &copy.successor(None).back_up(A));
+    assert!(inn.retry(&["--even-if-applied", B]).is_err_and(|why| why.contains("--even-if-undone")));
+    assert_eq!([inn.coins(A), inn.coins(B)], [0, 1]);
+}
+
 /// A world in which a coin is on its way from [`A`] to [`BX`].
 fn with_coin_under_way() -> Inn {
     let mut inn = Inn::empty::<earlier::World>(START_MS).with_rooms();
@@ -444,6 +490,49 @@ fn a_restored_follow_up_reaches_no_namesake_of_a_receiver_that_was_deleted_befor
         inn.call("/", backup::WAKE, [A]);
         assert_eq!(inn.coins(BX), 0, "after {further_restores} further restores");
         assert_eq!(inn.letter().rejection.code, "no_such_context");
+    }
+}
+
+/// The world as it comes back from a backup of an earlier release.
+fn restored_without_arrivals(inn: &mut Inn) -> Inn {
+    let mut backup = Backup { has_arrivals: false, ..inn.back_up("/") };
+    for part in &mut backup.parts {
+        let (mut rest, mut kept) = (&part.cells[..], Vec::new());
+        while !rest.is_empty() {
+            let ((key, _, _), later) = postcard::take_from_bytes::<(&[u8], &[u8], bool)>(rest).unwrap();
+            kept.extend_from_slice(&rest[..(rest.len() - later.len()) * usize::from(key != [0x1f])]);
+            rest = later;
+        }
+        part.cells = kept.into();
+    }
+    let mut heir = Inn::empty::<World>(inn.unix_ms + 1000);
+    heir.import(backup::IMPORT, &backup);
+    heir.wake(&backup, None);
+    heir.wait(1);
+    heir
+}
+
+#[test]
+fn a_follow_up_in_a_backup_without_arrivals_reaches_no_namesake() {
+    let mut fresh = with_coin_under_way();
+    fresh.wait(100);
+    assert_eq!(restored_without_arrivals(&mut fresh).coins(BX), 1);
+
+    for forgets_by_restore in [false, true] {
+        let mut inn = with_coin_under_way();
+        inn.delete(BX);
+        if forgets_by_restore {
+            inn = inn.successor(Some(A));
+        } else {
+            inn.wait(3600);
+            assert!(inn.world.dead_letters().is_empty(), "the follow-up is still under way");
+        }
+        inn.create(BX);
+        let mut inn = restored_without_arrivals(&mut inn);
+        assert_eq!(inn.coins(BX), 0, "forgotten by a restore: {forgets_by_restore}");
+        assert!(inn.letter().is_receiver_unknown);
+        inn.retry(&["--to-occupant"]).unwrap();
+        assert_eq!(inn.coins(BX), 1);
     }
 }
 

@@ -296,7 +296,13 @@ fn a_visit_lapses_though_its_handler_fails_and_that_runs_once_later() {
         let [letter] = &port.dead_letters()[..] else { panic!("there is not one dead letter") };
         port.remedy(
             &letter.id,
-            Remedy::Retry { to: None, to_occupant: false, even_if_applied: false, drop_retired: false },
+            Remedy::Retry {
+                to: None,
+                to_occupant: false,
+                even_if_applied: false,
+                even_if_undone: false,
+                drop_retired: false,
+            },
         );
         call(port, "/", "raze").unwrap();
         let ashore = port.outputs(&"/".parse().unwrap(), 1);

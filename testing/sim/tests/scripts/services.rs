@@ -153,6 +153,7 @@ fn a_rescue_keeps_the_facts_of_an_event_that_it_finishes() -> Verdict {
             stamp: rescued.stamp,
             at: None,
             stopped_at: None,
+            has_arrivals: true,
             parts,
             restore: Restore { id: 1, run: 0, extent: Rescue::extent() },
         };

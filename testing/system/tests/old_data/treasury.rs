@@ -38,6 +38,9 @@ pub(crate) fn assert_all_is_there(
         ]
     });
     settles(in_order(letters), &|| rows("dead-letters", &["/sender", "/to", "/args/coin", "/code", "/may_be_applied"]));
+    // Their marks don't say whose sending was undone.
+    let marks = rows("dead-letters", &["/may_be_applied", "/may_be_undone"]);
+    assert!(marks.as_array().unwrap().iter().all(|marks| marks[0] == marks[1]), "{marks}");
 
     let tasks = ROUNDS.into_iter().flat_map(|round| {
         let town = format!("/town:{round}");

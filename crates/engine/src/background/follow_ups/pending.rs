@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::forwarding::Redirect;
 use crate::addressee::{Addressee, Commit, Journey};
+use crate::background::outputs::incarnations::KEPT_FOR;
 use crate::replay::Replay;
 use crate::state::Damaged;
 use crate::state::layout::{FOLLOW_UP, Key, encode, join};
@@ -182,6 +183,17 @@ impl Pending {
             return self;
         }
         self.restored_by(&Restore { extent: Extent::subtree(replay.root.clone()), ..Restore::default() })
+    }
+
+    /// It is from a backup of this time, whose addresses don't say whether they have forgotten a context. Its receiver's may have, if
+    /// there was time for that, or an earlier restore. One without a postmark was only ever for an address.
+    pub(crate) fn without_arrivals(mut self, backup_ms: u64) -> Self {
+        if let Some(sent) = self.ties.addressee.postmark().filter(|sent| !sent.is_blank())
+            && (self.restored.is_some() || sent.latest_ms().saturating_add(KEPT_FOR.as_millis() as u64) < backup_ms)
+        {
+            self.ties.addressee = Addressee::Forgotten(Box::new(sent.clone()));
+        }
+        self
     }
 
     /// A restore is loading it, and the time is at least `unix_ms`.

@@ -24,7 +24,7 @@ use crate::state::layout::{
 use crate::state::{Damaged, Slot, State};
 
 /// An end is kept for at least as long as the outputs before it, however short the retry window is.
-const KEPT_FOR: Duration = Duration::from_secs(120);
+pub(in crate::background) const KEPT_FOR: Duration = Duration::from_secs(120);
 /// A path keeps as many ends as it is promised to keep outputs.
 const MAX_KEPT: u64 = 65_536;
 const MAX_FORGOTTEN_AT_ONCE: usize = 4096;
@@ -232,6 +232,9 @@ pub(in crate::background) fn forget_restored_arrival(state: &mut State, slot: Sl
 #[inline]
 pub(in crate::background) fn may_be_forgotten(cells: &Cells, addressee: &Addressee, now_ms: u64) -> bool {
     let Some(sent) = addressee.postmark() else { return false };
+    if matches!(addressee, Addressee::Forgotten(_)) {
+        return true;
+    }
     let Some(Ok(Arrival { unix_ms, memory_ms })) = stored_arrival(cells).map(decode) else { return false };
     let known_ms = match *addressee {
         Addressee::Restored(_, restored_ms) if restored_ms <= unix_ms => return true,

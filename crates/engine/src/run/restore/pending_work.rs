@@ -13,8 +13,8 @@ use crate::background::{
 use crate::replay::Replay;
 use crate::run::Run;
 use crate::state::layout::{
-    DEAD_LETTER, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, FOLLOW_UP, FOLLOW_UP_COUNT, REPEATED_UPGRADE,
-    TASK, TIMER, UNDONE, VERSION_FIELD, decode, encode,
+    DEAD_LETTER, DEAD_LETTER_TALLY, DORMANT, DeadLetterTally, EXISTS, FOLLOW_UP, FOLLOW_UP_COUNT, MAY_BE_UNDONE,
+    REPEATED_UPGRADE, STILL_SENT, TASK, TIMER, UNDONE, VERSION_FIELD, decode, encode,
 };
 use crate::state::manifest::version_in;
 use crate::state::{Kind, Slot};
@@ -33,6 +33,8 @@ pub(super) struct Undone {
     stopped_ms: Option<u64>,
     /// The clock of the backup's stamp.
     clock: u64,
+    /// See [`Import::has_arrivals`].
+    has_arrivals: bool,
     /// Whether another cluster has gone on from the backup too, where no deletion in this one has ended anything.
     has_gone_on_elsewhere: bool,
 }
@@ -45,6 +47,7 @@ impl Undone {
             begun_ms: import.at,
             stopped_ms: import.stopped_at,
             clock: import.stamp.clock,
+            has_arrivals: import.has_arrivals,
         }
     }
 
@@ -131,7 +134,7 @@ impl Run {
         }
         for doubt in Vec::from_iter(cells.scan(DEAD_LETTER).map(|(key, _)| doubt_about(key))) {
             if self.state.pages[slot].cells.get(&doubt).is_none() {
-                self.write(slot, Kind::Put, &doubt, &[]);
+                self.write(slot, Kind::Put, &doubt, STILL_SENT);
             }
         }
         self.mark_undone_letters(slot, undone);
@@ -148,11 +151,15 @@ impl Run {
         self.mark_upgrade(slot, undone);
     }
 
-    pub(super) fn import_follow_up(&mut self, slot: Slot, key: &[u8], cell: &[u8], restore: &Restore) {
+    pub(super) fn import_follow_up(&mut self, slot: Slot, key: &[u8], cell: &[u8], restore: &Restore, undone: &Undone) {
+        let backup_ms = undone.begun_ms.unwrap_or(u64::MAX);
         let restored = match Pending::decode(cell) {
             // Without the directory of names, a restore lists each name as it stands after these changes.
             Ok(pending) if pending.is_relisting() && !restore.extent.is_whole() => return,
-            Ok(pending) => pending.restored_by(restore).loaded_at(self.conditions.earliest_ms).encode(),
+            Ok(pending) => {
+                let pending = if undone.has_arrivals { pending } else { pending.without_arrivals(backup_ms) };
+                pending.restored_by(restore).loaded_at(self.conditions.earliest_ms).encode()
+            }
             // It becomes a dead letter when it is to be sent.
             Err(_) => cell.to_vec(),
         };
@@ -196,26 +203,31 @@ impl Run {
     pub(super) fn import_dead_letter(&mut self, slot: Slot, key: &[u8], cell: &[u8], is_in_place: bool) {
         let cells = &self.state.pages[slot].cells;
         // This backup has its sending, though an older one may have undone that.
-        if (is_in_place && cells.get(key).is_none()) || cells.get(&doubt_about(key)) == Some(UNDONE) {
-            self.write(slot, Kind::Put, &doubt_about(key), &[]);
+        if (is_in_place && cells.get(key).is_none()) || cells.get(&doubt_about(key)).is_some() {
+            self.write(slot, Kind::Put, &doubt_about(key), STILL_SENT);
         }
         self.write_dead_letter(slot, key, Some(cell));
     }
 
-    /// Marks the dead letters that the backup lacks. Their timers are back, and so is what their events paid.
+    /// Marks the dead letters that the backup lacks, or may lack. Their timers are back, and so is what their events paid.
+    /// Loading a letter takes its mark back.
     pub(super) fn mark_undone_letters(&mut self, slot: Slot, undone: &Undone) {
         let cells = &self.state.pages[slot].cells;
-        let is_lacking = |(key, cell): &(&[u8], &[u8])| {
-            let is_later = key.last_chunk().is_some_and(|number| u64::from_be_bytes(*number) > undone.clock);
-            // Another cluster's clock does not tell. Those that its backup has are marked as repeats when they are loaded.
-            is_later || (undone.has_gone_on_elsewhere && replay_of_letter(cell).is_none())
-        };
         // A context that an interrupted run has woken may have sent them since.
         let is_awake = cells.get(EXISTS).is_some() && cells.get(DORMANT).is_none();
-        for doubt in Vec::from_iter(cells.scan(DEAD_LETTER).filter(is_lacking).map(|(key, _)| doubt_about(key))) {
-            if !is_awake || self.state.pages[slot].cells.get(&doubt).is_none() {
-                self.write(slot, Kind::Put, &doubt, if is_awake { &[] } else { UNDONE });
-            }
+        let mark = |(key, cell): (&[u8], &[u8])| {
+            let is_later = key.last_chunk().is_some_and(|number| u64::from_be_bytes(*number) > undone.clock);
+            // One that has come through a restore may be of another history than the backup's, whatever its number.
+            let is_repeat = replay_of_letter(cell).is_some();
+            // Another cluster's clock does not tell. Those that its backup has are marked as repeats when they are loaded.
+            let is_lacking = is_later || (undone.has_gone_on_elsewhere && !is_repeat);
+            let doubt = doubt_about(key);
+            let stands = cells.get(&doubt).is_some_and(|earlier| is_awake || earlier == UNDONE);
+            let mark = if is_lacking && !is_awake { UNDONE } else { MAY_BE_UNDONE };
+            ((is_lacking || is_repeat) && !stands).then_some((doubt, mark))
+        };
+        for (doubt, mark) in Vec::from_iter(cells.scan(DEAD_LETTER).filter_map(mark)) {
+            self.write(slot, Kind::Put, &doubt, mark);
         }
     }
 

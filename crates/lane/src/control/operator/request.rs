@@ -83,12 +83,14 @@ impl TryFrom<&OperatorRequest> for Request {
             (true, "forget") => Self::Consult(Wish::Forget(arguments.text("node")?.into())),
             (true, "rules") => change(Change::Rule { target: arguments.target()?, place: arguments.place()? })?,
             (true, "dead-letters/retry") => {
-                let [to_occupant, even_if_applied, drop_retired] =
-                    ["to_occupant", "even_if_applied", "drop_retired"].map(|it| arguments.0[it] == true);
+                let [to_occupant, even_if_applied, even_if_undone, drop_retired] =
+                    ["to_occupant", "even_if_applied", "even_if_undone", "drop_retired"]
+                        .map(|it| arguments.0[it] == true);
                 arguments.dead_letters(Remedy::Retry {
                     to: arguments.optional_path("to")?,
                     to_occupant,
                     even_if_applied,
+                    even_if_undone,
                     drop_retired,
                 })?
             }
