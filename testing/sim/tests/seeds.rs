@@ -120,7 +120,15 @@ fn visits_feeds_and_shared_tables_hold_and_are_restored_through_any_faults() {
 #[test]
 fn follow_ups_find_travelling_contexts_or_are_kept_through_any_faults() {
     let total = play((FIRST_CARAVAN_SEED..).take(100), run_seed_with_backups);
-    expect(&total, &[("committed drive", 1500), ("ran receive", 10_000), ("ran loom.returned", 1000)]);
+    expect(
+        &total,
+        &[
+            ("committed drive", 1500),
+            ("ran receive", 10_000),
+            ("ran loom.returned", 1000),
+            ("dead letter sent again", 1000),
+        ],
+    );
     expect_backups(&total, 300);
 }
 

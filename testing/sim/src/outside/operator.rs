@@ -12,6 +12,8 @@ use crate::violation::{Violation, demand};
 pub(crate) struct Operator {
     requests: HashMap<OperatorRequestId, (&'static str, Option<OperatorResponse>)>,
     pub(crate) moves: u64,
+    /// How many dead letters its retries have sent.
+    pub(crate) letters_sent: usize,
     /// The ids of the dead letters in the latest listing.
     pub(crate) dead_letters: Vec<Value>,
     /// The same for parked tasks.
@@ -48,6 +50,7 @@ impl Operator {
         let OperatorResponse { status, body } = &response;
         trace!("the operator gets for {id:?}: {status} {body}");
         self.moves += u64::from(*endpoint == "move" && *status == 200);
+        self.letters_sent += usize::from(*endpoint == "dead-letters/retry" && body["found"] == 1);
         if let ("dead-letters", Some(letters)) = (*endpoint, body["dead_letters"].as_array()) {
             self.dead_letters = letters.iter().map(|letter| letter["id"].clone()).collect();
         }

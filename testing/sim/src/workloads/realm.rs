@@ -145,12 +145,15 @@ impl Workload for Realm {
         _: &[&Feed],
         complete: bool,
     ) -> Result<(), Violation> {
-        const GIVEN_UP: &str = "handler_failed";
+        const GIVEN_UP: &str = "the directory of names has yet to hear";
         let mut history = Vec::new();
         for (&event, exchange) in events.iter().zip(exchanges) {
             match (event, exchange.ending.as_ref().map(|(_, outcome)| outcome)) {
                 (RealmEvent::Found(_) | RealmEvent::Write(..) | RealmEvent::Annals, _) => {}
                 (_, Some(Outcome::Ok(stamp, _))) => history.push((*stamp, event, "ok")),
+                (_, Some(Outcome::Rejected(stamp, why))) if why.message.starts_with(GIVEN_UP) => {
+                    history.push((*stamp, event, GIVEN_UP));
+                }
                 (_, Some(Outcome::Rejected(stamp, why))) => history.push((*stamp, event, why.code.as_str())),
                 // A write whose outcome expired may or may not have happened, so there is nothing to replay.
                 _ => return Ok(()),

@@ -1,8 +1,8 @@
 //! One wrong clock fires no timer early and leaves no call `expired`, however few other clocks there are.
 
-use loom_protocol::Outcome;
+use loom_protocol::{Outcome, Stamp};
 use loom_sim::workloads::{Grove, GroveEvent, Step};
-use loom_sim::{Shape, Simulation, Violation};
+use loom_sim::{Shape, Simulation, Violation, Weather};
 use serde_json::json;
 
 use crate::belfry::*;
@@ -71,6 +71,29 @@ fn a_clock_that_is_wrong_when_its_node_starts_does_no_harm_if_only_one_other_is_
                 check(town_of(nodes, tolerate, down)?, node, skew_ms, restarts)?;
             }
         }
+    }
+    Ok(())
+}
+
+/// This is the limit that the guarantees state. The node that sets the timer has the time only from late packets.
+#[test]
+fn a_wrong_clock_makes_a_timer_early_by_no_more_than_a_packets_travel_time() -> Verdict {
+    const TRAVEL_MS: u64 = 100;
+    for skew_ms in [-DAY_MS, -1500, 1500, DAY_MS] {
+        let mut town = town_of(3, 1, 0)?;
+        town.cluster.kill(0);
+        town.cluster.skew_clock(0, skew_ms);
+        town.cluster.set_weather(Weather { delay: 1000, longest_delay: ms(TRAVEL_MS), ..Weather::default() });
+        town.cluster.start(0);
+        town.run_for(ms(5000))?;
+        town.place(&path(NORTH), 0)?;
+        let sent = town.cluster.time();
+        result(&mut town, NORTH, "arm", json!({"method": "rung", "ms": 10_000}))?;
+        town.cluster.set_weather(Weather::default());
+        town.run_for(ms(10_000 - TRAVEL_MS - 20) - (town.cluster.time() - sent))?;
+        assert_eq!(diary(&mut town, NORTH)?, json!([]), "with a clock that is off by {skew_ms} ms");
+        town.run_for(ms(2500))?;
+        assert_eq!(diary(&mut town, NORTH)?, json!(["rung"]), "with a clock that is off by {skew_ms} ms");
     }
     Ok(())
 }
@@ -385,5 +408,29 @@ fn a_repeating_timer_is_never_early_if_the_earlier_clock_of_two_catches_up_in_st
             assert_eq!(diary.as_array().unwrap().len(), beats, "n{node} lagged by {lag_ms}, at {at_ms}: {diary}");
         }
     }
+    Ok(())
+}
+
+fn stamp_of(town: &mut Town, to: &'static str, event: &'static str) -> Result<Stamp, Violation> {
+    match call(town, to, event, json!({}))? {
+        Outcome::Ok(stamp, _) => Ok(stamp),
+        other => panic!("{event} at {to} got {other:?}"),
+    }
+}
+
+/// This is the limit that the guarantees state. Each event is sent after the reply to the one before.
+#[test]
+fn only_events_that_do_not_conflict_have_stamps_against_real_time() -> Verdict {
+    let mut town = town(&Shape::of(5), &[NORTH, SOUTH, BELL])?;
+    let mut stamps = Vec::new();
+    for _ in 0..20 {
+        // Each pull tolls the north tower's bell, on another shard.
+        for (to, event) in [(NORTH, "pull"), (SOUTH, "diary"), (BELL, "count"), (NORTH, "pull"), (BELL, "count")] {
+            stamps.push((to, stamp_of(&mut town, to, event)?));
+        }
+    }
+    let conflicting = stamps.iter().filter(|(to, _)| *to != SOUTH);
+    assert!(conflicting.is_sorted_by(|a, b| a.1 < b.1), "{stamps:?}");
+    assert!(!stamps.is_sorted_by_key(|(_, stamp)| *stamp), "all stamps follow real time, so the limit may be gone");
     Ok(())
 }

@@ -143,3 +143,22 @@ fn an_event_across_shards_counts_once_with_all_its_runs() -> Verdict {
     assert!(row(&top["events"], &json!({"origin": "branch"}))["logged_bytes_per_s"].as_f64() > Some(0.0), "{top}");
     stage.finish()
 }
+
+/// This is the limit that the operator's manual states.
+#[test]
+fn the_count_of_contexts_is_off_only_briefly_after_a_move() -> Verdict {
+    let mut stage = stage()?;
+    let count = |stage: &mut Stage| -> Result<u64, Violation> {
+        stage.run_for(ms(3000))?;
+        let status = ask(stage, "status", json!({}))?;
+        Ok(status["shards"].as_array().unwrap().iter().map(|shard| shard["contexts"].as_u64().unwrap()).sum::<u64>())
+    };
+    let before = count(&mut stage)?;
+    assert!(before > 10, "{before}");
+    for (context, node) in [("/region:0/room:0", SECOND), ("/region:0", FIRST), ("/region:0/room:0/player:6", GATEWAY)]
+    {
+        stage.place(&path(context), node)?;
+        assert_eq!(count(&mut stage)?, before, "after {context} has moved");
+    }
+    stage.finish()
+}
