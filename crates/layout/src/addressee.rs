@@ -13,6 +13,16 @@ use crate::layout::{EXISTS, JOURNEY, decode, identity_of};
 
 /// A follow-up that another shard has dated so little after a deletion may have been sent before it.
 pub const DOUBT_MS: u64 = 100;
+/// While most clocks are right, no node dates anything further ahead.
+const MOST_AHEAD_MS: u64 = 10_000;
+
+/// Whether the dates of a sending and of a change can be compared. The time is `now_ms` at most.
+///
+/// A change that lies in the future shows that the clocks have been set back, and an earlier date may be from after that. One that
+/// lies in the future too is not.
+pub fn are_comparable(sent_ms: u64, change_ms: u64, now_ms: u64) -> bool {
+    change_ms <= now_ms || sent_ms > now_ms.saturating_add(MOST_AHEAD_MS)
+}
 
 /// The context that something is for. Part of the stored format.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -203,8 +213,8 @@ impl Postmark {
         if self.event == change.event {
             return self.place < change.place;
         }
-        // A change that lies in the future shows that the clocks have been set back.
-        let is_earlier_in_time = |unix_ms: u64| unix_ms < change.unix_ms && change.unix_ms <= now_ms;
+        let is_earlier_in_time =
+            |unix_ms: u64| unix_ms < change.unix_ms && are_comparable(unix_ms, change.unix_ms, now_ms);
         let is_same_shard = self.shard == change.shard;
         let was_sent_earlier = if is_same_shard {
             // An earlier event's deletion may have the clock of a shard that had the address before a move.

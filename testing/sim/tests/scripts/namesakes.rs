@@ -96,6 +96,24 @@ fn a_letter_from_another_shard_passes_a_namesake_while_the_clocks_agree() {
     assert_eq!([0, -1].map(|gap_ms| reaches_its_lodger(0, gap_ms).unwrap()), [true; 2]);
 }
 
+#[test]
+fn a_letter_passes_a_namesake_though_all_clocks_are_set_back_while_it_is_under_way() -> Verdict {
+    let mut inn = stage_in(&Shape::of(7))?;
+    (0..7).for_each(|node| inn.cluster.skew_clock(node, 120_000));
+    inn.run_for(ms(3000))?;
+    inn.cluster.hold(|packet| is_follow_up(packet, 0, 1));
+    post(&mut inn, 10, 0, 1)?;
+    inn.run_for(ms(1000))?;
+    turn(&mut inn, 20, 1, 2)?;
+    (0..7).for_each(|node| inn.cluster.skew_clock(node, 0));
+    inn.run_for(ms(8000))?;
+    inn.release_all();
+    inn.run_for(ms(3000))?;
+    let ([former, _], [newcomer, _]) = (letters_of(&mut inn, 1)?, letters_of(&mut inn, 20)?);
+    assert_eq!((former, newcomer), (vec![10], vec![]));
+    Ok(())
+}
+
 /// This is the limit that the guarantees state.
 #[test]
 fn only_within_the_difference_of_two_clocks_may_a_letter_reach_the_other_lodger() -> Verdict {

@@ -13,7 +13,7 @@ use loom_pages::{Cells, Write};
 use loom_protocol::Path;
 use serde::{Deserialize, Serialize};
 
-use crate::addressee::Addressee;
+use crate::addressee::{Addressee, are_comparable};
 use crate::core::Core;
 use crate::departure::{Departure, MAX_IN_VIEW};
 use crate::message::{End, Incarnation};
@@ -241,8 +241,7 @@ pub(in crate::background) fn may_be_forgotten(cells: &Cells, addressee: &Address
         Addressee::Vouched(_, vouched_ms) => vouched_ms,
         _ => sent.latest_ms(),
     };
-    // An arrival that lies in the future shows that the clocks have been set back.
-    known_ms.saturating_add(memory_ms) < unix_ms && unix_ms <= now_ms
+    known_ms.saturating_add(memory_ms) < unix_ms && are_comparable(known_ms, unix_ms, now_ms)
 }
 
 /// The identities of the contexts that are still known to have been deleted at the path. It is 0 where none was recorded.
