@@ -71,6 +71,12 @@ fn check_editions(decided: &[Decided<'_>], complete: bool) -> Result<(), Violati
     let mut latest = 0;
     for it in decided {
         let is_right = match (it.event, it.outcome) {
+            // Loom ends a claim that has waited for half a retry window, and a window here can be as short as 4 s.
+            (FairEvent::Hire(..), Outcome::Rejected(_, why))
+                if why.message.starts_with("the directory of names has yet to hear") =>
+            {
+                true
+            }
             (_, Outcome::Rejected(_, why)) => why.code != "handler_failed",
             (FairEvent::Sell(..), _) => it.result().is_ok_and(|[one, other]: [u64; 2]| one == other),
             (FairEvent::Reprice(_), _) => it.result().inspect(|&edition: &u64| latest = latest.max(edition)).is_ok(),
