@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import itertools
 import json
 import logging
 import math
@@ -26,6 +27,8 @@ OPTIONAL = ("auth", "guide", "sync", "unsubscribe", "withdraw", "unmirror")
 ANONYMOUS_FRAME_BYTES = 64 << 10
 # Unless a script is about silence, a busy machine must not look like a silent node.
 LONG_SILENCE_MS = 60_000
+# For how long a script lets every node fail, while it waits for the client to do something.
+MAX_OUTAGE = 60
 NEXT_DIALLED = object()
 
 # Connections are broken here on purpose.
@@ -98,6 +101,9 @@ class Stage:
         self.mirror_ids = set()
         # What each of some connections answers to every `subscribe`.
         self.repelling = {}
+        # While the cluster is failing: the error for every request, and when each has come on which connection.
+        self.failure = None
+        self.refused = []
         # Set once the client has been stopped at its next ping.
         self.suspension = None
         self.marked_at = self.latest_arrival = 0
@@ -143,10 +149,34 @@ class Stage:
                         await hello()
                     elif message["op"] == "subscribe" and socket in self.repelling:
                         await socket.send(json.dumps(self.repelling[socket]))
+                    elif self.failure and message["op"] in ("call", "subscribe", "mirror"):
+                        await self.refuse(socket, message)
                     elif message["op"] != "auth" or presented:
                         self.heard.append((socket, time.monotonic(), {"token": presented, **place, **message}))
                         self.news.set()
                     presented = message.get("token", presented)
+
+    async def refuse(self, socket, request):
+        self.refused.append((time.monotonic(), socket))
+        names = {"call": ("client", "seq"), "subscribe": ("context",), "mirror": ("id",)}[request["op"]]
+        op = "reply" if request["op"] == "call" else "error"
+        await socket.send(json.dumps({"op": op, **{name: request[name] for name in names}, **self.failure}))
+
+    async def await_refusals(self, are_as_wanted, complaint):
+        deadline = time.monotonic() + MAX_OUTAGE
+        while not are_as_wanted():
+            expect(time.monotonic() < deadline, complaint)
+            await asyncio.sleep(0.05)
+
+    def has_settled(self, address, seconds, most):
+        """Whether the latest refusals have all been at one node for so long, and have been few."""
+        is_there = lambda refusal: "%s:%d" % refusal[1].local_address == address
+        times = [at for at, _ in itertools.takewhile(is_there, reversed(self.refused))]
+        return times and times[0] - times[-1] >= seconds and sum(times[0] - at < seconds for at in times) <= most
+
+    def has_short_pauses(self, skipped, seconds):
+        pairs = itertools.pairwise(self.refused[skipped:])
+        return sum(one is other and end - start < seconds for (start, one), (end, other) in pairs) >= 3
 
     async def suspend_if_due(self):
         if self.suspension and not self.suspension.is_set():
@@ -203,6 +233,14 @@ class Stage:
                 self.revoked.add(self.variables[variable])
             case ["accept", variable]:
                 self.revoked.remove(self.variables[variable])
+            case ["failing"]:
+                self.failure = {"error": {"code": "unavailable", "message": "", "retry": True}}
+            case ["settles", variable, ms, most]:
+                has_settled = lambda: self.has_settled(self.variables[variable], int(ms) / 1000, int(most))
+                await self.await_refusals(has_settled, "the client has not settled there")
+            case ["jitters", skipped, ms]:
+                has_short_pauses = lambda: self.has_short_pauses(int(skipped), int(ms) / 1000)
+                await self.await_refusals(has_short_pauses, "no pause has been that short")
             case ["outage"]:
                 self.is_down = True
             case ["tunnel", state]:

@@ -86,7 +86,7 @@ namespace Loom
             if (Error != null) return;
             if (link != null && (!isFlowing || Synced < wantedSync) && pool.WaitedSince(heardAt) > Overdue)
             {
-                pool.Suspect(link);
+                pool.Suspect(link, Errand.Feed);
                 Withdraw();
             }
             var best = pool.LinkForFeed(Context, pool.LinkTo(via) ?? link);
@@ -139,6 +139,7 @@ namespace Loom
             hops = 0;
             Synced = Math.Max(Synced, last["synced"].IntegerOrZero);
             resumableBy = askedBy == link.Caller ? askedBy : null;
+            if (!isFlowing) pool.HandleService(link, Errand.Feed);
             isFlowing = true;
             setbacks = 0;
             failingSince = double.PositiveInfinity;
@@ -180,7 +181,7 @@ namespace Loom
         void BackOff(Json error)
         {
             var now = Clock.Now;
-            waitUntil = now + Pool.Backoff(setbacks++, error);
+            waitUntil = now + pool.Backoff(setbacks++, error);
             failingSince = Math.Min(failingSince, now);
             // One error alone is not worth a second connection to the only address.
             if (now - failingSince <= Pool.PatienceWithErrors && (error["code"].TextOrNull != "unavailable" || !pool.KnowsSeveral)) return;

@@ -84,6 +84,7 @@ namespace Loom
             // An error speaks only of one copy of a call, and the copy that counts is on the session's connection.
             if (index < 0 || (!error.IsNull && from != link)) return;
             var call = open[index];
+            if (!error["retry"].IsTrue) pool.HandleService(from, Errand.Call);
             if (reply["via"].TextOrNull != null) pool.HandleVia(reply["via"].TextOrNull, error.IsNull ? call.To : null);
             if (from == link && reply["window"].IntegerOrZero > 0) window = Math.Min(reply["window"].IntegerOrZero, WidestWindow);
             // A call's `at` never changes, so one that a wrong clock has dated would hold up its session until that time came.
@@ -108,7 +109,7 @@ namespace Loom
         {
             if (inFlight > 0 && pool.WaitedSince(Math.Max(progressAt, sentAt)) > Pool.Overdue && !link.MayBeBringingAnswer)
             {
-                pool.Suspect(link);
+                pool.Suspect(link, Errand.Call);
                 Use(null);
             }
             Send();
@@ -159,7 +160,7 @@ namespace Loom
             if (isDeclined && call.Copies > 0) call.Copies--;
             // One error usually brings others for the calls behind it, and those share the wait.
             if (waitUntil != null && (isPaused || !isDeclined)) return;
-            waitUntil = Math.Max(waitUntil ?? 0, Clock.Now + Pool.Backoff(setbacks++, error));
+            waitUntil = Math.Max(waitUntil ?? 0, Clock.Now + pool.Backoff(setbacks++, error));
             isPaused = isDeclined;
             inFlight = 0;
             // No other node would shorten the wait for an overloaded shard.
@@ -171,7 +172,7 @@ namespace Loom
             waitUntil = null;
             isPaused = false;
             if (link == null || now - progressAt <= Pool.PatienceWithErrors) return;
-            pool.Suspect(link);
+            pool.Suspect(link, Errand.Call);
             if (pool.Primary != link) Use(null);
         }
 

@@ -94,6 +94,9 @@ namespace Loom
         /// <summary>A link that has closed stays here until the end of the poll.</summary>
         readonly List<Link> links = new List<Link>();
         readonly Random random = new Random(Guid.NewGuid().GetHashCode());
+        readonly Roaming roaming = new Roaming();
+        /// <summary>The node that has served the client last, or has since been named as the one that would.</summary>
+        KnownNode baseNode;
         /// <summary>When the next given address may be dialled to be the primary, and when the next hint.</summary>
         double nextHedge, nextHintHedge;
         /// <summary>When the latest spell of haste began. There is one in every <see cref="StrainLasts"/> at most, for the allowed silence.</summary>
@@ -137,9 +140,12 @@ namespace Loom
         /// <summary>Whether a link that is owed a reply may call its node silent early.</summary>
         public bool IsHasty => Patience == 1 && (Clock.Now - hastyFrom < Silence || Clock.Now - hastyFrom >= StrainLasts);
 
-        /// <summary>The wait after a retryable error. It doubles from 10 to 200 ms, unless the node asks for longer.</summary>
-        public static double Backoff(int setbacks, Json error) =>
-            Math.Max(Math.Min(10 << Math.Min(setbacks, 8), 200), error["after_ms"].IntegerOrZero) / 1000.0;
+        /// <summary>The wait after a retryable error. Its bound doubles from 10 to 200 ms, unless the node asks for longer.</summary>
+        public double Backoff(int setbacks, Json error) =>
+            Math.Max(Pause(Math.Min(10 << Math.Min(setbacks, 8), 200) / 1000.0), error["after_ms"].IntegerOrZero / 1000.0);
+
+        /// <summary>The pause after a retryable error, for a sender that has backed off to so many seconds.</summary>
+        public double Pause(double longest) => roaming.Pause(longest);
 
         /// <summary>The sound connection that serves a context without a further hop, as far as its route or an owner's tells.</summary>
         public Link Route(string context)
@@ -246,15 +252,30 @@ namespace Loom
             foreach (var link in links) link.Close("this device has slept");
         }
 
-        public void Suspect(Link link, double seconds = Suspicion)
+        public void HandleService(Link link, Errand errand)
         {
-            link.SuspectUntil = link.Node.SuspectUntil = Math.Max(link.SuspectUntil, Clock.Now + seconds);
-            link.SuspectedAt = link.Node.SuspectedAt = Clock.Now;
+            baseNode = link.Node;
+            roaming.HandleService(errand);
+        }
+
+        public void Suspect(Link link, Errand errand, double seconds = Suspicion)
+        {
+            var course = roaming.HandleSetback(errand);
+            if (course == Course.Leave)
+            {
+                link.SuspectUntil = link.Node.SuspectUntil = Math.Max(link.SuspectUntil, Clock.Now + seconds);
+                link.SuspectedAt = link.Node.SuspectedAt = Clock.Now;
+            }
+            else if (course == Course.Return)
+            {
+                foreach (var node in nodes.Values) node.SuspectUntil = 0;
+                foreach (var other in links) other.SuspectUntil = 0;
+            }
             ChoosePrimary();
         }
 
         /// <summary>Its node can't serve a subscription or a mirror.</summary>
-        public void Shun(Link link) => Suspect(link, Shunning);
+        public void Shun(Link link) => Suspect(link, Errand.Feed, Shunning);
 
         public bool KnowsSeveral => nodes.Values.Count(node => node.IsTrusted) > 1;
 
@@ -267,6 +288,7 @@ namespace Loom
 
         void LearnRoute(string context, KnownNode node)
         {
+            baseNode = node;
             if (routes.Count >= MaxRoutes) routes.Clear();
             // Most contexts are with their owners, so one reply teaches the way to a whole room, and a guess for its region.
             foreach (var path in Lineage(context).Where((it, height) => height < 2 || !routes.ContainsKey(it)))
@@ -282,8 +304,13 @@ namespace Loom
                 if (maxConnections <= 1 || nodes.Count >= MaxKnownNodes || !Dialler.CanOpen(address)) return null;
                 node = nodes[address] = new KnownNode { Address = address };
             }
-            if (node.MayDial && links.Count < maxConnections && !(isToSaveHop && Patience > 1)) Dial(node, false);
+            if (isToSaveHop ? Patience == 1 : !roaming.IsStaying) DialIfAllowed(node);
             return node;
+        }
+
+        void DialIfAllowed(KnownNode node)
+        {
+            if (node.MayDial && links.Count < maxConnections) Dial(node, false);
         }
 
         public void HandleOpened(Link link)
@@ -345,7 +372,8 @@ namespace Loom
             var hasChoice = false;
             foreach (var link in links) hasChoice |= IsResponsive(link);
             var allowed = hasChoice ? Patience : LongestSilence;
-            FollowFeeds();
+            if (!roaming.IsStaying) FollowFeeds();
+            else if (baseNode != null) DialIfAllowed(baseNode);
             foreach (var link in links)
             {
                 if (link.IsOpen && link.Silences >= allowed && Clock.Now >= GraceUntil(link)) LeaveSilent(link);
@@ -439,8 +467,14 @@ namespace Loom
         }
 
         /// <summary>Keeps a sound primary. Failing that, takes an open link: not a silent one, and the one suspected longest ago.</summary>
+        /// <remarks>During a stay, the base comes first.</remarks>
         void ChoosePrimary()
         {
+            if (roaming.IsStaying && LinkTo(baseNode) != null)
+            {
+                Primary = LinkTo(baseNode);
+                Primary.HasBeenPrimary = true;
+            }
             if (IfSound(Primary) != null) return;
             Primary = null;
             foreach (var link in links)

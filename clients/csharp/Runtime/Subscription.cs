@@ -110,14 +110,18 @@ namespace Loom
 
         /// <summary>This keeps a node that refuses for now from being asked at every poll.</summary>
         const double ShortestInterval = 0.05;
+        /// <summary>A node that puts a request off only after this long has tried to reach the context, and needs no second chance.</summary>
+        /// <remarks>It is not asked again for up to as long, in which another can be dialled.</remarks>
+        const double SlowRefusal = 1;
 
         readonly string context;
         readonly Pool pool;
         State state;
         Link link;
         double askedAt = double.NegativeInfinity;
-        /// <summary>Whether its latest request got a retryable error.</summary>
-        bool wasPutOff;
+        /// <summary>Where its latest request got a retryable error, and when it may ask there again.</summary>
+        Link putOffBy;
+        double notBefore;
 
         public Watch(string context, Pool pool)
         {
@@ -145,11 +149,11 @@ namespace Loom
             }
             else if (link != null && state != State.Flowing && pool.WaitedSince(askedAt) > Pool.Overdue)
             {
-                pool.Suspect(link);
+                pool.Suspect(link, Errand.Feed);
                 Withdraw();
             }
             var isDue = state == State.Unasked && !Subscription.IsClosed && Clock.Now - askedAt > ShortestInterval;
-            if (isDue && best?.MayAsk == true) Ask(best);
+            if (isDue && (best != putOffBy || Clock.Now >= notBefore) && best?.MayAsk == true) Ask(best);
             return !Subscription.IsClosed || state != State.Unasked;
         }
 
@@ -165,17 +169,20 @@ namespace Loom
             }
             else if (op == "error")
             {
+                var wasSlow = state == State.Asked && Clock.Now - askedAt > SlowRefusal;
                 state = State.Unasked;
                 link = null;
                 var error = message["error"];
                 if (!error["retry"].IsTrue) Subscription.End(hasEnded ? new EndedException(error) : new RefusedException(error));
-                else if (wasPutOff) pool.Shun(from);
-                wasPutOff = error["retry"].IsTrue;
+                else if (putOffBy != null || wasSlow) pool.Shun(from);
+                putOffBy = error["retry"].IsTrue ? from : null;
+                notBefore = Clock.Now + pool.Pause(wasSlow ? SlowRefusal : 0);
             }
             else if (op == "subscribed" && state == State.Asked)
             {
                 state = State.Flowing;
-                wasPutOff = false;
+                putOffBy = null;
+                pool.HandleService(from, Errand.Feed);
                 Subscription.Confirm(message["next"].IntegerOrZero, message["incarnation"].IntegerOrZero, message["cluster"].IntegerOrZero);
                 WithdrawIfClosed();
             }

@@ -9,7 +9,7 @@ from typing import Any, Generic, Self, TypeVar, cast
 
 from ._errors import Ended, LoomError, Refused
 from ._link import Link, Message, log
-from ._pool import PATIENCE, Pool, backoff
+from ._pool import PATIENCE, Pool
 from ._session import Committed
 
 # A node gives a first update, or answers `sync`, within 10 s. After this long the request is taken as lost.
@@ -178,7 +178,7 @@ class Feed:
         pool = self._pool
         awaits_answer = not self._is_flowing or self.synced < self._wanted_sync
         if self._link and awaits_answer and pool.waited_since(self._heard_at) > OVERDUE:
-            pool.suspect(self._link)
+            pool.suspect(self._link, "feed")
             self._withdraw()
         best = pool.link_for_feed(self.context, pool.link_to(self._via) or self._link)
         if best is not self._link:
@@ -227,6 +227,8 @@ class Feed:
         self._hops = 0
         self.synced = max(self.synced, last.get("synced") or 0)
         self._resumable_by = self._caller if self._caller == link.caller else None
+        if not self._is_flowing:
+            self._pool.handle_service(link, "feed")
         self._is_flowing = True
         self._setbacks = 0
         self._failing_since = math.inf
@@ -253,7 +255,7 @@ class Feed:
 
     def _back_off(self, link: Link, error: Message) -> None:
         now = monotonic()
-        self._wait_until = now + backoff(self._setbacks, error)
+        self._wait_until = now + self._pool.backoff(self._setbacks, error)
         self._setbacks += 1
         self._failing_since = min(self._failing_since, now)
         # One error alone is not worth a second connection to the only address.

@@ -13,7 +13,7 @@ from time import monotonic
 
 from ._errors import LoomError, Refused, given_up
 from ._link import Link, Message
-from ._pool import OVERDUE, PATIENCE, Pool, backoff
+from ._pool import OVERDUE, PATIENCE, Pool
 
 # The most unanswered calls that a session holds. A further one fails with `backlog`.
 MAX_OPEN_CALLS = 4096
@@ -87,6 +87,8 @@ class Outbox:
         # An error speaks only of one copy of a call, and the copy that counts is on the session's connection.
         if not call or (error and link is not self._link):
             return
+        if not (error and error.get("retry")):
+            self._pool.handle_service(link, "call")
         if reply.get("via"):
             self._pool.handle_via(reply["via"], None if error else call.to)
         if reply.get("window") and link is self._link:
@@ -108,7 +110,7 @@ class Outbox:
         is_overdue = self._in_flight() and self._pool.waited_since(max(self._progress_at, self._sent_at)) > OVERDUE
         # A silent link may be bringing a large answer, and is the pool's to judge.
         if self._link and is_overdue and not self._link.silences:
-            self._pool.suspect(self._link)
+            self._pool.suspect(self._link, "call")
             self._use(None)
         self._send()
 
@@ -138,7 +140,7 @@ class Outbox:
         if self._wait_until is not None and (self._is_paused or not is_declined):
             return
         now = monotonic()
-        self._wait_until = max(self._wait_until or now, now + backoff(self._setbacks, error))
+        self._wait_until = max(self._wait_until or now, now + self._pool.backoff(self._setbacks, error))
         self._is_paused = is_declined
         self._setbacks += 1
         self._due = dict(self._numbered)
@@ -181,7 +183,7 @@ class Outbox:
             self._wait_until = None
             self._is_paused = False
             if self._link and now - self._progress_at > PATIENCE:
-                self._pool.suspect(self._link)
+                self._pool.suspect(self._link, "call")
                 if self._pool.primary is not self._link:
                     self._use(None)
         if not self._link or self._link.is_closed:

@@ -25,6 +25,7 @@ from ._credentials import Clock, Tokens, TokenSource
 from ._dialling import Dialler
 from ._errors import LoomError, Refused
 from ._link import Link, Message
+from ._roaming import Errand, Roaming
 
 # Further addresses in `via` are ignored.
 MAX_KNOWN_NODES = 4096
@@ -107,6 +108,9 @@ class Pool:
         self.silence = silence
         # An open connection for whatever has no better place.
         self.primary: Link | None = None
+        # The node that has served the client last, or has since been named as the one that would.
+        self._base: str | None = None
+        self._roaming = Roaming()
         # Where nodes have said that contexts are best watched.
         self._feed_routes: dict[str, str] = {}
         self._max_connections = max_connections
@@ -207,14 +211,35 @@ class Pool:
         for link in self._links():
             link.close("this machine has slept")
 
-    def suspect(self, link: Link, seconds: float = SUSPICION) -> None:
-        link.suspect_until = self._nodes[link.address].suspect_until = max(link.suspect_until, monotonic() + seconds)
-        link.suspected_at = self._nodes[link.address].suspected_at = monotonic()
+    def handle_service(self, link: Link, errand: Errand) -> None:
+        self._base = link.address
+        self._roaming.handle_service(errand)
+
+    def suspect(self, link: Link, errand: Errand, seconds: float = SUSPICION) -> None:
+        course = self._roaming.handle_setback(errand)
+        if course == "leave":
+            node = self._nodes[link.address]
+            link.suspect_until = node.suspect_until = max(link.suspect_until, monotonic() + seconds)
+            link.suspected_at = node.suspected_at = monotonic()
+        elif course == "return":
+            for node in self._nodes.values():
+                node.suspect_until = -math.inf
+            for other in self._links():
+                other.suspect_until = -math.inf
         self._choose_primary()
+
+    def pause(self, longest: float) -> float:
+        """The pause after a retryable error, for a sender that has backed off to `longest`."""
+        return self._roaming.pause(longest)
+
+    def backoff(self, setbacks: int, error: Message) -> float:
+        """The wait after a retryable error. Its bound doubles from 10 to 200 ms, unless the node asks for longer."""
+        longest = min(10 << min(setbacks, 8), 200) / 1000
+        return max(self.pause(longest), int(error.get("after_ms") or 0) / 1000)
 
     def shun(self, link: Link) -> None:
         """Its node can't serve a subscription or a mirror."""
-        self.suspect(link, SHUN)
+        self.suspect(link, "feed", SHUN)
 
     def knows_several(self) -> bool:
         return len(self._trusted()) > 1
@@ -222,8 +247,10 @@ class Pool:
     def handle_via(self, address: str, context: str | None) -> None:
         """With an error there is no `context`: the address is not its host, only another node to try."""
         if context is None:
-            self._reach(address)
+            if not self._roaming.is_staying():
+                self._reach(address)
             return
+        self._base = address
         if len(self._routes) >= MAX_ROUTES:
             self._routes.clear()
         # Most contexts are with their owners, so one reply teaches the way to a whole room, and a guess for its region.
@@ -332,7 +359,10 @@ class Pool:
         links = self._links()
         has_choice = any(self.is_responsive(link) for link in links)
         allowed = self.patience() if has_choice else MAX_SILENCE
-        self._follow_feeds()
+        if not self._roaming.is_staying():
+            self._follow_feeds()
+        elif self._base:
+            self._reach(self._base)
         for link in links:
             lifetime = UNUSED_LIFETIME if link.fed_at is None else LEFT_LIFETIME
             if link.silences >= allowed and monotonic() >= self._grace_until(link):
@@ -437,8 +467,14 @@ class Pool:
             self._dial(node)
 
     def _choose_primary(self) -> None:
-        """Keeps a sound primary. Failing that, prefers a link that is not silent, and suspected longest ago."""
-        if not self.if_sound(self.primary):
+        """Keeps a sound primary. Failing that, prefers a link that is not silent, and suspected longest ago.
+
+        During a stay, the base comes first.
+        """
+        if self._roaming.is_staying() and (base := self.link_to(self._base)):
+            self.primary = base
+            base.has_been_primary = True
+        elif not self.if_sound(self.primary):
             self.primary = min(
                 (link for link in self._links() if link.is_open),
                 key=lambda link: (not self.is_responsive(link), not self.if_sound(link), link.suspected_at),
@@ -460,8 +496,3 @@ def _lineage(context: str) -> list[str]:
     while len(paths) < ROUTE_DEPTH and (owner := paths[-1].rpartition("/")[0]):
         paths.append(owner)
     return paths
-
-
-def backoff(setbacks: int, error: Message) -> float:
-    """The wait after a retryable error. It doubles from 10 to 200 ms, unless the node asks for longer."""
-    return max(min(10 << min(setbacks, 8), 200), int(error.get("after_ms") or 0)) / 1000

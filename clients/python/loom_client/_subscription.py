@@ -13,6 +13,9 @@ from ._pool import OVERDUE, Pool
 
 # With this many updates unread, the flow stops until half are read, and then resumes where it stopped.
 UNREAD_UPDATES = 8192
+# A node that puts a request off only after this long has tried to reach the context, and needs no second chance.
+# It is not asked again for up to as long, in which another can be dialled.
+SLOW_REFUSAL = 1.0
 
 Data = TypeVar("Data", covariant=True)
 
@@ -117,8 +120,9 @@ class Watch:
         self._state: Literal["unasked", "asked", "superseded", "flowing"] = "unasked"
         self._link: Link | None = None
         self._asked_at = 0.0
-        # Whether its latest request got a retryable error.
-        self._was_put_off = False
+        # Where its latest request got a retryable error, and when it may ask there again.
+        self._put_off_by: Link | None = None
+        self._not_before = 0.0
 
     def replace_reader(self, reader: Reader) -> None:
         self.reader = reader
@@ -137,9 +141,10 @@ class Watch:
                 self._withdraw()
             elif self._state != "flowing" and self._pool.waited_since(self._asked_at) > OVERDUE:
                 self._withdraw()
-                self._pool.suspect(link)
+                self._pool.suspect(link, "feed")
                 return True
-        if self._state == "unasked" and best and not reader.is_closed and len(reader.unread) < UNREAD_UPDATES / 2:
+        is_due = self._state == "unasked" and (best is not self._put_off_by or monotonic() >= self._not_before)
+        if is_due and best and not reader.is_closed and len(reader.unread) < UNREAD_UPDATES / 2:
             self._state = "asked"
             self._link = best
             self._asked_at = monotonic()
@@ -160,7 +165,8 @@ class Watch:
             self._handle_error(link, message["error"], Ended if message.get("ended") else Refused)
         elif op == "subscribed" and self._state == "asked":
             self._state = "flowing"
-            self._was_put_off = False
+            self._put_off_by = None
+            self._pool.handle_service(link, "feed")
             reader.incarnation = message.get("incarnation") or 0
             reader.cluster = message.get("cluster") or 0
             reader.wanted = reader.wanted or message["next"]
@@ -179,13 +185,15 @@ class Watch:
                 self._withdraw()
 
     def _handle_error(self, link: Link, error: Message, failure: type[Ended | Refused]) -> None:
+        was_slow = self._state == "asked" and monotonic() - self._asked_at > SLOW_REFUSAL
         self._state = "unasked"
         self._link = None
         if not error.get("retry"):
             self.reader.end(failure(error["code"], error["message"], error.get("moved_to")))
-        elif self._was_put_off:
+        elif self._put_off_by or was_slow:
             self._pool.shun(link)
-        self._was_put_off = bool(error.get("retry"))
+        self._put_off_by = link if error.get("retry") else None
+        self._not_before = monotonic() + self._pool.pause(SLOW_REFUSAL if was_slow else 0)
 
     def _skip_to(self, n: int) -> None:
         if n > (self.reader.wanted or n):

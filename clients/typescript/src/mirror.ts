@@ -179,7 +179,7 @@ class Copy<View> implements Mirror<View> {
       this.withdraw();
     } else if (request && pool.waitedSince(request.unansweredSince ?? Infinity) > OVERDUE_MS) {
       this.withdraw();
-      pool.suspect(request.link);
+      pool.suspect(request.link, "feed");
     }
     if (this.request || this.error || !best || performance.now() < this.notBefore) return;
     const id = this.owner.newId(this);
@@ -194,6 +194,7 @@ class Copy<View> implements Mirror<View> {
     const { request } = this;
     if (request?.link !== link) return;
     if (message.op === "update") {
+      if (request.unansweredSince !== undefined) this.owner.pool.handleService(link, "feed");
       request.unansweredSince = undefined;
       for (const change of message.changes) request.unfinished.push(change);
       if (!message.stamp) return;
@@ -211,7 +212,7 @@ class Copy<View> implements Mirror<View> {
       // One error alone is not worth a second connection to the only address.
       const isRepeated = this.notBefore > 0 && performance.now() - this.notBefore < OVERDUE_MS;
       if (isRepeated || this.owner.pool.knowsSeveral()) this.owner.pool.shun(link);
-      this.notBefore = performance.now() + (after_ms ?? 0);
+      this.notBefore = performance.now() + Math.max(after_ms ?? 0, this.owner.pool.pause(0));
     } else if (moved_to && this.stamp && this.hops < MAX_HOPS) {
       this.hops++;
       this.context = moved_to;

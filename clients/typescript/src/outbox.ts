@@ -88,6 +88,7 @@ export class Outbox {
     const call = this.open.find((call) => call.id?.seq === reply.seq);
     // An error speaks only of one copy of a call, and the copy that counts is on the session's connection.
     if (!call || (reply.error && link !== this.link)) return;
+    if (!reply.error?.retry) this.pool.handleService(link, "call");
     if (reply.via) this.pool.handleVia(reply.via, reply.error ? undefined : call.to);
     if (reply.window && link === this.link) this.window = Math.min(reply.window, WIDEST_WINDOW);
     if (reply.error?.early && this.isMisdated(call)) {
@@ -112,7 +113,7 @@ export class Outbox {
       this.sent > 0 &&
       this.pool.waitedSince(Math.max(this.progressAt, this.sentAt)) > OVERDUE_MS
     ) {
-      this.pool.suspect(this.link);
+      this.pool.suspect(this.link, "call");
       this.use(undefined);
     }
     this.send();
@@ -168,12 +169,13 @@ export class Outbox {
     const resend = () => {
       this.wait = undefined;
       if (performance.now() - this.progressAt > PATIENCE_MS) {
-        this.pool.suspect(link);
+        this.pool.suspect(link, "call");
         if (this.pool.home !== link) this.use(undefined);
       }
       this.send();
     };
-    this.wait = setTimeout(resend, Math.max(afterMs, Math.min(FIRST_WAIT_MS * 2 ** this.setbacks++, MAX_WAIT_MS)));
+    const pauseMs = this.pool.pause(Math.min(FIRST_WAIT_MS * 2 ** this.setbacks++, MAX_WAIT_MS));
+    this.wait = setTimeout(resend, Math.max(afterMs, pauseMs));
   }
 
   /** Starts afresh on a connection: whatever is unanswered will be sent there, lowest first. */

@@ -15,6 +15,7 @@ import { LoomError, Refused } from "./errors.js";
 import { Link, type LinkOwner } from "./link.js";
 import type { Options } from "./options.js";
 import type { NodeMessage } from "./protocol.js";
+import { type Errand, Roaming } from "./roaming.js";
 
 /** Further addresses in `via` are ignored. */
 const MAX_KNOWN_NODES = 4096;
@@ -100,6 +101,9 @@ export class Pool implements LinkOwner {
   readonly tokens?: Tokens;
   /** An open connection for whatever has no better place. */
   home?: Link;
+  /** The node that has served the client last, or has since been named as the one that would. */
+  private base?: KnownNode;
+  private readonly roaming = new Roaming();
   private readonly nodes = new Map<string, KnownNode>();
   private readonly routes = new Map<string, KnownNode>();
   /** Where nodes have said that contexts are best watched, and when each link last carried a feed. */
@@ -224,27 +228,44 @@ export class Pool implements LinkOwner {
     return performance.now() - Math.max(time, this.home ? this.graceUntil(this.home) : 0);
   }
 
-  suspect(link: Link, ms: number = SUSPICION_MS): void {
-    link.suspectUntil = this.nodeOf(link).suspectUntil = Math.max(link.suspectUntil, performance.now() + ms);
-    link.suspectedAt = this.nodeOf(link).suspectedAt = performance.now();
+  handleService(link: Link, errand: Errand): void {
+    this.base = this.nodeOf(link);
+    this.roaming.handleService(errand);
+  }
+
+  suspect(link: Link, errand: Errand, ms: number = SUSPICION_MS): void {
+    const course = this.roaming.handleSetback(errand);
+    if (course === "leave") {
+      link.suspectUntil = this.nodeOf(link).suspectUntil = Math.max(link.suspectUntil, performance.now() + ms);
+      link.suspectedAt = this.nodeOf(link).suspectedAt = performance.now();
+    } else if (course === "return") {
+      for (const suspect of [...this.nodes.values(), ...this.links()]) suspect.suspectUntil = 0;
+    }
     this.chooseHome();
+  }
+
+  /** The pause after a retryable error, for a sender that has backed off to `longestMs`. */
+  pause(longestMs: number): number {
+    return this.roaming.pause(longestMs);
   }
 
   /** Its node can't serve a subscription or a mirror. */
   shun(link: Link): void {
-    this.suspect(link, SHUN_MS);
+    this.suspect(link, "feed", SHUN_MS);
   }
 
   /** With a retryable error there is no `context`: the address is not its host, only another node to try. */
   handleVia(address: string, context?: string): void {
-    const limit = this.options.maxConnections ?? 8;
-    if (limit > 1 && !this.nodes.has(address) && this.nodes.size < MAX_KNOWN_NODES) this.learn(address, false);
+    const mayLearn = this.maxConnections() > 1 && this.nodes.size < MAX_KNOWN_NODES;
+    if (mayLearn && !this.nodes.has(address)) this.learn(address, false);
     const node = this.nodes.get(address);
     if (!node) return;
-    if (context) this.learnRoute(context, node);
+    if (context) {
+      this.base = node;
+      this.learnRoute(context, node);
+    }
     // Saving a hop is not worth a handshake over a starved network.
-    if (context && this.patience() > 1) return;
-    if (node.links.length === 0 && performance.now() >= node.redialAt && this.links().length < limit) this.dial(node);
+    if (context ? this.patience() === 1 : !this.roaming.isStaying()) this.reach(node);
   }
 
   handleOpened(link: Link): void {
@@ -309,11 +330,21 @@ export class Pool implements LinkOwner {
     for (const link of this.links()) link.close("the client is closed");
   }
 
+  private maxConnections(): number {
+    return this.options.maxConnections ?? 8;
+  }
+
+  private reach(node: KnownNode): void {
+    const isDue = node.links.length === 0 && performance.now() >= node.redialAt;
+    if (isDue && this.links().length < this.maxConnections()) this.dial(node);
+  }
+
   private tick(): void {
     this.noticeWaking();
     this.leaveSilentNodes();
     this.seekHome();
-    this.followFeeds();
+    if (!this.roaming.isStaying()) this.followFeeds();
+    else if (this.base) this.reach(this.base);
     for (const link of this.links()) {
       link.reviewToken();
       const lifetime = this.fedAt.has(link) ? LEFT_LIFETIME_MS : UNUSED_LIFETIME_MS;
@@ -443,7 +474,10 @@ export class Pool implements LinkOwner {
 
   /** Keeps a sound home. Failing that, takes an open connection: not a silent one, and the one suspected longest ago. */
   private chooseHome(): void {
-    if (!this.ifSound(this.home)) {
+    const base = this.roaming.isStaying() && this.base?.links.find((link) => this.ifSound(link));
+    if (base) {
+      [this.home, base.hasBeenHome] = [base, true];
+    } else if (!this.ifSound(this.home)) {
       const open = this.links().filter((link) => link.state === "open");
       open.sort((a, b) => a.suspectedAt - b.suspectedAt);
       this.home = open.find((link) => this.ifSound(link)) ?? open.find((link) => this.isResponsive(link)) ?? open[0];

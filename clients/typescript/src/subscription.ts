@@ -10,6 +10,11 @@ import type { SubscriptionMessage } from "./protocol.js";
 const UNREAD_UPDATES = 8192;
 /** A request that has had no answer for this long is made again. */
 const OVERDUE_MS = 6000;
+/**
+ * A node that puts a request off only after this long has tried to reach the context, and needs no second chance.
+ * It is not asked again for up to as long, in which another can be dialled.
+ */
+const SLOW_REFUSAL_MS = 1000;
 
 /** The next output; or word that those before `next` are no longer kept, as the reader was away for too long. */
 export type Update<Data> = { op: "output"; n: number; stamp: string; data: Data } | { op: "gap"; next: number };
@@ -92,8 +97,9 @@ export class Watch {
   private state: "unasked" | "asked" | "superseded" | "flowing" = "unasked";
   private link?: Link;
   private askedAt = 0;
-  /** Whether its latest request got a retryable error. */
-  private wasPutOff = false;
+  /** Where its latest request got a retryable error, and when it may ask there again. */
+  private putOffBy?: Link;
+  private notBefore = 0;
 
   constructor(
     private readonly context: string,
@@ -118,9 +124,10 @@ export class Watch {
       this.withdraw();
     } else if (link && this.state !== "flowing" && pool.waitedSince(this.askedAt) > OVERDUE_MS) {
       this.withdraw();
-      pool.suspect(link);
+      pool.suspect(link, "feed");
     }
-    if (this.state === "unasked" && !reader.isClosed && best && reader.unread.length < UNREAD_UPDATES / 2) {
+    const isDue = this.state === "unasked" && (best !== this.putOffBy || performance.now() >= this.notBefore);
+    if (isDue && !reader.isClosed && best && reader.unread.length < UNREAD_UPDATES / 2) {
       [this.state, this.link, this.askedAt] = ["asked", best, performance.now()];
       const { wanted: from, incarnation, cluster } = reader;
       best.send(JSON.stringify({ op: "subscribe", context: this.context, from, incarnation, cluster }));
@@ -138,12 +145,15 @@ export class Watch {
     } else if (message.op === "error") {
       [this.state, this.link] = ["unasked", undefined];
       const { retry, code, message: why, moved_to } = message.error;
-      if (retry && this.wasPutOff) this.pool.shun(link);
-      this.wasPutOff = retry;
+      const wasSlow = state === "asked" && performance.now() - this.askedAt > SLOW_REFUSAL_MS;
+      if (retry && (this.putOffBy || wasSlow)) this.pool.shun(link);
+      this.putOffBy = retry ? link : undefined;
+      this.notBefore = performance.now() + this.pool.pause(wasSlow ? SLOW_REFUSAL_MS : 0);
       if (!retry) reader.fail(new (message.ended ? Ended : Refused)(code, why, moved_to));
     } else if (message.op === "subscribed" && state === "asked") {
       this.state = "flowing";
-      this.wasPutOff = false;
+      this.putOffBy = undefined;
+      this.pool.handleService(link, "feed");
       reader.incarnation = message.incarnation ?? 0;
       reader.cluster = message.cluster ?? 0;
       reader.wanted ??= message.next;

@@ -227,6 +227,17 @@ impl<T> Outbox<T> {
     /// Returns when that wait ends, if this error began or lengthened it. One error usually brings others for the calls
     /// behind it, and those share the wait.
     pub fn handle_retryable(&mut self, now: Moment, seq: u64, error: &CallError) -> Option<Moment> {
+        self.back_off(now, seq, error, |longest| longest)
+    }
+
+    /// The same, but `pause` chooses the wait, given how far this client has backed off.
+    pub(crate) fn back_off(
+        &mut self,
+        now: Moment,
+        seq: u64,
+        error: &CallError,
+        pause: impl FnOnce(Duration) -> Duration,
+    ) -> Option<Moment> {
         let index = self.index_of_sent(seq)?;
         if error.is_declined {
             self.open[index].copies = self.open[index].copies.saturating_sub(1);
@@ -235,7 +246,7 @@ impl<T> Outbox<T> {
         if self.resend_at().is_some() && !begins_pause {
             return None;
         }
-        let backoff = (FIRST_WAIT * (1 << self.setbacks.min(8))).min(MAX_WAIT);
+        let backoff = pause((FIRST_WAIT * (1 << self.setbacks.min(8))).min(MAX_WAIT));
         let wait = backoff.max(Duration::from_millis(error.after_ms.unwrap_or(0).into()));
         self.wait_until = self.wait_until.max(now + wait);
         self.is_paused = error.is_declined;

@@ -19,7 +19,7 @@ use super::CONGESTION_WAIT;
 use super::nodes::Nodes;
 use crate::clock::Clock;
 use crate::link::NodeIndex;
-use crate::{Error, Outbox};
+use crate::{Errand, Error, Outbox};
 
 /// After retryable errors and nothing else for this long, a session tries another node.
 const PATIENCE: Duration = loom_protocol::Timeouts::STANDARD.client_patience();
@@ -204,7 +204,8 @@ impl Calls {
                     "the call was dated by a wrong clock, and an earlier copy of it may have taken effect";
                 reply.outcome = CallError::new(ErrorCode::Expired, WHY).into();
             } else if error.code.is_retryable() {
-                if let Some(resend_at) = session.outbox.handle_retryable(now, reply.seq, error) {
+                let pause = |longest| nodes.pause(now, longest);
+                if let Some(resend_at) = session.outbox.back_off(now, reply.seq, error, pause) {
                     self.resends.push(Reverse((resend_at, id)));
                     // No other node would shorten the wait for an overloaded shard.
                     if error.code == ErrorCode::Overloaded {
@@ -225,6 +226,7 @@ impl Calls {
         }
         let Some(OpenCall { call, waiter, permit }) = session.outbox.handle_outcome(reply.seq) else { return };
         session.progress_at = now;
+        nodes.handle_service(node, Errand::Call);
         if !session.outbox.is_empty() {
             session.make_ready(id, &mut self.ready);
         } else if session.has_ended {
@@ -267,7 +269,7 @@ impl Calls {
             if let Some(node) = session.node.filter(|_| {
                 awaits_answer && nodes.waited_since(now, session.progress_at.max(session.sent_at)) > OVERDUE
             }) {
-                nodes.suspect(now, node);
+                nodes.suspect(now, node, Errand::Call);
                 session.leave_node();
                 session.make_ready(*id, &mut self.ready);
             }
@@ -339,7 +341,7 @@ impl Calls {
                 continue;
             };
             if let Some(node) = session.node.filter(|_| now - session.progress_at > PATIENCE) {
-                nodes.suspect(now, node);
+                nodes.suspect(now, node, Errand::Call);
                 if nodes.primary() != Some(node) {
                     session.leave_node();
                 }

@@ -10,6 +10,7 @@ use loom_units::Moment;
 use tokio::sync::mpsc;
 
 use super::nodes::Nodes;
+use crate::Errand;
 use crate::Error;
 use crate::link::NodeIndex;
 
@@ -98,7 +99,9 @@ impl Mirrors {
         let Some(&name) = self.names.get(&(node, message.id)) else { return };
         let mirror = self.mirrors.get_mut(&name).expect("a request has its mirror");
         let request = mirror.request.as_mut().expect("a mirror has the request that names it");
-        request.unanswered_since = None;
+        if request.unanswered_since.take().is_some() {
+            nodes.handle_service(node, Errand::Feed);
+        }
         request.unfinished.extend(message.changes);
         let Some(stamp) = message.stamp else { return };
         let (changes, synced) = (std::mem::take(&mut request.unfinished), message.synced.unwrap_or(0));
@@ -123,7 +126,8 @@ impl Mirrors {
             if nodes.knows_several() || (mirror.not_before > Moment(0) && now - mirror.not_before < OVERDUE) {
                 nodes.shun(now, node);
             }
-            mirror.not_before = now + Duration::from_millis(error.after_ms.unwrap_or(0).into());
+            let asked = Duration::from_millis(error.after_ms.unwrap_or(0).into());
+            mirror.not_before = now + asked.max(nodes.pause(now, Duration::ZERO));
         } else if let Some(moved_to) = error.moved_to.as_deref().filter(|_| mirror.has_begun && mirror.hops < MAX_HOPS)
         {
             mirror.hops += 1;
@@ -158,7 +162,7 @@ impl Mirrors {
             let is_wanted = !mirror.end.updates.is_closed();
             if let Some(request) = &mirror.request {
                 if request.unanswered_since.is_some_and(|since| nodes.waited_since(now, since) > OVERDUE) {
-                    nodes.suspect(now, request.node);
+                    nodes.suspect(now, request.node, Errand::Feed);
                     self.withdraw(name, nodes);
                 } else if !is_wanted || Some(request.node) != nodes.node_for_feed(now, &mirror.end.context) {
                     self.withdraw(name, nodes);

@@ -11,6 +11,7 @@
 //! again while its connection is in trouble, and no dial of a *hint* from `via` delays it.
 
 mod feeds;
+mod setbacks;
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -27,7 +28,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::link::{Frame, Handle, Link, News, NodeIndex};
 use crate::transport::Transport;
-use crate::{Error, FramePacer, Haste, LaneTraffic, Pulse};
+use crate::{Error, FramePacer, Haste, LaneTraffic, Pulse, Roaming};
 
 /// Further addresses in `via` are ignored.
 const MAX_KNOWN_NODES: usize = 4096;
@@ -46,10 +47,6 @@ const DIAL_AGAIN_AFTER: Duration = Duration::from_millis(1500);
 /// The wait before dialling a node again doubles from the first to the last of these.
 const FIRST_REDIAL: Duration = Duration::from_millis(100);
 const MAX_REDIAL: Duration = Duration::from_millis(1500);
-/// A node that only gives retryable errors may be cut off from the others. It is avoided for this long.
-const SUSPICION: Duration = Duration::from_secs(5);
-/// A node that has turned a feed away is avoided for this long, in which several more can be tried.
-const SHUNNING: Duration = Duration::from_secs(30);
 const UNUSED_LIFETIME: Duration = Duration::from_secs(60);
 /// A network counts as strained for this long after the last sign. The allowed silence, and the waits before a ping
 /// and between dials, are then so many times as long. That still keeps a failover within 10 s.
@@ -72,6 +69,9 @@ pub(super) struct Nodes {
     /// Where nodes have said that contexts are best watched.
     feed_routes: HashMap<Path, NodeIndex>,
     primary: Option<NodeIndex>,
+    /// The node that has served the client last, or has since been named as the one that would.
+    base: Option<NodeIndex>,
+    roaming: Roaming,
     /// The nodes that have an open frame.
     unflushed: Vec<NodeIndex>,
     /// When the next given address may be dialled to be the primary, and when the next hint.
@@ -199,6 +199,8 @@ impl Nodes {
             routes: HashMap::new(),
             feed_routes: HashMap::new(),
             primary: None,
+            base: None,
+            roaming: Roaming::default(),
             unflushed: Vec::new(),
             next_hedge: Moment(0),
             next_hint_hedge: Moment(0),
@@ -306,7 +308,8 @@ impl Nodes {
         }
         let Some(node) = self.learn(address) else { return };
         // Saving a hop is not worth a handshake over a starved network.
-        if context.is_none() || now >= self.strained_until {
+        let is_worthwhile = if context.is_some() { now >= self.strained_until } else { !self.roaming.is_staying(now) };
+        if is_worthwhile {
             self.dial_if_allowed(now, node);
         }
         if let Some(context) = context {
@@ -322,6 +325,7 @@ impl Nodes {
     }
 
     fn learn_route(&mut self, context: Path, node: NodeIndex, lane: Option<u8>) {
+        self.base = Some(node);
         if self.routes.len() >= MAX_ROUTES {
             self.routes.clear();
         }
@@ -367,23 +371,6 @@ impl Nodes {
         if self.may_dial(now, node) && connections() < self.transport.settings.max_connections {
             self.dial(node, State::Changing);
         }
-    }
-
-    pub(super) fn suspect(&mut self, now: Moment, node: NodeIndex) {
-        self.avoid(now, node, SUSPICION);
-    }
-
-    /// The node can't serve a subscription or a mirror.
-    pub(super) fn shun(&mut self, now: Moment, node: NodeIndex) {
-        self.avoid(now, node, SHUNNING);
-    }
-
-    fn avoid(&mut self, now: Moment, node: NodeIndex, time: Duration) {
-        for index in [node, self.whole_node(node)] {
-            self.nodes[index].suspect_until = self.nodes[index].suspect_until.max(now + time);
-            self.nodes[index].suspected_at = now;
-        }
-        self.choose_primary(now);
     }
 
     pub(super) fn caller(&self, node: NodeIndex) -> Option<&Arc<str>> {
@@ -519,6 +506,9 @@ impl Nodes {
         self.transport.is_hasty.store(self.is_hasty(now), Ordering::Relaxed);
         self.leave_silent_nodes(now);
         self.leave_revoked_nodes(now);
+        if let Some(base) = self.base_of_stay(now) {
+            self.dial_if_allowed(now, base);
+        }
         self.choose_primary(now);
         if !self.has_sound_primary(now) {
             self.dial_candidate(now, true);
@@ -647,8 +637,12 @@ impl Nodes {
     }
 
     /// Keeps a sound primary. Failing that, takes an open connection: not a silent one, and the one suspected longest ago.
+    /// During a stay, the base comes first.
     fn choose_primary(&mut self, now: Moment) {
-        if !self.has_sound_primary(now) {
+        if let Some(base) = self.base_of_stay(now).filter(|&base| self.is_sound(now, base)) {
+            self.primary = Some(base);
+            self.nodes[base].has_been_primary = true;
+        } else if !self.has_sound_primary(now) {
             let open = self.whole_nodes().filter(|&node| self.nodes[node].is_open());
             self.primary = open.min_by_key(|&node| {
                 (!self.is_responsive(now, node), !self.is_sound(now, node), self.nodes[node].suspected_at)

@@ -10,11 +10,14 @@ use loom_units::Moment;
 use tokio::sync::{mpsc, oneshot};
 
 use super::nodes::Nodes;
-use crate::Error;
 use crate::link::NodeIndex;
+use crate::{Errand, Error};
 
 /// A request that has had no answer for this long is made again.
 const OVERDUE: Duration = loom_protocol::Timeouts::STANDARD.overdue();
+/// A node that puts a request off only after this long has tried to reach the context, and needs no second chance.
+/// It is not asked again for up to as long, in which another can be dialled.
+const SLOW_REFUSAL: Duration = Duration::from_secs(1);
 
 /// What a [`Subscription`](crate::Subscription) yields.
 ///
@@ -59,8 +62,9 @@ struct Watch {
     /// Known once confirmed. It keeps a resumption from passing to another cluster, as after a restore.
     cluster: Option<u64>,
     state: State,
-    /// Whether its latest request got a retryable error.
-    was_put_off: bool,
+    /// Who has answered its latest request with a retryable error, and when that node may be asked again.
+    put_off_by: Option<NodeIndex>,
+    not_before: Moment,
 }
 
 /// Messages do not say which request they answer. So there is one request at a time, and even one that is withdrawn
@@ -93,8 +97,14 @@ impl State {
 
 impl Watches {
     pub(super) fn add(&mut self, now: Moment, context: Path, subscriber: Subscriber, nodes: &mut Nodes) {
-        let mut watch =
-            Watch { subscriber, incarnation: None, cluster: None, state: State::Unasked, was_put_off: false };
+        let mut watch = Watch {
+            subscriber,
+            incarnation: None,
+            cluster: None,
+            state: State::Unasked,
+            put_off_by: None,
+            not_before: Moment(0),
+        };
         match self.0.get_mut(&context) {
             Some(old) if !old.subscriber.updates.is_closed() => return watch.fail(Error::AlreadySubscribed(context)),
             Some(Watch { state: State::Asked { node, at } | State::Superseded { node, at }, .. }) => {
@@ -137,10 +147,12 @@ impl Watches {
             (NodeMessage::Error { error, .. }, _) | (NodeMessage::Ended { error, .. }, State::Flowing { .. })
                 if error.code.is_retryable() =>
             {
+                let was_slow = matches!(watch.state, State::Asked { at, .. } if now - at > SLOW_REFUSAL);
                 watch.state = State::Unasked;
-                if std::mem::replace(&mut watch.was_put_off, true) {
+                if watch.put_off_by.replace(node).is_some() || was_slow {
                     nodes.shun(now, node);
                 }
+                watch.not_before = now + nodes.pause(now, if was_slow { SLOW_REFUSAL } else { Duration::ZERO });
             }
             (NodeMessage::Error { error, .. }, _) => {
                 watch.fail(Error::Refused(error.clone()));
@@ -151,7 +163,8 @@ impl Watches {
                 self.0.remove(context);
             }
             (&NodeMessage::Subscribed { next, incarnation, cluster, .. }, State::Asked { .. }) => {
-                (watch.state, watch.was_put_off) = (State::Flowing { node }, false);
+                (watch.state, watch.put_off_by) = (State::Flowing { node }, None);
+                nodes.handle_service(node, Errand::Feed);
                 watch.incarnation = Some(incarnation);
                 watch.cluster = cluster;
                 let first = *watch.subscriber.next.get_or_insert(next);
@@ -197,7 +210,7 @@ impl Watches {
                 }
                 State::Asked { node, at } | State::Superseded { node, at } if nodes.waited_since(now, at) > OVERDUE => {
                     watch.withdraw(context, nodes);
-                    nodes.suspect(now, node);
+                    nodes.suspect(now, node, Errand::Feed);
                 }
                 _ => {}
             }
@@ -213,7 +226,8 @@ impl Watch {
     fn ask_if_due(&mut self, now: Moment, context: &Path, nodes: &mut Nodes) {
         let updates = &self.subscriber.updates;
         let is_due = self.state == State::Unasked && updates.capacity() > updates.max_capacity() / 2;
-        if let Some(node) = nodes.node_for_feed(now, context).filter(|_| is_due) {
+        let may_ask = |&node: &NodeIndex| is_due && (self.put_off_by != Some(node) || now >= self.not_before);
+        if let Some(node) = nodes.node_for_feed(now, context).filter(may_ask) {
             let (from, incarnation, cluster) = (self.subscriber.next, self.incarnation, self.cluster.or(Some(0)));
             nodes.send(node, &ClientMessage::Subscribe { context: context.clone(), from, incarnation, cluster });
             self.state = State::Asked { node, at: now };

@@ -57,6 +57,7 @@ impl Nodes {
     pub(super) fn leave_unused_nodes(&mut self, now: Moment) {
         let has_feeds = |node: NodeIndex| self.nodes[node].fed_at.is_some_and(|at| now - at < FEED_LASTS);
         if !self.primary.is_some_and(has_feeds)
+            && !self.roaming.is_staying(now)
             && let Some(node) = (0..self.nodes.len()).find(|&node| has_feeds(node) && self.is_sound(now, node))
         {
             self.primary = Some(node);
