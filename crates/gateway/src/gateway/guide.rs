@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use loom_protocol::{NodeMessage, Path};
-use loom_units::{HashMap, HashSet, Moment, NodeId, Random};
+use loom_units::{HashMap, HashSet, Moment, NodeId, Random, ShardId};
 
 use super::audiences::Audiences;
 use super::client_outbox::{ClientOutbox, LeaderHint};
@@ -23,6 +23,8 @@ use crate::network::packet::Peer;
 const COUNT_EVERY: Duration = Duration::from_secs(1);
 /// A watcher that has been sent away and has stayed, as behind a load balancer, is told again after this long.
 const REMIND_AFTER: Duration = Duration::from_secs(30);
+/// Longer than a usual failover. A count falls between this and the time at which subscribers are disconnected.
+const REFER_AFTER: Duration = Duration::from_millis(1500);
 
 pub(super) struct Guide {
     guided: HashSet<ConnectionId>,
@@ -41,6 +43,8 @@ struct Topic {
     /// Who made the last plan, and until when every watcher has been told enough of it.
     planner: Option<Peer>,
     settled_until: Moment,
+    /// Its shard has failed since that plan, so all watchers are to be advised afresh. Some may have stayed because of that failure.
+    is_plan_stale: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -62,6 +66,10 @@ impl Guide {
 
     pub(super) fn add(&mut self, connection: ConnectionId) {
         self.guided.insert(connection);
+    }
+
+    pub(super) fn guides(&self, connection: ConnectionId) -> bool {
+        self.guided.contains(&connection)
     }
 
     /// Returns whether the connection was guided.
@@ -96,7 +104,8 @@ impl Guide {
         };
         let Some(topic) = self.topics.get_mut(&context) else { return };
         topic.drop_leavers(&context, feeds);
-        if topic.planner.replace(from) != Some(from) {
+        let is_new_planner = topic.planner.replace(from) != Some(from);
+        if std::mem::take(&mut topic.is_plan_stale) || is_new_planner {
             topic.watchers.values_mut().for_each(|told| *told = Told::Nothing);
         }
         topic.carry_out(uplink, clients, &context, (from, &plan), &mut self.random);
@@ -136,7 +145,9 @@ impl Guide {
             if topic.watchers.len() > feeds.0.count_at(context).max(feeds.1.count_at(context)) {
                 topic.drop_leavers(context, feeds);
             }
-            if let Some(leader) = uplink.leading_lane(context) {
+            if let Some(shard) = uplink.owner(context).filter(|&shard| uplink.has_failed(shard)) {
+                topic.await_leader(uplink, clients, (context, shard), self.crowds.contains_key(context));
+            } else if let Some(leader) = uplink.leading_lane(context) {
                 let wants_plan = now >= topic.settled_until || topic.planner.is_none_or(|it| it.0 != leader.0);
                 uplink.send_census(
                     leader,
@@ -164,6 +175,29 @@ impl Topic {
         self.watchers.retain(|&connection, _| {
             subscriptions.of(connection).is_some_and(|all| all.contains(context)) || mirrors.has(connection, context)
         });
+    }
+
+    /// The context's shard has failed, and would read no count.
+    ///
+    /// Its watchers will soon be sent away, since this node may be cut off. Those that it has served are first told of one of the shard's
+    /// replicas. There they need no further link between nodes, whereas at any other node they would. A crowd would swamp the replicas.
+    fn await_leader(
+        &mut self,
+        uplink: &Uplink<'_>,
+        clients: &mut ClientOutbox,
+        (context, shard): (&Path, ShardId),
+        is_crowd: bool,
+    ) {
+        (self.is_plan_stale, self.settled_until) = (true, Moment(0));
+        if uplink.leaderless_for(shard) >= REFER_AFTER
+            && self.planner.take().is_some()
+            && !is_crowd
+            && let via @ Some(_) = uplink.via_another_replica(shard)
+        {
+            for &connection in self.watchers.keys() {
+                clients.send(connection, NodeMessage::Via { context: context.clone(), via: via.clone() });
+            }
+        }
     }
 
     fn carry_out(

@@ -81,6 +81,8 @@ struct Topic {
     /// The last probe, and when it was made.
     probe: (u64, Moment),
     beat: Beat,
+    /// It is new, or one of its shards has a new leader, and it has not been polled since.
+    has_news: bool,
     /// How many entries have been worked through since the last publication.
     entries_worked: u32,
     /// The last mirror of the round that is under way. Nothing is published before its turn, so that all get the same changes.
@@ -246,6 +248,7 @@ impl Mirrors {
             announced: (None, 0),
             probe: (1, now),
             beat,
+            has_news: true,
             entries_worked: 0,
             ends_round: None,
             is_held_by_round: false,
@@ -393,6 +396,7 @@ impl Mirrors {
     pub(super) fn handle_change(&mut self, uplink: &Uplink<'_>, shard: ShardId) {
         for (context, topic) in &mut self.topics {
             if topic.assembly.hurry(uplink.now(), |top| uplink.owner(top) == Some(shard)) {
+                topic.has_news = true;
                 topic.schedule(uplink.now(), context, &mut self.agenda);
             }
         }
@@ -422,7 +426,7 @@ impl Mirrors {
             clients.for_updates.spend(bytes);
         }
         for stop in self.stops.drain(..) {
-            send(uplink, stop);
+            send(uplink, stop, false);
         }
         if !self.queue.is_empty() || !self.deferred_drop.is_empty() {
             return now;
@@ -457,7 +461,8 @@ impl Mirrors {
         topic.assembly.stretch_period(pacing::period(topic.mirrors.len()).max(for_work).max(self.busy.period(now)));
         topic.assembly.hold(topic.picking.is_some() || topic.ends_round.is_some());
         topic.is_held_by_round = topic.ends_round.is_some();
-        let mut deadline = topic.assembly.poll(now, |ask| send(uplink, ask));
+        let has_news = std::mem::take(&mut topic.has_news);
+        let mut deadline = topic.assembly.poll(now, |ask| send(uplink, ask, has_news));
         let effort = topic.assembly.effort() + topic.assembly.cache().take_looks() * LOOK_COST / ENTRY_COST;
         if topic.picking.is_some() {
             deadline = now;
@@ -586,9 +591,11 @@ impl Mirrors {
     }
 }
 
-fn send(uplink: &mut Uplink<'_>, ask: ViewAsk) {
-    if let Some(shard) = uplink.owner(ask.top()) {
-        uplink.send(shard, FromGateway::View(Box::new(ask)));
+fn send(uplink: &mut Uplink<'_>, ask: ViewAsk, is_news: bool) {
+    match uplink.owner(ask.top()) {
+        Some(shard) if is_news => uplink.send(shard, FromGateway::View(Box::new(ask))),
+        Some(shard) => uplink.repeat(shard, FromGateway::View(Box::new(ask))),
+        None => {}
     }
 }
 

@@ -297,7 +297,8 @@ impl Gateway {
             OutdatedRules::error()
         } else {
             self.guide.note(connection, &context);
-            return self.subscriptions.subscribe(now, (connection, Addressee::of(caller)), context, start);
+            let addressee = Addressee::of(caller, self.guide.guides(connection));
+            return self.subscriptions.subscribe(now, (connection, addressee), context, start);
         };
         self.clients.send(connection, NodeMessage::Error { context: Some(context), error });
     }

@@ -28,7 +28,7 @@ const RENEW_EVERY: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(300);
 /// The wait after a shard has turned the lane away without a better address.
 const PAUSE: Duration = Duration::from_millis(5);
-/// Longer than any failover. It may be this node that is cut off, so its subscribers are disconnected, and resume
+/// Longer than any failover. It may be this node that is cut off, so its subscribers are sent away, and resume
 /// elsewhere while their outputs are still kept.
 const MAX_SILENCE: Duration = loom_units::Silence::Stuck.after();
 /// They stay if the shard's leader has spoken within this time. It is then only slow, and no other node would do better.
@@ -79,6 +79,8 @@ struct Topic {
     shard: Option<ShardId>,
     /// The token of the question that is out.
     asked: Option<u64>,
+    /// The shard has a new leader, which has not been asked.
+    has_new_leader: bool,
     ask_at: Moment,
     unanswered_since: Option<Moment>,
     answered_at: Moment,
@@ -335,7 +337,7 @@ impl Subscriptions {
 
     pub(super) fn handle_change(&mut self, now: Moment, shard: ShardId) {
         for (context, topic) in self.topics.iter_mut().filter(|(_, topic)| topic.shard == Some(shard)) {
-            (topic.ask_at, topic.flows_until) = (now, Moment(0));
+            (topic.ask_at, topic.flows_until, topic.has_new_leader) = (now, Moment(0), true);
             topic.schedule(context, &mut self.agenda);
         }
     }
@@ -368,8 +370,13 @@ impl Subscriptions {
             topic.due = Moment::NEVER;
             let may_be_cut_off = || topic.shard.is_none_or(|shard| uplink.leaderless_for(shard) > LEADER_SILENCE);
             if topic.unanswered_since.take_if(|since| now - *since > MAX_SILENCE && may_be_cut_off()).is_some() {
-                for subscriber in &topic.subscribers {
-                    clients.close(subscriber.connection);
+                for gone in topic.send_away(clients, &context) {
+                    let was_listed = self.by_connection.get_mut(&gone).is_some_and(|all| all.remove(&context));
+                    assert!(was_listed, "a subscriber is listed under its connection");
+                }
+                if topic.subscribers.is_empty() {
+                    self.topics.remove(&context);
+                    continue;
                 }
             }
             if now >= topic.ask_at && topic.would_read_in_vain(now, &reads, &self.congested) {
@@ -513,10 +520,29 @@ impl Topic {
                 *asked = true;
             }
         }
-        self.shard = uplink.owner(&watch.context);
-        if let Some(shard) = self.shard {
-            uplink.send(shard, FromGateway::Watch(Box::new(watch)));
+        let asked_before = std::mem::replace(&mut self.shard, uplink.owner(&watch.context));
+        let is_news = std::mem::take(&mut self.has_new_leader) || self.shard != asked_before;
+        match self.shard {
+            Some(shard) if is_news => uplink.send(shard, FromGateway::Watch(Box::new(watch))),
+            Some(shard) => uplink.repeat(shard, FromGateway::Watch(Box::new(watch))),
+            None => {}
         }
+    }
+
+    /// Has the subscribers ask elsewhere. Returns those that are put off, and keep their connections.
+    ///
+    /// Those are the ones that have never been served here, and choose their nodes by themselves. If the whole cluster is silent, they
+    /// will want to wait at one node. Any other is disconnected.
+    fn send_away(&mut self, clients: &mut ClientOutbox, context: &Path) -> Vec<ConnectionId> {
+        let may_stay = |it: &mut Subscriber| it.addressee.is_guided && matches!(it.cursor, Cursor::Starting { .. });
+        let put_off = Vec::from_iter(self.subscribers.extract_if(.., may_stay).map(|it| it.connection));
+        let error =
+            CallError::new(ErrorCode::Unavailable, "this node can't reach a leader among the context's replicas");
+        for &connection in &put_off {
+            clients.send(connection, NodeMessage::Error { context: Some(context.clone()), error: error.clone() });
+        }
+        self.subscribers.iter().for_each(|it| clients.close(it.connection));
+        put_off
     }
 
     /// Answers the new subscribers for whom this answer tells enough. Returns those who are refused.

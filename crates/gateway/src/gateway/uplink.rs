@@ -118,7 +118,22 @@ impl<'a> Uplink<'a> {
         }
     }
 
-    /// The same for a request that the gateway keeps, which an engine on this lane shares. It is numbered with `serial`, if
+    /// The same for a message that says nothing new. A shard that has failed gets none, since the search for its leader asks on behalf
+    /// of all that waits for it, and has a budget. That search is kept going.
+    pub(super) fn repeat(&mut self, shard: ShardId, message: FromGateway) {
+        if self.has_failed(shard) {
+            self.router.address(self.now, shard, true, self.directory);
+        } else {
+            self.send(shard, message);
+        }
+    }
+
+    /// Whether the shard has been silent for longer than it takes to replace a leader.
+    pub(super) fn has_failed(&self, shard: ShardId) -> bool {
+        self.silent_for(shard) >= Silence::Failed.after()
+    }
+
+    /// Like [`Self::send`], for a request that the gateway keeps, which an engine on this lane shares. It is numbered with `serial`, if
     /// it has one.
     #[inline]
     pub(super) fn send_request(&mut self, shard: ShardId, request: &mut Rc<Request>, serial: Option<u64>) {

@@ -186,6 +186,36 @@ fn a_few_watchers_are_led_to_their_room_wherever_it_goes() -> Verdict {
 }
 
 #[test]
+fn a_watcher_that_has_stayed_is_advised_again_once_its_silent_room_is_heard() -> Verdict {
+    let mut stage = stage()?;
+    let (_, watcher) = Followers::join(&mut stage, GATEWAY);
+    let via = |message: &NodeMessage| if let NodeMessage::Via { via, .. } = message { via.clone() } else { None };
+    let advice = |stage: &Stage| Vec::from_iter(stage.received(watcher).iter().filter_map(via));
+    let leader = format!("{}:7700", loom_sim::node_name(FIRST));
+    stage.run_for(ms(8000))?;
+    assert_eq!(advice(&stage), [&*leader]);
+    stage.cluster.set_isolated(GATEWAY, true);
+    stage.run_for(ms(2500))?;
+    stage.cluster.set_isolated(GATEWAY, false);
+    stage.run_for(ms(4000))?;
+    assert_eq!(advice(&stage).iter().filter(|&via| *via == leader).count(), 2);
+    stage.finish()
+}
+
+#[test]
+fn a_watcher_is_told_of_another_replica_before_its_cut_off_node_disconnects_it() -> Verdict {
+    let mut stage = stage()?;
+    let (_, watcher) = Followers::join(&mut stage, FIRST);
+    stage.run_for(ms(5000))?;
+    stage.cluster.set_isolated(FIRST, true);
+    stage.run_for(ms(6000))?;
+    let heard = stage.received(watcher);
+    assert!(matches!(heard, [NodeMessage::Subscribed { .. }, NodeMessage::Via { via: Some(_), .. }]), "{heard:?}");
+    stage.cluster.set_isolated(FIRST, false);
+    stage.finish()
+}
+
+#[test]
 fn a_crowd_spreads_over_a_few_nodes_and_stays_when_its_room_moves() -> Verdict {
     let mut stage = stage()?;
     let mut followers = Followers((0..900).map(|_| Followers::join(&mut stage, FIRST)).collect());

@@ -244,3 +244,20 @@ fn a_client_that_stops_reading_holds_no_whole_update() {
     let held = bench.mirrors.unsent_bytes(ConnectionId(1));
     assert!(held <= 2 * VISIT_BYTES, "K43: {held} bytes are held, and that grows with the view");
 }
+
+#[test]
+fn a_shard_that_has_failed_is_not_asked_for_a_view_again_until_it_has_a_new_leader() {
+    let mut bench = Bench::new(1);
+    let is_asked_within = |bench: &mut Bench, beats| {
+        bench.ask = Value::Null;
+        for _ in 0..beats {
+            bench.now = bench.now + loom_units::HEARTBEAT;
+            bench.poll();
+        }
+        !bench.ask.is_null()
+    };
+    assert!(is_asked_within(&mut bench, 8));
+    assert!(!is_asked_within(&mut bench, 30));
+    bench.mirrors.handle_change(&bench.lane.uplink(bench.now), SHARD);
+    assert!(is_asked_within(&mut bench, 1));
+}

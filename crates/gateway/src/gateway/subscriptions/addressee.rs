@@ -16,11 +16,14 @@ pub(in crate::gateway) struct Addressee {
     untold: Option<u64>,
     /// The outputs before this one were there when it subscribed. It is charged for those that it gets.
     pub(super) live_from: u64,
+    /// Its connection has asked where to watch, and so chooses its nodes by itself.
+    pub(super) is_guided: bool,
 }
 
 impl Addressee {
-    pub(in crate::gateway) fn of(caller: &Caller) -> Self {
-        Self { player: (caller.role == Role::Player).then(|| name_of_subject(&caller.subject)), ..Self::default() }
+    pub(in crate::gateway) fn of(caller: &Caller, is_guided: bool) -> Self {
+        let player = (caller.role == Role::Player).then(|| name_of_subject(&caller.subject));
+        Self { player, is_guided, ..Self::default() }
     }
 
     pub(super) fn is_player(&self) -> bool {

@@ -120,6 +120,49 @@ fn subscribers_are_sent_elsewhere_once_no_leader_is_in_reach() {
     assert_eq!(disconnected_in(NodeId(2), |second| (second < 10).then_some((Term(2), false))), Some(12));
 }
 
+/// Lets so many seconds pass without an answer, and returns how many questions were sent.
+fn questions_in(bench: &mut Bench, clients: &mut ClientOutbox, seconds: std::ops::Range<u32>) -> usize {
+    let mut questions = 0;
+    for now in (10 * seconds.start..10 * seconds.end).map(|beat| Moment(0) + beat * HEARTBEAT) {
+        bench.subscriptions.poll(&mut bench.lane.uplink(now), clients);
+        bench.lane.poll_router(now);
+        let mut sent = VecDeque::new();
+        bench.lane.outbox.take_local(&mut sent);
+        questions += sent.iter().filter(|envelope| matches!(envelope, Envelope::FromGateway(..))).count();
+    }
+    questions
+}
+
+#[test]
+fn a_shard_that_has_failed_is_asked_again_only_once_it_is_heard_or_has_a_new_leader() {
+    let (mut bench, clients) = (Bench::new(), &mut ClientOutbox::default());
+    bench.resume(NEXT);
+    assert_eq!(questions_in(&mut bench, clients, 0..20), 3);
+    bench.subscriptions.handle_change(Moment(0) + Duration::from_secs(20), SHARD);
+    assert_eq!(questions_in(&mut bench, clients, 20..30), 1);
+    bench.lane.router.hear(Moment(0) + Duration::from_secs(30), SHARD, NODE);
+    assert_eq!(questions_in(&mut bench, clients, 30..40), 3);
+}
+
+#[test]
+fn a_guided_subscriber_keeps_its_connection_through_a_silence_unless_it_has_been_served() {
+    for was_served in [false, true] {
+        let (mut bench, clients) = (Bench::new(), &mut ClientOutbox::default());
+        let addressee = Addressee::of(&loom_protocol::Caller::new("ada", loom_protocol::Role::Player), true);
+        bench.subscriptions.subscribe(Moment(0), (ConnectionId(1), addressee), Path::root(), Start::default());
+        if was_served {
+            bench.round_trip();
+        }
+        questions_in(&mut bench, clients, 0..3);
+        assert!(!clients.closes_any() && clients.len() == 0);
+        questions_in(&mut bench, clients, 3..6);
+        let is_put_off =
+            matches!(clients.messages(), [(_, NodeMessage::Error { error, .. })] if error.code.is_retryable());
+        assert_eq!((clients.closes_any(), is_put_off), (was_served, !was_served));
+        assert_eq!(bench.subscriptions.count_at(&Path::root()), usize::from(was_served));
+    }
+}
+
 #[test]
 fn the_answer_to_a_resumption_brings_outputs() {
     let mut bench = Bench::new();
@@ -298,7 +341,7 @@ fn large_outputs_of_many_contexts_are_not_read_again_and_again() {
 fn a_player_is_charged_only_for_the_past_outputs_that_it_gets() {
     for (receiver, charged) in [("ada", 5), ("bob", 0)] {
         let mut bench = Bench { output: loom_protocol::receivers::Receivers::join([receiver], &[]), ..Bench::new() };
-        let ada = Addressee::of(&loom_protocol::Caller::new("ada", loom_protocol::Role::Player));
+        let ada = Addressee::of(&loom_protocol::Caller::new("ada", loom_protocol::Role::Player), false);
         let start = Start { from: Some(NEXT - 5), ..Start::default() };
         bench.awaited.insert(ConnectionId(0), NEXT - 5);
         bench.subscriptions.subscribe(Moment(0), (ConnectionId(0), ada), Path::root(), start);
