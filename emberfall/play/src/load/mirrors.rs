@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use emberfall_check::{Digest, Glimpse, Room, RoomView, Time};
+use loom_client::Errand;
 use loom_protocol::{ClientMessage, Path, Stamp};
 use loom_units::HashMap;
 
@@ -21,6 +22,8 @@ use crate::clock;
 const MEMORY: Duration = Duration::from_secs(10);
 /// A step is remembered for this long.
 const STEPS_KEPT: Duration = Duration::from_millis(500);
+/// A client asks for a mirror again at its next tick.
+const RETRY_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Mirrors {
@@ -40,6 +43,8 @@ pub(super) struct Mirrors {
 struct Mirror {
     room: Room,
     own_link: Option<LinkId>,
+    /// When it may be asked for again, after a retryable error.
+    not_before: Time,
     request: Option<(LinkId, u32)>,
     /// When the request was made, until its first update.
     asked: Option<Time>,
@@ -84,8 +89,10 @@ impl Mirrors {
     /// Mirrors a room on a player's own link, or else on a shared one.
     pub(super) fn add(&mut self, player: u32, room: Room, own_link: Option<LinkId>) {
         let (copy, unfinished) = Default::default();
-        self.by_player
-            .insert(player, Mirror { room, own_link, request: None, asked: None, stamp: None, copy, unfinished });
+        self.by_player.insert(
+            player,
+            Mirror { room, own_link, request: None, asked: None, not_before: Time(0), stamp: None, copy, unfinished },
+        );
         self.rooms.extend(own_link.map(|link| (link, room)));
         self.replies.entry(room).or_default();
         self.stranded.push(player);
@@ -117,13 +124,20 @@ impl Mirrors {
         }
     }
 
-    pub(super) fn handle_update(&mut self, link: LinkId, update: Arc<Update>, now: Time, recorder: &mut Recorder) {
+    /// Returns whether this has completed the first update after a request.
+    pub(super) fn handle_update(
+        &mut self,
+        link: LinkId,
+        update: Arc<Update>,
+        now: Time,
+        recorder: &mut Recorder,
+    ) -> bool {
         let Some(mirror) = self.players.get(&(link, update.id)).and_then(|it| self.by_player.get_mut(it)) else {
-            return;
+            return false;
         };
         let stamp = update.stamp;
         mirror.unfinished.push(update);
-        let Some(stamp) = stamp else { return };
+        let Some(stamp) = stamp else { return false };
         let (before, asked) = (mirror.stamp.replace(stamp), mirror.asked.take());
         if let Some(before) = before.filter(|&before| before < stamp) {
             let mut reflected = self.replies[&mirror.room].range((Bound::Excluded(before), Bound::Included(stamp)));
@@ -141,16 +155,27 @@ impl Mirrors {
         if is_news {
             recorder.glimpse(Glimpse { room: mirror.room, at: now, stamp, before, asked, view: mirror.copy.digest });
         }
+        asked.is_some()
     }
 
     /// A node has ended a mirror with a retryable error, so it is taken up at another.
-    pub(super) fn handle_interruption(&mut self, link: LinkId, id: u32, routes: &mut Routes, network: &mut Network) {
+    pub(super) fn handle_interruption(
+        &mut self,
+        link: LinkId,
+        id: u32,
+        now: Time,
+        routes: &mut Routes,
+        network: &mut Network,
+    ) {
         let Some(player) = self.players.remove(&(link, id)) else { return };
         self.strand(player);
-        network.suspect(link);
-        if let Some(node) = network.node_of(link) {
-            routes.avoid(place_of(self.by_player[&player].room), node, network);
+        let mirror = self.by_player.get_mut(&player).expect("a request has its mirror");
+        if !network.suspect(link, Errand::Feed, now)
+            && let Some(node) = network.node_of(link)
+        {
+            routes.avoid((place_of(mirror.room), Errand::Feed), (node, None), now, network);
         }
+        mirror.not_before = clock::after(now, network.pause(link, RETRY_AFTER, now));
     }
 
     /// `broken` is in order.
@@ -168,12 +193,12 @@ impl Mirrors {
         self.stranded.push(player);
     }
 
-    pub(super) fn resume_stranded(&mut self, routes: &mut Routes, network: &mut Network) {
+    pub(super) fn resume_stranded(&mut self, now: Time, routes: &mut Routes, network: &mut Network) {
         for player in std::mem::take(&mut self.stranded) {
             // The player may have left since, and may even be back.
             let Some(mirror) = self.by_player.get_mut(&player).filter(|it| it.request.is_none()) else { continue };
             let shared = || routes.node_for(place_of(mirror.room), network).and_then(|node| network.link_to(node));
-            let Some(link) = mirror.own_link.or_else(shared) else {
+            let Some(link) = mirror.own_link.or_else(shared).filter(|_| now >= mirror.not_before) else {
                 self.stranded.push(player);
                 continue;
             };

@@ -3,10 +3,12 @@
 //! The history has each output once, from the thread that plays its room. Of each subscriber it has only the unbroken runs of
 //! outputs, each with a digest.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
 use emberfall_check::{Client, Digest, Emitted, Room, Seen, Sighting, Time};
+use loom_client::Errand;
 use loom_protocol::{ClientMessage, NodeMessage, Path, Stamp};
 use loom_units::HashMap;
 
@@ -14,17 +16,22 @@ use super::decoder::Outputs;
 use super::network::{LinkId, Network};
 use super::recorder::Recorder;
 use super::routes::{Routes, place_of};
+use crate::clock;
 
 /// How long a reply is remembered, at least, for its outputs to be timed.
 const MEMORY: Duration = Duration::from_secs(10);
 /// A subscriber that is away for longer may be told of a gap.
 const RESUME_WITHIN: Duration = Duration::from_secs(10);
+/// A client that has been put off asks again at one of its next ticks.
+const RETRY_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub(super) struct Watchers {
     linked: HashMap<(LinkId, Room), Watcher>,
     /// Those that lost a shared link, or never had one.
     stranded: Vec<(Room, Watcher)>,
+    /// When to ask again on own links, unless those have moved by then.
+    put_off: VecDeque<(Time, LinkId, Room)>,
     count_in: HashMap<Room, u32>,
     /// When the replies for watched rooms came: lately, and before that.
     replies: [HashMap<Stamp, Time>; 2],
@@ -41,10 +48,16 @@ struct Watcher {
     /// The outputs that it has had since its last sighting.
     run: Option<(Range<u64>, Digest)>,
     confirmed: bool,
+    /// Its node has answered with a retryable error, and has not been asked again.
+    is_put_off: bool,
     last_output: Time,
 }
 
 impl Watcher {
+    fn is_fed(&self, link: LinkId, network: &Network) -> bool {
+        self.confirmed && !self.is_put_off && network.is_up(link)
+    }
+
     fn end_run(&mut self, room: Room, recorder: &mut Recorder) {
         if let Some((Range { start: first, end }, digest)) = self.run.take() {
             let seen = Seen::Run { first, end, digest };
@@ -69,7 +82,15 @@ impl Watchers {
         network: &mut Network,
     ) {
         *self.count_in.entry(room).or_default() += 1;
-        let watcher = Watcher { name, is_in_crowd, next: None, run: None, confirmed: false, last_output: Time(0) };
+        let watcher = Watcher {
+            name,
+            is_in_crowd,
+            next: None,
+            run: None,
+            confirmed: false,
+            is_put_off: false,
+            last_output: Time(0),
+        };
         match own_link {
             Some(link) => self.subscribe(link, room, watcher, network),
             None => self.stranded.push((room, watcher)),
@@ -92,6 +113,11 @@ impl Watchers {
 
     pub(super) fn unconfirmed(&self) -> usize {
         self.stranded.len() + self.linked.values().filter(|watcher| !watcher.confirmed).count()
+    }
+
+    /// Whether every subscriber has its feed.
+    pub(super) fn are_all_fed(&self, network: &Network) -> bool {
+        self.stranded.is_empty() && self.linked.iter().all(|(&(link, _), watcher)| watcher.is_fed(link, network))
     }
 
     /// Notes the reply to a `trade` or a `say`.
@@ -161,12 +187,16 @@ impl Watchers {
         &mut self,
         link: LinkId,
         context: &Path,
+        now: Time,
         routes: &mut Routes,
         network: &mut Network,
     ) {
         let (Some(room), Some(node)) = (Room::of(context), network.node_of(link)) else { return };
-        routes.avoid(place_of(room), node, network);
-        if !network.suspect(link) {
+        if network.suspect(link, Errand::Feed, now) {
+            self.put_off.push_back((clock::after(now, RETRY_AFTER), link, room));
+            self.linked.entry((link, room)).and_modify(|watcher| watcher.is_put_off = true);
+        } else {
+            routes.avoid((place_of(room), Errand::Feed), (node, None), now, network);
             self.stranded.extend(self.linked.remove(&(link, room)).map(|watcher| (room, watcher)));
         }
     }
@@ -179,7 +209,12 @@ impl Watchers {
         }
     }
 
-    pub(super) fn resume_stranded(&mut self, routes: &mut Routes, network: &mut Network) {
+    pub(super) fn resume_stranded(&mut self, now: Time, routes: &mut Routes, network: &mut Network) {
+        while let Some((_, link, room)) = self.put_off.pop_front_if(|(at, ..)| *at <= now) {
+            if self.linked.get(&(link, room)).is_some_and(|watcher| watcher.is_put_off) {
+                self.ask_again(link, &path_of(room), network);
+            }
+        }
         for (room, watcher) in std::mem::take(&mut self.stranded) {
             match routes.node_for(place_of(room), network).and_then(|node| network.link_to(node)) {
                 Some(link) => self.subscribe(link, room, watcher, network),
@@ -189,9 +224,16 @@ impl Watchers {
     }
 
     /// Declares that every subscriber has waited long enough for the outputs of the events answered by `complete_to`.
-    pub(super) fn finish(&mut self, complete_to: Time, now: Time, recorder: &mut Recorder) {
-        for ((_, room), mut watcher) in self.linked.drain() {
-            watcher.sight(room, Seen::Finished { complete_to }, now, recorder);
+    /// While the cluster `is_down`, one that is cut off has not: its outputs are late, which does not show that they are lost.
+    pub(super) fn finish(&mut self, complete_to: Time, is_down: bool, network: &Network, recorder: &mut Recorder) {
+        let now = clock::now();
+        for ((link, room), mut watcher) in self.linked.drain() {
+            if is_down && !watcher.is_fed(link, network) {
+                recorder.tally.note("subscriber that was still cut off at the end", 1);
+                watcher.end_run(room, recorder);
+            } else {
+                watcher.sight(room, Seen::Finished { complete_to }, now, recorder);
+            }
         }
         self.stranded.drain(..).for_each(|(room, mut watcher)| watcher.end_run(room, recorder));
     }
@@ -202,7 +244,7 @@ impl Watchers {
         let message = ClientMessage::Subscribe { context, from: watcher.next, incarnation: None, cluster: None };
         network.guide(link);
         network.send(link, |encoding, frame| encoding.append_client_message(&message, frame));
-        self.linked.insert((link, room), Watcher { confirmed: false, ..watcher });
+        self.linked.insert((link, room), Watcher { confirmed: false, is_put_off: false, ..watcher });
     }
 }
 

@@ -98,7 +98,8 @@ struct State {
     faults: Vec<Fault>,
     host_log: outside::HostLog,
     observations: Observations,
-    questions: usize,
+    /// The address of the node that has answered the last question.
+    informant: Option<String>,
 }
 
 impl Stage {
@@ -202,16 +203,22 @@ impl Stage {
         state.roster.keys().filter(|name| !state.out.contains(*name)).cloned().collect()
     }
 
-    /// A few healthy nodes, different ones each time, so that no node bears all the questions.
+    /// A few healthy nodes, beginning with the one that answered last. A wide question has its node dial all others, so asking them in
+    /// turn would link every node to every other.
     fn nodes_to_ask(&self) -> Vec<String> {
-        let (healthy, mut state) = (self.healthy_nodes(), self.state());
-        state.questions += 1;
-        let turn = healthy.iter().cycle().skip(state.questions % healthy.len().max(1));
-        turn.take(NODES_ASKED).map(|name| state.roster[name].clone()).collect()
+        let (healthy, state) = (self.healthy_nodes(), self.state());
+        let addresses = Vec::from_iter(healthy.iter().map(|name| &state.roster[name]));
+        let informant = addresses.iter().position(|&address| Some(address) == state.informant.as_ref());
+        let first = informant.unwrap_or_else(|| rand::random_range(0..addresses.len().max(1)));
+        addresses.into_iter().cycle().skip(first).take(NODES_ASKED).cloned().collect()
     }
 
     fn ask<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
-        first_answer(&self.nodes_to_ask(), |address| self.operator.within(ANSWER_TIME).get(address, path))
+        first_answer(&self.nodes_to_ask(), |address| {
+            let answer = self.operator.within(ANSWER_TIME).get(address, path);
+            self.state().informant = answer.is_ok().then(|| address.to_owned());
+            answer
+        })
     }
 
     fn tell(&self, path: &str, body: &serde_json::Value) -> Result<serde_json::Value> {

@@ -1,16 +1,17 @@
 //! A player's own link, which goes where Loom's clients would take their feeds.
 //!
 //! It begins at any node, and moves when a node advises that, or when it is in trouble. It keeps its connection until the next has
-//! been greeted, and dials further nodes while a dial hangs. A traveller takes it along.
+//! been greeted, and dials further nodes while a dial hangs. It roams and returns as a client does. A traveller takes it along.
 
 use std::time::Duration;
 
 use emberfall_check::Time;
+use loom_client::{Course, Errand, Roaming};
 use loom_protocol::ClientMessage;
 use loom_protocol::timing::Cause;
 use rand::RngExt;
 
-use super::{Link, LinkId, Network, NodeIndex, SILENCE, moment_of};
+use super::{Link, LinkId, Network, NodeIndex, PATIENCE, SILENCE, moment_of};
 use crate::clock;
 use crate::load::socket::Socket;
 
@@ -18,6 +19,8 @@ use crate::load::socket::Socket;
 const FIRST_HEDGE: Duration = Duration::from_millis(200);
 const MAX_HEDGE: Duration = Duration::from_secs(2);
 const MAX_DIAL: Duration = Duration::from_secs(5);
+/// By default, a client has room for so many connections beside its first.
+const MAX_HINTS: usize = 7;
 
 /// How an own link seeks its next connection.
 #[derive(Default)]
@@ -32,6 +35,24 @@ pub(super) struct Search {
     pub(super) is_silent: bool,
     /// It has had a connection, on which something may have been lost.
     has_opened: bool,
+    /// When it got its present connection.
+    opened_at: Time,
+    /// The node that its own has advised, until that is dialled.
+    advised: Option<NodeIndex>,
+}
+
+/// What a player remembers from one connection to the next.
+#[derive(Default)]
+pub(super) struct Bearings {
+    /// The node that has served it last, or has since been named as the one that would.
+    base: Option<NodeIndex>,
+    roaming: Roaming,
+    /// The nodes that errors have named since it was last served, and how many of them it has tried. A client dials each at once, and
+    /// takes them in this order.
+    hints: Vec<NodeIndex>,
+    hints_tried: usize,
+    /// It has had a setback, and no outcome since.
+    is_astray: bool,
 }
 
 struct Dial {
@@ -64,7 +85,14 @@ impl Link {
     /// Ends the dials that have taken too long, and returns whether another is due.
     pub(super) fn review_dials(&mut self, now: Time) -> bool {
         self.search.dials.retain(|dial| now.since(dial.since) < MAX_DIAL);
-        self.is_in_trouble() && now >= self.search.next_dial
+        (self.is_in_trouble() || self.destination(now).is_some()) && now >= self.search.next_dial
+    }
+
+    /// The node to dial next even if its connection is sound: one that has been advised, or its base during a stay.
+    fn destination(&self, now: Time) -> Option<NodeIndex> {
+        let base = self.bearings.base.filter(|_| self.bearings.roaming.is_staying(moment_of(now)));
+        let is_untried = |&node: &NodeIndex| self.search.dials.iter().all(|dial| dial.node != node);
+        self.search.advised.or(base).filter(|&node| node != self.node).filter(is_untried)
     }
 }
 
@@ -89,11 +117,14 @@ impl Network {
         self.poll.registry().deregister(link.socket.tcp()?).ok()?;
         link.is_broken = false;
         link.search.dials.clear();
+        // Each thread numbers the nodes by itself.
+        (link.search.advised, link.bearings) = Default::default();
         Some(Carried { address: self.nodes[usize::from(link.node)].address.clone(), link })
     }
 
     pub(in crate::load) fn take_in(&mut self, Carried { address, mut link }: Carried) -> Option<LinkId> {
         link.node = self.node_at(&address);
+        link.bearings.base = Some(link.node);
         let token = LinkId(self.last_id + 1).token();
         self.poll.registry().register(link.socket.tcp()?, token, Socket::INTEREST).ok()?;
         let id = self.add_link(*link);
@@ -110,21 +141,77 @@ impl Network {
         }
     }
 
+    fn own_link(&mut self, id: LinkId) -> Option<&mut Link> {
+        self.links.get_mut(&id).filter(|link| !link.is_shared)
+    }
+
     /// Takes an own link to another node, if that can be reached. It is then reported by [`Self::take_broken`].
     pub(in crate::load) fn move_own(&mut self, id: LinkId, node: NodeIndex) {
-        let is_due = |link: &Link| link.search.dials.is_empty() && clock::now() >= link.search.next_dial;
-        if self.links.get(&id).is_some_and(|link| !link.is_shared && link.node != node && is_due(link)) {
-            self.dial_own(id, node, true);
+        let now = clock::now();
+        let Some(link) = self.own_link(id).filter(|link| link.node != node) else { return };
+        (link.search.advised, link.bearings.base) = (Some(node), Some(node));
+        if link.review_dials(now) {
+            self.dial_next(id);
         }
     }
 
-    /// Has an own link leave its node for any other. Returns whether it is an own link.
-    pub(in crate::load) fn suspect(&mut self, id: LinkId) -> bool {
-        self.links.get_mut(&id).filter(|link| !link.is_shared).map(|link| link.search.is_suspect = true).is_some()
+    /// A call has had its outcome on an own link, perhaps with a `via`, or a feed has begun there.
+    pub(in crate::load) fn note_service(&mut self, id: LinkId, errand: Errand, via: Option<NodeIndex>) {
+        let Some(link) = self.own_link(id) else { return };
+        link.bearings.base = via.or(Some(link.node));
+        link.bearings.roaming.handle_service(errand);
+        link.bearings.hints.clear();
+        link.bearings.hints_tried = 0;
+        // A client's calls follow every `via`, but its feeds wait for advice. One link can't do both, so it follows only after trouble.
+        if errand == Errand::Call
+            && std::mem::take(&mut link.bearings.is_astray)
+            && let Some(node) = via
+        {
+            self.move_own(id, node);
+        }
     }
 
-    /// Dials some other node. A player does not know which of them are up.
-    pub(super) fn dial_elsewhere(&mut self, id: LinkId) {
+    /// The call that an own link has been trying since `sent` has been refused, and perhaps another node has been named.
+    pub(in crate::load) fn note_refusal(&mut self, id: LinkId, sent: Time, hint: Option<NodeIndex>, now: Time) {
+        let Some(link) = self.own_link(id) else { return };
+        let hints = &mut link.bearings.hints;
+        if let Some(hint) = hint.filter(|hint| hints.len() < MAX_HINTS && !hints.contains(hint)) {
+            hints.push(hint);
+        }
+        if now.since(sent.max(link.search.opened_at)) > PATIENCE {
+            self.suspect(id, Errand::Call, now);
+        }
+    }
+
+    /// An own link has run out of patience with its node. Returns whether it is an own link.
+    pub(in crate::load) fn suspect(&mut self, id: LinkId, errand: Errand, now: Time) -> bool {
+        let Some(link) = self.own_link(id) else { return false };
+        link.bearings.is_astray = true;
+        link.search.is_suspect = link.bearings.roaming.handle_setback(moment_of(now), errand) == Course::Leave;
+        true
+    }
+
+    /// The pause after a retryable error on this link, for a client that has backed off to `longest`.
+    pub(in crate::load) fn pause(&self, id: LinkId, longest: Duration, now: Time) -> Duration {
+        self.links.get(&id).map(|link| link.bearings.roaming).unwrap_or_default().pause(moment_of(now), longest)
+    }
+
+    /// Dials the link's destination, or else some other node. A player does not know which of them are up.
+    pub(super) fn dial_next(&mut self, id: LinkId) {
+        let link = self.links.get_mut(&id).expect("only a link is dialled");
+        let destination = link.destination(clock::now());
+        link.search.advised = None;
+        // A destination that is down must not use up all the dials of a link in trouble.
+        if let Some(node) = destination.filter(|_| !link.is_in_trouble() || link.search.count == 0) {
+            return self.dial_own(id, node, true);
+        }
+        while let Some(&node) = link.bearings.hints.get(link.bearings.hints_tried) {
+            link.bearings.hints_tried += 1;
+            if node != link.node {
+                self.redials += 1;
+                return self.dial_own(id, node, false);
+            }
+        }
         let (link, count) = (&self.links[&id], self.nodes.len());
         let start = self.random.random_range(0..count);
         let is_untried = |&node: &NodeIndex| {
@@ -165,11 +252,15 @@ impl Network {
                     self.nodes[usize::from(link.node)].cause_of_loss = Cause::SilentNode;
                 }
                 if link.search.has_opened {
-                    *link = Link { is_broken: true, ..Link::new(dial.node, None, false) };
+                    *link = Link {
+                        is_broken: true,
+                        bearings: std::mem::take(&mut link.bearings),
+                        ..Link::new(dial.node, None, false)
+                    };
                     self.broken.push(id);
                 }
                 (link.node, link.socket) = (dial.node, dial.socket);
-                link.search = Search { has_opened: true, ..Search::default() };
+                link.search = Search { has_opened: true, opened_at: now, ..Search::default() };
                 return Some(frames);
             }
         }
