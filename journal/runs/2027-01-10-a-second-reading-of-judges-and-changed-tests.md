@@ -49,6 +49,10 @@ All verdicts here are by reading.
 | The dashboard's test of a kill | It only waits until the node leads a shard. |
 | The order of packets on a link | It demands the new order exactly. |
 | `audits_cross_a_lossy_link_that_repeats_after_200_ms` | An expected failure, whose one draw of losses became twelve. A fix must now pass all twelve, with the same limit. It no longer notices if the bug only gets rarer. |
+| The fair's checker | The old one was wrong: it took a rejection that the guarantees allow for mixed prices. The new one excuses one message of one event, so it is as strict about revisions. Like the realm's, it does not check that half a window has passed. Only the two judges above do. |
+| `issuers_agree.py`, the gateway's tests of subscriptions, `scripted.py` | Only helpers, an argument and new steps. |
+| The runner's judging of subscribers at the end | It waits longer for feeds, and leaves a cut-off subscriber unjudged only if its thread has given up on calls or chores. Unanswered calls are a complaint of their own. A thread that gave up only on chores makes none, so that case is less strict. |
+| The expected failures of K79 and raft-9 | They become passing tests with the same bodies and limits. |
 
 ## Changes to the product
 These were read before they were final, and nothing was run. No wrong answer was found.
@@ -56,4 +60,4 @@ These were read before they were final, and nothing was run. No wrong answer was
 - **Rationed searches, dials and gossip.** They decide when a node asks, and not whom it believes. A round is free only if it is answered within a heartbeat, so on a slower network a lane has 32 rounds of each kind, and then one in 750 ms.
 - **Watchers of a failed shard.** A question that is withheld is like a lost one, and a new leader is asked at once. A subscriber that has been served is still disconnected, so it resumes by its number. Of the clients only the Rust one was read.
 - **Addresses from proxies.** A header is read from its end, only from named proxies, and only the named one. A preamble is taken once.
-- **Small calls beside a full tail.** A call that turns out large is rolled back, and its client's later calls wait for it as for any predecessor.
+- **Small calls beside a full tail.** A call that turns out large is rolled back, and its client's later calls wait for it as for any predecessor. A sweep that gives up its turn starts over through the usual abort.
