@@ -22,7 +22,9 @@ Lines are those of `src/`, with unit tests.
 | | | `rescue` | 800 |
 
 An item became `pub` only when the compiler refused a use of it. Short functions on the way of a call got `#[inline]`, chosen by reading.
-Neither speed nor the time of a build was measured. The simulator's scripts and the moved unit tests end as before, but no two traces of one seed were compared.
+Neither speed nor the time of a build was measured. The simulator's scripts and the moved unit tests end as before.
+Across the split of the store and the engine (283f82d7 and c8e732df), seeds 0 to 23 gave the same counts, with 847,368 packets, and seeds 3 and 11 the same traces,
+byte for byte. The split of the gateway was not compared in that way.
 
 ## Choices
 
