@@ -171,7 +171,7 @@ impl<'a> Uplink<'a> {
 
     /// Whether the shard has been [out of reach](Self::out_of_reach) for longer than a failover takes.
     pub(super) fn is_cut_off_from(&self, shard: ShardId) -> bool {
-        self.silent_for(shard) >= Silence::Failed.after() && self.out_of_reach().contains(&shard)
+        self.silent_for(shard) >= Silence::Failed.after() && self.router.is_out_of_reach(shard)
     }
 
     /// Where a client would reach the shard without a further hop, unless that is here.

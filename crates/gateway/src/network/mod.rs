@@ -5,3 +5,4 @@ pub mod control_message;
 pub mod outbox;
 pub mod packet;
 pub mod router;
+mod search;

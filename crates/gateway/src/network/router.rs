@@ -5,16 +5,22 @@
 //! If most of them don't answer either, it is this node that is cut off, and its clients had better go elsewhere.
 //! If only the leader does not answer, there may be a way round to it.
 //! Envelopes are not kept meanwhile: their senders are told of the new leader, and send what is still open again.
+//!
+//! Lookups compete for the network with the elections that they wait for. So each round of them is [rationed](Ration), however
+//! many shards are silent, and is free only if most replicas answer it promptly. Gossip tells of new leaders too.
 
 use std::cell::RefCell;
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use loom_cluster::Directory;
 use loom_engine::{Route, Routes};
 use loom_protocol::Path;
-use loom_units::{HEARTBEAT, HashMap, Liveness, Moment, NodeId, ShardId, Silence, Term};
+use loom_units::{HEARTBEAT, HashMap, Moment, NodeId, Ration, ShardId, Silence, Term, Try};
 
+use super::search::{Round, Search};
 use crate::network::outbox::Outbox;
 use crate::network::packet::{Envelope, LeaderInfo, Peer, Signal};
 
@@ -22,6 +28,10 @@ use crate::network::packet::{Envelope, LeaderInfo, Peer, Signal};
 const INTEREST_LASTS: Duration = Duration::from_secs(2);
 /// A redirect has the shard's whole map fetched, at most this often, so that its other routes are known beforehand.
 const MAP_EVERY: Duration = Duration::from_secs(1);
+/// This is enough for all the shards of a large node that has failed.
+const ROUNDS_IN_A_BURST: u32 = 32;
+/// With its answers and probes a round is about a dozen messages, and a whole idle node sends 140 a second.
+const ROUND_PRICE: Duration = Duration::from_millis(750);
 
 pub struct Router {
     me: NodeId,
@@ -30,8 +40,37 @@ pub struct Router {
     shards: HashMap<ShardId, Contact>,
     /// Shards whose senders should send again: they have a new leader, or there are new routes past them.
     changed: Vec<(ShardId, Change)>,
-    /// When the next shard's silence gets too long.
-    deadline: Moment,
+    looks: Looks,
+    /// The shards that wait for a round.
+    rounds: Ration<ShardId>,
+    rounds_made: u64,
+    /// When a replica on another node last answered.
+    answered_at: Moment,
+}
+
+/// When to look at each search, soonest first. Most end long before that, and leave their entries for the next.
+#[derive(Default)]
+struct Looks(BinaryHeap<Reverse<(Moment, ShardId)>>);
+
+impl Looks {
+    #[inline]
+    fn plan(&mut self, shard: ShardId, contact: &mut Contact, at: Moment) {
+        contact.look_at = at;
+        if contact.listed_at.is_none_or(|listed| at < listed) {
+            contact.listed_at = Some(at);
+            self.0.push(Reverse((at, shard)));
+        }
+    }
+
+    /// Has the shard's replicas asked as soon as may be, since its lead may have changed.
+    fn hurry(&mut self, now: Moment, shard: ShardId, contact: &mut Contact) {
+        contact.search.get_or_insert(Search::since(now)).note_news(now);
+        self.plan(shard, contact, now);
+    }
+
+    fn first(&self) -> Option<(Moment, ShardId)> {
+        self.0.peek().map(|first| first.0)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +85,10 @@ struct Contact {
     leader: Option<NodeId>,
     members: Vec<NodeId>,
     search: Option<Search>,
-    ask_at: Moment,
+    round: Round,
+    /// When to look at the search, and the time of its entry in [`Looks`], which may be earlier.
+    look_at: Moment,
+    listed_at: Option<Moment>,
     last_sent: Moment,
     /// When its leader may next be asked for its map, and when its replicas. The one must not put off the other: calls
     /// whose stale routes lead through a silent shard are waiting for that map.
@@ -54,52 +96,19 @@ struct Contact {
     replicas_map_at: Moment,
 }
 
-/// A time in which a shard has owed an answer without a sign of its engine. Its replicas are asked after each [`HEARTBEAT`].
-struct Search {
-    engine: Liveness,
-    /// When a leader last answered that has no engine yet.
-    starting_at: Option<Moment>,
-    /// How many replicas were asked in the latest round, and how long the silence was by then.
-    asked: usize,
-    silence: Duration,
-    answered: Vec<NodeId>,
-    /// The node that the latest round has probed, until its echo comes.
-    probed: Option<NodeId>,
-}
-
-impl Search {
-    fn since(since: Moment) -> Self {
-        Self {
-            engine: Liveness::heard_at(since),
-            starting_at: None,
-            asked: 0,
-            silence: Duration::ZERO,
-            answered: Vec::new(),
-            probed: None,
-        }
-    }
-
-    fn most_replicas_answer(&self) -> bool {
-        2 * self.answered.len() > self.asked
-    }
-
-    /// The nodes through which to probe in this round: all replicas that answer, since some of them may be cut off from their
-    /// leader too. If none does, the other nodes take turns.
-    fn next_relays(&self, me: NodeId, leader: NodeId, directory: &Directory) -> Vec<NodeId> {
-        let is_between = |node: &NodeId| *node != me && *node != leader;
-        let replicas: Vec<_> = self.answered.iter().copied().filter(is_between).collect();
-        if !replicas.is_empty() {
-            return replicas;
-        }
-        let nodes: Vec<_> = directory.nodes().map(|(node, _)| node).filter(is_between).collect();
-        let turn = ((self.silence.as_nanos() / HEARTBEAT.as_nanos()) as usize).checked_rem(nodes.len());
-        Vec::from_iter(turn.map(|turn| nodes[turn]))
-    }
-}
-
 impl Router {
     pub fn new(me: NodeId) -> Self {
-        Self { me, routes: Rc::default(), shards: HashMap::default(), changed: Vec::new(), deadline: Moment::NEVER }
+        let (routes, shards, changed, looks, rounds_made, answered_at) = Default::default();
+        Self {
+            me,
+            routes,
+            shards,
+            changed,
+            looks,
+            rounds: Ration::new(ROUNDS_IN_A_BURST, ROUND_PRICE),
+            rounds_made,
+            answered_at,
+        }
     }
 
     /// The routes, for an engine that starts on this lane.
@@ -159,8 +168,7 @@ impl Router {
         contact.last_sent = now;
         if contact.search.is_none() && (expects_answer || contact.leader.is_none()) {
             contact.search = Some(Search::since(now));
-            contact.ask_at = if contact.leader.is_some() { now + HEARTBEAT } else { now };
-            self.deadline = self.deadline.min(contact.ask_at);
+            self.looks.plan(shard, contact, if contact.leader.is_some() { now + HEARTBEAT } else { now });
         }
         contact.leader.map(|node| Peer(node, shard.lane()))
     }
@@ -173,12 +181,12 @@ impl Router {
             if contact.search.take().is_some() {
                 self.routes.borrow_mut().end_silence(shard);
             }
-        } else if contact.search.is_none() {
+        } else if let Some(search) = &mut contact.search {
+            search.note_news(now);
+        } else {
             // It may be the new leader or a deposed one.
-            contact.search = Some(Search::since(now));
             contact.last_sent = now;
-            contact.ask_at = now;
-            self.deadline = now;
+            self.looks.hurry(now, shard, contact);
         }
     }
 
@@ -206,9 +214,29 @@ impl Router {
 
     /// The silent shards of which this node can reach too few replicas for there to be a leader among them.
     pub(crate) fn out_of_reach(&self) -> Vec<ShardId> {
-        let is_out = |search: &Search| search.silence >= Silence::Late.after() && !search.most_replicas_answer();
-        let out = self.shards.iter().filter(|(_, contact)| contact.search.as_ref().is_some_and(is_out));
+        let out = self.shards.iter().filter(|(_, contact)| self.is_out(contact));
         out.map(|(&shard, _)| shard).collect()
+    }
+
+    /// Whether the shard is one of [those](Self::out_of_reach).
+    pub(crate) fn is_out_of_reach(&self, shard: ShardId) -> bool {
+        self.shards.get(&shard).is_some_and(|contact| self.is_out(contact))
+    }
+
+    /// A shard that still waits for its first round is judged by how the others' replicas answer.
+    fn is_out(&self, contact: &Contact) -> bool {
+        let late = contact.search.as_ref().filter(|search| search.silence >= Silence::Late.after());
+        late.is_some_and(|it| if it.rounds == 0 { self.answered_at <= it.began } else { !it.most_replicas_answer() })
+    }
+
+    /// How many rounds of lookups the lane has made.
+    pub fn rounds_made(&self) -> u64 {
+        self.rounds_made
+    }
+
+    /// How many searches wait for a round that the lane can't afford yet.
+    pub fn rounds_waiting(&self) -> usize {
+        self.rounds.waiting()
     }
 
     #[inline]
@@ -229,6 +257,12 @@ impl Router {
 
     pub fn handle_leader_info(&mut self, now: Moment, from: NodeId, info: LeaderInfo) {
         let (shard, contact) = (info.shard, self.shards.entry(info.shard).or_default());
+        if let Some(paid_as) = contact.round.note_answer(now, from) {
+            self.rounds.refund(paid_as, 1);
+        }
+        if from != self.me {
+            self.answered_at = now;
+        }
         if !info.members.is_empty() {
             contact.members = info.members;
         }
@@ -249,9 +283,7 @@ impl Router {
         } else if !info.serving && contact.leader == Some(from) {
             // Only a leader's own statement is taken for its term: a follower's may be stale, or that of a failed election.
             contact.leader = None;
-            contact.ask_at = now;
-            contact.search.get_or_insert(Search::since(now));
-            self.deadline = now;
+            self.looks.hurry(now, shard, contact);
         }
         let is_starting = !info.serving && info.term != Term::NONE && info.term >= contact.term;
         if let Some(search) = contact.search.as_mut().filter(|_| is_starting) {
@@ -280,11 +312,9 @@ impl Router {
 
     /// The node's process is gone.
     pub fn handle_refused(&mut self, now: Moment, node: NodeId) {
-        for contact in self.shards.values_mut().filter(|contact| contact.leader == Some(node)) {
+        for (&shard, contact) in self.shards.iter_mut().filter(|(_, contact)| contact.leader == Some(node)) {
             contact.leader = None;
-            contact.ask_at = now;
-            self.deadline = now;
-            contact.search.get_or_insert(Search::since(now));
+            self.looks.hurry(now, shard, contact);
         }
     }
 
@@ -302,46 +332,81 @@ impl Router {
 
     /// Asks about the shards that are silent, and returns when to look again.
     pub fn poll(&mut self, now: Moment, directory: &Directory, outbox: &mut Outbox) -> Moment {
-        if now < self.deadline {
-            return self.deadline;
+        if self.looks.first().is_some_and(|(at, _)| at <= now) {
+            self.take_looks(now);
         }
-        self.deadline = Moment::NEVER;
-        for (&shard, contact) in &mut self.shards {
+        while let Some((shard, paid_as)) = self.rounds.grant(now) {
+            self.ask(now, shard, paid_as, directory, outbox);
+        }
+        self.rounds.deadline().min(self.looks.first().map_or(Moment::NEVER, |(at, _)| at))
+    }
+
+    /// Looks at the searches that are due. It drops the entries of ended ones early, so that none wakes the lane for nothing.
+    fn take_looks(&mut self, now: Moment) {
+        while let Some((at, shard)) = self.looks.first() {
+            let contact = self.shards.get_mut(&shard).expect("no contact is forgotten");
+            if at > now && at == contact.look_at && contact.search.is_some() {
+                return;
+            }
+            self.looks.0.pop();
+            if contact.listed_at.take_if(|listed| *listed == at).is_none() {
+                continue;
+            }
             if contact.search.take_if(|_| now - contact.last_sent > INTEREST_LASTS).is_some() {
                 self.routes.borrow_mut().end_silence(shard);
             }
-            let Some(search) = &mut contact.search else { continue };
-            if now >= contact.ask_at {
-                // A round is late only if this lane stood still, and that is not held against the shard.
-                search.engine.excuse_for(now, now - std::mem::replace(&mut contact.ask_at, now + HEARTBEAT));
-                let before = std::mem::replace(&mut search.silence, search.engine.silence(now));
-                let mut nodes: Vec<NodeId> = contact.members.iter().copied().chain(contact.leader).collect();
-                nodes.extend(directory.shard(shard).into_iter().flat_map(|record| record.members.iter().copied()));
-                nodes.sort_unstable();
-                nodes.dedup();
-                search.asked = nodes.len();
-                // A busy shard is often silent for one round. A map that was fetched for that lacks what has moved since.
-                let has_become_unusual = before < 2 * HEARTBEAT && search.silence >= 2 * HEARTBEAT;
-                let with_map = now >= contact.replicas_map_at || has_become_unusual;
-                if with_map {
-                    contact.replicas_map_at = now + MAP_EVERY;
+            let Some(search) = &mut contact.search else {
+                self.rounds.withdraw(shard);
+                continue;
+            };
+            if now >= contact.look_at {
+                // A look is late only if this lane stood still, and that is not held against the shard.
+                search.engine.excuse_for(now, now - contact.look_at);
+                search.silence = search.engine.silence(now);
+                if now >= search.round_at {
+                    self.rounds.request(shard, search.next_try(&contact.round));
                 }
-                for node in nodes {
-                    outbox.send(Peer(node, shard.lane()), Envelope::Lookup { shard, with_map });
-                }
-                if search.silence >= Silence::Late.after()
-                    && let Some(leader) = contact.leader.or_else(|| Some(directory.shard(shard)?.leader))
-                    && leader != self.me
-                    && !search.answered.contains(&leader)
-                {
-                    search.probed = Some(leader);
-                    for via in search.next_relays(self.me, leader, directory) {
-                        outbox.send_via(via, Peer(leader, shard.lane()), Signal::Probe(shard));
-                    }
-                }
+                // The searches that get no round all look again together, which saves turns.
+                let beat = HEARTBEAT.as_nanos() as u64;
+                contact.look_at = Moment((now.0 / beat + 1) * beat);
             }
-            self.deadline = self.deadline.min(contact.ask_at);
+            self.looks.plan(shard, contact, contact.look_at);
         }
-        self.deadline
+    }
+
+    /// Makes a round.
+    fn ask(&mut self, now: Moment, shard: ShardId, paid_as: Try, directory: &Directory, outbox: &mut Outbox) {
+        let contact = self.shards.get_mut(&shard).expect("no contact is forgotten");
+        let Some(search) = &mut contact.search else { return self.rounds.refund(paid_as, 1) };
+        let mut nodes: Vec<NodeId> = contact.members.iter().copied().chain(contact.leader).collect();
+        nodes.extend(directory.shard(shard).into_iter().flat_map(|record| record.members.iter().copied()));
+        nodes.sort_unstable();
+        nodes.dedup();
+        // A busy shard is often silent for one round. A map that was fetched for that lacks what has moved since.
+        let has_become_unusual = search.silence_when_asked < 2 * HEARTBEAT && search.silence >= 2 * HEARTBEAT;
+        let with_map = now >= contact.replicas_map_at || has_become_unusual;
+        if with_map {
+            contact.replicas_map_at = now + MAP_EVERY;
+        }
+        for &node in &nodes {
+            outbox.send(Peer(node, shard.lane()), Envelope::Lookup { shard, with_map });
+        }
+        if search.silence >= Silence::Late.after()
+            && let Some(leader) = contact.leader.or_else(|| Some(directory.shard(shard)?.leader))
+            && leader != self.me
+            && !search.answered.contains(&leader)
+        {
+            search.probed = Some(leader);
+            for via in search.next_relays(&contact.round, [self.me, leader], directory) {
+                outbox.send_via(via, Peer(leader, shard.lane()), Signal::Probe(shard));
+            }
+        }
+        contact.round = search.begin_round(now, nodes.len(), paid_as);
+        self.looks.plan(shard, contact, now + HEARTBEAT);
+        if nodes.is_empty() {
+            self.rounds.refund(paid_as, 1);
+        } else {
+            self.rounds_made += 1;
+        }
     }
 }
