@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use loom_units::{LaneKey, NodeId};
 
-use crate::network::packet::{Envelope, Header, Peer, Relay, Signal, VERSION};
+use crate::network::packet::{Envelope, Header, MessageCounts, Peer, Relay, Signal, VERSION};
 use crate::timing::Usage;
 use crate::{PacketClass, Transport};
 
@@ -23,6 +23,7 @@ pub struct Outbox {
     packets: Vec<Packet>,
     /// For each node that can't be reached directly, the one to go through.
     detours: BTreeMap<NodeId, NodeId>,
+    sent: MessageCounts,
 }
 
 struct Packet {
@@ -37,13 +38,19 @@ impl Outbox {
     pub fn new(node: NodeId, lane: usize, lanes: usize) -> Self {
         assert!(lane < lanes, "a node of {lanes} lanes has no lane {lane}");
         let key = LaneKey(lane.try_into().expect("a lane is selected by one byte"));
-        Self { me: Peer(node, key), lanes, local: VecDeque::new(), packets: Vec::new(), detours: BTreeMap::new() }
+        let (local, packets, detours, sent) = Default::default();
+        Self { me: Peer(node, key), lanes, local, packets, detours, sent }
     }
 
     /// This lane.
     #[inline]
     pub fn me(&self) -> Peer {
         self.me
+    }
+
+    /// What has been sent to other nodes.
+    pub fn sent(&self) -> MessageCounts {
+        self.sent
     }
 
     #[inline]
@@ -84,6 +91,7 @@ impl Outbox {
     }
 
     fn append(&mut self, to: Peer, via: Option<NodeId>, envelope: &Envelope) {
+        self.sent[envelope.kind() as usize] += u64::from(to.0 != self.me.0);
         let class = match envelope {
             Envelope::FromGateway(..) | Envelope::ToGateway(..) | Envelope::Between { .. } | Envelope::Served(_) => {
                 PacketClass::Ordinary

@@ -5,6 +5,7 @@ use loom_units::{Commit, LaneKey, LogIndex, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::network::control_message::Message;
 use crate::timing::{Activity, Served, Stages, Usage};
 
 /// A lane takes packets of its own version and the one before, and drops newer ones. So a build that raises this must
@@ -44,7 +45,7 @@ pub enum Envelope {
     /// What a replica knows of its shard. It answers a lookup, or an envelope for an engine that is not here.
     LeaderInfo(Box<LeaderInfo>),
     /// Gossip, and operators' business.
-    Control(Box<crate::network::control_message::Message>),
+    Control(Box<Message>),
     /// Peers' wall clocks in Unix ms, from a node's first lane to its others.
     Clocks(Vec<(NodeId, u64)>),
     /// Goes with a follower's acknowledgement: it has flushed the entries up to `index`, and that took these stages.
@@ -64,6 +65,36 @@ pub enum Envelope {
     /// The cluster's time in Unix ms, which most clocks have confirmed, for the first lane of a node whose clock is ahead.
     Testimony(u64),
 }
+
+/// What a message between nodes is for, as the metrics count it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MessageKind {
+    /// Between the replicas of a shard.
+    Raft,
+    /// Calls and subscriptions that are passed on to a leader.
+    FromGateway,
+    /// Their replies and outputs.
+    ToGateway,
+    /// Events and moves that span shards.
+    BetweenShards,
+    /// Questions about who leads a shard, and their answers.
+    Lookup,
+    /// Probes for a way round a dead link, and the packets that a node passes on for others.
+    Detour,
+    /// The directory.
+    Gossip,
+    /// Operators' business, and clocks.
+    Control,
+}
+
+impl MessageKind {
+    /// The label of each kind, at its number.
+    pub const LABELS: [&str; 8] =
+        ["raft", "from_gateway", "to_gateway", "between_shards", "lookup", "detour", "gossip", "control"];
+}
+
+/// How many messages of each kind a lane has sent to other nodes.
+pub type MessageCounts = [u64; MessageKind::LABELS.len()];
 
 /// A whole packet on a detour.
 #[derive(Debug, Serialize, Deserialize)]
@@ -128,6 +159,20 @@ impl Envelope {
         }
     }
 
+    #[inline]
+    pub(crate) fn kind(&self) -> MessageKind {
+        match self {
+            Self::Raft(..) | Self::Flushed { .. } => MessageKind::Raft,
+            Self::FromGateway(..) | Self::Census(_) => MessageKind::FromGateway,
+            Self::ToGateway(..) | Self::Served(_) | Self::Multicast { .. } => MessageKind::ToGateway,
+            Self::Between { .. } => MessageKind::BetweenShards,
+            Self::Lookup { .. } | Self::LeaderInfo(_) => MessageKind::Lookup,
+            Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => MessageKind::Detour,
+            Self::Control(message) if matches!(**message, Message::Membership(_)) => MessageKind::Gossip,
+            Self::Control(_) | Self::Clocks(_) | Self::Testimony(_) => MessageKind::Control,
+        }
+    }
+
     /// What a lane that takes it is doing.
     #[inline]
     pub fn activity(&self) -> Activity {
@@ -184,6 +229,11 @@ pub fn read_packet(packet: &[u8]) -> impl Iterator<Item = PeerMessage> {
 pub struct PeerMessage(Envelope);
 
 impl PeerMessage {
+    /// What it is for.
+    pub fn kind(&self) -> MessageKind {
+        self.0.kind()
+    }
+
     /// The message and its shard, if it passes between two replicas.
     pub fn raft(&self) -> Option<(ShardId, &loom_replica::Message)> {
         if let Envelope::Raft(shard, message) = &self.0 { Some((*shard, message)) } else { None }
@@ -212,7 +262,7 @@ impl PeerMessage {
     /// The records that it spreads, if it is gossip.
     pub fn gossip(&self) -> Option<&[loom_cluster::Record]> {
         let Envelope::Control(control) = &self.0 else { return None };
-        if let crate::network::control_message::Message::Membership(message) = &**control {
+        if let Message::Membership(message) = &**control {
             message.gossip()
         } else {
             None
@@ -284,7 +334,7 @@ mod tests {
             (between(BetweenShards::Stored(attempt, 9)), &[3, 5, 6, 15, 5, 7, 8, 9, 0, 0, 0]),
             (Envelope::Lookup { shard, with_map: true }, &[4, 5, 1]),
             (Envelope::LeaderInfo(Box::new(leader_info)), &[5, 5, 6, 1, 1, 7, 0]),
-            (Envelope::Control(Box::new(crate::network::control_message::Message::EndProbation(shard))), &[6, 4, 5]),
+            (Envelope::Control(Box::new(Message::EndProbation(shard))), &[6, 4, 5]),
             (Envelope::Clocks(vec![(NodeId(5), 6)]), &[7, 1, 5, 6]),
             (Envelope::Testimony(6), &[15, 6]),
             (Envelope::Flushed { shard, index: LogIndex(6), stages }, &[8, 5, 6, 1, 9, 22, 7, 8, 0]),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use loom_lane::Usage;
+use loom_lane::{MessageCounts, MessageKind, Usage};
 use loom_protocol::timing::Cause;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, prometheus_text};
@@ -53,6 +53,7 @@ const GAUGES: &[(&str, &str, Part)] = &[
     ("loom_cluster_cores_wanted", "The cores that the load calls for.", |lane| lane.gauges.cluster_cores_wanted),
     ("loom_websockets", "Open WebSockets.", |lane| lane.clients.websockets),
     ("loom_peer_connections", "Open links to other nodes.", |lane| lane.peers.connections),
+    ("loom_searches_waiting", "Silent shards whose replicas the node can't afford to ask yet.", |lane| lane.gauges.searches_waiting),
 ];
 
 const COUNTERS: &[(&str, &str, Part)] = &[
@@ -78,6 +79,9 @@ const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_peer_messages_dropped", "Packets dropped at a full queue or a failed dial.", |lane| lane.peers.dropped),
     ("loom_peer_bytes_sent", "Bytes sent to other nodes.", |lane| lane.peers.bytes_out),
     ("loom_peer_bytes_received", "Bytes from other nodes.", |lane| lane.peers.bytes_in),
+    ("loom_peer_dials", "Dials for links to other nodes.", |lane| lane.peers.dials),
+    ("loom_peer_dials_failed", "Those of them that led to no link.", |lane| lane.peers.failed_dials),
+    ("loom_search_rounds", "Times that a silent shard's replicas were asked who leads.", |lane| lane.gauges.search_rounds),
     ("loom_turns", "Times that a lane woke and ran.", |lane| lane.turns),
 ];
 
@@ -105,6 +109,7 @@ struct Snapshot {
     gauges: Vec<Figure<u64>>,
     counters: Vec<Figure<f64>>,
     replies: Vec<(&'static str, u64)>,
+    messages_sent: MessageCounts,
     checkpoints: BTreeMap<&'static str, u64>,
     latency: Latencies,
     /// For each lane.
@@ -198,7 +203,8 @@ impl Snapshot {
             *checkpoints.entry(reason).or_default() += count;
         }
         let usage = lanes.iter().map(|lane| lane.usage).collect();
-        Self { gauges, counters, replies, checkpoints, latency, usage, slowest_seconds }
+        let messages_sent = std::array::from_fn(|kind| lanes.iter().map(|lane| lane.gauges.messages_sent[kind]).sum());
+        Self { gauges, counters, replies, messages_sent, checkpoints, latency, usage, slowest_seconds }
     }
 }
 
@@ -235,6 +241,11 @@ impl Collector for Snapshot {
         let mut replies = out.encode_descriptor("loom_replies", "Replies to clients.", None, MetricType::Counter)?;
         for (outcome, count) in &self.replies {
             replies.encode_family(&[("outcome", *outcome)])?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
+        }
+        let help = "What the packets to other nodes held. One packet may hold many.";
+        let mut sent = out.encode_descriptor("loom_peer_envelopes_sent", help, None, MetricType::Counter)?;
+        for (kind, count) in MessageKind::LABELS.into_iter().zip(&self.messages_sent) {
+            sent.encode_family(&[("kind", kind)])?.encode_counter::<NoLabelSet, _, u64>(count, None)?;
         }
         let help = "Checkpoints that the node's leaders have begun.";
         let mut checkpoints = out.encode_descriptor("loom_checkpoints", help, None, MetricType::Counter)?;
