@@ -47,10 +47,12 @@ pub struct Answered {
 pub enum PacketClass {
     /// Raft. It is vital too, and passes only between the few nodes that share shards.
     Replication,
-    /// Membership, and who leads.
+    /// Who leads, and operators' business.
     Vital,
     /// Calls, replies and everything else.
     Ordinary,
+    /// Membership. It is vital too, and passes only between a few neighbours.
+    Gossip,
 }
 
 /// A client's connection to one lane.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use loom_units::{LaneKey, NodeId};
 
-use crate::network::packet::{Envelope, Header, MessageCounts, Peer, Relay, Signal, VERSION};
+use crate::network::packet::{Envelope, Header, MessageCounts, MessageKind, Peer, Relay, Signal, VERSION};
 use crate::timing::Usage;
 use crate::{PacketClass, Transport};
 
@@ -101,6 +101,7 @@ impl Outbox {
             Envelope::Relayed(_) | Envelope::Multicast { .. } | Envelope::Census(_) => PacketClass::Ordinary,
             Envelope::Control(message) if message.may_be_large() => PacketClass::Ordinary,
             Envelope::Raft(..) | Envelope::Flushed { .. } => PacketClass::Replication,
+            _ if envelope.kind() == MessageKind::Gossip => PacketClass::Gossip,
             _ => PacketClass::Vital,
         };
         let bytes = self.packet_with_space(to, via, class);

@@ -262,11 +262,7 @@ impl PeerMessage {
     /// The records that it spreads, if it is gossip.
     pub fn gossip(&self) -> Option<&[loom_cluster::Record]> {
         let Envelope::Control(control) = &self.0 else { return None };
-        if let Message::Membership(message) = &**control {
-            message.gossip()
-        } else {
-            None
-        }
+        if let Message::Membership(message) = &**control { message.gossip() } else { None }
     }
 }
 

@@ -53,7 +53,10 @@ const GAUGES: &[(&str, &str, Part)] = &[
     ("loom_cluster_cores_wanted", "The cores that the load calls for.", |lane| lane.gauges.cluster_cores_wanted),
     ("loom_websockets", "Open WebSockets.", |lane| lane.clients.websockets),
     ("loom_peer_connections", "Open links to other nodes.", |lane| lane.peers.connections),
-    ("loom_searches_waiting", "Silent shards whose replicas the node can't afford to ask yet.", |lane| lane.gauges.searches_waiting),
+    ("loom_peer_dials_waiting", "Links that the node can't afford to dial yet.", |lane| lane.peers.dials_waiting),
+    ("loom_searches_waiting", "Silent shards whose replicas the node can't afford to ask yet.", |lane| {
+        lane.gauges.searches_waiting
+    }),
 ];
 
 const COUNTERS: &[(&str, &str, Part)] = &[
@@ -76,12 +79,16 @@ const COUNTERS: &[(&str, &str, Part)] = &[
     ("loom_clients_throttled", "Times that a WebSocket had to wait for its rate.", |lane| lane.clients.throttled),
     ("loom_peer_messages_sent", "Packets sent to other nodes.", |lane| lane.peers.messages_out),
     ("loom_peer_messages_received", "Packets from other nodes.", |lane| lane.peers.messages_in),
-    ("loom_peer_messages_dropped", "Packets dropped at a full queue or a failed dial.", |lane| lane.peers.dropped),
+    ("loom_peer_messages_dropped", "Packets dropped at a full queue, or for want of a link.", |lane| {
+        lane.peers.dropped
+    }),
     ("loom_peer_bytes_sent", "Bytes sent to other nodes.", |lane| lane.peers.bytes_out),
     ("loom_peer_bytes_received", "Bytes from other nodes.", |lane| lane.peers.bytes_in),
     ("loom_peer_dials", "Dials for links to other nodes.", |lane| lane.peers.dials),
     ("loom_peer_dials_failed", "Those of them that led to no link.", |lane| lane.peers.failed_dials),
-    ("loom_search_rounds", "Times that a silent shard's replicas were asked who leads.", |lane| lane.gauges.search_rounds),
+    ("loom_search_rounds", "Times that a silent shard's replicas were asked who leads.", |lane| {
+        lane.gauges.search_rounds
+    }),
     ("loom_turns", "Times that a lane woke and ran.", |lane| lane.turns),
 ];
 

@@ -18,7 +18,7 @@ pub(crate) const MAX_PACKET_BYTES: usize = (2 << 30) + (16 << 20);
 const MAX_BODY_BYTES: usize = UNSENT_BYTES + (256 << 20);
 
 /// The classes, each at its number.
-pub(crate) const CLASSES: [PacketClass; 3] = [PacketClass::Replication, PacketClass::Vital, PacketClass::Ordinary];
+pub(crate) const CLASSES: [PacketClass; 4] = [PacketClass::Replication, PacketClass::Vital, PacketClass::Ordinary, PacketClass::Gossip];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
@@ -57,6 +57,7 @@ impl<'a> Frame<'a> {
             Self::Packet(lane, PacketClass::Replication, _, body) => ([5, lane.0], body),
             Self::Piece(class, body) => ([6, class as u8], body),
             Self::Receiving => ([7, 0], &[]),
+            Self::Packet(lane, PacketClass::Gossip, _, body) => ([8, lane.0], body),
         };
         let start = out.len();
         out.reserve(HEADER_BYTES + UNSENT_BYTES + body.len());
@@ -95,6 +96,7 @@ impl<'a> Frame<'a> {
             5 => packet(PacketClass::Replication)?,
             6 => Self::Piece(*CLASSES.get(usize::from(header[9])).ok_or(BadFrame::UnknownKind)?, body),
             7 => Self::Receiving,
+            8 => packet(PacketClass::Gossip)?,
             _ => return Err(BadFrame::UnknownKind),
         };
         Ok(Some((frame, whole.len())))

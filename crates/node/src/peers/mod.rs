@@ -5,6 +5,7 @@
 //! nodes pass through that lane.
 
 mod admission;
+mod dial_budget;
 mod dialling;
 mod handshake_slots;
 mod link;
