@@ -18,7 +18,8 @@ pub(crate) const MAX_PACKET_BYTES: usize = (2 << 30) + (16 << 20);
 const MAX_BODY_BYTES: usize = UNSENT_BYTES + (256 << 20);
 
 /// The classes, each at its number.
-pub(crate) const CLASSES: [PacketClass; 4] = [PacketClass::Replication, PacketClass::Vital, PacketClass::Ordinary, PacketClass::Gossip];
+pub(crate) const CLASSES: [PacketClass; 4] =
+    [PacketClass::Replication, PacketClass::Vital, PacketClass::Ordinary, PacketClass::Gossip];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Frame<'a> {
