@@ -15,6 +15,8 @@ const NEWS_INTERVAL: Duration = Duration::from_millis(15);
 /// While such news keeps coming the wait doubles, up to this much for each node of the cluster. A burst of news, as
 /// when hundreds of nodes start at once, then costs a few large messages.
 const BURST_INTERVAL_PER_NODE: Duration = Duration::from_micros(600);
+/// So many messages of news may be sent before they have to be [paid for](Pace::price).
+const MESSAGES_IN_A_BURST: u32 = 16;
 /// News of load alone waits this long.
 const LOAD_INTERVAL: Duration = Duration::from_millis(150);
 /// A peer that has been silent this long gets heartbeats only.
@@ -23,6 +25,14 @@ const RESPONSIVE_FOR: Duration = Duration::from_secs(5);
 const RECORDS_PER_DELTA: usize = 256;
 /// Bounds the memory of what not to echo. Beyond it, the peer is told its own news again, which is harmless.
 const MAX_LEARNT: usize = 64;
+
+/// How seldom and how often a link speaks.
+#[derive(Clone, Copy)]
+pub(super) struct Pace {
+    pub(super) heartbeat: Duration,
+    /// However much news there is, a link that has spent its burst sends one message in this time.
+    pub(super) price: Duration,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Link {
@@ -43,6 +53,8 @@ pub(super) struct Link {
     last_sent: Option<Moment>,
     /// What the burst, if there is one, has made of the wait between news.
     news_interval: Duration,
+    /// When the news so far will have been paid for.
+    paid_at: Moment,
 }
 
 impl Link {
@@ -76,7 +88,7 @@ impl Link {
     }
 
     /// When [`Self::poll`] may next have something to send.
-    pub(super) fn due(&self, directory: &Directory, settled: bool, heartbeat: Duration) -> Moment {
+    pub(super) fn due(&self, directory: &Directory, settled: bool, Pace { heartbeat, price }: Pace) -> Moment {
         let Some(last_sent) = self.last_sent else { return Moment::default() };
         let wait = if !self.is_responsive(last_sent) {
             heartbeat
@@ -89,18 +101,12 @@ impl Link {
         } else {
             heartbeat
         };
-        last_sent + wait
+        last_sent + wait.max((self.paid_at - last_sent).saturating_sub(price * MESSAGES_IN_A_BURST))
     }
 
     /// The next delta for the peer, if one is due. The caller fills in `listening`.
-    pub(super) fn poll(
-        &mut self,
-        now: Moment,
-        directory: &Directory,
-        settled: bool,
-        heartbeat: Duration,
-    ) -> Option<Delta> {
-        if now < self.due(directory, settled, heartbeat) {
+    pub(super) fn poll(&mut self, now: Moment, directory: &Directory, settled: bool, pace: Pace) -> Option<Delta> {
+        if now < self.due(directory, settled, pace) {
             return None;
         }
         assert!(self.told <= self.scanned, "a peer was told changes that were not looked at");
@@ -120,15 +126,19 @@ impl Link {
                 (self.scanned, self.scanned_news) = (directory.cursor(), directory.news());
                 self.learnt.clear();
             }
-            let heartbeat_due = self.last_sent.is_none_or(|last| now >= last + heartbeat);
+            let heartbeat_due = self.last_sent.is_none_or(|last| now >= last + pace.heartbeat);
             if records.is_empty() && !heartbeat_due && !self.must_speak(settled) {
                 return None;
             }
         }
         let is_burst = has_news && self.last_sent.is_some_and(|last| now - last < self.news_interval * 2);
-        let longest = (BURST_INTERVAL_PER_NODE * directory.nodes().len() as u32).min(heartbeat);
+        let longest = (BURST_INTERVAL_PER_NODE * directory.nodes().len() as u32).min(pace.heartbeat);
         self.news_interval =
             if is_burst { (self.news_interval * 2).min(longest) } else { Duration::ZERO }.max(NEWS_INTERVAL);
+        // All the parts of a long story cost as much as one.
+        if told_all && (has_news || self.must_speak(settled)) {
+            self.paid_at = self.paid_at.max(now) + pace.price;
+        }
         let delta = Delta {
             from: std::mem::replace(&mut self.told, self.scanned),
             to: self.scanned,

@@ -34,7 +34,7 @@ use crate::{
 };
 use dials::Dials;
 use founding::Founding;
-use link::Link;
+use link::{Link, Pace};
 use message::{Body, Delta, FoundingVote};
 use neighbours::Neighbours;
 use own_shards::OwnShards;
@@ -45,7 +45,7 @@ use self_check::SelfCheck;
 use state::State;
 
 /// Between the lanes of a node, heartbeats only mend a lost packet.
-const LANE_HEARTBEAT: Duration = Duration::from_secs(1);
+const LANE_PACE: Pace = Pace { heartbeat: Duration::from_secs(1), price: Duration::ZERO };
 const FORGETTING_INTERVAL: Duration = Duration::from_secs(60);
 /// A node that has heard nothing newer for this long after its start goes by the directory that it saved.
 const SAVED_SUFFICES_AFTER: Duration = Duration::from_millis(300);
@@ -464,10 +464,10 @@ impl Membership {
             deadline = self.next_report;
         }
         for (&lane, link) in &mut self.lanes {
-            if let Some(delta) = link.poll(now, &state.directory, state.settled, LANE_HEARTBEAT) {
+            if let Some(delta) = link.poll(now, &state.directory, state.settled, LANE_PACE) {
                 state.send(state.id, lane, Body::Gossip(delta));
             }
-            deadline = deadline.min(link.due(&state.directory, state.settled, LANE_HEARTBEAT));
+            deadline = deadline.min(link.due(&state.directory, state.settled, LANE_PACE));
         }
         deadline
     }

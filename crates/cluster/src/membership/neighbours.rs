@@ -11,12 +11,13 @@ use std::time::Duration;
 
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, Silence};
 
-use super::link::Link;
+use super::link::{Link, Pace};
 use super::message::{Body, Delta};
 use super::state::State;
 use crate::{Cursor, Health, ring};
 
-const HEARTBEAT: Duration = Duration::from_millis(500);
+/// A full network makes news, of replicas that come and go. Without a price, that news would keep it full.
+const PACE: Pace = Pace { heartbeat: Duration::from_millis(500), price: Duration::from_millis(250) };
 /// A neighbour that is silent this long is reported down.
 const PATIENCE: Duration = Silence::Down.after();
 /// In a large cluster it is this for each node instead, since a false report costs every one of them two records.
@@ -101,11 +102,11 @@ impl Neighbours {
         let mut deadline = self.choose(now, state).min(self.search(now, state));
         self.peers.retain(|_, peer| peer.on_ring || now < peer.visiting_until.max(peer.listening_until));
         for (&id, peer) in &mut self.peers {
-            if let Some(delta) = peer.link.poll(now, &state.directory, state.settled, HEARTBEAT) {
+            if let Some(delta) = peer.link.poll(now, &state.directory, state.settled, PACE) {
                 let listening = peer.on_ring || now < peer.visiting_until;
                 state.send(id, LaneKey::FIRST, Body::Gossip(Delta { listening, ..delta }));
             }
-            deadline = deadline.min(peer.link.due(&state.directory, state.settled, HEARTBEAT));
+            deadline = deadline.min(peer.link.due(&state.directory, state.settled, PACE));
         }
         deadline
     }

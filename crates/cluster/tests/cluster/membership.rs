@@ -306,6 +306,27 @@ fn groups_that_come_back_with_new_addresses_find_each_other_through_seeds_that_a
 }
 
 #[test]
+fn news_that_never_ends_costs_four_messages_a_second_on_each_link_and_still_arrives() {
+    let mut network = Network::founded(30, 1);
+    let mut record = ShardRecord { term: Term(1), ..network.directory(0).shards().next().unwrap().clone() };
+    let mut flap_for = |network: &mut Network, seconds: usize| {
+        network.nodes.iter_mut().for_each(|node| node.sent = 0);
+        for _ in 0..seconds * 50 {
+            record.counter += 1;
+            record.healthy = vec![(record.members[0], GenerationId(record.counter))];
+            network.nodes[0].lanes[0].publish_shard(network.now, record.clone());
+            network.run(0.02);
+        }
+        network.nodes.iter().map(|node| node.sent).max().unwrap() / seconds
+    };
+    flap_for(&mut network, 5);
+    let busiest = flap_for(&mut network, 10);
+    assert!(busiest <= 4 * 4, "{busiest} messages a second from one node");
+    network.run(1.5);
+    assert!(network.directories().all(|directory| directory.shard(record.id).unwrap().counter == record.counter));
+}
+
+#[test]
 fn a_stopped_cluster_remembers_its_shards_but_vouches_for_nothing() {
     let mut network = Network::founded(6, 2);
     let record = network.directory(0).shards().next().unwrap().clone();
