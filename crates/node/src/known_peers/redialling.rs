@@ -2,23 +2,30 @@
 //!
 //! During a cut, each dial waits for the kernel to repeat its first packet, which it does only after a second. The links would so
 //! return one by one, and meanwhile a node would take calls that it can't pass on. A new link shows that the network has changed,
-//! so every dial that has met only silence starts afresh.
+//! so every dial that has met only silence starts afresh. But where links come up all the time, as on a full network, one more
+//! shows nothing, and fresh starts would only double the dials.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// No try is given up sooner, so links that keep breaking can't cause a storm of dials.
 const MIN_TRY: Duration = Duration::from_millis(50);
 /// After so many fresh starts a dial is left to end. Each try is given twice as long as the last, for a distant peer.
 const MAX_RESTARTS: u32 = 3;
+/// A link is news if none has come up for this long.
+const QUIET: Duration = Duration::from_secs(1);
 
 /// Tells a node's dials of its new links.
 #[derive(Default)]
-pub(crate) struct Redialling(Notify);
+pub(crate) struct Redialling {
+    news: Notify,
+    last_link: Mutex<Option<Instant>>,
+}
 
 /// How far one try has come.
 #[derive(Clone, Default)]
@@ -33,7 +40,9 @@ impl Progress {
 
 impl Redialling {
     pub(crate) fn note_link(&self) {
-        self.0.notify_waiters();
+        if self.last_link.lock().replace(Instant::now()).is_none_or(|last| last.elapsed() >= QUIET) {
+            self.news.notify_waiters();
+        }
     }
 
     /// Makes a try after `wait`, and starts afresh if a link comes up while that is unanswered.
@@ -43,7 +52,7 @@ impl Redialling {
         make_try: impl Fn(Progress) -> Try,
     ) -> Try::Output {
         for restarts in 0..MAX_RESTARTS {
-            let (progress, new_link) = (Progress::default(), self.0.notified());
+            let (progress, new_link) = (Progress::default(), self.news.notified());
             let tried = async {
                 if !wait.is_zero() {
                     sleep(wait).await;
@@ -94,7 +103,6 @@ mod tests {
     async fn a_new_link_restarts_only_the_dials_that_are_unanswered_and_not_for_ever() {
         let (quiet, once, answered, often) =
             tokio::join!(tries(0, false), tries(1, false), tries(1, true), tries(150, false));
-        assert_eq!((quiet, once, answered), (1, 2, 1));
-        assert!(often <= 1 + MAX_RESTARTS, "{often}");
+        assert_eq!((quiet, once, answered, often), (1, 2, 1, 2));
     }
 }
