@@ -27,6 +27,8 @@ pub struct Shape {
     pub other_tunings: Vec<Tuning>,
     /// The size of every disk, if they have one.
     pub disk_bytes: Option<u64>,
+    /// Among how many zones the nodes are dealt in turn, if any.
+    pub zones: Option<usize>,
 }
 
 impl Shape {
@@ -43,6 +45,7 @@ impl Shape {
             tuning,
             other_tunings: Vec::new(),
             disk_bytes: None,
+            zones: None,
         }
     }
 
@@ -85,7 +88,7 @@ impl Shape {
         tuning.slow_call = if latency.as_micros().is_multiple_of(2) { Duration::ZERO } else { ms(50) };
         // Nor does this one. The pages here are small, and get deltas only if those are cheap.
         tuning.replicas.delta_charge_bytes = [0, 0, 16, 64, 256, 2048][latency.as_micros() as usize / 2 % 6];
-        Self { lanes, latency, tolerate: 2, tuning, other_tunings: Vec::new(), disk_bytes: None }
+        Self { lanes, latency, tolerate: 2, tuning, other_tunings: Vec::new(), disk_bytes: None, zones: None }
     }
 }
 

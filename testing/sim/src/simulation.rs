@@ -68,6 +68,7 @@ impl<W: Workload> Simulation<W> {
         cluster.seeds = cluster.seeds.min(shape.lanes.len());
         cluster.commit_disks = usize::from(shape.tolerate) + 1;
         cluster.disk_size = shape.disk_bytes;
+        cluster.zones = shape.zones;
         for (node, &lanes) in shape.lanes.iter().enumerate() {
             cluster.tuning = shape.other_tunings.get(node).unwrap_or(&shape.tuning).clone();
             cluster.add_node(lanes);

@@ -82,6 +82,7 @@ pub struct Cluster {
     pub excuses_stalls: bool,
     /// The budget of each disk that no fault has shrunk.
     pub(crate) disk_size: Option<u64>,
+    pub(crate) zones: Option<usize>,
     /// How many of the first nodes every node is told of.
     pub(crate) seeds: usize,
     /// "Committed means flushed to disk on three machines", or on fewer if the cluster was founded to tolerate less.
@@ -137,6 +138,7 @@ impl Cluster {
             tuning,
             excuses_stalls: false,
             disk_size: None,
+            zones: None,
             seeds: SEEDS,
             commit_disks: 3,
             random,
@@ -158,7 +160,7 @@ impl Cluster {
             client_address: format!("{name}:7700"),
             peer_address: format!("{name}:7800"),
             machine: name.clone(),
-            zone: None,
+            zone: self.zones.map(|zones| format!("z{}", node % zones)),
             seeds: (0..self.seeds).map(|seed| format!("{}:7800", node_name(seed))).collect(),
             lanes,
             generation: GenerationId(0),
