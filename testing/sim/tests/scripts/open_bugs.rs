@@ -57,10 +57,10 @@ fn a_move_on_slow_disks_pauses_its_room_for_under_300_ms() {
 /// It stops at the first that passes 10 s.
 ///
 /// Its links behave as TCP's do: a lost packet is repeated after `repeat_ms`, and those behind it wait.
-fn longest_audit_over_a_lossy_link(repeat_ms: u64, seconds: u64) -> Result<u128, Violation> {
+fn longest_audit_over_a_lossy_link(repeat_ms: u64, seconds: u64, seed: u64) -> Result<u128, Violation> {
     let mut stage = stage()?;
     let (client, player) = (stage.add_client(Some(GATEWAY)), stage.add_client(Some(GATEWAY)));
-    let (mut random, mut links) = (Random(1), vec![VecDeque::new(); 49]);
+    let (mut random, mut links) = (Random(seed), vec![VecDeque::new(); 49]);
     let audit = || Event::Audit { on: Scope::World };
     let (mut handle, mut sent, mut longest) = (stage.submit(client, audit()), stage.cluster.time(), 0);
     for step in 0..seconds * 200 {
@@ -91,16 +91,18 @@ fn longest_audit_over_a_lossy_link(repeat_ms: u64, seconds: u64) -> Result<u128,
 
 #[test]
 fn audits_cross_a_lossy_link_that_repeats_after_20_ms() {
-    let wait = longest_audit_over_a_lossy_link(20, 20).unwrap();
+    let wait = longest_audit_over_a_lossy_link(20, 20, 1).unwrap();
     assert!(wait <= 10_000, "{wait} ms");
 }
 
-/// That is TCP's least wait on Linux before 6.15.
+/// That is TCP's least wait on Linux before 6.15. About every other draw of losses shows the bug.
 #[test]
 #[should_panic(expected = "known-1:")]
 fn audits_cross_a_lossy_link_that_repeats_after_200_ms() {
-    let wait = longest_audit_over_a_lossy_link(200, 600).unwrap();
-    assert!(wait <= 10_000, "known-1: an audit has waited for over 10 s");
+    for seed in 1..=12 {
+        let wait = longest_audit_over_a_lossy_link(200, 600, seed).unwrap();
+        assert!(wait <= 10_000, "known-1: an audit has waited for over 10 s");
+    }
 }
 
 mod climbing {
