@@ -69,7 +69,7 @@ Build A is 98022124 with the fixes above. Build B is 0fa31044 with them, and bui
 The failure is a wait, and no wrong answer. The runner reported that its own machine was the limit in 88 of 90 s, so the busy machine is the likely cause. That is not proved, and B's run does not settle it.
 
 The judge had cases for 127 promises. Of those in [the list](../../testing/promises.md) whose words or checks have changed since 7a0581c4, it had cases for P2, P28, P33, P35, P47, P91, P93, P98, P105, P132, P154, though not for each new clause.
-P15 and P147 have the runs above. No record judged P26, P108, P119, P164.
+In 63 of those 64 runs the judge found the lanes short of CPU, and so left out its five promises about promptness. P15 and P147 have the runs above. No record judged P26, P108, P119, P164.
 
 ## Leads
 
