@@ -157,6 +157,11 @@ impl Executor {
         self.told_of_waits.forget_old(now);
         self.timer_lines.time_out(&parts.core);
         parts.core.silent.forget_old(now);
+        for id in self.jobs.failed_trials(now) {
+            let job = self.jobs.take(id);
+            self.jobs.end_turn(&parts.core, &job);
+            self.restart(parts, job, Mode::Locking);
+        }
         self.jobs.begin_turns(&parts.core);
         let quarantines = self.quarantines.len();
         self.quarantines.retain(|_, &mut (_, until)| now < until);

@@ -61,7 +61,7 @@ impl Turns {
         if rota.running.contains(&job) {
             return true;
         }
-        let is_open = rota.waiting.is_empty() && rota.has_room(now);
+        let is_open = rota.waiting.is_empty() && rota.has_room(now, now < self.rests_until);
         if is_open {
             rota.admit(now, job);
         } else {
@@ -92,7 +92,7 @@ impl Turns {
             if !rota.running.is_empty() && now - rota.begins > timeout * LONGEST_TURN {
                 rota.end_turn(now, timeout, now < self.rests_until);
             }
-            while rota.has_room(now)
+            while rota.has_room(now, now < self.rests_until)
                 && let Some((&job, _)) = rota.waiting.iter().min_by_key(|&(_, priority)| priority)
             {
                 rota.waiting.remove(&job);
@@ -103,14 +103,28 @@ impl Turns {
         admitted
     }
 
+    /// The sweeps that hold others up for a trial of sharing that has failed: the first of two has ended, and they are too late
+    /// to gain anything.
+    pub(super) fn failed_trials(&self, now: Moment) -> impl Iterator<Item = JobId> {
+        let has_failed = move |rota: &&Rota| {
+            now < self.rests_until
+                && rota.admitted == FIRST_WIDTH
+                && !rota.waiting.is_empty()
+                && rota.gains_nothing(now)
+        };
+        self.rotas.values().filter(has_failed).flat_map(|rota| rota.running.iter().copied())
+    }
+
     pub(super) fn waiting(&self) -> impl Iterator<Item = JobId> {
         self.rotas.values().flat_map(|rota| rota.waiting.keys().copied())
     }
 }
 
 impl Rota {
-    fn has_room(&self, now: Moment) -> bool {
-        now >= self.begins && self.admitted < self.width
+    /// A sweep that joins a turn late makes it longer, so none does while other events are held up.
+    fn has_room(&self, now: Moment, holds_others_up: bool) -> bool {
+        let is_late = self.admitted > 0 && now > self.begins;
+        now >= self.begins && self.admitted < self.width && !(is_late && holds_others_up)
     }
 
     fn admit(&mut self, now: Moment, job: JobId) {
@@ -121,12 +135,17 @@ impl Rota {
         self.running.push(job);
     }
 
+    /// Whether the turn has taken nearly as long as its sweeps would have one by one.
+    fn gains_nothing(&self, now: Moment) -> bool {
+        self.quickest.is_some_and(|quickest| now - self.begins > quickest.mul_f32(0.75 * self.admitted as f32))
+    }
+
     fn end_turn(&mut self, now: Moment, timeout: Duration, rests: bool) {
-        let (took, admitted) = (now - self.begins, std::mem::take(&mut self.admitted));
-        let one_by_one = self.quickest.take().unwrap_or_default().mul_f32(admitted as f32);
-        if admitted > 1 && took > one_by_one.mul_f32(0.75) {
+        if self.admitted > 1 && (self.quickest.is_none() || self.gains_nothing(now)) {
             self.singly_until = now + timeout * SINGLY_FOR;
         }
+        let (took, admitted) = (now - self.begins, std::mem::take(&mut self.admitted));
+        self.quickest = None;
         let fitting = admitted as f32 * (timeout / TURN_PART).div_duration_f32(took);
         self.width = if now < self.singly_until { 1 } else { (fitting.ceil() as usize).clamp(1, 2 * admitted) };
         self.begins = if rests { now + took.min(timeout) + took.min(timeout / COMMIT_PART) } else { now };
