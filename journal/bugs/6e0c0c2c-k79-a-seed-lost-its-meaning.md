@@ -1,6 +1,6 @@
 # K79: a wide read waited over 10 s, and its seed no longer shows that
 
-2027-01-09 · events · current
+2027-01-09 · events · fixed in [raft-9, a fourth time](raft-9-images-and-moves-crowd-calls-out.md)
 
 Seed 3009101413 fails `waits` at 6e0c0c2c, among hanging handlers and wrong clocks. Once messages between shards carried contexts' identities, the seed took another course, and passed.
 That is no fix. The test that expected its failure is gone, the bug stays among the known issues, and it had no test until the old trace was turned into a script:

@@ -1,5 +1,5 @@
 //! What is admitted while the disks are full. Only a run can tell whether an event adds data, so each is run, and undone if
-//! it does. Reads and deletions go on.
+//! it does. Reads and deletions go on. Beside a full tail, small calls are told from large ones in the same way.
 
 use loom_protocol::{CallError, ErrorCode};
 
@@ -21,6 +21,9 @@ const DELETION_BYTES: i64 = 4096;
 const DELETION_BYTES_IF_OVERFULL: i64 = 32;
 /// The most by which a task grows when its context is deleted.
 const ORPHANING_BYTES: usize = 64;
+
+/// The most that a call may write if it has started beside a full tail.
+const SMALL_CALL_BYTES: usize = 4096;
 
 type RunResult = Result<Vec<u8>, Failure>;
 
@@ -46,6 +49,15 @@ pub(super) fn has_capacity_for_record(parts: &mut Parts, job: &Job, home: Slot, 
     parts.background.reclaimer.has_capacity_for_outcome(&mut parts.core, home, &call.id, bytes)
 }
 
+/// Whether a run that has finished must wait for a full tail to end. One that holds locks on other shards never does.
+#[inline]
+pub(super) fn is_too_large_for_tail(core: &Core, job: &Job, mark: usize, result: &RunResult) -> bool {
+    job.history.must_be_small
+        && !core.log_limits.may_start
+        && job.attempt.is_none()
+        && core.state.write_set.sizes_since(mark).0 + result.as_ref().map_or(0, Vec::len) > SMALL_CALL_BYTES
+}
+
 /// What the write set's effects from `mark` on do to the pages. What Loom itself must write about a deletion adds no bytes.
 pub(super) fn disk_use(core: &Core, mark: usize) -> DiskUse {
     let ((written, mut removed), mut contexts) = (core.state.write_set.sizes_since(mark), 0);
@@ -66,6 +78,15 @@ pub(super) fn disk_use(core: &Core, mark: usize) -> DiskUse {
 }
 
 impl Executor {
+    /// Undoes such a run. The call runs again when it would have started if it had stayed in the queue.
+    #[cold]
+    pub(super) fn await_tail(&mut self, parts: &mut Parts, mut job: Lent<Job>) {
+        parts.core.state.roll_back(0);
+        job.history.must_be_small = false;
+        self.abandon_attempt(&mut parts.core, &mut job);
+        self.park(parts, job, Some(Blocker::Tail));
+    }
+
     /// Undoes a call's run, since its retry record has no room. Its client is told to try again.
     #[cold]
     pub(super) fn refuse_record(&mut self, parts: &mut Parts, job: Lent<Job>, home: Slot) {

@@ -144,7 +144,7 @@ impl Executor {
             Some(Blocker::Barrier(owner)) => WaitedFor::Move(owner),
             Some(Blocker::Predecessor(_)) => WaitedFor::EarlierCall,
             Some(Blocker::Quarantine) => WaitedFor::Quarantine,
-            Some(Blocker::Batch | Blocker::DiskSpace) => WaitedFor::Log,
+            Some(Blocker::Batch | Blocker::DiskSpace | Blocker::Tail) => WaitedFor::Log,
             Some(Blocker::Load(_) | Blocker::Tables) => WaitedFor::Disk,
             None => WaitedFor::OtherShard(job.awaited_shard()?, job.attempt_id()?),
         })
@@ -247,6 +247,7 @@ fn wound(parts: &mut Parts, blocker: Blocker, priority: Priority) {
         | Blocker::Quarantine
         | Blocker::Batch
         | Blocker::DiskSpace
+        | Blocker::Tail
         | Blocker::Load(_)
         | Blocker::Tables => {}
     }
@@ -258,7 +259,7 @@ fn describe(now: Moment, job: &Job) -> Wait {
         Some((Blocker::Claim(_) | Blocker::Line, _)) => ("an older event that is waiting too", None),
         Some((Blocker::Barrier(owner), _)) => ("a move or a snapshot read", Some(owner.shard)),
         Some((Blocker::Predecessor(_), _)) => ("its client's previous event", None),
-        Some((Blocker::Batch, _)) => ("room in the log", None),
+        Some((Blocker::Batch | Blocker::Tail, _)) => ("room in the log", None),
         Some((Blocker::DiskSpace, _)) => ("space on the disks", None),
         Some((Blocker::Tables, _)) => ("a revision of the shared tables", None),
         Some((Blocker::Load(_), _)) => ("a page from the disk", None),

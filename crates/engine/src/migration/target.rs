@@ -176,7 +176,9 @@ impl IncomingMoves {
         }
         let is_arriving = self.moves.values().any(|incoming| incoming.subtree.overlaps(&offer.prefix));
         let lacks_tables = offer.revision.is_some_and(|revision| core.state.shared.is_far_from(revision));
-        let is_busy = is_leaving || is_arriving || lacks_tables || self.moves.len() >= MAX_MOVES;
+        // A subtree would make a full tail longer, and then hold its events up behind that checkpoint.
+        let lacks_room = !core.log_limits.may_start;
+        let is_busy = is_leaving || is_arriving || lacks_tables || lacks_room || self.moves.len() >= MAX_MOVES;
         core.kinds.add(&core.builds, &mut core.state.log);
         // Gossip brings the kinds that it lacks in a moment.
         if is_busy || core.state.map.owns(&offer.prefix) || !core.kinds.has_all(&offer.kinds) {

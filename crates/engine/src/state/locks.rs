@@ -258,6 +258,8 @@ pub(crate) enum Blocker {
     Batch,
     /// Space on the disks for what the job would add.
     DiskSpace,
+    /// The end of a full tail, beside which only small calls start.
+    Tail,
     /// The loading of a page from the disk.
     Load(u64),
     /// A revision of the shared tables.

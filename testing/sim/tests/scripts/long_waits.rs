@@ -182,7 +182,6 @@ fn a_change_of_owner_ends_within_10_s_while_checkpoints_keep_up() {
 }
 
 #[test]
-#[should_panic(expected = "raft-9")]
 fn a_change_of_owner_ends_within_10_s_while_checkpoints_are_behind() {
     assert!(changes_owner_in_time(150_000).unwrap(), "raft-9: it has waited for over 10 s");
 }

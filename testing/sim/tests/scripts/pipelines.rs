@@ -8,8 +8,8 @@ use crate::stage::*;
 const BRANCHES: [&str; 4] = ["/branch:a/branch:c", "/branch:a/branch:d", "/branch:b/branch:c", "/branch:b/branch:d"];
 
 /// The wait in ms, up to 12 s, of a survey that its client sends behind so many small events, for four shards in turn.
-/// Those shards have little memory. Another client of each keeps writing a large value, and the shard starts no event while
-/// its checkpoint of that is behind.
+/// Those shards have little memory. Another client of each keeps writing a large value, so that the shard's tail is full
+/// for nearly all of each checkpoint.
 fn wait_of_a_survey_behind(events: usize) -> Result<u128, Violation> {
     let mut shape = Shape::of(7);
     shape.tuning.is_balancing_off = true;
@@ -55,7 +55,6 @@ fn a_lone_survey_is_answered_within_10_s_beside_large_writes() {
 }
 
 #[test]
-#[should_panic(expected = "K79")]
 fn a_survey_behind_other_calls_is_answered_within_10_s_beside_large_writes() {
     let wait = wait_of_a_survey_behind(15).unwrap();
     assert!(wait <= 10_000, "K79: the survey has waited for {wait} ms");
