@@ -7,6 +7,7 @@ The journal says why Loom is as it is. The manual in `docs/` says how Loom is no
 | [`decisions/`](#decisions) | One design decision: the problem, the options with their numbers, the choice, and what was guessed wrong. |
 | [`bugs/`](#bugs) | One bug: how it showed, its cause, the fix, its test and its cost. |
 | [`runs/`](#runs) | One series of measurements or checks. |
+| [`patches/`](patches) | One prototype or design that is not merged, as a patch. The entry that cites it names the commit to which it applies. |
 
 Under its title, an entry gives its date, its subject, and "current", "not merged" or the entry that has replaced it. Entries are not rewritten, so their figures
 and the names of the pages, files and types that they cite are of their own day.
@@ -183,6 +184,10 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Tokens after a machine's sleep](decisions/tokens-after-a-sleep.md)
 - [A type that clients see must survive JSON](decisions/types-that-survive-json.md)
 - [What a caller is told when Loom does not know](decisions/unknown-outcomes.md)
+- [Clients' addresses behind a proxy](decisions/clients-addresses-behind-a-proxy.md)
+- [Crates by who runs the code](decisions/crates-by-who-runs-the-code.md)
+- [Players go back when no node can serve them](decisions/players-go-back.md)
+- [What a lane sends unasked is rationed](decisions/rations-for-what-is-sent-unasked.md)
 
 ## Bugs
 
@@ -823,6 +828,9 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A move invents dead letters](bugs/7a0581c4-a-move-invents-dead-letters.md)
 - [Three leads: a caller's audience, a mirror beyond the limit, and late timers in the checker](bugs/7a0581c4-three-leads-in-clients-and-checks.md)
 - [promises-8: a full lane overrates its contexts, so none fits anywhere](bugs/promises-8-a-full-lane-overrates-its-contexts.md)
+- [record-16: late packets let a follow-up reach a namesake](bugs/7a0581c4-record-16-late-packets-pay-a-namesake.md)
+- [convoy-2: two sweeps that conflict share a turn in vain](bugs/convoy-2-two-sweeps-share-a-turn-in-vain.md)
+- [raft-9, a fourth time: images and moves crowd calls out of a full tail](bugs/raft-9-images-and-moves-crowd-calls-out.md)
 
 ## Runs
 
@@ -857,3 +865,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Clients' records, checked after the last fixes](runs/2027-01-10-records-after-the-last-fixes.md)
 - [Are the tests and the promises as strict as at d23c3c46?](runs/2027-01-10-are-the-tests-as-strict.md)
 - [Where the time goes](runs/2027-01-10-where-the-time-goes.md): the whole evening on twelve machines, by phase, beside the limit.
+- [A second reading of the judge's excuses, and of tests that others changed](runs/2027-01-10-a-second-reading-of-judges-and-changed-tests.md)
+- [A second reading of the fixes to restores, feeds and disks](runs/2027-01-10-a-second-reading-of-restores-and-disks.md)
+- [A second reading of the fixes of letters, types and callers](runs/2027-01-10-second-reading-of-letters-types-and-callers.md)
+- [A second reading of bans and members, and clients' records](runs/2027-01-10-a-second-reading-of-bans-and-members.md)
