@@ -12,8 +12,8 @@ NIGHTLY = Path("testing/repro/nightly.txt")
 PROGRAMS = "target/repro/release"
 # These hold a wait to a second, and so share their cores with no other cluster.
 ALONE = ("types_tables_move",)
-# The checks of these applications have handlers compute for a time. CI optimizes only Loom in the others.
-OPTIMIZED = {"cluster_game", "core_audits", "engine_work", "features_world", "probe"}
+# The checks of these applications have handlers compute, or make up many bytes. CI optimizes only Loom in the others.
+OPTIMIZED = {"backup_world", "cluster_game", "core_audits", "disk_store", "engine_work", "features_world", "probe"}
 
 
 def programs_of(group: str) -> dict[str, list[str]]:

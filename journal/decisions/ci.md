@@ -76,6 +76,9 @@ So CI gains little by it, though on its longest chain, and each edit gains 217 s
 
 The reproductions' applications were tried at level 0 on a Loom at level 1, four clusters at a time on four cores, which is about twice CI's load. The 51 programs compiled in about 540 CPU-seconds, and 362 of 364 checks passed.
 
+That missed one. `disk_copy_is_not_flushed` needs 1,500 writes of 100 KB within 15 s, and `disk_store` makes those bytes up one at a time. At level 0 the check passed one whole run of CI, failed in its set-up in the next, and failed again by itself.
+With only the application optimized, it passed on the same cores. So `disk_store` is optimized again, as is `backup_world`, which makes up its bytes in the same way. The check is unchanged.
+
 | check | why it failed | what was done |
 | --- | --- | --- |
 | `features_restore_in_place` | Its handlers spin through a million rounds each. | CI still optimizes the five applications that compute. |
