@@ -869,3 +869,4 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [A second reading of the fixes to restores, feeds and disks](runs/2027-01-10-a-second-reading-of-restores-and-disks.md)
 - [A second reading of the fixes of letters, types and callers](runs/2027-01-10-second-reading-of-letters-types-and-callers.md)
 - [A second reading of bans and members, and clients' records](runs/2027-01-10-a-second-reading-of-bans-and-members.md)
+- [A second reading of the last fixes and judges](runs/2027-01-10-a-second-reading-of-the-last-fixes.md)
