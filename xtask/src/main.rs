@@ -4,6 +4,7 @@ mod check;
 mod cycles;
 mod docs;
 mod examples;
+mod instructions;
 mod measure;
 mod packages;
 
@@ -34,6 +35,8 @@ enum Task {
     Docs,
     /// Check that every public type's documentation has an example
     Examples,
+    /// Count the benchmarks' instructions for an event, by stage. It needs Valgrind
+    Instructions(instructions::Args),
     /// Measure the figures of `docs/performance.md` that need only one machine, and print the worst runs
     Measure(measure::Args),
     /// Make the packages of a release in `target/package`, then build and run the guide's application from them alone
@@ -50,6 +53,7 @@ fn main() -> Result<()> {
         Task::Cycles => check_cycles(),
         Task::Docs => docs::check(),
         Task::Examples => examples::check(),
+        Task::Instructions(args) => instructions::count(&args),
         Task::Measure(args) => measure::measure(&args),
         Task::Packages => packages::check(),
         Task::Pgo => build_profile_guided(),

@@ -1,0 +1,64 @@
+//! The benchmarks whose instructions are counted, with their stages and bounds.
+
+/// A run of one of the benchmarks of `emberfall-game`. It marks what is to be counted with `benches/callgrind`.
+pub(super) struct Benchmark {
+    pub(super) name: &'static str,
+    pub(super) program: &'static str,
+    pub(super) arguments: &'static str,
+    /// An instruction goes to the innermost function of its chain of calls that some stage's pattern matches, and there to the
+    /// first such stage. So `memcpy` and the allocator count for their callers.
+    pub(super) stages: &'static [Stage],
+}
+
+pub(super) struct Stage {
+    pub(super) name: &'static str,
+    pub(super) pattern: &'static str,
+    pub(super) cost: Cost,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Cost {
+    /// The benchmark's own work, which is left out of the total.
+    Harness,
+    /// Instructions for an event, in the release profile.
+    AtMost(u64),
+}
+
+const fn stage(name: &'static str, bound: u64, pattern: &'static str) -> Stage {
+    Stage { name, pattern, cost: Cost::AtMost(bound) }
+}
+
+const fn harness(pattern: &'static str) -> Stage {
+    Stage { name: "the benchmark itself", pattern, cost: Cost::Harness }
+}
+
+pub(super) const BENCHMARKS: &[Benchmark] =
+    &[Benchmark { name: "lanes", program: "lanes", arguments: "5000 150000 60000", stages: LANES }];
+
+const LANES: &[Stage] = &[
+    harness(r"^<?(lanes::(players|disk)|lanes::cluster::Cluster::pass_on|emberfall_check)|decode_node_frame"),
+    stage("packing and unpacking", 10_000, r"^<?(loom_replica::payload|loom_pages::batch::shapes)"),
+    stage("heir", 7_000, r"^<?loom_store::(warm|standby)"),
+    stage(
+        "images",
+        20_000,
+        r"^<?loom_store::(builder|block|rewriter|copying|merge|chains|ledger|thinning)|State::image|advance_checkpoint",
+    ),
+    stage("tail and filter", 4_000, r"^<?loom_store::(tail|batch_filter)"),
+    stage("reading pages", 5_000, r"^<?loom_store::"),
+    stage("timing ledger", 2_000, r"^<?loom_\w+::(timing|wait_log|wait_report)::"),
+    stage("replies", 1_500, r"send_client|ClientOutbox::flush"),
+    stage("packets", 2_000, r"^<?(loom_gateway::network::(outbox|packet)|loom_replica::message)|handle_packet"),
+    stage(
+        "engine",
+        40_000,
+        r"^<?loom_engine::(background|engine|executor|intake|job|retry_records|scheduling|state|txn)",
+    ),
+    stage(
+        "decoding and gateway",
+        7_000,
+        r"^<?(loom_gateway|loom_lane::requests)|collect_from_engines|deliver_(local|own)|read_calls",
+    ),
+    stage("Raft", 2_000, r"^<?(loom_replica|raft)::"),
+    stage("loop and control", 2_000, r"^<?(loom_lane|loom_cluster|lanes::cluster)"),
+];
