@@ -831,6 +831,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [record-16: late packets let a follow-up reach a namesake](bugs/7a0581c4-record-16-late-packets-pay-a-namesake.md)
 - [convoy-2: two sweeps that conflict share a turn in vain](bugs/convoy-2-two-sweeps-share-a-turn-in-vain.md)
 - [raft-9, a fourth time: images and moves crowd calls out of a full tail](bugs/raft-9-images-and-moves-crowd-calls-out.md)
+- [A visit that a wrong clock had dated lapsed late](bugs/e482a883-a-visit-dated-by-a-wrong-clock.md)
 
 ## Runs
 

@@ -23,6 +23,10 @@ pub const OUST: &str = "loom.oust";
 /// The longest grace that a ticket can hold.
 pub const LONGEST_GRACE: Duration = Duration::from_secs(3600);
 
+/// The dates of visits' timers lie within so many ms after 1970.
+const TIMER_DATES_MS: u64 = 1 << 30;
+
+const TIME_DIGITS: Range<usize> = 0..12;
 const CONTEXT_DIGITS: Range<usize> = 12..28;
 const CALLER_DIGITS: Range<usize> = 28..44;
 /// The tickets of earlier releases end here, and have random digits in the place of their context's.
@@ -32,6 +36,11 @@ const GRACE_DIGITS: Range<usize> = 44..50;
 pub fn new_ticket(now_ms: u64, random: u64, context: u64, caller: &Caller, grace: Duration) -> String {
     let (time, grace) = (now_ms % (1 << 48), grace.min(LONGEST_GRACE).as_millis());
     format!("{time:012x}{context:016x}{}{grace:06x}{:014x}", digest_of(caller), random >> 8)
+}
+
+/// When the visit began, by the clock of its context's leader.
+pub fn beginning_of(ticket: &str) -> Option<u64> {
+    u64::from_str_radix(ticket.get(TIME_DIGITS)?, 16).ok()
 }
 
 /// The id of the context that the visit is to, which tells that from others of its name.
@@ -59,6 +68,12 @@ pub fn ticket_at(path: &Path) -> Option<&str> {
 /// The name of the timer that ends the visit once its client is gone.
 pub fn timer_name(ticket: &str) -> String {
     [KIND, ":", ticket].concat()
+}
+
+/// The date of that timer, for a visit that begins at `now_ms`. It has passed by any clock, so the timer is due at once even if `now_ms` is
+/// wrong. Visits of different seconds get different dates, which spreads them over the pages of the timer index.
+pub fn timer_date(now_ms: u64) -> u64 {
+    now_ms % TIMER_DATES_MS
 }
 
 /// The ticket, if this is the name of such a timer.

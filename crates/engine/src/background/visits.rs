@@ -1,6 +1,6 @@
 //! Keeps each visit's timer from firing for as long as some gateway vouches for the visit.
 //!
-//! A visit is a timer of its context that has been due since the visit began. So it fails over, moves, changes owner and is restored
+//! A visit is a timer of its context whose date has [passed by any clock](visit::timer_date). So it fails over, moves, changes owner and is restored
 //! as any timer is, and it ends exactly once. This part only *holds* such timers, in memory, and logs nothing for that. Whoever
 //! comes to own a visit gives the gateways a lease's time to find it, and then the visit's grace. A change of owner does
 //! not start those times afresh for a visit whose client has not been heard of.

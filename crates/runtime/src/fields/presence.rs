@@ -168,7 +168,8 @@ impl Presence {
                 self.scope.cancel_timer(&forgetting(&oldest.1));
             }
             dismissals.insert(&(visit.name.clone(), visit.id.clone()), reason.clone());
-            set_timer(&self.scope, &forgetting(&visit.id), DISMISSALS_KEPT, FORGET, visit);
+            let wait_ms = DISMISSALS_KEPT.as_millis() as u64;
+            self.scope.set_timer_after(&forgetting(&visit.id), wait_ms, timer(0, FORGET, visit));
         }
         was_here
     }
@@ -276,9 +277,9 @@ fn forgetting(id: &Name) -> String {
     [FORGET, ":", id].concat()
 }
 
-fn set_timer(scope: &Scope, name: &str, wait: Duration, method: &str, visit: &Visit) {
+fn timer(due: u64, method: &str, visit: &Visit) -> loom_engine::Timer {
     let args = encode(&Which { visit: visit.id.clone(), name: Some(visit.name.clone()) });
-    scope.set_timer_after(name, wait.as_millis() as u64, loom_engine::Timer::once(0, method, args));
+    loom_engine::Timer::once(due, method, args)
 }
 
 /// What an `#[on_join]` method may return.
@@ -321,7 +322,7 @@ pub fn join<C: Context, W: Welcome>(scope: &Scope, grace_ms: u64, handler: impl 
         presence.dismiss(&oldest, &crate::name!("too_many"));
     }
     handler(&visit).and_admit(|| {
-        set_timer(scope, &visit::timer_name(&id), Duration::ZERO, LAPSE, &visit);
+        scope.set_timer(&visit::timer_name(&id), &timer(visit::timer_date(since_ms), LAPSE, &visit));
         presence.visits.insert(&(visit.name.clone(), id.clone()), visit.clone());
         Ticket { visit: id }
     })

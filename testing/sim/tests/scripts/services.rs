@@ -73,6 +73,52 @@ fn a_visit_outlasts_a_move_and_failovers_and_lapses_once_its_node_is_dead() -> V
     fair.finish()
 }
 
+/// A visit begins while these clocks are so far ahead, and they are then set right.
+fn ground_with_a_misdated_visit(nodes: &[usize], ahead_ms: i64) -> Result<(Ground, Path), Violation> {
+    let mut fair = ground()?;
+    nodes.iter().for_each(|&node| fair.cluster.skew_clock(node, ahead_ms));
+    fair.run_for(ms(2000))?;
+    let address = attend(&mut fair)?;
+    nodes.iter().for_each(|&node| fair.cluster.skew_clock(node, 0));
+    Ok((fair, address))
+}
+
+#[test]
+fn a_visit_that_began_while_its_leaders_clock_was_ahead_lapses_on_time() -> Verdict {
+    let (mut fair, _) = ground_with_a_misdated_visit(&[FIRST], 3000)?;
+    fair.run_for(ms(6000))?;
+    assert_eq!(leaves(&mut fair)?, json!([]));
+    fair.run_for(ms(1500))?;
+    assert_eq!(leaves(&mut fair)?, json!(["lapsed"]));
+    Ok(())
+}
+
+#[test]
+fn a_visit_that_began_while_all_clocks_were_ahead_lapses_on_time_at_a_new_leader() -> Verdict {
+    let (mut fair, address) = ground_with_a_misdated_visit(&Vec::from_iter(0..7), 3_600_000)?;
+    let connection = keep(&mut fair, GATEWAY, &address, 9);
+    fair.run_for(ms(12_000))?;
+    assert!(matches!(fair.received(connection), [NodeMessage::Subscribed { .. }]));
+    fair.cluster.kill(FIRST);
+    fair.cluster.kill(GATEWAY);
+    fair.run_for(ms(6000))?;
+    assert_eq!(leaves(&mut fair)?, json!([]));
+    fair.run_for(ms(9000))?;
+    assert_eq!(leaves(&mut fair)?, json!(["lapsed"]));
+    Ok(())
+}
+
+#[test]
+fn a_visit_that_began_while_clocks_were_ahead_lapses_on_time_after_a_restore() -> Verdict {
+    let (mut fair, _) = ground_with_a_misdated_visit(&Vec::from_iter(0..7), 3_600_000)?;
+    let mut world = restored(&mut fair);
+    world.advance(ms(5000));
+    let books = Fair::request(&FairEvent::Books(0));
+    let books = world.call(&Caller::new("restorer", Role::Operator), &books.to, books.event, books.args);
+    assert_eq!(result(&books)[1][0][1]["leaves"], json!(["lapsed"]));
+    Ok(())
+}
+
 #[test]
 fn no_other_player_can_keep_a_visit() -> Verdict {
     let mut fair = ground()?;
@@ -134,20 +180,16 @@ fn a_new_leader_reads_and_records_without_any_other_shard() -> Verdict {
     fair.finish()
 }
 
-#[test]
-fn a_rescue_keeps_the_facts_of_an_event_that_it_finishes() -> Verdict {
-    fn send(world: &mut Standalone, to: &Path, event: &str, args: &impl serde::Serialize) -> Outcome {
-        let args = Payload::from_value(Encoding::Binary, args).unwrap();
-        world.call(&Caller::new("restorer", Role::Operator), to, event, args)
-    }
+fn send(world: &mut Standalone, to: &Path, event: &str, args: &impl serde::Serialize) -> Outcome {
+    let args = Payload::from_value(Encoding::Binary, args).unwrap();
+    world.call(&Caller::new("restorer", Role::Operator), to, event, args)
+}
 
-    let mut fair = ground()?;
-    hold_all!(fair, BetweenShards::Resolve(_));
-    let sold = stamp(&fair.call(FairEvent::Sell(1, [0, 1]))?).to_string();
-    fair.await_held()?;
+/// A lone engine with the world that a rescue finds on the disks.
+fn restored(fair: &mut Ground) -> Standalone {
     let rescued = fair.cluster.rescue();
-
     let mut world = Standalone::new(Fair::application(), fair.cluster.unix_ms());
+    world.let_visits_lapse();
     for parts in rescued.chunks.clone() {
         let import = Import {
             stamp: rescued.stamp,
@@ -162,6 +204,16 @@ fn a_rescue_keeps_the_facts_of_an_event_that_it_finishes() -> Verdict {
     for sleeper in rescued.chunks.iter().flatten().filter(|part| part.sleeps) {
         assert!(committed(&send(&mut world, &Path::root(), backup::WAKE, &[&sleeper.context])));
     }
+    world
+}
+
+#[test]
+fn a_rescue_keeps_the_facts_of_an_event_that_it_finishes() -> Verdict {
+    let mut fair = ground()?;
+    hold_all!(fair, BetweenShards::Resolve(_));
+    let sold = stamp(&fair.call(FairEvent::Sell(1, [0, 1]))?).to_string();
+    fair.await_held()?;
+    let mut world = restored(&mut fair);
     world.advance(ms(5000));
     let read = Fair::request(&FairEvent::Read);
     let batch = result(&send(&mut world, &read.to, read.event, &json!({"consumer": "auditor"})));

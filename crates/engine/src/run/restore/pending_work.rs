@@ -3,8 +3,8 @@
 //! What the backup has pending may have been done since, and is [marked](crate::replay) so. A restore *in place* undoes a history that
 //! the rest of the world has seen, and what the address has kept since may come of events that are now undone.
 
-use loom_protocol::Path;
 use loom_protocol::backup::{self, Extent, Import, Restore};
+use loom_protocol::{Path, visit};
 
 use crate::background::{
     Pending, StoredTask, Timer, dead_letter_of, doubt_about, marked_letter, replay_of_letter, restored_forwarding,
@@ -75,11 +75,17 @@ impl Run {
 
     fn marked_within(&mut self, slot: Slot, key: &[u8], cell: &[u8], undone: &Undone) -> Option<Vec<u8>> {
         let (border, ended_ms) = (&undone.border, undone.ended_ms(self.conditions.latest_ms));
-        if key.starts_with(TIMER) {
+        if let Some(name) = key.strip_prefix(TIMER) {
             let deleted_ms = time_of_deletion(&mut self.state, slot).filter(|_| undone.is_in_place());
             let last_due_ms = deleted_ms.unwrap_or(u64::MAX).min(ended_ms).saturating_add(CLOCKS_DIFFER_MS);
-            let timer = decode::<Timer>(cell).ok().filter(|timer| timer.due <= last_due_ms)?;
-            let replay = Replay::new(border, timer.due, ended_ms.saturating_add(CLOCKS_DIFFER_MS));
+            let timer = decode::<Timer>(cell).ok()?;
+            // A visit may have ended at any time since the backup, whatever clock has dated it.
+            let began_ms = visit::ticket_of_timer(name).and_then(visit::beginning_of);
+            let due_ms = began_ms.map_or(timer.due, |ms| ms.min(undone.begun_ms.unwrap_or(ms)).min(last_due_ms));
+            if due_ms > last_due_ms {
+                return None;
+            }
+            let replay = Replay::new(border, due_ms, ended_ms.saturating_add(CLOCKS_DIFFER_MS));
             Some(encode(&Timer { replay: Replay::join(timer.replay, replay), ..timer }).into_vec())
         } else if key.starts_with(FOLLOW_UP) {
             Some(Pending::decode(cell).ok()?.undone(border, ended_ms).encode())
