@@ -183,8 +183,8 @@ impl<'a> Run<'a> {
     fn check(&self, limits: &Limits) -> Report {
         let replayed = replay::check(self, Conflicts::new(self));
         let order = order::check(self, replayed.conflicts);
-        let mut checks =
-            vec![replayed.replies, replayed.gold, stamps(self), order, retries::check(self), outputs::check(self)];
+        let outputs = outputs::check(self, limits.patience.as_ref());
+        let mut checks = vec![replayed.replies, replayed.gold, stamps(self), order, retries::check(self), outputs];
         checks.extend(mirrors::check(self));
         checks.extend(limits.patience.iter().flat_map(|patience| waits::check(self, patience)));
         Report { checks }

@@ -10,7 +10,9 @@ use loom_protocol::Stamp;
 use loom_units::{HashMap, HashSet};
 use rayon::prelude::*;
 
-use super::{Index, Run};
+use super::waits::outages;
+use super::{Index, Patience, Run};
+use crate::history::MAX_WAIT;
 use crate::model::{Cell, FIRST_TAX, Footprint, Mode};
 use crate::parts::Part;
 use crate::{Answer, Check, Client, Digest, Emitted, Entry, Event, Name, Record, Room, Seen, Sighting, Time};
@@ -68,13 +70,14 @@ impl Owed {
     }
 }
 
-pub(super) fn check(run: &Run<'_>) -> Check {
+pub(super) fn check(run: &Run<'_>, patience: Option<&Patience>) -> Check {
     let mut check = Check::new("outputs", "outputs are committed, complete, numbered alike and in order");
     let mut rooms: BTreeMap<Room, Watched<'_>> = BTreeMap::new();
     for sighting in run.history.sightings.iter().filter(|sighting| run.follows(&Event::Look { room: sighting.room })) {
         rooms.entry(sighting.room).or_default().subscribers.entry(sighting.subscriber).or_default().push(sighting);
     }
     collect_due(run, &mut rooms);
+    let outages = patience.map(|patience| outages(&run.history.faults, patience.tolerates)).unwrap_or_default();
     let mut unfinished = 0;
     for (&room, watched) in &rooms {
         let mut judge = Judge { run, room, due: &watched.due, check: &mut check };
@@ -84,6 +87,7 @@ pub(super) fn check(run: &Run<'_>) -> Check {
         judge.order(&matched);
         let owed = Owed::new(run, &watched.due, &matched);
         for sightings in watched.subscribers.values() {
+            judge.reach(sightings, &outages);
             unfinished += u64::from(!judge.completeness(sightings, &owed));
         }
     }
@@ -173,7 +177,7 @@ impl Judge<'_> {
                     }
                     Seen::Output { n, .. } => take(n, n.saturating_add(1)),
                     Seen::Run { first, end, .. } => take(first, end),
-                    Seen::Decoded { .. } | Seen::Finished { .. } => true,
+                    Seen::Decoded { .. } | Seen::Finished { .. } | Seen::CutOff => true,
                 };
                 if !in_turn {
                     let awaited = awaited.unwrap_or(1);
@@ -284,6 +288,15 @@ impl Judge<'_> {
         footprint
     }
 
+    /// Demands that no subscriber ended cut off, unless more nodes had just been out than are tolerated.
+    fn reach(&mut self, sightings: &[&Sighting], outages: &[(Time, Time)]) {
+        for &&Sighting { subscriber, at, .. } in sightings.iter().filter(|it| matches!(it.seen, Seen::CutOff)) {
+            if !outages.iter().any(|&(from, to)| from <= at && at <= to.plus(MAX_WAIT)) {
+                self.violate(|| format!("subscriber {subscriber:?} was still cut off at the end, at {at:?}"));
+            }
+        }
+    }
+
     /// Demands that a subscriber saw all that was emitted while it listened. Returns false if it never finished.
     fn completeness(&mut self, sightings: &[&Sighting], owed: &Owed) -> bool {
         let (run, who) = (self.run, sightings[0].subscriber);
@@ -302,7 +315,7 @@ impl Judge<'_> {
                     first.get_or_insert((n, sighting.at));
                     last = last.max(end.saturating_sub(1));
                 }
-                Seen::Decoded { .. } => {}
+                Seen::Decoded { .. } | Seen::CutOff => {}
                 Seen::Finished { complete_to: time } => complete_to = Some(time.minus(run.margin)),
             }
         }

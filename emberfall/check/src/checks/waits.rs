@@ -26,7 +26,7 @@ pub(super) fn check(run: &Run<'_>, patience: &Patience) -> [Check; 3] {
 }
 
 /// The times when more nodes were out than the cluster tolerates.
-fn outages(faults: &[Fault], tolerates: usize) -> Vec<(Time, Time)> {
+pub(super) fn outages(faults: &[Fault], tolerates: usize) -> Vec<(Time, Time)> {
     let end = |fault: &Fault| fault.until.unwrap_or(Time::NEVER);
     let mut changes: Vec<_> = faults.iter().flat_map(|fault| [fault.from, end(fault)]).collect();
     changes.sort_unstable();

@@ -140,6 +140,8 @@ pub enum Seen {
     Finished {
         complete_to: Time,
     },
+    /// The subscriber stopped without a feed, in a cluster that had left calls unanswered. Its last outputs may be only late.
+    CutOff,
 }
 
 impl Seen {

@@ -120,3 +120,13 @@ fn one_move_in_a_hundred_may_be_slow() {
         story.breaks(broken);
     }
 }
+
+#[test]
+fn a_subscriber_may_end_cut_off_only_while_too_many_nodes_are_out() {
+    for (nodes, at, is_excused) in [(2, 19_000, false), (3, 19_000, true), (3, 29_000, true), (3, 31_000, false)] {
+        let mut story = Story::new();
+        ["n1", "n2", "n3"][..nodes].iter().for_each(|node| kill(&mut story, node));
+        story.history.sight(Sighting { subscriber: 0.into(), room: room(0), at: ms(at), seen: Seen::CutOff });
+        story.breaks(if is_excused { &[] } else { &["outputs"] });
+    }
+}

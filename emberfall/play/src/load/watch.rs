@@ -224,18 +224,15 @@ impl Watchers {
     }
 
     /// Declares that every subscriber has waited long enough for the outputs of the events answered by `complete_to`.
-    /// While the cluster `is_down`, one that is cut off has not: its outputs are late, which does not show that they are lost.
+    /// While the cluster `is_down`, one that is cut off has not: the checker then asks whether faults excuse that.
     pub(super) fn finish(&mut self, complete_to: Time, is_down: bool, network: &Network, recorder: &mut Recorder) {
         let now = clock::now();
-        for ((link, room), mut watcher) in self.linked.drain() {
-            if is_down && !watcher.is_fed(link, network) {
-                recorder.tally.note("subscriber that was still cut off at the end", 1);
-                watcher.end_run(room, recorder);
-            } else {
-                watcher.sight(room, Seen::Finished { complete_to }, now, recorder);
-            }
+        let linked = self.linked.drain().map(|((link, room), watcher)| (room, watcher.is_fed(link, network), watcher));
+        let stranded = self.stranded.drain(..).map(|(room, watcher)| (room, false, watcher));
+        for (room, is_fed, mut watcher) in linked.chain(stranded) {
+            let end = if is_down && !is_fed { Seen::CutOff } else { Seen::Finished { complete_to } };
+            watcher.sight(room, end, now, recorder);
         }
-        self.stranded.drain(..).for_each(|(room, mut watcher)| watcher.end_run(room, recorder));
     }
 
     fn subscribe(&mut self, link: LinkId, room: Room, watcher: Watcher, network: &mut Network) {
