@@ -46,3 +46,7 @@ A restart without the id would not mend the check: the node would lose the lead,
 
 The four clients, the 300 outputs, their pace and the limit of 2 s stay as they are. The mended check should be seen to fail on a build without the fix of wire-8.
 Until then the node's refusal and the clients' leaving are tested only apart, and the simulator's test has a node that knows no cluster, not one that lacks the id.
+
+## Since then
+Both mends are made. The runner now records a subscriber that ends cut off, and `outputs` fails unless more nodes were out than are tolerated within 10 s of that. A subscriber that has found no node at all was never judged, and now is.
+The check follows the four steps above. It passed once, with longest waits of 0.1 to 0.2 s against 0.0 s in its control, so its clients do meet the node without the id. It was not run on a build without the fix of wire-8.

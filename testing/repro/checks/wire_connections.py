@@ -2,13 +2,12 @@
 
 import contextlib
 import math
-import os
 import shutil
 import signal
 import time
 
 from checks.clients_lab import Proxy, for_each
-from checks.libs_lab import Client, CuttableCluster, cluster_of, languages
+from checks.libs_lab import Client, CuttableCluster, addresses_of, cluster_of, languages
 from checks.libs_visits import connections_of
 from lab import CommandedCluster, check, poll, require
 
@@ -175,12 +174,18 @@ def wire_visit_after_nine_changes_of_owner(control):
 
 
 class ClusterWithTwoKeyFolders(CommandedCluster):
-    """Its nodes run as a user who can't write to a read-only folder."""
+    """The third node has keys of its own, and no node is given the cluster's id."""
 
+    gives_id = False
     keys = "keys"
 
-    def __init__(self, *arguments, **options):
-        super().__init__(*arguments, **options, user=None if os.getuid() else 65534)
+    def _make_keys(self):
+        super()._make_keys()
+        shutil.copytree(self.folder / "keys", self.folder / "other-keys")
+
+    def start(self, node):
+        self.keys = "other-keys" if node == 2 else "keys"
+        super().start(node)
 
     def _security_flags(self):
         return ["--keys", self.folder / self.keys]
@@ -188,32 +193,32 @@ class ClusterWithTwoKeyFolders(CommandedCluster):
 
 @check
 def wire_subscribers_are_sent_to_node_without_id(control):
-    """wire-8. A fourth node is started with read-only keys that lack the cluster's id. It joins, and gets a zone.
-    Players who know only the first three nodes subscribe to that zone, which emits ten outputs a second. No node fails,
-    so no output may be seconds late (P124, N333). In the control its keys have the id.
+    """wire-8. The third node leads a zone, and only the other two are given the cluster's id. Players who know only
+    those two subscribe to that zone, which emits ten outputs a second. No node fails, so no output may be seconds late
+    (P124, N333). In the control the third is given the id too.
 
     Cause: `via` names the leader's node whatever its gate. That node takes a `subscribe` and never answers it, since
     `Gateway::poll` serves no subscriptions behind a closed gate. The Python and Rust clients leave after 12 s, and come
     back. The TypeScript and C# clients get no further output, and no error."""
     with contextlib.ExitStack() as stack:
         cluster = stack.enter_context(cluster_of(3, 1, sort=ClusterWithTwoKeyFolders))
-        cluster.do("/", "open", {"zone": "a"})
-        cluster.keys, left_out = "other-keys", shutil.ignore_patterns("cluster.id")
-        keys = shutil.copytree(cluster.folder / "keys", cluster.folder / cluster.keys, ignore=left_out)
-        if control:
-            (keys / "cluster.id").write_text(cluster.status(0)["cluster"])
-        for path in [keys, *keys.iterdir()]:
-            os.chown(path, cluster.user or -1, -1)
-        keys.chmod(0o500)
-        stack.callback(keys.chmod, 0o700)
-        cluster.settings[3] = {}
-        cluster.start(3)
-        require(
-            poll(lambda: any(it["leader"] == "n3" for it in cluster.status(0)["shards"]), 30),
-            "the new node leads no shard",
-        )
-        cluster.pin("/zone:a", 3)
-        clients = {it: stack.enter_context(Client(it, cluster, only_token=cluster.token(it))) for it in languages(ALL)}
+        cluster.do("/", "open", {"zone": "a"}, token=cluster.operator)
+        cluster.pin("/zone:a", 2)
+        for keys in ["keys", "other-keys"][: 1 + control]:
+            (cluster.folder / "id").write_text(cluster.status(0)["cluster"])
+            (cluster.folder / "id").rename(cluster.folder / keys / "cluster.id")
+
+        def is_set():
+            closed = [bool(cluster.status(node).get("operators_only")) for node in cluster.nodes]
+            unfit = [(it["node"], it["why"]) for it in cluster.status(0).get("unfit", [])]
+            wanted = [] if control else [("n2", "lacks_id")]
+            return closed == [False, False, not control] and unfit == wanted and cluster.where("/zone:a") == 2
+
+        require(poll(is_set, 30), "the zone is not on a node that alone lacks the id")
+        known = addresses_of(cluster)[:2]
+        clients = {
+            it: stack.enter_context(Client(it, cluster, known, only_token=cluster.token(it))) for it in languages(ALL)
+        }
         for client in clients.values():
             require("first" in (client.ask("subscribe", "news", to="/zone:a") or {}), "a subscription was refused")
         answered = []
@@ -229,6 +234,7 @@ def wire_subscribers_are_sent_to_node_without_id(control):
             return [report["at"] - at if report else math.inf for report, at in zip(reports, answered, strict=True)]
 
         late = for_each(delays, list(clients))
+        require(is_set(), "the zone has not stayed on a node that alone lacks the id")
     figure = "; ".join(
         f"{name}: {it.count(math.inf)} of 300 never came, longest wait {max(it):.1f} s" for name, it in late.items()
     )
