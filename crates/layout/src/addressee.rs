@@ -75,6 +75,14 @@ impl Addressee {
         }
     }
 
+    /// The same, for work that has come out of a backup. Unless it says when, any context at its address may have come since.
+    pub fn out_of_a_backup(self) -> Self {
+        match self {
+            Self::AsOf(sent) | Self::Remembered(sent) | Self::Vouched(sent, _) => Self::Forgotten(sent),
+            Self::Whoever | Self::Context(_) | Self::Restored(..) | Self::Forgotten(_) => self,
+        }
+    }
+
     #[inline]
     pub fn id(&self) -> Option<u64> {
         if let Self::Context(journey) = self { Some(journey.id) } else { None }

@@ -53,6 +53,9 @@ pub struct NodeArgs {
     /// from another host is taken for a copy, and does not start.
     #[arg(long, env = "LOOM_MOVED_FROM", value_name = "HOST")]
     pub moved_from: Option<String>,
+    /// Lets players into the cluster with this id, though it has not been found whole. One node's restart opens all.
+    #[arg(long, env = "LOOM_EVEN_IF_TORN", value_name = "ID")]
+    pub even_if_torn: Option<String>,
     /// Where clients are told to reach this node: HOST:PORT or a URL, or `none` if they reach only a load balancer
     /// [default: the advertised host, and the port of --listen]
     #[arg(long, env = "LOOM_PUBLIC_ADDRESS", value_name = "ADDRESS")]

@@ -79,6 +79,8 @@ pub struct Identity {
     pub fork: Option<ClusterId>,
     /// Whether its disk says that this cluster has yet to be found whole. The [directory](Directory::is_unproven_fork) may know better.
     pub is_unproven_fork: bool,
+    /// A cluster that the operator wants to serve players, though it has not been found whole.
+    pub even_if_torn: Option<ClusterId>,
 }
 
 /// The cluster that a node belonged to before this start. Its disk remembers that even when the log is lost.

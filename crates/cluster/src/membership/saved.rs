@@ -13,7 +13,9 @@ use crate::{ClusterConfig, GateRecord, Health, Load, NodeRecord, Record, ShardFl
 
 /// The name of the node metadata in which the directory is saved.
 pub const DIRECTORY_METADATA: &str = "cluster";
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
+/// The same bytes, but its config does not say whether the cluster is a closed fork.
+const FORMAT_WITHOUT_PROOF: u8 = 2;
 const SAVE_INTERVAL: Duration = Duration::from_millis(250);
 /// The directory grows with the cluster, so it is saved less often in a large one.
 const SAVE_INTERVAL_PER_NODE: Duration = Duration::from_millis(20);
@@ -149,8 +151,9 @@ impl SavedDirectory {
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let ((name, count), mut rest) =
-            postcard::take_from_bytes::<(String, usize)>(bytes.strip_prefix(&[FORMAT])?).ok()?;
+        let (&format, bytes) =
+            bytes.split_first().filter(|(format, _)| [FORMAT, FORMAT_WITHOUT_PROOF].contains(format))?;
+        let ((name, count), mut rest) = postcard::take_from_bytes::<(String, usize)>(bytes).ok()?;
         let mut records = Vec::new();
         for _ in 0..count {
             let taken = match rest {
@@ -166,7 +169,22 @@ impl SavedDirectory {
             records.push(record);
             rest = after;
         }
-        Some(Self { name, records })
+        let saved = Self { name, records };
+        Some(if format == FORMAT { saved } else { saved.closed_unless_whole() })
+    }
+
+    /// A node that has joined a fork knew only its shards' records. Unless those prove the world whole, it may be a torn fork.
+    fn closed_unless_whole(mut self) -> Self {
+        let shards =
+            self.records.iter().filter_map(|it| if let Record::Shard(shard) = it { Some(shard) } else { None });
+        if !ShardRecord::are_found_whole(shards) {
+            for record in &mut self.records {
+                if let Record::Config(config) = *record {
+                    *record = Record::UnprovenFork(config);
+                }
+            }
+        }
+        self
     }
 }
 
@@ -208,6 +226,7 @@ pub(super) fn restore(now: Moment, bytes: &[u8], state: &mut State) -> Result<()
         };
         // Addresses and members are worth remembering. Who was well is not, so all of it ranks below any live record.
         let record = match record {
+            Record::UnprovenFork(config) if state.even_if_torn == Some(config.cluster) => Record::Config(config),
             Record::Node(node) if node.health == Health::Forgotten => continue,
             Record::Node(node) if node.name != saved.name => Record::Node(NodeRecord {
                 version: 0,
@@ -292,4 +311,22 @@ fn a_directory_that_was_saved_with_the_loads_of_its_shards_is_read() {
     assert_eq!((shard.id, shard.leader, shard.strikes, shard.load.contexts), (ShardId(2), NodeId(5), 6, 9));
     assert_eq!(config.root_shard, ShardId(3));
     assert_eq!(SavedDirectory::decode(&saved.encode().unwrap()).unwrap().records, records);
+}
+
+#[test]
+fn a_config_without_proof_is_open_only_if_its_shards_were_found_whole() {
+    let config = ClusterConfig { cluster: crate::ClusterId(4), root_shard: ShardId(2), tolerate: 0 };
+    let is_open = |format, counter, flags: u8| {
+        let shard =
+            [2, 2, 1, counter, 1, 4, 0, 5, 3, flags, 6, 0, 0, 0, 0, 63, 0, 0, 0, 64, 9, 10, 11, 0, 0, 0, 0, 12, 13];
+        let saved = saved_records(&[&[format, 1, b'n', 2, 0, 4, 2, 0][..], &shard].concat()).unwrap();
+        saved[0] == Record::Config(config)
+    };
+    let [torn, maybe_torn] = [8, 16];
+    let shards = [(1, 0), (0, 0), (1, torn), (1, maybe_torn)];
+    assert_eq!(
+        shards.map(|(counter, flags)| is_open(FORMAT_WITHOUT_PROOF, counter, flags)),
+        [true, false, false, false]
+    );
+    assert_eq!(shards.map(|(counter, flags)| is_open(FORMAT, counter, flags)), [true; 4]);
 }

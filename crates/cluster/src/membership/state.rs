@@ -30,6 +30,8 @@ pub(super) struct State {
     pub(super) fork: Option<ClusterId>,
     /// See [`Identity::is_unproven_fork`].
     pub(super) is_marked_unproven: bool,
+    /// See [`Identity::even_if_torn`].
+    pub(super) even_if_torn: Option<ClusterId>,
     /// Whether the directory has the cluster config, and all that the cluster knew when we joined.
     pub(super) settled: bool,
     /// What this node's build stores, and the id of that.
@@ -69,6 +71,7 @@ impl State {
             given: identity.cluster,
             fork: identity.fork,
             is_marked_unproven: identity.is_unproven_fork,
+            even_if_torn: identity.even_if_torn,
             settled: false,
             restated: 0,
             build: identity.build.clone(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use loom_cluster::{ClusterId, Directory, Record, ShardStanding, Standing};
+use loom_cluster::{ClusterId, Record, ShardRecord, ShardStanding, Standing};
 use loom_replica::{Branch, Replica};
 use loom_units::{LogIndex, Moment, ShardId};
 
@@ -53,7 +53,10 @@ impl Control {
     pub(super) fn follow_fork(&mut self, now: Moment, driver: &mut impl Driver) -> bool {
         let directory = self.directory();
         let Some(config) = directory.config() else { return false };
-        if directory.is_unproven_fork() && self.membership.is_settled() && is_found_whole(directory) {
+        if directory.is_unproven_fork()
+            && self.membership.is_settled()
+            && ShardRecord::are_found_whole(directory.shards())
+        {
             self.membership.handle_record(now, Record::Config(config));
         }
         let is_unproven = self.directory().is_unproven_fork();
@@ -63,10 +66,4 @@ impl Control {
         }
         is_news
     }
-}
-
-/// Whether every shard has a leader that has found in the others all that its own state rests on.
-fn is_found_whole(directory: &Directory) -> bool {
-    let mut founded = directory.shards().filter(|shard| shard.is_founded()).peekable();
-    founded.peek().is_some() && founded.all(|shard| shard.counter > 0 && !shard.flags.torn && !shard.flags.maybe_torn)
 }

@@ -168,6 +168,7 @@ impl Cluster {
             cluster: None,
             fork: None,
             is_unproven_fork: false,
+            even_if_torn: None,
             forced_schema: None,
             name,
         };

@@ -318,6 +318,27 @@ fn an_old_directory_that_may_be_a_copy_is_neither_started_nor_forked_unasked() {
 }
 
 #[test]
+fn a_torn_fork_stays_closed_though_a_node_of_format_9b_has_joined_it_with_an_empty_disk() {
+    let folder = unpack("format-9b/torn-fork.tar.gz");
+    let mut options = options(&folder, 3, "archive");
+    options.flags[1] = "--moved-from=127.88.0.2".into();
+    let standing = |cluster: &LocalCluster| {
+        let status = ask(cluster, "/v1/status", None);
+        let is_known_torn = status["torn_shards"].as_array().is_some_and(|shards| !shards.is_empty());
+        (is_known_torn, sorted(&status["unfit"], "/why"))
+    };
+    let cluster = LocalCluster::start_unfounded(options.clone()).unwrap();
+    await_value((true, vec!["closed_fork".to_owned(); 3]), || standing(&cluster));
+    let id = ask(&cluster, "/v1/status", None)["cluster"].take();
+    assert!(folder.path().join("n0/unproven").exists());
+    drop(cluster);
+
+    options.flags.push(format!("--even-if-torn={}", id.as_str().unwrap()));
+    let cluster = LocalCluster::start_unfounded(options).unwrap();
+    await_value((true, Vec::new()), || standing(&cluster));
+}
+
+#[test]
 fn a_fork_of_format_8_is_refused() {
     assert!(!fork(&unpack("format-8/five-nodes.tar.gz"), 0, &[]).status.success());
 }

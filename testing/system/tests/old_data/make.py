@@ -49,9 +49,9 @@ class Cluster:
         }
         self.processes: list[subprocess.Popen[bytes]] = []
 
-    def start(self, retry_window_s: int = RETRY_WINDOW_S, **variables: str) -> None:
-        peers = [f"{self.host}:{7800 + node}" for node in range(self.size)]
-        for node in range(self.size):
+    def start(self, retry_window_s: int = RETRY_WINDOW_S, newcomers: int = 0, **variables: str) -> None:
+        peers = [f"{self.host}:{7800 + node}" for node in range(self.size + newcomers)]
+        for node in range(self.size + newcomers):
             command: Command = [
                 TEST_APP,
                 "node",
@@ -357,6 +357,39 @@ def make_treasury() -> None:
         cluster.pack("treasury")
 
 
+def make_torn_fork() -> None:
+    """A wing moves to the second node after that one's snapshot. A third node joins the fork with an empty disk."""
+    with tempfile.TemporaryDirectory() as folder:
+        cluster = Cluster(2, Path(folder))
+        data = cluster.folder / "data"
+        try:
+            cluster.start()
+            time.sleep(3)
+            cluster.ask("/v1/init", {"tolerate": 0})
+            cluster.call("/", "build", wing="a")
+            cluster.pin("/wing:a", "n0")
+            time.sleep(3)
+            cluster.kill()
+            shutil.copytree(data / "n1", cluster.folder / "snapshot")
+            cluster.start()
+            time.sleep(3)
+            cluster.pin("/wing:a", "n1")
+            cluster.call("/wing:a", "visit", shelf="shelf", number=1)
+            time.sleep(3)
+            cluster.kill()
+            shutil.rmtree(data / "n1")
+            shutil.move(cluster.folder / "snapshot", data / "n1")
+            for node in "n0", "n1":
+                fork: Command = [TEST_APP, "fork", "--label=torn", f"--data={data / node}"]
+                subprocess.run(fork, env=cluster.variables, check=True)
+            cluster.start(newcomers=1)
+            time.sleep(10)
+            assert cluster.ask("/v1/status")["torn_shards"], "the fork is whole"
+        finally:
+            cluster.kill()
+        cluster.pack("torn-fork")
+
+
 MAKERS = {
     "archive": make_archive,
     "attic": make_attic,
@@ -364,6 +397,7 @@ MAKERS = {
     "harbor": make_harbor,
     "tavern": make_tavern,
     "treasury": make_treasury,
+    "torn-fork": make_torn_fork,
 }
 with ThreadPoolExecutor() as pool:
     list(pool.map(lambda application: MAKERS[application](), sys.argv[4:]))

@@ -279,7 +279,11 @@ impl Pending {
         let (at, rest) = take_or_default(rest)?;
         let ((caller, chase, restored), rest) = take_or_default(rest)?;
         let ties = if rest.is_empty() { Ties::of_earlier_release(Some(0)) } else { Ties::decode(rest)? };
-        Ok(Self { follow_up, has_handler, redirect, at, caller, chase, restored, ties })
+        let mut pending = Self { follow_up, has_handler, redirect, at, caller, chase, restored, ties };
+        if pending.restored.as_ref().is_some_and(|restored| restored.id != 0) {
+            pending.ties.addressee = pending.ties.addressee.out_of_a_backup();
+        }
+        Ok(pending)
     }
 
     pub fn encode(&self) -> Vec<u8> {

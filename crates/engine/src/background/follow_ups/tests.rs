@@ -1,12 +1,14 @@
 //! Follow-ups that an earlier release stored, whose contexts change owner after the upgrade.
 
 use loom_pages::{Cells, Write};
+use loom_protocol::backup::Restore;
 use loom_protocol::{Encoding, Path, Payload};
 
 use super::forwarding::succession::Succession;
 use super::forwarding::{Forwarding, Receiver, earlier_key};
 use super::pending::{FollowUp, Pending, Ties};
 use crate::addressee::{Addressee, Journey, Place, Postmark};
+use crate::replay::Replay;
 use crate::state::layout::{END, EXISTS, FORWARDING, INCARNATIONS, encode};
 
 fn stored_without_ties(to: &Path) -> Pending {
@@ -91,6 +93,22 @@ fn old_work_is_not_for_a_context_that_has_come_to_an_address_which_may_have_forg
     let (counts, arrival) = ([1_u64, 1, 0], [700_000_u64, 600_000]);
     let cells = inhabited(&[(INCARNATIONS, &encode(&(counts, arrival)))]);
     assert!(matches!(Receiver::of(&cells, &path, &stored_without_ties(&path).addressee(), 800_000), Receiver::Unknown));
+}
+
+#[test]
+fn a_follow_up_whose_restore_has_no_date_is_for_no_context_at_its_address() {
+    let path: Path = "/room:x".parse().unwrap();
+    let sent = Box::new(Postmark { event: 1, shard: 1, clock: 10, unix_ms: 900, ..Postmark::default() });
+    let reaches = |change: &dyn Fn(Pending) -> Pending| {
+        let ties = Ties { addressee: Addressee::AsOf(sent.clone()), ..Ties::default() };
+        let stored = Pending::decode(&change(stored_without_ties(&path).tied(ties)).encode()).unwrap();
+        // Its receiver was deleted before the backup, so the address shows no trace of that.
+        matches!(Receiver::of(&inhabited(&[]), &path, &stored.addressee(), 2000), Receiver::Here)
+    };
+    let restore = Restore { id: 5, ..Restore::default() };
+    assert!(!reaches(&|pending| pending.restored_by(&restore)), "it has reached a namesake");
+    assert!(reaches(&|pending| pending.restored_by(&restore).loaded_at(1000)));
+    assert!(reaches(&|pending| pending.sent_again(&Replay::new(&path, 0, 1000).unwrap())));
 }
 
 #[test]

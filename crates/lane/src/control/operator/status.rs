@@ -272,7 +272,8 @@ fn advice(
             "The world is not whole: some shards have lost commits on which others rely, as when disks are copied at different \
              moments. Contexts may be missing or doubled, and events half done. Make a fork anew from disks of one moment, or \
              restore a backup into a new cluster. To mend the tree and keep the rest, see: loom rescue --help. A fork \
-             that is not whole serves only operators, unless it was made with --even-if-torn"
+             that is not whole serves only operators, unless it was made with --even-if-torn. So does a cluster that was not \
+             whole at its upgrade. To let players in all the same, restart one node with --even-if-torn and the cluster's id"
                 .into(),
         );
     }

@@ -87,7 +87,9 @@ fn explain(why: Unfitness) -> (&'static str, &'static str, &'static str) {
             ("lacks_id", "they lack the cluster's id", "Give them --cluster, or cluster.id among their keys.")
         }
         Unfitness::ClosedFork => {
-            ("closed_fork", "this fork has not been found whole", "That takes a leader of every shard.")
+            let remedy =
+                "That takes a leader of every shard, or one node's restart with --even-if-torn and the cluster's id.";
+            ("closed_fork", "this fork has not been found whole", remedy)
         }
         Unfitness::DiskFull => ("disk_full", "their disks are full", "Give them more room."),
     }
