@@ -7,12 +7,18 @@
 //! Where no majority settles the matter, the truth may lie with either side. The [`Uncertainty`] says how far those
 //! are apart: what can't be taken back waits for the earlier, and a timer is set so that it is early by neither.
 //!
-//! A peer's reading is late by the time that its packet took, and never early.
+//! A peer's reading is late by the time that its packet took, and never early. What other shards compare with their own dates
+//! must not be late with it, so that goes by this node's clock as far as [`RoundTrips`] allow.
+
+mod round_trips;
 
 use std::time::Duration;
 
 use loom_engine::Uncertainty;
+use loom_gateway::network::packet::ClockQuestion;
 use loom_units::{HashMap, Moment, NodeId, Now};
+
+use self::round_trips::RoundTrips;
 
 const REVISE_EVERY: Duration = Duration::from_millis(100);
 const READINGS_LAST: Duration = Duration::from_secs(10);
@@ -55,6 +61,11 @@ pub(crate) struct Clocks {
     /// The true time lies between these, unless most of the clocks that are heard are wrong.
     earliest: Offset,
     latest: Offset,
+    /// This node's clock, if most others are not known to differ from it, or else the nearest time that they allow.
+    likeliest: Offset,
+    round_trips: RoundTrips,
+    /// This node's clock, as it stood when a peer was last heard.
+    heard_at_ms: u64,
     /// The latest time that most clocks allow.
     ceiling: Offset,
     /// Since when most clocks have been behind `agreed`, and the highest ceiling since.
@@ -86,6 +97,9 @@ impl Clocks {
             testimony: None,
             earliest: own,
             latest: own,
+            likeliest: own,
+            round_trips: RoundTrips::new(now),
+            heard_at_ms: now.unix_ms,
             ceiling: own,
             outvoted: None,
             stepped_at: None,
@@ -102,6 +116,7 @@ impl Clocks {
 
     /// `now` must have been read after the packet came.
     pub(crate) fn hear(&mut self, now: Now, node: NodeId, unix_ms: u64) {
+        self.heard_at_ms = now.unix_ms;
         // A node that has just started, or just won an election, must not act on a wrong clock until the next revision.
         if self.readings.insert(node, (offset(unix_ms, now.moment), now.moment)).is_none() {
             self.revise_at = now.moment;
@@ -136,12 +151,32 @@ impl Clocks {
         self.testimony = Some((offset(unix_ms, now), now));
     }
 
+    /// A question for some peers, if most of them seem to be behind this node's clock and it is time to ask again.
+    pub(crate) fn question(&mut self, now: Now) -> Option<(ClockQuestion, Vec<NodeId>)> {
+        if offset(now.unix_ms, now.moment) - self.earliest <= JITTER {
+            return None;
+        }
+        self.round_trips.ask(now.moment, self.readings.iter().map(|(&node, &(_, heard))| (heard, node)))
+    }
+
+    /// The answer to a question in the packet that was heard last.
+    pub(crate) fn answer(&self) -> u64 {
+        self.heard_at_ms
+    }
+
+    pub(crate) fn hear_answer(&mut self, now: Moment, node: NodeId, question: ClockQuestion, unix_ms: u64) {
+        self.round_trips.hear_answer(now, node, question, unix_ms);
+        self.revise_at = self.revise_at.min(now);
+    }
+
     pub(crate) fn handle_sleep_count(&mut self, count: Duration) {
         let earlier = self.sleep_count.unwrap_or(count);
         self.sleep_count = Some(earlier.max(count));
         // Less may come from reading two clocks one after the other.
         if count > earlier + REVISE_EVERY {
-            self.slept += (count - earlier).as_micros() as Offset;
+            let slept = (count - earlier).as_micros() as Offset;
+            self.slept += slept;
+            self.round_trips.handle_sleep(slept);
             self.stale_until = self.revise_at + 2 * READINGS_LAST;
         }
     }
@@ -166,6 +201,7 @@ impl Clocks {
         self.readings.retain(|_, &mut (_, heard)| now.moment - heard < READINGS_LAST);
         self.testimony.take_if(|&mut (_, heard)| now.moment - heard >= READINGS_LAST);
         let own = offset(now.unix_ms, now.moment);
+        self.round_trips.revise(now.moment, own, |node| self.readings.get(&node).map(|&(offset, _)| offset));
         if self.readings.is_empty() {
             self.revise_alone(now.moment, own);
         } else {
@@ -193,6 +229,7 @@ impl Clocks {
             self.stepped_at = None;
         }
         self.earliest = self.agreed.min(own);
+        self.likeliest = self.earliest;
         self.latest = self.agreed.max(own);
         self.ceiling = own;
     }
@@ -229,7 +266,10 @@ impl Clocks {
             }
         }
         self.earliest = low;
-        self.latest = self.agreed.max(own_or(high, READINGS_LAST.as_micros() as Offset));
+        let longest_transit = (now - self.started + MAX_TRANSIT).as_micros() as Offset;
+        let plausible = |own: Offset| if own - low > longest_transit { low } else { own };
+        self.likeliest = low.max(self.round_trips.limit(own, self.readings.len(), plausible));
+        self.latest = self.agreed.max(self.likeliest).max(own_or(high, READINGS_LAST.as_micros() as Offset));
     }
 
     /// By how much most clocks may seem to be behind the time only because their packets are late.
@@ -286,6 +326,7 @@ impl Clocks {
         Uncertainty {
             earlier_ms: whole_ms(self.agreed - self.earliest),
             later_ms: whole_ms(self.latest - self.agreed),
+            likeliest_ms: (self.likeliest - self.agreed) / 1000,
             is_guess: !self.is_confirmed,
         }
     }
@@ -322,6 +363,95 @@ mod tests {
             outcome = pass(&mut clocks, &mut ms, *seconds, errors);
         }
         outcome
+    }
+
+    /// A node whose clock has `own_error`, and whose peers' clocks have theirs. Packets take so long each way.
+    #[derive(Clone, Copy, Debug)]
+    struct Spell {
+        ms: i64,
+        own_error: i64,
+        errors: [i64; 2],
+        inward_ms: i64,
+        outward_ms: i64,
+    }
+
+    const CALM: Spell = Spell { ms: 3000, own_error: 0, errors: [0; 2], inward_ms: 0, outward_ms: 0 };
+
+    /// The errors of the likeliest and the latest time at each revision of the last spell.
+    fn dates_through(spells: &[Spell]) -> Vec<(i64, i64)> {
+        let at = |ms: i64, error: i64| Now {
+            moment: Moment(ms as u64 * 1_000_000),
+            unix_ms: (START_MS + ms + error) as u64,
+        };
+        let mut clocks = Clocks::new(at(0, spells[0].own_error));
+        let (mut ms, mut dates) = (0, Vec::new());
+        let mut answers: Vec<(i64, NodeId, ClockQuestion, u64)> = Vec::new();
+        for spell in spells {
+            dates.clear();
+            for _ in 0..spell.ms / 10 {
+                ms += 10;
+                let now = at(ms, spell.own_error);
+                for (node, error) in (1..).zip(spell.errors) {
+                    clocks.hear(now, NodeId(node), at(ms, error - spell.inward_ms).unix_ms);
+                }
+                for (_, node, question, unix_ms) in answers.extract_if(.., |&mut (due, ..)| due <= ms) {
+                    clocks.hear_answer(now.moment, node, question, unix_ms);
+                }
+                if !clocks.revise(now) {
+                    continue;
+                }
+                let (error, doubt) = (clocks.agreed(now).unix_ms as i64 - START_MS - ms, clocks.uncertainty());
+                dates.push((error + doubt.likeliest_ms, error + doubt.later_ms as i64));
+                let Some((question, peers)) = clocks.question(now) else { continue };
+                answers.extend(peers.into_iter().map(|node| {
+                    let given = at(ms + spell.outward_ms, spell.errors[node.0 as usize - 1]);
+                    (ms + spell.outward_ms + spell.inward_ms, node, question, given.unix_ms)
+                }));
+            }
+        }
+        dates
+    }
+
+    #[test]
+    fn a_right_clock_gives_true_dates_however_late_packets_are() {
+        let never = 1_000_000;
+        for inward_ms in [5, 250, 3000, 30_000] {
+            for outward_ms in [0, inward_ms, never] {
+                for errors in [[0, 0], [0, -DAY], [0, 300], [-300, 0]] {
+                    let late = Spell { ms: 70_000, errors, inward_ms, outward_ms, ..CALM };
+                    for spells in [&[late][..], &[CALM, late]] {
+                        let dates = dates_through(spells);
+                        assert!(dates.iter().all(|&dates| dates == (0, 0)), "{spells:?}: {dates:?}");
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_clock_that_jumps_ahead_dates_nothing_later_than_a_question_travels() {
+        for own_error in [5, 300, 5000, DAY] {
+            for (inward_ms, outward_ms) in [(0, 0), (250, 0), (250, 2)] {
+                let dates = dates_through(&[CALM, Spell { ms: 30_000, own_error, inward_ms, outward_ms, ..CALM }]);
+                assert!(dates.iter().all(|(date, _)| (0..=outward_ms).contains(date)), "{own_error}: {dates:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_ahead_from_the_start_is_overruled_by_the_first_answers() {
+        for own_error in [300, 5000, DAY] {
+            let spell = Spell { own_error, ..CALM };
+            let dates = dates_through(&[Spell { ms: 10, ..spell }, spell]);
+            assert!(dates.iter().all(|&(date, _)| date == 0), "{own_error}: {dates:?}");
+        }
+    }
+
+    #[test]
+    fn bounds_end_when_the_peers_clocks_are_set_right() {
+        let behind = Spell { errors: [-5000; 2], inward_ms: 250, ..CALM };
+        let dates = dates_through(&[behind, Spell { inward_ms: 250, ..CALM }]);
+        assert!(dates.iter().all(|&(date, _)| date == 0), "{dates:?}");
     }
 
     #[test]

@@ -156,7 +156,7 @@ pub struct Postmark {
     #[serde(with = "postcard::fixint::le")]
     pub shard: u32,
     pub clock: u64,
-    /// For a sending, the latest that the time may have been. Otherwise the earliest.
+    /// For a sending, the latest that the time may have been. Otherwise the likeliest.
     pub unix_ms: u64,
     /// Only if the event spanned shards, and so may have been decided long after this step.
     pub commit: Option<Commit>,

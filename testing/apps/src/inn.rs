@@ -147,8 +147,9 @@ impl Chamber {
         self.lodger().serial()
     }
 
-    #[internal]
-    fn post(&self, id: u64, to: u64, meant_for: u64) {
+    /// Has its lodger write to the one in another chamber.
+    #[event]
+    pub fn post(&self, id: u64, to: u64, meant_for: u64) {
         self.lodger().write(id, to, meant_for);
     }
 

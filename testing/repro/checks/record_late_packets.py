@@ -14,7 +14,7 @@ DELAY_MS = 250
 
 @check
 def record_late_packets_pay_a_namesake(control):
-    """P91, record-16. All clocks are the same, and the packets to the node of `x` take 250 ms. A follow-up is sent to
+    """P91. All clocks are the same, and the packets to the node of `x` take 250 ms. A follow-up is sent to
     `x`, and 50 ms after that reply `x` changes owner and gets a namesake. The follow-up must not reach that one. In the
     control the packets are late only from the sender's node, so that most clocks are heard in time."""
     with CuttableCluster("record_world", 3, 0, FLAGS) as cluster:
@@ -79,7 +79,7 @@ def record_judge_keeps_the_limit_of_namesakes(_):
         "beyond the rounding": (verdicts(0.01), ["P91"]),
         "within a clock's error": (verdicts(2, step_s=-3), []),
         "beyond a clock's error": (verdicts(4, step_s=-3), ["P91"]),
-        "as late as packets were": (verdicts(0.1, wait_s=0.25), ["P91 record-16"]),
+        "as late as packets were": (verdicts(0.1, wait_s=0.25), ["P91"]),
         "later than packets were": (verdicts(0.3, wait_s=0.25), ["P91"]),
         "in one event": (verdicts(0, is_one_event=True), ["P91"]),
     }

@@ -64,6 +64,18 @@ pub enum Envelope {
     Census(Box<(loom_protocol::Path, crate::network::census::Census)>),
     /// The cluster's time in Unix ms, which most clocks have confirmed, for the first lane of a node whose clock is ahead.
     Testimony(u64),
+    /// Asks for the receiver's wall clock.
+    AskClock(ClockQuestion),
+    /// The sender's wall clock in Unix ms, as it stood after the question had come.
+    TellClock(ClockQuestion, u64),
+}
+
+/// When a lane asked for a peer's clock. It means nothing to the peer.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ClockQuestion {
+    /// Stands for the monotonic clock that gave `asked_ns`.
+    pub epoch: u64,
+    pub asked_ns: u64,
 }
 
 /// What a message between nodes is for, as the metrics count it.
@@ -156,6 +168,7 @@ impl Envelope {
             Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Multicast { .. } | Self::Census(_) => true,
             Self::Raft(..) | Self::Flushed { .. } | Self::Control(_) | Self::Clocks(_) => false,
             Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) | Self::Testimony(_) => false,
+            Self::AskClock(_) | Self::TellClock(..) => false,
         }
     }
 
@@ -170,6 +183,7 @@ impl Envelope {
             Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => MessageKind::Detour,
             Self::Control(message) if matches!(**message, Message::Membership(_)) => MessageKind::Gossip,
             Self::Control(_) | Self::Clocks(_) | Self::Testimony(_) => MessageKind::Control,
+            Self::AskClock(_) | Self::TellClock(..) => MessageKind::Control,
         }
     }
 
@@ -183,7 +197,7 @@ impl Envelope {
             Self::Relay(_) | Self::Relayed(_) | Self::Detour(_) => Activity::Peers,
             Self::Raft(..) | Self::Flushed { .. } => Activity::Replication,
             Self::Lookup { .. } | Self::LeaderInfo(_) | Self::Control(_) | Self::Clocks(_) => Activity::Control,
-            Self::Testimony(_) => Activity::Control,
+            Self::Testimony(_) | Self::AskClock(_) | Self::TellClock(..) => Activity::Control,
         }
     }
 }

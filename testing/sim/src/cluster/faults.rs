@@ -170,6 +170,11 @@ impl Cluster {
         self.network.routes[from][to].is_cut = is_cut && from != to;
     }
 
+    /// Has all that `from` sends to `to` take so much longer.
+    pub fn set_lag(&mut self, from: usize, to: usize, lag: Duration) {
+        self.network.routes[from][to].lag = lag;
+    }
+
     /// Has a firewall drop the new connections from `from` to `to`, or stops that.
     pub fn set_wall(&mut self, from: usize, to: usize, is_walled: bool) {
         self.network.routes[from][to].is_walled = is_walled && from != to;

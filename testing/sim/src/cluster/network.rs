@@ -90,6 +90,8 @@ pub(crate) struct Route {
     pub(crate) is_cut: bool,
     /// The sender can open no link, though it can use one that the other end has opened.
     pub(crate) is_walled: bool,
+    /// What each packet takes beyond the network's latency.
+    pub(crate) lag: Duration,
     is_linked: bool,
     /// Packets keep their order unless the weather says otherwise.
     last_arrival: Moment,
@@ -156,7 +158,7 @@ impl Cluster {
         }
         let Network { latency, weather, bottleneck, .. } = self.network;
         let route = &mut self.network.routes[from][to];
-        route.last_arrival = route.last_arrival.max(now + self.random.between(latency, latency * 2));
+        route.last_arrival = route.last_arrival.max(now + route.lag + self.random.between(latency, latency * 2));
         let mut arrival = route.last_arrival;
         if let Some((bytes_per_second, queue_bytes)) = bottleneck
             && packet.messages().any(|message| message.between_shards().is_some())

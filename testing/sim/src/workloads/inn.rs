@@ -42,6 +42,8 @@ pub enum InnEvent {
     },
     /// Sends a letter with this id from one chamber to another, whose lodger is to have that serial number. Then it reads the number.
     PostAndLook(u64, u64, u64),
+    /// The same at the sender's chamber alone, which is told the receiver's serial number last.
+    Post(u64, u64, u64, u64),
     /// Replaces a chamber's candle, which has just asked to be deleted.
     Relight(u64),
     /// Gives the player `p1` a seat at a chamber's lodger, or takes it away.
@@ -83,6 +85,9 @@ impl Workload for Inn {
             InnEvent::Act { id, post, turn } => (Path::root(), "act", json!({"id": id, "post": post, "turn": turn})),
             InnEvent::PostAndLook(id, from, to) => {
                 (Path::root(), "post_and_look", json!({"id": id, "from": from, "to": to}))
+            }
+            InnEvent::Post(id, from, to, serial) => {
+                (chamber(from), "post", json!({"id": id, "to": to, "meant_for": serial}))
             }
             InnEvent::Relight(at) => (chamber(at), "relight", json!({})),
             InnEvent::Befriend(at, is) => (Self::lodger(at), "befriend", json!({"player": "p1", "is_friend": is})),

@@ -128,6 +128,84 @@ fn only_within_the_difference_of_two_clocks_may_a_letter_reach_the_other_lodger(
     Ok(())
 }
 
+/// As [`reaches_its_lodger`], but all clocks are right. Packets to the node `late` take the first of the `lags_ms`, and those from it the
+/// second, from before that node starts or only later. Each shard has one replica, so that no commit waits for a packet.
+fn reaches_its_lodger_with_lag(
+    late: usize,
+    lags_ms: [u64; 2],
+    is_from_the_start: bool,
+    gap_ms: i64,
+) -> Result<bool, Violation> {
+    let mut inn = Stage::found(&Shape { tolerate: 0, ..Shape::of(7) }, 1)?;
+    inn.run_for(ms(1500))?;
+    for (context, node) in [("/", 1), ("/chamber:0", 0), ("/chamber:1", 1), ("/chamber:2", 1)] {
+        inn.place(&path(context), node)?;
+    }
+    let clients = [0, 1].map(|node| inn.add_client(Some(node)));
+    let act = |inn: &mut Stage, node: usize, event: InnEvent| {
+        let handle = inn.submit(clients[node], event);
+        inn.reply(handle).map(drop)
+    };
+    if is_from_the_start {
+        inn.cluster.kill(late);
+    }
+    for other in (0..7).filter(|&other| other != late) {
+        inn.cluster.set_lag(other, late, ms(lags_ms[0]));
+        inn.cluster.set_lag(late, other, ms(lags_ms[1]));
+    }
+    if is_from_the_start {
+        inn.cluster.start(late);
+    }
+    inn.run_for(ms(4000))?;
+    // Each node learns that it leads what its client calls.
+    act(&mut inn, 0, InnEvent::Post(8, 0, 0, 0))?;
+    act(&mut inn, 1, InnEvent::Act { id: 9, post: Some((2, 2)), turn: None })?;
+    inn.cluster.hold(|packet| is_follow_up(packet, 0, 1));
+    let steps = [
+        InnEvent::Post(10, 0, 1, if gap_ms < 0 { 20 } else { 1 }),
+        InnEvent::Act { id: 20, post: None, turn: Some((1, 2)) },
+    ];
+    let first = usize::from(gap_ms < 0);
+    act(&mut inn, first, steps[first])?;
+    inn.run_for(ms(gap_ms.unsigned_abs()))?;
+    let began = inn.cluster.time();
+    act(&mut inn, 1 - first, steps[1 - first])?;
+    assert!(inn.cluster.time() - began < ms(50), "the second step has waited for a late packet");
+    inn.release_all();
+    inn.run_for(ms(3000))?;
+    (0..7).for_each(|from| (0..7).for_each(|to| inn.cluster.set_lag(from, to, ms(0))));
+    let ([former, _], [newcomer, _]) = (letters_of(&mut inn, 1)?, letters_of(&mut inn, 20)?);
+    assert_eq!([former, newcomer.clone()].concat(), [10], "exactly one of the two gets it");
+    Ok(newcomer.is_empty() == (gap_ms > 0))
+}
+
+#[test]
+fn late_packets_lead_no_letter_to_the_other_lodger() -> Verdict {
+    for late in [1, 0] {
+        for lags_ms in [[250, 0], [0, 250], [250, 250]] {
+            for (is_from_the_start, gap_ms) in [(false, 3), (false, -3), (true, 3), (true, -3)] {
+                let case = format!("n{late}, {lags_ms:?}, from the start: {is_from_the_start}, a gap of {gap_ms} ms");
+                assert!(reaches_its_lodger_with_lag(late, lags_ms, is_from_the_start, gap_ms)?, "{case}");
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_letter_reaches_the_lodger_who_has_just_come_to_a_node_whose_clock_is_ahead() -> Verdict {
+    for skew_ms in [300, 86_400_000] {
+        let mut inn = stage_in(&Shape::of(7))?;
+        inn.cluster.skew_clock(1, skew_ms);
+        inn.run_for(ms(12_000))?;
+        turn(&mut inn, 20, 1, 2)?;
+        post(&mut inn, 10, 0, 1)?;
+        inn.run_for(ms(1000))?;
+        assert_eq!(letters_of(&mut inn, 20)?[0], [10]);
+    }
+    Ok(())
+}
+
 #[test]
 fn a_letter_is_for_the_newcomer_whom_its_event_goes_on_to_see() -> Verdict {
     let mut inn = stage_in(&Shape::of(7))?;

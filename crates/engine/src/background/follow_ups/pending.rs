@@ -196,7 +196,7 @@ impl Pending {
         self
     }
 
-    /// A restore is loading it, and the time is at least `unix_ms`.
+    /// A restore is loading it at `unix_ms`.
     pub(crate) fn loaded_at(mut self, unix_ms: u64) -> Self {
         self.ties.addressee = self.ties.addressee.restored_at(unix_ms);
         self

@@ -82,7 +82,7 @@ impl Incarnations {
 
     /// A context has come to the path. Returns whether that has set its count.
     pub(in crate::background) fn begin(core: &mut Core, slot: Slot, is_restored: bool) -> bool {
-        let arrival = Arrival { unix_ms: core.earliest_ms(), memory_ms: core.retry_window.as_millis() as u64 };
+        let arrival = Arrival { unix_ms: core.likeliest_ms(), memory_ms: core.retry_window.as_millis() as u64 };
         let state = &mut *core.state;
         let (mut all, cells) = (Self::load(state, slot), &state.pages[slot].cells);
         let needs_count = state.first_incarnation > 0 && cells.get(INCARNATIONS).is_none();

@@ -44,12 +44,13 @@ impl Tasks {
             }
             return;
         }
+        let latest_ms = core.latest_ms();
         let (state, context) = (&mut *core.state, &found.task.context);
         let is_moving = state.frozen_by(context.as_str()).is_some() || state.arriving_by(context).is_some();
         if !is_moving && !self.unexamined.contains(context) && !self.arriving.contains(context) {
             let Some(slot) = state.open(context) else { return pass_on(core, found) };
             let page = &state.pages[slot];
-            if let Receiver::Moved(redirect) = Receiver::of(&page.cells, context, &found.addressee, core.now.unix_ms) {
+            if let Receiver::Moved(redirect) = Receiver::of(&page.cells, context, &found.addressee, latest_ms) {
                 (found.task.context, found.addressee) = (redirect.to, redirect.journey.into());
                 found.redirects = 0;
                 return self.strays.push_back(ResultToForward { found, until });

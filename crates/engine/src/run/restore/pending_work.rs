@@ -164,7 +164,7 @@ impl Run {
             Ok(pending) if pending.is_relisting() && !restore.extent.is_whole() => return,
             Ok(pending) => {
                 let pending = if undone.has_arrivals { pending } else { pending.without_arrivals(backup_ms) };
-                pending.restored_by(restore).loaded_at(self.conditions.earliest_ms).encode()
+                pending.restored_by(restore).loaded_at(self.conditions.likeliest_ms).encode()
             }
             // It becomes a dead letter when it is to be sent.
             Err(_) => cell.to_vec(),
