@@ -187,6 +187,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Clients' addresses behind a proxy](decisions/clients-addresses-behind-a-proxy.md)
 - [Crates by who runs the code](decisions/crates-by-who-runs-the-code.md)
 - [Players go back when no node can serve them](decisions/players-go-back.md)
+- [A silent shard's calls are held, and a new link repeats few](decisions/holding-a-silent-shards-calls.md)
 - [What a lane sends unasked is rationed](decisions/rations-for-what-is-sent-unasked.md)
 
 ## Bugs

@@ -39,6 +39,7 @@ impl Timeouts {
             this.overdue(),
             this.forgotten(),
         ]);
+        assert_rising(&[this.longest_hold(), this.gateway_wait()]);
         assert_rising(&[silence, this.leader_silence(), this.client_patience(), this.gateway_wait()]);
         assert_rising(&[this.latest_sending().saturating_add(this.queue_limit()), this.gateway_wait()]);
         // A call that a gateway gave up on is declined at its second try, within the promised longest wait.
@@ -82,6 +83,11 @@ impl Timeouts {
         per_mille(self.answer, 550)
     }
 
+    /// A gateway holds a [long tried](Self::long_tried) call of a silent shard for at most this long, rather than refuse it again.
+    pub const fn longest_hold(self) -> Duration {
+        per_mille(self.answer, 600)
+    }
+
     /// A gateway answers with a retryable error after this long.
     pub const fn gateway_wait(self) -> Duration {
         per_mille(self.answer, 800)
@@ -110,6 +116,11 @@ impl Timeouts {
     /// The longest pause that comes with a declined call.
     pub const fn longest_pause(self) -> Duration {
         self.answer
+    }
+
+    /// A call that has been tried for this long has outlasted a usual failover, so its gateway slows its client down.
+    pub const fn long_tried(self) -> Duration {
+        self.silence
     }
 
     /// A gateway sends its clients elsewhere after this long without a sign of a shard's leader. An election takes less.

@@ -12,26 +12,30 @@
 //! A shard that denies an event may not have heard of the build that applied it elsewhere, so the root shard has the last word.
 //!
 //! Every call takes the same way, wherever its shard is led: through [`admission`] into the [`table`], and out by [`responses`].
+//! No turn goes through all open calls. They lie in rings, by age and by [`destinations`], where [`overdue`] and [`resending`] find theirs.
 //!
 //! Sending a call again is safe, since its retry record makes it idempotent. [`queries`] have none, and so have rules of their own. A call is *declined* (`"taken":false`)
 //! only if each of its sendings was numbered and has been turned away, which includes one that was never sent.
 
 mod admission;
+mod destinations;
 mod handover;
 mod open;
+mod overdue;
 mod pipeline;
 mod queries;
 mod request_id;
+mod resending;
 mod responses;
-mod scan;
+mod ring;
 mod table;
 
+use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::time::Duration;
 
 use compact_str::CompactString;
-use loom_engine::{Builds, Purpose, RequestId};
-use loom_protocol::timing::Cause;
+use loom_engine::{Builds, Purpose, Request, RequestId};
 use loom_protocol::{CallError, ErrorCode, Outcome, Overload, Reply, Timeouts};
 use loom_units::{Moment, ShardId};
 
@@ -40,14 +44,17 @@ pub(super) use self::handover::Released;
 use self::open::{OpenCall, OpenCalls};
 pub(super) use self::queries::Queries;
 use self::responses::Responses;
-use self::scan::Scan;
 use self::table::Table;
 use super::client_outbox::{ADMIN, ClientOutbox};
 use super::uplink::Uplink;
 use super::windows::Windows;
-use crate::network::router::Change;
 use crate::timing::CallTimes;
 use crate::{Answered, ConnectionId, Transport};
+
+/// How often shards' silences and calls' timeouts are looked at, while any call is open.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// Between two polls, no more calls than this are dealt with for which no input has come.
+const CALLS_PER_TURN: usize = 4096;
 
 /// Each open call is in the pipeline of its client.
 pub(super) struct Calls {
@@ -65,7 +72,11 @@ pub(super) struct Calls {
     direct: u64,
     turned_away: u64,
     timeouts: Timeouts,
-    scan: Scan,
+    next_look: Moment,
+    /// What is left of [`CALLS_PER_TURN`].
+    calls_left: usize,
+    /// The longest that a shard has lately taken to answer.
+    slowest_answer: Duration,
     times: CallTimes,
     pub(super) builds: Rc<Builds>,
     pub(super) queries: Queries,
@@ -99,7 +110,9 @@ impl Calls {
             direct: 0,
             turned_away: 0,
             timeouts,
-            scan: Scan::new(timeouts),
+            next_look: Moment::NEVER,
+            calls_left: CALLS_PER_TURN,
+            slowest_answer: Duration::ZERO,
             times: CallTimes::new(slow_call),
             builds: Rc::default(),
             queries: Queries::default(),
@@ -138,18 +151,22 @@ impl Calls {
     }
 
     /// Answers a call that was never opened.
-    fn refuse(&mut self, uplink: &Uplink<'_>, clients: &mut ClientOutbox, client: usize, seq: u64, error: CallError) {
+    fn refuse(
+        &mut self,
+        uplink: &Uplink<'_>,
+        clients: &mut ClientOutbox,
+        client: usize,
+        request: &Request,
+        error: CallError,
+    ) {
+        let (seq, window) = (request.call.seq, self.window_with_error(error.code, age_on_arrival(request)));
         let (code, pause, connection) = (error.code, pause_of(&error), self.table.connection_of(client).id);
         if error.is_declined {
             self.turned_away += 1;
             self.windows.note_refusal(uplink.now(), connection);
         }
         let (name, outcome) = (self.table[client].name.clone(), error.into());
-        clients.reply(
-            connection,
-            Reply { client: name, seq, outcome, via: None, lane: None, stages: None, window: None },
-            0,
-        );
+        clients.reply(connection, Reply { client: name, seq, outcome, via: None, lane: None, stages: None, window }, 0);
         self.count_replies(connection, uplink.now(), 1);
         if code.is_retryable() {
             return self.open_gap(uplink, clients, client, seq, pause);
@@ -158,6 +175,11 @@ impl Calls {
         if code == ErrorCode::Forbidden {
             self.note_refusal(clients, client, seq);
         }
+    }
+
+    /// A client whose call has long been tried in vain need not send its others again. Its next outcome widens the window.
+    fn window_with_error(&self, code: ErrorCode, tried_for: Duration) -> Option<NonZeroU32> {
+        (code == ErrorCode::Unavailable && tried_for >= self.timeouts.long_tried()).then_some(NonZeroU32::MIN)
     }
 
     /// The call `seq` has had a retryable error, so the client's later ones get one too, unless it has also had its outcome.
@@ -270,6 +292,8 @@ impl Calls {
         }
         let from = source.shard.map(|shard| (shard, call.request().home().as_str()));
         let window = self.windows.note_reply(uplink.now(), clients, call.connection(), from);
+        let tried_for = || call.age_on_arrival() + (uplink.now() - arrived);
+        let window = code.and_then(|code| self.window_with_error(code, tried_for())).or(window);
         // No access rule has let this caller in, so he is not told where the target is.
         let is_stranger = match (&outcome, &call.request().purpose) {
             (Outcome::Error(_), Purpose::Unadmitted | Purpose::Denied(_) | Purpose::Recall) => true,
@@ -336,25 +360,6 @@ impl Calls {
         }
     }
 
-    /// Sends again the calls that went to a shard which has a new leader, or is now known not to own their homes.
-    pub(super) fn handle_change(
-        &mut self,
-        uplink: &mut Uplink<'_>,
-        clients: &mut ClientOutbox,
-        shard: ShardId,
-        change: Change,
-    ) {
-        if change == Change::Leader {
-            self.windows.forget_shard(shard);
-        }
-        let misdirected = self
-            .open
-            .sent_to(shard)
-            .filter(|(_, call)| change == Change::Leader || uplink.shard_for(call.request()) != Some(shard));
-        let slots = misdirected.map(|(slot, _)| slot).collect();
-        self.send_all_again(uplink, clients, slots);
-    }
-
     /// Sends an unsent call and those behind it, as far as their pipeline allows.
     fn send(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, slot: usize) {
         let (client, seq) = (self.open[slot].client(), self.open[slot].seq());
@@ -362,53 +367,40 @@ impl Calls {
         self.answer_stopped(uplink, clients, client);
     }
 
-    /// Sends the calls in these slots again, each pipeline's in order.
-    fn send_all_again(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, mut slots: Vec<usize>) {
-        slots.sort_by_cached_key(|&slot| (self.open[slot].arrived(), self.open[slot].seq(), slot));
-        for &slot in &slots {
-            self.open[slot].give_up_sending(uplink, Cause::Election);
-        }
-        for slot in slots {
-            // It may just have left behind its predecessor, or have been refused with that.
-            if let Some(client) = self.open.get(slot).filter(|call| call.sent_to().is_none()).map(OpenCall::client) {
-                self.send(uplink, clients, slot);
-                self.table.settle(client);
-            }
-        }
-    }
-
-    /// Reviews windows and times calls out. Returns when to call again.
+    /// Does what is due, and returns when to call again.
     pub(super) fn poll(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) -> Moment {
-        if uplink.now() >= self.scan.due() {
-            self.scan_part(uplink, clients);
+        if uplink.now() >= self.next_look {
+            self.look(uplink, clients);
         }
-        self.windows.poll(uplink.now(), clients).min(self.scan.due())
+        self.calls_left = CALLS_PER_TURN;
+        self.windows.poll(uplink.now(), clients).min(self.next_look)
     }
 
-    fn scan_part(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) {
-        let out_of_reach = uplink.out_of_reach();
-        let part = self.scan.next_part(uplink, &self.open, &out_of_reach);
-        for slot in part.clone() {
-            let Some(call) = self.open.get(slot) else { continue };
-            let Some((error, via)) = self.scan.reason_to_give_up(call, uplink, &self.windows, &out_of_reach) else {
-                self.scan.watch(uplink.now(), call);
-                continue;
-            };
-            let cause = if error.code == ErrorCode::Overloaded { Cause::Overloaded } else { Cause::Unknown };
-            let client = call.client();
-            self.open[slot].give_up_sending(uplink, cause);
-            self.finish(uplink, clients, slot, error.into(), &Source { via, ..Source::default() });
-            self.table.settle(client);
+    /// If the turn has no room for all that is due, the next one looks again.
+    fn look(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox) {
+        for number in self.open.destinations.numbers() {
+            self.review_silence(uplink, clients, number);
+            self.review_suspicion(uplink, number);
+            self.pay_arrears(uplink, clients, number);
         }
-        let redirected = self.redirected.drain(..).filter_map(|id| self.open.slot_of(id));
-        let unsent = redirected.filter(|&slot| self.open[slot].sent_to().is_none()).collect();
-        self.send_all_again(uplink, clients, unsent);
-        let capacity = self.open.capacity();
-        self.scan.end_part(uplink.now(), part, &mut self.open);
-        if self.open.capacity() < capacity {
+        self.time_out(uplink, clients);
+        if self.calls_left == 0 {
+            return;
+        }
+        self.follow_redirects(uplink, clients);
+        if self.open.sweep(uplink.now()) {
             self.table.shrink();
         }
+        (self.next_look, self.slowest_answer) = match self.open.len() {
+            0 => (Moment::NEVER, Duration::ZERO),
+            _ => (uplink.now() + LOOK_EVERY, self.slowest_answer * 3 / 4),
+        };
     }
+}
+
+/// For how long a call had been tried when it came. That is only its client's word, and a wrong one costs only that client time.
+fn age_on_arrival(request: &Request) -> Duration {
+    Duration::from_millis(request.arrived_ms.saturating_sub(request.call.at))
 }
 
 /// Whether a node of another build might apply a call that has had this final error.

@@ -1,13 +1,18 @@
 //! What the tests of the gateway's halves put in the place of a lane.
 
+use std::rc::Rc;
+
 use loom_cluster::{ClusterConfig, ClusterId, Directory, Record};
-use loom_units::{Moment, NodeId, ShardId, Term};
+use loom_engine::{FromGateway, Request};
+use loom_protocol::NodeMessage;
+use loom_units::{LaneKey, Moment, NodeId, ShardId, Term};
 
 use super::Uplink;
 use crate::network::outbox::Outbox;
-use crate::network::packet::LeaderInfo;
+use crate::network::packet::{LeaderInfo, read_packet};
 use crate::network::router::Router;
-use crate::timing::Timing;
+use crate::timing::{Timing, Usage};
+use crate::{ConnectionId, PacketClass, Transport};
 
 pub(super) const NODE: NodeId = NodeId(1);
 /// The root shard, which owns everything.
@@ -18,6 +23,22 @@ pub(super) struct FakeLane {
     pub(super) outbox: Outbox,
     directory: Directory,
     timing: Timing,
+}
+
+#[derive(Default)]
+struct Wire(Vec<Rc<Request>>);
+
+impl Transport for Wire {
+    fn send_packet(&mut self, _: NodeId, _: LaneKey, _: PacketClass, packet: Vec<u8>) {
+        for message in read_packet(&packet) {
+            if let Some(FromGateway::Request(request)) = message.sent_by_gateway() {
+                self.0.push(request.clone());
+            }
+        }
+    }
+
+    fn send_client(&mut self, _: ConnectionId, _: &NodeMessage) {}
+    fn close_client(&mut self, _: ConnectionId) {}
 }
 
 impl FakeLane {
@@ -38,6 +59,13 @@ impl FakeLane {
 
     pub(super) fn poll_router(&mut self, now: Moment) {
         self.router.poll(now, &self.directory, &mut self.outbox);
+    }
+
+    /// The requests that have been sent to other nodes since the last look.
+    pub(super) fn take_requests(&mut self) -> Vec<Rc<Request>> {
+        let mut wire = Wire::default();
+        self.outbox.flush(1, 0, Usage::default(), &mut wire);
+        wire.0
     }
 
     pub(super) fn uplink(&mut self, now: Moment) -> Uplink<'_> {

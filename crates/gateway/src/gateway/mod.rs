@@ -250,8 +250,8 @@ impl Gateway {
         error: CallError,
     ) {
         let mut request = self.spare_requests.take();
-        let refused = &mut Rc::make_mut(&mut request).call;
-        (refused.client, refused.seq) = (call.client.clone(), call.seq);
+        let Request { call: refused, arrived_ms, .. } = Rc::make_mut(&mut request);
+        (refused.client, refused.seq, refused.at, *arrived_ms) = (call.client.clone(), call.seq, call.at, call.at);
         self.calls.add_arrival(uplink, (connection, 0), request, Some(error.into()));
     }
 

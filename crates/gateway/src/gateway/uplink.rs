@@ -122,10 +122,15 @@ impl<'a> Uplink<'a> {
     /// of all that waits for it, and has a budget. That search is kept going.
     pub(super) fn repeat(&mut self, shard: ShardId, message: FromGateway) {
         if self.has_failed(shard) {
-            self.router.address(self.now, shard, true, self.directory);
+            self.keep_searching(shard);
         } else {
             self.send(shard, message);
         }
+    }
+
+    /// Something still waits for the silent shard, though nothing is sent to it.
+    pub(super) fn keep_searching(&mut self, shard: ShardId) {
+        self.router.address(self.now, shard, true, self.directory);
     }
 
     /// Whether the shard has been silent for longer than it takes to replace a leader.
@@ -154,22 +159,17 @@ impl<'a> Uplink<'a> {
         self.router.silent_for(self.now, shard)
     }
 
-    /// The longest of any shard.
-    pub(super) fn longest_silence(&self) -> Duration {
-        self.router.longest_silence(self.now)
-    }
-
     /// For how long the shard has owed an answer without a word from any leader.
     pub(super) fn leaderless_for(&self, shard: ShardId) -> Duration {
         self.router.leaderless_for(self.now, shard)
     }
 
-    /// The silent shards of which this node can reach too few replicas for there to be a leader among them.
-    pub(super) fn out_of_reach(&self) -> Vec<ShardId> {
-        self.router.out_of_reach()
+    /// Whether the shard is silent, and this node can reach too few of its replicas for there to be a leader among them.
+    pub(super) fn is_out_of_reach(&self, shard: ShardId) -> bool {
+        self.router.is_out_of_reach(shard)
     }
 
-    /// Whether the shard has been [out of reach](Self::out_of_reach) for longer than a failover takes.
+    /// Whether the shard has been [out of reach](Self::is_out_of_reach) for longer than a failover takes.
     pub(super) fn is_cut_off_from(&self, shard: ShardId) -> bool {
         self.silent_for(shard) >= Silence::Failed.after() && self.router.is_out_of_reach(shard)
     }
@@ -190,13 +190,21 @@ impl<'a> Uplink<'a> {
         if lanes > 1 { shard.lane().index(lanes).try_into().ok() } else { None }
     }
 
-    /// A node that is more likely than this one to reach the shard. The choice varies with time, in case it is wrong.
+    /// A node that is more likely than this one to reach the silent shard. The choice varies with time, in case it is wrong.
+    ///
+    /// If most replicas answer, it is one of those, and so is running. If not, those that answer are cut off with this node, and it is one
+    /// of the others. The root shard is asked for whatever has no route, so any node may be named in place of its few replicas.
     pub(super) fn via_another_replica(&self, shard: ShardId) -> Option<CompactString> {
-        let record = self.directory.shard(shard)?;
-        let me = self.outbox.me().0;
-        let others: Vec<_> = record.members.iter().filter(|&&node| node != me && node != record.leader).collect();
-        let quarter_seconds = (self.now.0 >> 28) as usize;
-        self.client_address(*others[quarter_seconds.checked_rem(others.len())?])
+        let (record, is_cut_off) = (self.directory.shard(shard)?, self.is_out_of_reach(shard));
+        let mut nodes = record.members.clone();
+        nodes.retain(|&node| self.router.has_answered(shard, node) != is_cut_off);
+        if self.is_root(shard) {
+            let others = self.directory.nodes().map(|(node, _)| node).filter(|node| !record.members.contains(node));
+            nodes.extend(others.filter(|&node| self.directory.is_up(node)));
+        }
+        nodes.retain(|node| ![self.node(), record.leader].contains(node));
+        let turn = (self.now.0 >> 28).wrapping_add(self.node().0) as usize;
+        self.client_address(nodes[turn.checked_rem(nodes.len())?])
     }
 
     pub(super) fn client_address(&self, node: NodeId) -> Option<CompactString> {

@@ -77,6 +77,8 @@ impl Looks {
 pub enum Change {
     Leader,
     Routes,
+    /// The way to its leader. What was lately sent there, or from there, may have been lost.
+    Link,
 }
 
 #[derive(Default)]
@@ -201,9 +203,9 @@ impl Router {
         self.silent_for(now, shard).min(starting_at.map_or(Duration::MAX, |at| now - at))
     }
 
-    pub(crate) fn longest_silence(&self, now: Moment) -> Duration {
-        let searches = self.shards.values().filter_map(|contact| contact.search.as_ref());
-        searches.map(|search| search.engine.silence(now)).max().unwrap_or_default()
+    /// Whether the node has answered the present search for the shard's leader.
+    pub(crate) fn has_answered(&self, shard: ShardId, node: NodeId) -> bool {
+        self.shards.get(&shard).and_then(|it| it.search.as_ref()).is_some_and(|it| it.answered.contains(&node))
     }
 
     /// The term in which the shard's leader is thought to lead.
@@ -212,13 +214,7 @@ impl Router {
         self.shards.get(&shard).map_or(Term::NONE, |contact| contact.term)
     }
 
-    /// The silent shards of which this node can reach too few replicas for there to be a leader among them.
-    pub(crate) fn out_of_reach(&self) -> Vec<ShardId> {
-        let out = self.shards.iter().filter(|(_, contact)| self.is_out(contact));
-        out.map(|(&shard, _)| shard).collect()
-    }
-
-    /// Whether the shard is one of [those](Self::out_of_reach).
+    /// Whether the shard is silent, and this node can reach too few of its replicas for there to be a leader among them.
     pub(crate) fn is_out_of_reach(&self, shard: ShardId) -> bool {
         self.shards.get(&shard).is_some_and(|contact| self.is_out(contact))
     }
@@ -321,7 +317,7 @@ impl Router {
     /// What was lately sent to the node, or by it, may have been lost.
     pub fn handle_new_link(&mut self, node: NodeId) {
         let led_there = self.shards.iter().filter(|(_, contact)| contact.leader == Some(node));
-        self.changed.extend(led_there.map(|(&shard, _)| (shard, Change::Leader)));
+        self.changed.extend(led_there.map(|(&shard, _)| (shard, Change::Link)));
     }
 
     /// Whether the echo of a probe from `node` is still awaited.

@@ -10,7 +10,7 @@ use loom_pages::KeyHash;
 use loom_protocol::{CallError, ErrorCode, Overload};
 use loom_units::{Random, table_hash};
 
-use super::{Calls, behind_gap};
+use super::{Calls, LOOK_EVERY, behind_gap};
 use crate::ConnectionId;
 use crate::gateway::client_outbox::ClientOutbox;
 use crate::gateway::uplink::Uplink;
@@ -103,7 +103,6 @@ impl Calls {
 
     #[inline]
     fn admit(&mut self, uplink: &mut Uplink<'_>, clients: &mut ClientOutbox, client: usize, mut arrival: Arrival) {
-        let seq = arrival.request.call.seq;
         match self.judge(uplink, clients, client, &mut arrival) {
             Ok(Verdict::Open(age)) => self.open_call(uplink, client, arrival, age),
             Ok(Verdict::Rival) => {
@@ -119,7 +118,7 @@ impl Calls {
                 self.table.connection_of(client).load.duplicates += 1;
                 self.open[slot].note_duplicate();
             }
-            Err(error) => self.refuse(uplink, clients, client, seq, *error),
+            Err(error) => self.refuse(uplink, clients, client, &arrival.request, *error),
         }
     }
 
@@ -138,7 +137,7 @@ impl Calls {
         clock.note_admitted(uplink.timing());
         let is_query = self.queries.contains(&request.call);
         let slot = self.open.insert(now, (connection, client), request, clock, is_query);
-        self.scan.watch(now, &self.open[slot]);
+        self.next_look = self.next_look.min(now + LOOK_EVERY);
         let pipeline = &mut self.table[client].pipeline;
         pipeline.insert(seq, slot);
         pipeline.send_from(seq, &mut self.open, &self.windows, uplink);

@@ -25,7 +25,7 @@ impl Calls {
         if !self.has_open_calls(connection) {
             return None;
         }
-        self.open.iter().filter(|(_, call)| call.connection() == connection).map(|(_, call)| call.arrived()).min()
+        self.table.calls_of(connection).map(|slot| self.open[slot].arrived()).min()
     }
 
     pub(in crate::gateway) fn release(&mut self, connection: ConnectionId) -> Option<Released> {

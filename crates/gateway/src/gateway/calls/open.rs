@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 use std::ops::{Index, IndexMut};
 use std::rc::Rc;
+use std::time::Duration;
 
 use compact_str::CompactString;
 use loom_engine::{Predecessor, Purpose, Request, RequestId};
@@ -11,7 +12,9 @@ use loom_protocol::timing::Cause;
 use loom_protocol::{CallError, Outcome, Reply};
 use loom_units::{Moment, ShardId};
 
-use super::request_id;
+use super::destinations::{Destinations, Listing, Sort};
+use super::ring::{Place, Ring};
+use super::{age_on_arrival, request_id};
 use crate::ConnectionId;
 use crate::gateway::client_outbox::ClientOutbox;
 use crate::gateway::uplink::Uplink;
@@ -20,11 +23,16 @@ use crate::timing::{CallClock, CallTimes, Timing};
 pub(super) const MAX_OPEN: usize = request_id::SLOTS;
 /// Redirects that are followed at once; later ones wait for the next look at the open calls.
 const MAX_HOPS: u8 = 12;
+/// So many vacant slots are always kept.
+const SPARE_SLOTS: usize = 8192;
+/// Shrinking goes through all slots, and gives back only those after the last in use.
+const SHRINK_EVERY: Duration = Duration::from_secs(4);
 
 pub(super) struct OpenCalls {
     slots: Slots<OpenCall>,
-    /// By slot, the shard of the last sending from there. It spares a search from fetching every call.
-    destinations: Vec<ShardId>,
+    /// For each [`Sort`].
+    by_age: [Ring; 2],
+    pub(super) destinations: Destinations,
     /// The size of their arguments.
     bytes: usize,
     max_bytes: usize,
@@ -32,6 +40,7 @@ pub(super) struct OpenCalls {
     serial: u64,
     /// That of the last numbered sending.
     last_sending: u64,
+    shrunk_at: Moment,
 }
 
 pub(super) struct OpenCall {
@@ -43,6 +52,10 @@ pub(super) struct OpenCall {
     first_id: RequestId,
     last_id: RequestId,
     arrived: Moment,
+    sort: Sort,
+    /// Where it is by its age, and by its last sending.
+    place: Place,
+    listing: Option<Listing>,
     /// Where and when it was last sent, unless that sending has come to nothing.
     sent: Option<(ShardId, Moment)>,
     /// Its shard did not have its predecessor, so it waits until it is the first of its pipeline.
@@ -61,16 +74,16 @@ pub(super) struct OpenCall {
 
 impl OpenCalls {
     pub(super) fn new(seed: u64, max_bytes: usize) -> Self {
-        Self { slots: Slots::default(), destinations: Vec::new(), bytes: 0, max_bytes, serial: seed, last_sending: 0 }
+        let (slots, by_age, destinations) = Default::default();
+        Self { slots, by_age, destinations, bytes: 0, max_bytes, serial: seed, last_sending: 0, shrunk_at: Moment(0) }
     }
 
     pub(super) fn len(&self) -> usize {
         self.slots.len()
     }
 
-    /// No slot from this one on is in use.
-    pub(super) fn capacity(&self) -> usize {
-        self.slots.capacity()
+    pub(super) fn oldest(&self, sort: Sort) -> Option<usize> {
+        self.by_age[sort as usize].oldest()
     }
 
     pub(super) fn is_full(&self) -> bool {
@@ -94,6 +107,8 @@ impl OpenCalls {
     ) -> usize {
         self.bytes += request.call.args.bytes.len();
         let id = self.next_id(self.slots.next_slot());
+        let sort = if request.purpose.is_event() { Sort::Event } else { Sort::Admin };
+        let place = self.by_age[sort as usize].push(self.slots.next_slot());
         self.slots.insert(OpenCall {
             connection,
             client: client as u32,
@@ -101,6 +116,9 @@ impl OpenCalls {
             first_id: id,
             last_id: id,
             arrived: now,
+            sort,
+            place,
+            listing: None,
             sent: None,
             was_out_of_order: false,
             is_in_doubt: false,
@@ -121,6 +139,10 @@ impl OpenCalls {
     #[inline]
     pub(super) fn remove(&mut self, slot: usize) -> OpenCall {
         let call = self.slots.remove(slot);
+        self.by_age[call.sort as usize].remove(call.place);
+        if let Some(listing) = call.listing {
+            self.destinations.remove(listing);
+        }
         self.bytes -= call.request().call.args.bytes.len();
         assert!(self.bytes == 0 || !self.slots.is_empty(), "{} bytes are counted for no call", self.bytes);
         call
@@ -144,16 +166,17 @@ impl OpenCalls {
         self.slots.prefetch(slot);
     }
 
+    #[cfg(test)]
     pub(super) fn iter(&self) -> impl Iterator<Item = (usize, &OpenCall)> {
         self.slots.iter()
     }
 
-    /// The calls that await a response from `shard`.
-    pub(super) fn sent_to(&self, shard: ShardId) -> impl Iterator<Item = (usize, &OpenCall)> {
-        let slots = self.destinations.iter().enumerate().filter(move |&(_, &to)| to == shard);
-        slots
-            .filter_map(|(slot, _)| Some((slot, self.get(slot)?)))
-            .filter(move |(_, call)| call.sent_to() == Some(shard))
+    /// The response to the call's sending `id` has come. Returns whether that shows other calls to have been lost.
+    #[inline]
+    pub(super) fn note_response(&mut self, now: Moment, slot: usize, id: RequestId) -> bool {
+        let call = &self.slots[slot];
+        let Some(Listing { destination, place }) = call.listing else { return false };
+        self.destinations[destination as usize].arrears.note_response(now, place, call.awaits(id))
     }
 
     /// Sends an unsent call.
@@ -161,11 +184,11 @@ impl OpenCalls {
     pub(super) fn send(&mut self, uplink: &mut Uplink<'_>, slot: usize, shard: ShardId, after: Option<Predecessor>) {
         self.last_sending = self.last_sending.saturating_add(1);
         let id = self.next_id(slot);
-        if self.destinations.len() <= slot {
-            self.destinations.resize(slot + 1, shard);
+        let call = &mut self.slots[slot];
+        if let Some(earlier) = call.listing.replace(self.destinations.add(shard, call.sort, slot)) {
+            self.destinations.remove(earlier);
         }
-        self.destinations[slot] = shard;
-        self.slots[slot].send(uplink, shard, after, id, self.last_sending);
+        call.send(uplink, shard, after, id, self.last_sending);
     }
 
     /// A shard has had this number from an earlier process of this node, or from this one.
@@ -173,10 +196,17 @@ impl OpenCalls {
         self.last_sending = self.last_sending.max(serial);
     }
 
-    pub(super) fn shrink(&mut self) {
-        self.slots.shrink_to_fit();
-        self.destinations.truncate(self.slots.capacity());
-        self.destinations.shrink_to_fit();
+    /// Gives back the memory that calls have left. Returns whether there were very many of them.
+    pub(super) fn sweep(&mut self, now: Moment) -> bool {
+        self.destinations.sweep();
+        self.by_age.iter_mut().for_each(Ring::shrink);
+        let is_sparse = self.slots.capacity() > SPARE_SLOTS + 8 * self.len()
+            && (self.slots.is_empty() || now - self.shrunk_at >= SHRINK_EVERY);
+        if is_sparse {
+            self.slots.shrink_to_fit();
+            self.shrunk_at = now;
+        }
+        is_sparse
     }
 }
 
@@ -232,6 +262,10 @@ impl OpenCall {
         self.arrived
     }
 
+    pub(super) fn age_on_arrival(&self) -> Duration {
+        age_on_arrival(&self.request)
+    }
+
     pub(super) fn clock(&mut self) -> &mut CallClock {
         &mut self.clock
     }
@@ -258,8 +292,8 @@ impl OpenCall {
         self.was_out_of_order
     }
 
-    /// Whether it has had so many redirects that only a scan follows the next.
-    pub(super) fn waits_for_scan(&self) -> bool {
+    /// Whether it has had so many redirects that the next is followed only at a look at the open calls.
+    pub(super) fn waits_for_look(&self) -> bool {
         self.hops > MAX_HOPS
     }
 

@@ -37,6 +37,7 @@ static NO_SETBACKS: Setbacks = Setbacks {
     paused_until: None,
     waiting: None,
     skipping_since: None,
+    unserved_since: None,
 };
 
 /// What a client's failed calls mean for its others.
@@ -57,6 +58,8 @@ struct Setbacks {
     waiting: Option<(u64, Moment)>,
     /// Since when the client has sent later calls again, but not that of the first gap.
     skipping_since: Option<Moment>,
+    /// When the first call came that has been given up for its shard's silence since the last outcome.
+    unserved_since: Option<Moment>,
 }
 
 impl ClientPipeline {
@@ -79,6 +82,10 @@ impl ClientPipeline {
     #[inline]
     pub(super) fn is_full(&self) -> bool {
         self.calls().len() >= MAX_CALLS
+    }
+
+    pub(super) fn slots(&self) -> impl Iterator<Item = usize> {
+        self.calls().iter().map(|&(_, slot)| slot)
     }
 
     #[inline]
@@ -232,7 +239,7 @@ impl ClientPipeline {
     fn turned_back_call(&self, open: &OpenCalls) -> Option<u64> {
         let &(seq, slot) = self.calls().first()?;
         let call = &open[slot];
-        (call.was_out_of_order() && call.sent_to().is_none() && !call.waits_for_scan()).then_some(seq)
+        (call.was_out_of_order() && call.sent_to().is_none() && !call.waits_for_look()).then_some(seq)
     }
 
     fn send_run(&mut self, from: u64, open: &mut OpenCalls, windows: &Windows, uplink: &mut Uplink<'_>) {
@@ -307,6 +314,18 @@ impl ClientPipeline {
     pub(super) fn note_outcome(&mut self, seq: u64) {
         self.latest_outcome = self.latest_outcome.max(seq);
         self.pass_refusals(seq);
+        if let Some(setbacks) = &mut self.setbacks {
+            setbacks.unserved_since = None;
+        }
+    }
+
+    /// A call that had `arrived` then is given up, since its shard is silent.
+    pub(super) fn note_unserved(&mut self, arrived: Moment) {
+        self.setbacks.get_or_insert_default().unserved_since.get_or_insert(arrived);
+    }
+
+    pub(super) fn unserved_since(&self) -> Option<Moment> {
+        self.setbacks().unserved_since
     }
 
     /// Replies come in any order, so the latest outcome may be ahead of a call that still awaits its own.

@@ -57,6 +57,9 @@ impl Calls {
             let is_outcome = matches!(response, Response::Done(Outcome::Ok(..) | Outcome::Rejected(..)));
             if (is_outcome && !call.is_query) || call.awaits(id) {
                 call.clock().note_response(explanation);
+                if self.open.note_response(uplink.now(), slot, id) {
+                    self.next_look = uplink.now();
+                }
                 self.handle_response(uplink, clients, (from, &source), slot, response);
                 self.table.settle(client);
             }
@@ -122,7 +125,7 @@ impl Calls {
                 if !matches!(outcome, Outcome::Error(_)) {
                     self.direct += u64::from(source.via.is_none() && source.lane.is_none());
                     if let Some(sent_at) = call.sent_at() {
-                        self.scan.note_answer(uplink.now() - sent_at);
+                        self.slowest_answer = self.slowest_answer.max(uplink.now() - sent_at);
                     }
                 }
                 return self.finish(uplink, clients, slot, outcome, source);
@@ -131,7 +134,7 @@ impl Calls {
                 uplink.correct_route(from, call.request().home(), hint.map(|hint| *hint));
                 uplink.fetch_map(from);
                 call.note_redirect(timing);
-                if call.waits_for_scan() {
+                if call.waits_for_look() {
                     return self.redirected.push(call.request().id);
                 }
             }

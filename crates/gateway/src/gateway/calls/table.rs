@@ -231,6 +231,12 @@ impl Table {
         }
     }
 
+    /// The slots of the connection's open calls.
+    pub(super) fn calls_of(&self, id: ConnectionId) -> impl Iterator<Item = usize> {
+        let clients = self.connection(id).into_iter().flat_map(|connection| connection.clients.all_places());
+        clients.flat_map(|client| self.clients[client].pipeline.slots())
+    }
+
     fn clients_of(&self, connection: usize) -> impl Iterator<Item = usize> + use<> {
         Vec::from_iter(self.connections[connection].clients.all_places()).into_iter()
     }

@@ -7,6 +7,9 @@ use loom_units::Random;
 use super::open::MAX_OPEN;
 use super::*;
 use crate::gateway::fixture::{FakeLane, SHARD};
+use crate::network::router::Change;
+
+mod outages;
 
 const CONNECTION: ConnectionId = ConnectionId(1);
 
@@ -615,7 +618,10 @@ fn no_disorder_breaks_an_invariant_and_every_call_gets_one_reply() {
                         };
                         calls.add_response(uplink, clients, SHARD, ids[below(ids.len() as u64) as usize], response);
                     }
-                    16 => calls.handle_change(uplink, clients, SHARD, Change::Leader),
+                    16 => {
+                        let change = [Change::Leader, Change::Link, Change::Routes][below(3) as usize];
+                        calls.handle_change(uplink, clients, SHARD, change);
+                    }
                     17 => {
                         let allowances =
                             Allowances { shard: Allowance(below(256) as i8), units: Vec::new(), is_guest: false };
