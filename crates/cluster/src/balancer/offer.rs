@@ -60,6 +60,8 @@ pub enum Condition {
         most: f32,
         /// The source.
         from: ShardId,
+        /// Whether the source can't wait for room that will last.
+        is_overloaded: bool,
     },
     /// That it has room, and fewer than so many contexts that are kept apart.
     FewerApartThan(u32),

@@ -10,6 +10,14 @@ pub(crate) struct Settings {
     pub(super) usable_idle: f32,
     /// A lane's capacity is the median of so many samples, which a checkpoint or a pause does not shift.
     pub(super) capacity_samples: usize,
+    /// A lane that keeps up is taken to have this share of its capacity at least, however long it waits for its core.
+    pub(super) least_granted: f32,
+    /// Time for which it is kept from running counts as lost once that has gone on for this long.
+    pub(super) loss_lasts_after: Duration,
+    /// For this long it expects such a loss to come again.
+    pub(super) loss_remembered_for: Duration,
+    /// The same for a loss that has overloaded it.
+    pub(super) shortage_remembered_for: Duration,
     /// A lane is *starved* while it is kept from running for this share of all time, by other threads or by its machine's host.
     pub(super) starved: f32,
     /// That must be so in most of so many samples. A single stall makes only one, however long it is.
@@ -96,6 +104,8 @@ pub(crate) struct Settings {
     /// That work moves on by itself, so for this long the shard sheds only if its lane is overloaded.
     pub(super) longest_fill: Duration,
 
+    /// Nothing is folded or spread while more than this share of the shards lack a leader.
+    pub(super) most_leaderless: f32,
     /// A new leader offers nothing back for this long. Its lane may have restarted, and not know yet where the owners are.
     pub(super) first_fold_after: Duration,
     /// An owner takes contexts back once they would have fitted for this long.
@@ -152,9 +162,13 @@ pub(super) struct Horizon {
 pub(crate) const SETTINGS: Settings = Settings {
     usable_idle: 0.8,
     capacity_samples: 25,
+    least_granted: 2.0 / 3.0,
+    loss_lasts_after: Duration::from_secs(30),
+    loss_remembered_for: Duration::from_secs(60),
+    shortage_remembered_for: Duration::from_secs(300),
     starved: 0.4,
     starvation_samples: 9,
-    better_host: 1.6,
+    better_host: 2.0,
     min_idle: 0.02,
     min_idle_if_narrowed: 0.08,
     hidden_demand: 1.25,
@@ -199,6 +213,7 @@ pub(crate) const SETTINGS: Settings = Settings {
     filling_share: 0.25,
     longest_fill: Duration::from_secs(60),
 
+    most_leaderless: 0.05,
     first_fold_after: Duration::from_secs(10),
     calm: Duration::from_secs(4),
     fallen_to: 0.6,

@@ -10,3 +10,4 @@ mod model;
 mod network;
 mod overload;
 mod placer;
+mod shared_machines;

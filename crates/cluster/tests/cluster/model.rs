@@ -33,6 +33,8 @@ pub(crate) struct World {
     pub(crate) saturated: Option<usize>,
     /// A lane that gets only a third of the time that it asks for.
     pub(crate) starved: Option<usize>,
+    /// The share of the time that they ask for which some other lanes get.
+    pub(crate) granted: BTreeMap<usize, f32>,
     /// A lane that does not run at all in one tick of every three.
     pub(crate) hiccuping: Option<usize>,
     /// Whether guests get a sixteenth of their lane's time, however busy its own shard is.
@@ -157,7 +159,7 @@ impl World {
         self.lead(lane, lane);
     }
 
-    fn set_health(&mut self, lane: usize, health: Health) {
+    pub(crate) fn set_health(&mut self, lane: usize, health: Health) {
         let node =
             NodeRecord { name: format!("n{lane}"), lanes: 1, version: self.now.0, health, ..NodeRecord::default() };
         self.directory.merge(self.now, Record::Node(node));
@@ -340,7 +342,7 @@ impl World {
             led.sort_by_key(|&shard| shard != lane);
             let is_stalled = self.has_checkpoints && (self.now.0 / 1_000_000_000 + 7 * lane as u64) % 19 < 2;
             let noise = 0.9 + 0.2 * uniform(&mut random);
-            let granted = if self.starved == Some(lane) { 1.0 / 3.0 } else { 1.0 };
+            let granted = if self.starved == Some(lane) { 1.0 / 3.0 } else { *self.granted.get(&lane).unwrap_or(&1.0) };
             let time = (granted - overhead * noise).min(if is_stalled { needs[lane] / 2.0 } else { 1.0 });
             let has_hiccup = self.hiccuping == Some(lane) && (self.now.0 / TICK.as_nanos() as u64).is_multiple_of(3);
             let time = if has_hiccup { 0.0 } else { time };
@@ -376,6 +378,7 @@ impl World {
                 calls: time - left,
                 idle,
                 withheld,
+                is_behind: led.iter().any(|&shard| self.shards[shard].backlog.min(backlogs[shard]) > 1e-4),
                 shards,
             };
             balancers[lane].observe(self.now, sample, &self.directory);
