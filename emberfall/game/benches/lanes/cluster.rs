@@ -151,6 +151,7 @@ impl Node {
             cluster: None,
             fork: None,
             is_unproven_fork: false,
+            even_if_torn: None,
             forced_schema: None,
             name,
         };
