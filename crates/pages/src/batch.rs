@@ -12,6 +12,9 @@
 //! and so a batch can be read only after all that came before it in its numbering. A page may be defined more than
 //! once. A restart is always the first item of its batch.
 
+mod shapes;
+
+pub use self::shapes::Shapes;
 use crate::write::{Malformed, Write, put_length, take_slice};
 use crate::{ShortKey, ShortValue, key};
 

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use loom_pages::{Cells, Malformed};
+use loom_pages::{Cells, Malformed, Shapes};
 use loom_units::{LogIndex, Moment};
 
 use super::segments::Segments;
@@ -21,6 +21,7 @@ const FEW_PAGES: usize = 32;
 #[derive(Default)]
 pub struct Standby {
     tail: Tail,
+    shapes: Shapes,
     /// The entry of each of the tail's batches.
     entries: VecDeque<LogIndex>,
     /// From the first step of warming up.
@@ -37,6 +38,11 @@ pub struct Limits {
 }
 
 impl Standby {
+    /// What unpacks the next entry's batch.
+    pub fn shapes(&mut self) -> &mut Shapes {
+        &mut self.shapes
+    }
+
     /// Takes the batch of the next entry that has one.
     pub fn add(&mut self, now: Moment, entry: LogIndex, batch: Vec<u8>) -> Result<(), Malformed> {
         if batch.is_empty() {

@@ -13,6 +13,7 @@ use crate::Target;
 
 pub(crate) const TARGETS: &[Target] = &[
     Target { name: "log_entry", run: log_entry, seeds: log_entry_seeds, test_cases: 5000 },
+    Target { name: "batches", run: batches, seeds: batches_seeds, test_cases: 2000 },
     Target { name: "page", run: page, seeds: || vec![run()], test_cases: 5000 },
     Target { name: "segment", run: loom_replica::fuzzing::segment, seeds: || vec![(0..24).collect()], test_cases: 500 },
     Target { name: "saved_state", run: saved_state, seeds: || vec![vec![1; 40]], test_cases: 5000 },
@@ -29,19 +30,55 @@ fn run() -> Vec<u8> {
     run
 }
 
-fn log_entry(data: &[u8]) {
-    let batch = loom_replica::fuzzing::entry(data).unwrap_or_default();
-    loom_pages::runs(&batch).flatten().for_each(|(_, run)| page(run));
+/// Entries one after another, each behind its length in two bytes.
+fn log_entry(mut data: &[u8]) {
+    let entries = std::iter::from_fn(|| {
+        let (length, rest) = data.split_first_chunk()?;
+        let entry;
+        (entry, data) = rest.split_at(usize::from(u16::from_le_bytes(*length)).min(rest.len()));
+        Some(entry)
+    });
+    for batch in loom_replica::fuzzing::entries(entries) {
+        loom_pages::runs(&batch).flatten().for_each(|(_, run)| page(run));
+    }
 }
 
 fn log_entry_seeds() -> Vec<Vec<u8>> {
-    let entry = |pages| {
+    let entries = |pages, run: &[u8]| {
         let mut batch = Batch::default();
-        (0..pages).for_each(|page| batch.extend(&[page], &run()));
-        loom_replica::fuzzing::entry_of(&batch.take())
+        let batches = [(); 3].map(|()| {
+            (0..pages).for_each(|page| batch.extend(&[page], run));
+            batch.take_and_keep_numbering()
+        });
+        loom_replica::fuzzing::entries_of(&batches)
     };
-    // The longer ones are compressed, each in its own way.
-    vec![entry(1), entry(4), entry(20), vec![3, 1, 1, 1, 1, 1, 1]]
+    let lz4 = [&[2, 11, 0, 0, 0, 0xb0][..], b"\x00\xfe\xff\xff\x00\xff\xff\xff\x02pq"].concat();
+    // They are stored plainly, by their shapes and with Zstandard.
+    let seeds =
+        [entries(1, &run()), entries(4, &run()), entries(20, &run()), vec![lz4], vec![vec![3, 1, 1, 1, 1, 1, 1]]];
+    let framed = |entry: &Vec<u8>| [&(entry.len() as u16).to_le_bytes()[..], entry].concat();
+    seeds.map(|entries| entries.iter().flat_map(framed).collect()).into()
+}
+
+/// Makes batches of the input. Whichever way each is packed, they must all come back.
+fn batches(input: &[u8]) {
+    let (mut batch, mut batches) = (Batch::default(), Vec::new());
+    for piece in input.split(|&byte| byte == 0xff) {
+        let Some((&[page, step], value)) = piece.split_first_chunk() else { continue };
+        batch.write(&[page], Write::Put(b"k", &value.repeat(usize::from(step >> 3))));
+        match step & 7 {
+            0 => batches.push(batch.take()),
+            1..4 => batches.push(batch.take_and_keep_numbering()),
+            _ => {}
+        }
+    }
+    let entries = loom_replica::fuzzing::entries_of(&batches);
+    assert_eq!(loom_replica::fuzzing::entries(entries.iter().map(Vec::as_slice)), batches);
+}
+
+fn batches_seeds() -> Vec<Vec<u8>> {
+    let piece = |nth: u8| [&[nth % 3, nth.wrapping_mul(37)][..], b"a word or two", &[nth, 0xff]].concat();
+    vec![(0..40).flat_map(piece).collect()]
 }
 
 /// Memory and the page store must make the same page of a run.

@@ -289,7 +289,7 @@ fn the_formats_stay_as_they_are() {
     assert_eq!(payload::encode_manifest(&manifest), [&[6][..], &fields].concat());
     let part = crate::SegmentPart { segment: id, offset: 6, pages: 7, data: "d".into() };
     assert_eq!(payload::encode_images(&part), [5, 4, 5, 6, 7, b'd'][..]);
-    assert_eq!(payload::encode_writes(b"w", b"p", &mut Vec::new()), [4, 1, b'p', 1, b'w'][..]);
+    assert_eq!(payload::Packer::default().encode(&[1, 0, 0, 0, b'w'], b"p"), [4, 1, b'p', 1, 1, 0, 0, 0, b'w'][..]);
 
     let body = append(at(4, 5), &[6], 7, Some(8));
     let message = Message {
