@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use emberfall_check::{Event, Items, Name, Scope};
+use loom_pages::prefetch;
 use loom_units::HashMap;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -13,6 +14,8 @@ use crate::scenario::{Kind, Place, Stream};
 
 /// How often a room is drawn again before the event is given up for lack of players.
 const MAX_DRAWS: usize = 200;
+/// So many players of a room are fetched with the one that acts, since its partner is among them.
+const FETCHED_NEIGHBOURS: usize = 48;
 const ITEMS_OF_EACH_KIND: u32 = 10;
 
 /// An event, and the player whose client sends it, unless a server does.
@@ -76,21 +79,38 @@ impl Players {
         self.away.remove(&player)
     }
 
+    /// Draws where each of some bursts first looks for its player, and brings that into the cache.
+    pub(super) fn draw_seats(&self, source: &Source, count: usize, random: &mut Rng, seats: &mut Vec<Seat>) {
+        seats.clear();
+        let Some(rooms) = &source.rooms else { return seats.resize(count, Seat::default()) };
+        seats.extend((0..count).map(|_| Seat::draw(rooms, random)));
+        seats.iter().for_each(|seat| prefetch(&self.present[seat.room as usize]));
+        for present in seats.iter().map(|seat| &self.present[seat.room as usize]) {
+            prefetch(&present[..present.len().min(FETCHED_NEIGHBOURS)]);
+        }
+    }
+
+    /// Who has the seat now.
+    pub(super) fn player_at(&self, seat: Seat) -> Option<u32> {
+        let present = self.present.get(seat.room as usize)?;
+        present.get(seat.among(present)).copied()
+    }
+
     /// Draws one burst, or `None` if no room had the players for it. If the player's client `is_full`, the events
     /// are drawn all the same, for the count, but nobody leaves.
     pub(super) fn draw(
         &mut self,
-        source: &Source,
+        (source, first_seat): (&Source, Seat),
         is_full: impl Fn(u32) -> bool,
         random: &mut Rng,
         deeds: &mut Vec<Deed>,
     ) -> Option<Drawn> {
         let rooms = source.rooms.as_ref()?;
         let kind = source.first_kinds.draw(random);
-        let (mut actor, first) = (0..MAX_DRAWS).find_map(|_| {
-            let room = rooms.draw(random);
-            let present = &self.present[room as usize];
-            let seat = random.random_range(0..present.len().max(1));
+        let (mut actor, first) = (0..MAX_DRAWS).find_map(|draws| {
+            let drawn = if draws == 0 { first_seat } else { Seat::draw(rooms, random) };
+            let (room, present) = (drawn.room, &self.present[drawn.room as usize]);
+            let seat = drawn.among(present);
             let actor = Actor { number: *present.get(seat)?, room, seat: Some(seat) };
             Some((actor, self.compose(source.stream, kind, actor, random)?))
         })?;
@@ -184,6 +204,23 @@ impl Players {
     }
 }
 
+/// A room, and how far along its list of players. That list may change before the seat is used.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Seat {
+    room: RoomId,
+    fraction: u32,
+}
+
+impl Seat {
+    fn draw(rooms: &Lottery<RoomId>, random: &mut Rng) -> Self {
+        Self { room: rooms.draw(random), fraction: random.random() }
+    }
+
+    fn among(self, present: &[u32]) -> usize {
+        ((u64::from(self.fraction) * present.len() as u64) >> 32) as usize
+    }
+}
+
 /// A burst that was drawn.
 pub(super) struct Drawn {
     /// It must not be sent.
@@ -194,5 +231,6 @@ pub(super) struct Drawn {
 fn chatter(bytes: usize, random: &mut Rng) -> Box<str> {
     let mut letters = vec![0_u8; bytes];
     random.fill(&mut letters[..]);
-    letters.iter().map(|byte| char::from(b"abcdefghijklmnopqrstuvwxyz .,!? "[usize::from(byte % 32)])).collect()
+    letters.iter_mut().for_each(|byte| *byte = b"abcdefghijklmnopqrstuvwxyz .,!? "[usize::from(*byte % 32)]);
+    String::from_utf8(letters).expect("they are letters").into()
 }

@@ -116,7 +116,9 @@ impl EffortMeter {
 pub(super) struct CallClock {
     place: Place,
     since: Time,
-    /// The time before that, if it has been sent more than once.
+    /// Why it was kept at first, and for how many microseconds. In an overload most calls are.
+    first_kept: Option<(Cause, u64)>,
+    /// The time between those two, if it has been sent more than once.
     detours: Option<Box<Stages>>,
 }
 
@@ -134,7 +136,7 @@ fn micros_between(from: Time, to: Time) -> u64 {
 impl CallClock {
     /// Unless the call is sent at once, it is kept for this cause.
     pub(super) fn new(now: Time, cause: Cause) -> Self {
-        Self { place: Place::Kept(cause), since: now, detours: None }
+        Self { place: Place::Kept(cause), since: now, first_kept: None, detours: None }
     }
 
     /// A call that was kept is sent, on a link that leads `to` a node unless it is gone.
@@ -151,21 +153,19 @@ impl CallClock {
     }
 
     fn move_on(&mut self, now: Time, to: Place, was_lost: bool, is_behind: bool, network: &Network) {
-        let micros = micros_between(self.since, now);
-        let span = match self.place {
+        let micros = micros_between(std::mem::replace(&mut self.since, now), now);
+        let span = match std::mem::replace(&mut self.place, to) {
+            _ if micros == 0 => return,
+            Place::Kept(cause) if self.first_kept.is_none() => return self.first_kept = Some((cause, micros)),
             Place::Kept(cause) => Span::new(Stage::Client, cause, RUNNER, micros),
             Place::Sent(node) => {
                 let cause = if was_lost { network.cause_of_loss(node) } else { unexplained(is_behind) };
                 Span::new(Stage::Transit, cause, name_of(node, network), micros)
             }
         };
-        if span.micros > 0 {
-            let detours = self.detours.get_or_insert_default();
-            detours.push(span);
-            detours.condense();
-        }
-        self.place = to;
-        self.since = now;
+        let detours = self.detours.get_or_insert_default();
+        detours.push(span);
+        detours.condense();
     }
 
     pub(super) fn note_retryable_error(&mut self, now: Time, reply: &Reply, is_behind: bool, network: &Network) {
@@ -180,6 +180,9 @@ impl CallClock {
     /// The stages of a call that was `due`, was `made`, and has `now` got its `reply` or been given up.
     pub(super) fn explain(&self, due: Time, made: Time, now: Time, reply: Option<&Reply>, network: &Network) -> Stages {
         let mut stages = self.explain_rest(now, reply, false, network);
+        if let Some((cause, micros)) = self.first_kept {
+            stages.push(Span::new(Stage::Client, cause, RUNNER, micros));
+        }
         if let Some(detours) = &self.detours {
             stages.append(detours);
         }
