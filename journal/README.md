@@ -868,7 +868,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Clients' records, checked after the last fixes](runs/2027-01-10-records-after-the-last-fixes.md)
 - [Are the tests and the promises as strict as at d23c3c46?](runs/2027-01-10-are-the-tests-as-strict.md)
 - [Where the time goes](runs/2027-01-10-where-the-time-goes.md): the whole evening on twelve machines, by phase, beside the limit.
-- [800 nodes, after the cures of the storm](runs/2027-01-10-800-nodes-after-the-cures.md): the cluster stays up, and the balancer makes 27,000 moves.
+- [800 nodes, after the cures of the storm](runs/2027-01-10-800-nodes-after-the-cures.md): the cluster stays up; a steadier balancer takes its moves from 27,000 to 900.
 - [A second reading of the judge's excuses, and of tests that others changed](runs/2027-01-10-a-second-reading-of-judges-and-changed-tests.md)
 - [A second reading of the fixes to restores, feeds and disks](runs/2027-01-10-a-second-reading-of-restores-and-disks.md)
 - [A second reading of the fixes of letters, types and callers](runs/2027-01-10-second-reading-of-letters-types-and-callers.md)

@@ -40,3 +40,31 @@ The cluster was ready 16 s after `init`. The hosts withheld 6 to 16% of the node
 5. Every node ended with about 610 links, and 21,102 detours were begun, although no link was ever cut.
 
 `replay`, `gold`, `stamps`, `order`, `retries` and `outputs` held in the seven parts that were checked, each on its own rooms. `waits` and `moves` broke in all seven, and `bystanders` in three.
+
+## The second question
+
+The balancer has since been steadied, and the gateway keeps its calls by shard. On one machine, 40 crowded nodes went from 1,456 moves to none. Does that hold for 800, is the festival then carried, and were the indirect calls the starved runner's?
+
+## The second run
+
+**No wait passed 4.9 s, moves fell from 27,182 to 937, and 99.5% of calls or more were direct after the first 10 s.** This is one run of 06dad296, made as the first was, on other machines.
+Of 52 machines, the four that lost most time in a short test were left out, and the eight that lost least made the load. The hosts still withheld 7 to 15% of the nodes' machines on average, and up to 52% of one for 10 s.
+So three things changed at once: the balancer, the gateway and the load machines. The run can't tell their shares apart.
+
+| | first run | second run |
+| --- | --- | --- |
+| the longest wait, in the part that made the faults; in any part | 17 s; 99 s | 4.9 s; 4.9 s |
+| moves; of those, folds | 27,182; 11,382 | 937; 290 |
+| of the festival's events, unsent | 21% | 1.3% |
+| Raft's messages a second, near the end | 750,000 | 500,000 |
+| links of a node at the end; detours begun | 610; 21,102 | 264; 5,784 |
+| parts in which `waits`, `moves` and `bystanders` held | 0, 0 and 4 of 7 | 8, 8 and 1 of 8 |
+
+The other six checks held in all eight parts. The parts' worst p99 of 10 s was 0.8 to 2.2 s. Outside the cold start and the festival, one part's p99 was 82 to 205 ms. No bare commit was timed on these machines.
+
+What is left:
+- **The cold start** has a p99 of 1.3 s for 10 s, with 11,000 dials and 64,000 lookups a second.
+- **The main stage sat on a machine that lost a quarter of its time,** and stayed there. Its p99 was 2.1 s, and most of the slowest events were its own.
+- **Moves come in bursts** of about 180, at the cold start and around each fault. The mark of under 100 is for a steady load, which was not played.
+- **Gossip doubled** during the run, from 13,000 messages a second to 27,000, with no cause known. The round trips that bound the clocks add about 5,000.
+- `status` said `ready` at every look, but `tolerates` was under 2 at 10 of the 13 looks with all nodes up.
