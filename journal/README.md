@@ -143,6 +143,7 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Lines, counts and traces](decisions/telemetry.md): logging once for an event whose handler runs many times. *Not merged.*
 
 ### Testing and measuring
+- [Reproductions by subject](decisions/reproductions-by-subject.md): folders, marks in place of lists, and shared code in one place.
 - [The folders, a quick check, and overflow checks](decisions/layout-and-overflow-checks.md): where tests live, cycles between modules, and 2% more instructions.
 - [Cost by event](decisions/cost-by-event.md): exact counts, and times that are sampled by what each event takes.
 - [What operators are told](decisions/what-operators-are-told.md): a search for any name, gaps in the history, and contexts near a limit.

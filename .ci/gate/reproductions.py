@@ -1,24 +1,19 @@
 """The steps that run the checks of `testing/repro` on real nodes. Its README says what those are."""
 
-import fnmatch
 import subprocess
 from collections.abc import Iterator, Set
-from pathlib import Path
 
 from gate.scheduler import Step
 
 RUN = "testing/repro/run"
-NIGHTLY = Path("testing/repro/nightly.txt")
 PROGRAMS = "target/repro/release"
-# These hold a wait to a second, and so share their cores with no other cluster.
-ALONE = ("types_tables_move",)
 # The checks of these applications have handlers compute, or make up many bytes. CI optimizes only Loom in the others.
 OPTIMIZED = {"backup_world", "cluster_game", "core_audits", "disk_store", "engine_work", "features_world", "probe"}
 
 
-def programs_of(group: str) -> dict[str, list[str]]:
-    """Each check that this flag of the runner selects, with the programs that it needs."""
-    listed = subprocess.check_output([RUN, group, "--list"], text=True)
+def programs_of(*flags: str) -> dict[str, list[str]]:
+    """Each check that these flags of the runner select, with the programs that it needs."""
+    listed = subprocess.check_output([RUN, *flags, "--list"], text=True)
     return {check: programs for check, *programs in map(str.split, listed.splitlines())}
 
 
@@ -30,19 +25,16 @@ def steps() -> Iterator[Step]:
 
 
 def fixed_bugs() -> Iterator[Step]:
-    """A check runs here as soon as it is no expected failure, unless `NIGHTLY` lists it."""
-    checks = programs_of("--no-guards")
-    left_out = set(programs_of("--known"))
-    for pattern in NIGHTLY.read_text().splitlines():
-        left_out.update(fnmatch.filter(checks, pattern))
-    names = sorted(checks.keys() - left_out)
+    """A check runs here unless one of its marks leaves it to the night."""
+    checks, alone = programs_of("--ci"), programs_of("--marked", "alone")
+    names = sorted(checks)
 
     programs = {program for name in names for program in checks[name]}
     yield building("build-repro", programs & OPTIMIZED, unoptimized=programs - OPTIMIZED)
     needed = ("build-repro", "install-npm", "install-python", "install-conda")
     for name in names:
         command = f"{RUN} --programs {PROGRAMS} {name}"
-        yield Step(f"repro-{name}", command, needed, cores=6, crowd=1 if name in ALONE else 3, judges_time=True)
+        yield Step(f"repro-{name}", command, needed, cores=6, crowd=1 if name in alone else 3, judges_time=True)
 
 
 def building(name: str, programs: Set[str], unoptimized: Set[str] = frozenset()) -> Step:

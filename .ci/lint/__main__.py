@@ -32,7 +32,7 @@ def covered_files() -> list[Path]:
 
 def is_test(file: Path) -> bool:
     """Tests need no type annotations."""
-    folders = {"test", "tests", "checks", "shims", "typed", "drivers"}
+    folders = {"test", "tests", "checks", "support", "shims", "typed", "drivers"}
     return bool(folders & set(file.parts)) or file.name.startswith("test_")
 
 

@@ -28,9 +28,9 @@ def output_of(*command):
 
 
 def quoted_words(module):
-    """Those in a module of `checks/`, and in the ones that it imports. The name of each application that it runs is among them."""
+    """Those in a module of `checks/`, and in those of `support/` that it imports. The name of each application that it runs is among them."""
     source = Path(sys.modules[module].__file__).read_text()
-    imported = re.findall(r"(?m)^from (checks\.\w+) import", source)
+    imported = ["support." + "".join(it) for it in re.findall(r"(?m)^from support(?:\.(\w+) import| import (\w+))", source)]
     return set(re.findall(r'"([\w-]+)"', source)).union(*map(quoted_words, imported))
 
 

@@ -1,4 +1,4 @@
-//! A game for the checks in `checks/ops_*.py`. `$BUILD` chooses another build than the plain one:
+//! A game for the `ops_` checks. `$BUILD` chooses another build than the plain one:
 //!
 //! | build | differs in that |
 //! | --- | --- |

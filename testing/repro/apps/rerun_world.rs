@@ -1,4 +1,4 @@
-//! Regions with chests, for `checks/rerun_*.py`. `$BUILD` chooses a build. The second writes all items anew, or else makes each
+//! Regions with chests, for the `rerun_` checks. `$BUILD` chooses a build. The second writes all items anew, or else makes each
 //! fourth `$GROWTH` times as long.
 
 macro_rules! build {
