@@ -153,6 +153,11 @@ impl Listing {
         Ok(listing)
     }
 
+    /// What the append queue and the spares take.
+    pub(crate) fn reusable_bytes(&self) -> u64 {
+        self.queues[APPEND].values().chain(self.spares.values()).sum()
+    }
+
     /// The end of the queue's last file, or zero if it has none.
     pub(crate) fn end(&self, queue: usize) -> Position {
         self.queues[queue].last_key_value().map(|(&file, &offset)| Position { file, offset }).unwrap_or_default()

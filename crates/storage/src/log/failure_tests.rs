@@ -127,7 +127,7 @@ fn run(faults: Faults) -> Vec<String> {
             }
             Ok(())
         });
-        assert!(!matches!(log.purge(), Err(DiskError::Damaged(_))));
+        assert!(!matches!(log.purge(0), Err(DiskError::Damaged(_))));
         match contents(&log) {
             Err(DiskError::Unavailable(_)) => {}
             found => assert!(found == Ok(expected(serial))),
@@ -142,7 +142,7 @@ fn run(faults: Faults) -> Vec<String> {
     drop(log);
     let log = until_done(|| open(&directory));
     assert!(contents(&log) == Ok(expected(BATCHES)));
-    until_done(|| log.purge());
+    until_done(|| log.purge(0));
     let bytes: u64 = fs::read_dir(&directory).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum();
     assert!(bytes < 10 * FILE_BYTES, "{bytes} bytes are left");
     drop(log);

@@ -3,6 +3,7 @@
 pub(crate) mod extent;
 pub(crate) mod files;
 pub(crate) mod foreign;
+mod spares;
 
 use std::collections::{HashMap, HashSet};
 use std::fs;
@@ -20,6 +21,7 @@ use raft_proto::eraftpb::Entry;
 
 use self::extent::{APPEND, REWRITE};
 use self::files::LogFiles;
+use self::spares::SpareAllowance;
 use crate::damage::{classify, classify_read, close, contain};
 use crate::set_aside::SetAsideDirectory;
 
@@ -68,6 +70,7 @@ pub(crate) struct Log {
     config: Config,
     /// The log is purged while its append queue takes more.
     purge_bytes: u64,
+    spares: Mutex<SpareAllowance>,
     /// Empty while the files are being recovered after a failure.
     opened: RwLock<Option<Opened>>,
     /// Held by the thread that does that.
@@ -149,6 +152,7 @@ impl Log {
         Ok(Self {
             config,
             purge_bytes,
+            spares: Mutex::default(),
             opened: RwLock::new(Some(opened)),
             recovery: Mutex::new(()),
             writing: Mutex::default(),
@@ -218,7 +222,8 @@ impl Log {
     }
 
     /// Gives back the room of the files that hold only trimmed entries, and moves long-lived ones out of the way.
-    pub(crate) fn purge(&self) -> Result<(), DiskError> {
+    /// It keeps more spare files than usual only while all its files take at most `roomy_bytes`.
+    pub(crate) fn purge(&self, roomy_bytes: u64) -> Result<(), DiskError> {
         self.yield_to_writes();
         self.change(|Opened { engine, files }| {
             let live_bytes = files.live_bytes().map_err(|error| classify(&error))?;
@@ -226,8 +231,13 @@ impl Log {
             let copying = self.lock_copying();
             let purged = if is_due { engine.purge_expired_files().map(drop).map_err(convert) } else { Ok(()) };
             drop(copying);
+            let mut spares = self.spares.lock().unwrap_or_else(PoisonError::into_inner);
+            let usual_bytes = self.purge_bytes * 3 / 2;
+            let earned_bytes = files.reusable_bytes().map_or(0, |bytes| spares.begin_purge(bytes));
             // One that has failed half way may have freed files too, and a full disk needs those most.
-            purged.and(files.remove_purged(self.purge_bytes * 3 / 2).map_err(|error| classify(&error)))
+            let removed = files.remove_purged((usual_bytes + earned_bytes).min(roomy_bytes).max(usual_bytes));
+            files.reusable_bytes().into_iter().for_each(|bytes| spares.end_purge(bytes));
+            purged.and(removed.map_err(|error| classify(&error)))
         })
     }
 
@@ -535,8 +545,25 @@ mod tests {
         let job = || Job::Metadata { lane: 0, name: "a".to_owned(), value: vec![1; 20_000] };
         let write = |serial| log.take_growth(log.write(&[job()], serial).unwrap() as u64);
         assert!((1..=50).map(write).sum::<u64>() > 1_000_000);
-        log.purge().unwrap();
+        log.purge(0).unwrap();
         assert!((51..=75).map(write).sum::<u64>() < 130_000);
+    }
+
+    #[test]
+    fn a_log_with_long_periods_comes_to_keep_their_files_if_there_is_room() {
+        for (roomy_bytes, expected) in [(u64::MAX, 0..500_000), (3_000_000, 1_900_000..2_500_000)] {
+            let directory = tempfile::tempdir().unwrap();
+            let set_aside = SetAsideDirectory::open(directory.path().join("set-aside")).unwrap();
+            let log = Log::open(&directory.path().join("log"), 100_000, 8, 1, &set_aside).unwrap();
+            let job = || Job::Metadata { lane: 0, name: "a".to_owned(), value: vec![1; 20_000] };
+            let write = |serial| log.take_growth(log.write(&[job()], serial).unwrap() as u64);
+            let growths = [0, 1, 2].map(|period| {
+                let growth: u64 = (period * 250 + 1..=period * 250 + 250).map(write).sum();
+                log.purge(roomy_bytes).unwrap();
+                growth
+            });
+            assert!(growths[1] > 3_500_000 && expected.contains(&growths[2]), "{growths:?}");
+        }
     }
 
     #[test]

@@ -71,7 +71,7 @@ fn run(seed: u64) {
         std::thread::scope(|scope| {
             scope.spawn(|| {
                 while !is_done.load(SeqCst) && Instant::now() < deadline {
-                    let purged = log.purge().and_then(|()| log.shrink());
+                    let purged = log.purge(0).and_then(|()| log.shrink());
                     assert!(!matches!(purged, Err(DiskError::Damaged(_))), "seed {seed}: {purged:?}");
                 }
             });

@@ -113,7 +113,9 @@ impl StoreWriter {
 
     fn purge_log(&mut self) {
         let began = Instant::now();
-        if let Err(error) = self.shared.log.purge() {
+        // Beyond a quarter of the budget, lanes ask for the log's room.
+        let roomy_bytes = self.shared.usage.space().map_or(0, |space| space.bytes / 32 * 7);
+        if let Err(error) = self.shared.log.purge(roomy_bytes) {
             tracing::warn!(%error, "old files of the log were not recycled this time");
             // Each try may have to recover the log first, which holds up its writes.
             self.next_reclaim = Instant::now() + RETRY_INTERVAL.max(began.elapsed());

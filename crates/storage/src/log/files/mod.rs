@@ -153,7 +153,7 @@ impl LogFiles {
     /// take no more than `kept_bytes`: writing over a file costs much less than writing a new one.
     pub(crate) fn remove_purged(&self, kept_bytes: u64) -> io::Result<()> {
         let (listing, first_files) = (Listing::read(&self.0.directory)?, self.extent().first_files);
-        let mut bytes: u64 = listing.queues[APPEND].values().chain(listing.spares.values()).sum();
+        let mut bytes = listing.reusable_bytes();
         let purged = |queue: usize| listing.queues[queue].range(..first_files[queue]);
         // Or the next start could take them for lost.
         if (0..QUEUES.len()).any(|queue| purged(queue).next().is_some()) {
@@ -177,6 +177,11 @@ impl LogFiles {
             }
         }
         Ok(())
+    }
+
+    /// See [`Listing::reusable_bytes`].
+    pub(crate) fn reusable_bytes(&self) -> io::Result<u64> {
+        Ok(Listing::read(&self.0.directory)?.reusable_bytes())
     }
 
     /// What each queue takes, without its purged files.
