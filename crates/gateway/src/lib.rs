@@ -5,9 +5,11 @@
 mod gateway;
 #[expect(missing_docs, reason = "its messages are public only so that `loom-lane` can use them")]
 pub mod network;
+mod parcel;
 #[expect(missing_docs, reason = "its accounts are public only so that `loom-lane` can use them")]
 pub mod timing;
 mod transport;
 
 pub use crate::gateway::{ConnectionState, Gateway, Settings, Start, Uplink, unsent_share};
+pub use crate::parcel::Parcel;
 pub use crate::transport::{Answered, ConnectionId, PacketClass, Transport};

@@ -6,11 +6,17 @@ use loom_protocol::NodeMessage;
 use loom_protocol::delivery::Delivery;
 use loom_units::{LaneKey, NodeId};
 
+use crate::parcel::Parcel;
+
 /// Carries what a lane sends to other lanes and to its clients. No method may block.
 pub trait Transport {
     /// Sends a packet to a lane of a node, perhaps this node, dialling if need be. Packets may be lost, as when a
     /// link's bounded buffer is full, and a lane is correct if they are also delayed, repeated or reordered.
     fn send_packet(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, packet: Vec<u8>);
+    /// The same, for a driver that can write a packet from its pieces.
+    fn send_parcel(&mut self, to: NodeId, lane: LaneKey, class: PacketClass, parcel: Parcel) {
+        self.send_packet(to, lane, class, parcel.into_vec());
+    }
     /// Sends a message to a client.
     fn send_client(&mut self, connection: ConnectionId, message: &NodeMessage);
     /// Tells of calls whose replies are about to be sent, for a driver that counts latencies and memory.

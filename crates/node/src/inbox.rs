@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use loom_engine::{Quarantine, TryEnding, TryId};
 use loom_keys::Grant;
-use loom_lane::{ConnectionId, Flush, LinkNews, OperatorRequest, PacketClass, ResponseWriter};
+use loom_lane::{ConnectionId, Flush, LinkNews, OperatorRequest, PacketClass, Parcel, ResponseWriter};
 use loom_protocol::{Call, Caller, Encoding, Reply};
 use loom_replica::Completion;
 use loom_units::{GenerationId, LaneKey, Moment, NodeId, ShardId};
@@ -54,7 +54,7 @@ pub(crate) struct Packet {
     pub(crate) peer: NodeId,
     pub(crate) lane: LaneKey,
     pub(crate) class: PacketClass,
-    pub(crate) bytes: Vec<u8>,
+    pub(crate) bytes: Parcel,
     /// When its sender's turn ended or, if it came over a link, the earliest that it can have come.
     pub(crate) since: Moment,
     /// How long it waited at another node to be written to the link.
@@ -62,8 +62,14 @@ pub(crate) struct Packet {
 }
 
 impl Packet {
-    pub(crate) fn new(peer: NodeId, lane: LaneKey, class: PacketClass, bytes: Vec<u8>, since: Moment) -> Self {
-        Self { peer, lane, class, bytes, since, unsent: Duration::ZERO }
+    pub(crate) fn new(
+        peer: NodeId,
+        lane: LaneKey,
+        class: PacketClass,
+        bytes: impl Into<Parcel>,
+        since: Moment,
+    ) -> Self {
+        Self { peer, lane, class, bytes: bytes.into(), since, unsent: Duration::ZERO }
     }
 
     /// What it counts for in a bounded queue.

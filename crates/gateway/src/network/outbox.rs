@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use loom_units::{LaneKey, NodeId};
 
 use crate::network::packet::{Envelope, Header, MessageCounts, MessageKind, Peer, Relay, Signal, VERSION};
+use crate::parcel::Parcel;
 use crate::timing::Usage;
 use crate::{PacketClass, Transport};
 
 /// A packet is closed at about this size, so that a link can put vital ones in between.
 const PACKET_BYTES: usize = 256 << 10;
-/// Room for any header, which is written last.
-const MAX_HEADER_BYTES: usize = 128;
 
 /// What a lane has to send, to other lanes and to itself.
 pub struct Outbox {
@@ -30,8 +30,8 @@ struct Packet {
     to: Peer,
     via: Option<NodeId>,
     class: PacketClass,
-    /// [`MAX_HEADER_BYTES`] zeros, and then the envelopes.
-    bytes: Vec<u8>,
+    /// The envelopes. The header is written last.
+    bytes: Parcel,
 }
 
 impl Outbox {
@@ -104,23 +104,14 @@ impl Outbox {
             _ if envelope.kind() == MessageKind::Gossip => PacketClass::Gossip,
             _ => PacketClass::Vital,
         };
-        let bytes = self.packet_with_space(to, via, class);
-        if let Envelope::Raft(_, message) = envelope
-            && let Some(append) = message.append()
-        {
-            // Or else the field after the entries would double the buffer, and copy them again.
-            bytes.reserve(append.entries.iter().map(|(_, data)| data.len() + 16).sum::<usize>() + 256);
-        }
-        envelope.append_to(bytes);
+        envelope.append_to(self.packet_with_space(to, via, class));
     }
 
-    fn packet_with_space(&mut self, to: Peer, via: Option<NodeId>, class: PacketClass) -> &mut Vec<u8> {
+    fn packet_with_space(&mut self, to: Peer, via: Option<NodeId>, class: PacketClass) -> &mut Parcel {
         let latest =
             self.packets.iter().rposition(|packet| packet.to == to && packet.via == via && packet.class == class);
         let at = latest.filter(|&at| self.packets[at].bytes.len() < PACKET_BYTES).unwrap_or_else(|| {
-            let mut bytes = Vec::with_capacity(1024);
-            bytes.resize(MAX_HEADER_BYTES, 0);
-            self.packets.push(Packet { to, via, class, bytes });
+            self.packets.push(Packet { to, via, class, bytes: Vec::with_capacity(1024).into() });
             self.packets.len() - 1
         });
         &mut self.packets[at].bytes
@@ -147,17 +138,17 @@ impl Outbox {
 
     /// Hands the packets for other lanes to the driver.
     pub fn flush(&mut self, cluster: u64, unix_ms: u64, turn: Usage, driver: &mut impl Transport) {
-        let mut buffer = [0; MAX_HEADER_BYTES];
         let header = Header { version: VERSION, cluster, lane: self.me.1, unix_ms, turn };
-        let header = postcard::to_slice(&header, &mut buffer).expect("a header fits its room");
+        let header =
+            Bytes::from(postcard::to_extend(&header, Vec::with_capacity(64)).expect("a vector takes any value"));
         for Packet { to: Peer(node, lane), via, class, mut bytes } in self.packets.drain(..) {
-            bytes.splice(..MAX_HEADER_BYTES, header.iter().copied());
+            bytes.prepend(header.clone());
             if via.is_some() {
-                let relay = Envelope::Relay(Relay { node, lane, packet: bytes });
-                bytes = header.to_vec();
+                let relay = Envelope::Relay(Relay { node, lane, packet: bytes.into_vec() });
+                bytes = header.to_vec().into();
                 relay.append_to(&mut bytes);
             }
-            driver.send_packet(via.unwrap_or(node), lane, class, bytes);
+            driver.send_parcel(via.unwrap_or(node), lane, class, bytes);
         }
     }
 }

@@ -1,11 +1,13 @@
 //! What lanes send each other. A packet is a header and then any number of envelopes, all in postcard.
 
+use bytes::Bytes;
 use loom_engine::{BetweenShards, FromGateway, GatewayId, Route, ToGateway};
 use loom_units::{Commit, LaneKey, LogIndex, NodeId, ShardId, Term};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::network::control_message::Message;
+use crate::parcel::Parcel;
 use crate::timing::{Activity, Served, Stages, Usage};
 
 /// A lane takes packets of its own version and the one before, and drops newer ones. So a build that raises this must
@@ -131,23 +133,31 @@ pub enum Signal {
 }
 
 /// Has `postcard` write at the end of a packet. Its own `to_extend` copies byte by byte.
-struct Appender<'a>(&'a mut Vec<u8>);
+struct Appender<'a> {
+    parcel: &'a mut Parcel,
+    /// The log entries that have yet to be written. They are shared, and not copied.
+    entries: &'a [(Term, Bytes)],
+}
 
 impl postcard::ser_flavors::Flavor for Appender<'_> {
     type Output = ();
 
     #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.0.push(byte);
+        self.parcel.end().push(byte);
         Ok(())
     }
 
     #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        match bytes {
+        match (bytes, self.entries) {
             // Most numbers and all tags are such, and need no call to copy them.
-            &[byte] => self.0.push(byte),
-            _ => self.0.extend_from_slice(bytes),
+            (&[byte], []) => self.parcel.end().push(byte),
+            (_, [(_, data), later @ ..]) if std::ptr::eq(bytes, &data[..]) => {
+                self.parcel.append(data.clone());
+                self.entries = later;
+            }
+            _ => self.parcel.end().extend_from_slice(bytes),
         }
         Ok(())
     }
@@ -158,8 +168,10 @@ impl postcard::ser_flavors::Flavor for Appender<'_> {
 }
 
 impl Envelope {
-    pub(crate) fn append_to(&self, packet: &mut Vec<u8>) {
-        postcard::serialize_with_flavor(self, Appender(packet)).expect("an envelope always encodes");
+    pub(crate) fn append_to(&self, parcel: &mut Parcel) {
+        let append = if let Self::Raft(_, message) = self { message.append() } else { None };
+        let entries = append.map_or(&[][..], |append| &append.entries);
+        postcard::serialize_with_flavor(self, Appender { parcel, entries }).expect("an envelope always encodes");
     }
 
     pub fn takes_detours(&self) -> bool {

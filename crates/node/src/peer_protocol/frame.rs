@@ -49,6 +49,11 @@ pub(crate) enum BadFrame {
 
 impl<'a> Frame<'a> {
     pub(crate) fn encode(self, out: &mut Vec<u8>) {
+        self.encode_with([], out);
+    }
+
+    /// Encodes the frame whose bytes are its own, and then `more`.
+    pub(crate) fn encode_with(self, more: impl IntoIterator<Item = &'a [u8]>, out: &mut Vec<u8>) {
         let (tags, body): ([u8; 2], &[u8]) = match self {
             Self::Hello(body) => ([0, 0], body),
             Self::Packet(lane, PacketClass::Vital, _, body) => ([1, lane.0], body),
@@ -61,13 +66,12 @@ impl<'a> Frame<'a> {
             Self::Packet(lane, PacketClass::Gossip, _, body) => ([8, lane.0], body),
         };
         let start = out.len();
-        out.reserve(HEADER_BYTES + UNSENT_BYTES + body.len());
         out.extend_from_slice(&[0; 8]);
         out.extend_from_slice(&tags);
         if let Self::Packet(_, _, unsent, _) = self {
             out.extend_from_slice(&u32::try_from(unsent.as_micros()).unwrap_or(u32::MAX).to_le_bytes());
         }
-        out.extend_from_slice(body);
+        std::iter::once(body).chain(more).for_each(|bytes| out.extend_from_slice(bytes));
         let length = (out.len() - start - HEADER_BYTES) as u32;
         out[start..start + 4].copy_from_slice(&length.to_le_bytes());
         let checksum = crc32fast::hash(&out[start + 8..]);
