@@ -34,7 +34,8 @@ Models wrote Loom, these entries, and every check and review that they mention. 
 - [Series of backups](decisions/series-of-backups.md): only what is new, S3, and a restore that does not wait for each commit.
 - [The parts of the engine](decisions/parts-of-the-engine.md): one cause for a cycle through 18 files, and a job's states.
 - [One backup, one stamp](decisions/one-backup-one-stamp.md)
-- [Compressing batches](decisions/compressing-batches.md)
+- [Compressing batches](decisions/compressing-batches.md) *Replaced.*
+- [Packing batches by their shapes](decisions/packing-by-shapes.md): a tenth of Zstandard's time, and when Zstandard is still used.
 
 ### Flow control
 - [Overload](decisions/overload.md): why calls wait rather than being refused, and when a flood is refused early. *Replaced.*

@@ -1,6 +1,6 @@
 # Compressing batches
 
-2027-01-08 · performance · current
+2027-01-08 · performance · replaced by [Packing batches by their shapes](packing-by-shapes.md)
 
 Each byte of a batch crosses four sockets and is written to five logs. In a profile of two million players, that came to about 8 ns for a compressed byte.
 LZ4 itself took 0.7 of an event's 39 µs.
