@@ -80,6 +80,8 @@ impl Message {
             Body::TimeoutNow { .. } => "timeout-now",
             Body::Chunk(_) => "chunk",
             Body::WantChunk { .. } => "want-chunk",
+            Body::Charge { .. } => "charge",
+            Body::Rest(_) => "rest",
             Body::Removed { .. } => "removed",
         }
     }
@@ -135,6 +137,12 @@ pub(crate) enum Body {
     Pledge,
     /// Stands in for a recovery vote, from a replica that can't write: the candidate's log has all that its own has.
     Assent,
+    /// The receiver has just been sent so many bytes of repair that nothing waits for.
+    Charge {
+        bytes: u32,
+    },
+    /// The sender's lane needs so many microseconds before more of that.
+    Rest(u32),
 }
 
 impl Body {

@@ -75,6 +75,10 @@ impl Reader for Shared {
     fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
         self.stores.read(shard, segment, range)
     }
+
+    fn cpu_time(&self) -> Duration {
+        rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+    }
 }
 
 impl Shared {

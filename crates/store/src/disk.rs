@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use bytes::Bytes;
 use loom_units::{LogIndex, ShardId, Term};
@@ -24,6 +25,10 @@ pub trait Reader {
     ) -> Result<Vec<LogEntry>, DiskError>;
     /// These bytes of a segment. If any are missing, that is [`DiskError::Damaged`].
     fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError>;
+    /// The CPU time that the calling thread has used. Without threads, work takes none.
+    fn cpu_time(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// One lane's handle on its node's disk.

@@ -33,7 +33,17 @@ impl SideJobs {
         self.submit_giving_way_if(false, disk, shard, work)
     }
 
-    /// The same for work that may [give way](SideJob::gives_way).
+    /// The same for work whose result comes with [its time](timed).
+    pub fn submit_timed<T: Send + 'static>(
+        &self,
+        disk: &dyn Disk,
+        shard: ShardId,
+        work: impl FnOnce(&dyn Reader, &dyn Fn() -> bool) -> T + Send + 'static,
+    ) -> Pending<(T, Duration)> {
+        self.submit(disk, shard, |reader, is_wanted| timed(reader, || work(reader, is_wanted)))
+    }
+
+    /// The same as [`Self::submit`] for work that may [give way](SideJob::gives_way).
     pub fn submit_giving_way_if<T: Send + 'static>(
         &self,
         gives_way: bool,
@@ -104,6 +114,10 @@ impl Reader for CountingReader<'_> {
     fn read_segment(&self, shard: ShardId, segment: SegmentId, range: Range<u64>) -> Result<Vec<u8>, DiskError> {
         self.count(|| self.reader.read_segment(shard, segment, range))
     }
+
+    fn cpu_time(&self) -> Duration {
+        self.reader.cpu_time()
+    }
 }
 
 /// The result of a side job that has been submitted. Dropping this calls the side job off.
@@ -118,7 +132,13 @@ impl<T> Pending<T> {
     }
 }
 
+/// Does some of a side job's work, and tells how much of a core that has used.
+pub fn timed<T>(reader: &dyn Reader, work: impl FnOnce() -> T) -> (T, Duration) {
+    let began = reader.cpu_time();
+    (work(), reader.cpu_time().saturating_sub(began))
+}
+
 /// Frees something large away from the lane.
 pub fn discard(disk: &dyn Disk, shard: ShardId, value: impl Send + 'static) {
-    disk.submit_side_job(shard, SideJob::new(move |_| drop(value)));
+    disk.submit_side_job(shard, SideJob::new(move |_| drop(value)).giving_way_if(true));
 }

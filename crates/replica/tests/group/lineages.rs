@@ -76,11 +76,12 @@ fn the_vote_of_an_earlier_machine_counts_for_nothing_even_if_nobody_can_tell_it_
 #[test]
 fn a_lineage_counts_from_when_its_entry_is_in_the_log_and_across_a_restart() {
     let mut world = World::five();
-    let before = world.directory(3).entries.len();
+    let last_entry = |world: &World, node| world.directory(node).entries.into_keys().next_back();
+    let before = last_entry(&world, 3);
     // Nodes 3 and 4 commit the entry that fences node 2, and never hear that they have.
     world.cut(&[1]);
     let first = world.change_machine(2, Machine::default());
-    world.run_until("the fence is held", |world| [3, 4].iter().all(|&it| world.directory(it).entries.len() > before));
+    world.run_until("the fence is held", |world| [3, 4].iter().all(|&it| last_entry(world, it) > before));
     world.loses = Box::new(|_, to, _| to > 2);
     world.write(5);
     world.loses = Box::new(|from, to, name| (from < 2) != (to < 2) || to == 2 && name == "status");

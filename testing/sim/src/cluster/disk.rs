@@ -122,6 +122,8 @@ pub(crate) struct Platter {
     pub(crate) reads_hang_until: Moment,
     /// Counts the reads that could fail, which decides which of them do.
     reads: Cell<u64>,
+    /// What side jobs are told that they have used. Each step of one takes a millisecond.
+    cpu_time: Cell<Duration>,
     pub(crate) traffic: RefCell<SegmentTraffic>,
     /// What the node is told that it may use. Nothing stops it from using more.
     pub(crate) budget_bytes: Option<u64>,
@@ -454,6 +456,10 @@ impl Reader for Platter {
             bytes[(offset - range.start) as usize] ^= 0x10;
         }
         Ok(bytes)
+    }
+
+    fn cpu_time(&self) -> Duration {
+        self.cpu_time.replace(self.cpu_time.get() + Duration::from_millis(1))
     }
 }
 

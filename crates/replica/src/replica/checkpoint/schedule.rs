@@ -94,7 +94,11 @@ impl Replica {
     }
 
     /// The period as things stand, and what sets it.
-    fn present_period(&self, checkpoints: &Checkpoints, is_short_of_memory: bool) -> (usize, CheckpointReason) {
+    pub(super) fn present_period(
+        &self,
+        checkpoints: &Checkpoints,
+        is_short_of_memory: bool,
+    ) -> (usize, CheckpointReason) {
         let (settings, period) = (&self.host.settings, self.checkpoint_period(checkpoints));
         let wanted = (WRITES_PER_CONTEXT_BYTE * checkpoints.context_bytes).min(settings.checkpoint_log_bytes);
         let usual = if self.lacks_disk() {
@@ -113,7 +117,7 @@ impl Replica {
 
     /// How many bytes of writes there are to each checkpoint. A longer period saves only the images of contexts' pages,
     /// since the others grow with it. So it follows those, and a small shard has a short tail.
-    pub(in crate::replica) fn checkpoint_period(&self, checkpoints: &Checkpoints) -> usize {
+    fn checkpoint_period(&self, checkpoints: &Checkpoints) -> usize {
         let longest = self.host.budget.max_period(&self.host.settings, self.leverage());
         (WRITES_PER_CONTEXT_BYTE * checkpoints.context_bytes).clamp(longest.div_ceil(MIN_PERIOD_SHARE), longest)
     }

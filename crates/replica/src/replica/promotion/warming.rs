@@ -1,25 +1,20 @@
 //! Which followers keep warm, and when such a follower takes its steps (`docs/internals/storage.md`).
 //!
 //! Following the log costs little, but reading a tail and building its pages takes seconds of a core. Several heirs often begin
-//! with that just after a failure, when their machine has least time. So a lane's replicas take turns at it, with rests between.
+//! with that just after a failure, when their machine has least time. So they do it in *turns*, on their lane's [slack](crate::Slack).
 
 use std::time::Duration;
 
 use loom_units::{Moment, NodeId, Silence};
 
-use crate::Budget;
 use crate::message::Warmth;
 use crate::replica::peer::Peer;
+use crate::{Budget, Host};
 
 /// How often a warm follower applies what has been committed. A takeover has at most this much left to do.
 const STEP_INTERVAL: Duration = Duration::from_millis(20);
-/// On a lane that has events to run, an heir's turn is followed by a rest of so many times its length. A transferee's rest is as
-/// long as its turn.
-const HEIR_RESTS: u32 = 5;
-/// No rest is longer, since a turn may have waited for the disk.
-const MAX_REST: Duration = Duration::from_millis(250);
-/// A lane keeps warm for at most so many shards whose heir it is.
-const MAX_STANDBYS: usize = 2;
+/// The same on a lane without time to spare, where each step costs it a wakeup.
+const PRESSED_STEP_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A leader's heir. A sound one stays in office until the `next` is warm.
 #[derive(Default)]
@@ -47,21 +42,20 @@ impl Heirs {
 /// The default is that of a follower which has not been asked to keep warm.
 #[derive(Default)]
 pub(in crate::replica) struct Warming {
-    asked: Warmth,
     /// A request outlasts an election, and a leader's change of mind.
     until: Moment,
     step_began: Moment,
-    /// Whether the step that is under way is a turn of a busy lane's.
-    owes_rest: bool,
+    /// Whether the step that is under way is a turn.
+    has_turn: bool,
+    rests_until: Moment,
 }
 
 impl Warming {
     /// An overloaded lane has no time for a guest anyway, and its own calls need what an heir would spend.
     #[inline]
     pub(in crate::replica) fn note_request(&mut self, now: Moment, asked: Warmth, budget: &Budget) {
-        let has_time = || !budget.is_overloaded() && (now < self.until || budget.standbys() < MAX_STANDBYS);
-        if asked == Warmth::Transferee || asked == Warmth::Heir && has_time() {
-            (self.asked, self.until) = (asked, now + Silence::Stuck.after());
+        if asked == Warmth::Transferee || asked == Warmth::Heir && !budget.is_overloaded() {
+            self.until = now + Silence::Stuck.after();
         }
     }
 
@@ -71,39 +65,25 @@ impl Warming {
         (now < self.until).then_some(self.until)
     }
 
-    /// When a step is due that only follows the log.
-    pub(in crate::replica) fn step_due(&self) -> Moment {
-        self.step_began + STEP_INTERVAL
+    /// When a step is due that only follows the log. Those fall on a grid, so that a lane wakes once for all of its heirs.
+    pub(in crate::replica) fn step_due(&self, budget: &Budget) -> Moment {
+        let interval = if budget.slack().is_pressed() { PRESSED_STEP_INTERVAL } else { STEP_INTERVAL };
+        let interval = interval.as_nanos() as u64;
+        Moment((self.step_began.0 / interval + 1) * interval)
     }
 
-    pub(in crate::replica) fn begin_step(&mut self, now: Moment, owes_rest: bool, budget: &Budget) {
-        (self.step_began, self.owes_rest) = (now, owes_rest);
-        if owes_rest {
-            budget.put_off_warming(now + STEP_INTERVAL);
+    pub(in crate::replica) fn turn_due(&self) -> Moment {
+        self.rests_until
+    }
+
+    pub(in crate::replica) fn begin_step(&mut self, now: Moment, has_turn: bool) {
+        (self.step_began, self.has_turn) = (now, has_turn);
+    }
+
+    /// The step has taken so much `cpu`.
+    pub(in crate::replica) fn end_step(&mut self, now: Moment, cpu: Duration, host: &Host) {
+        if std::mem::take(&mut self.has_turn) {
+            self.rests_until = host.budget.rest_after(now, &host.settings, cpu);
         }
     }
-
-    pub(in crate::replica) fn end_step(&mut self, now: Moment, budget: &Budget) {
-        if std::mem::take(&mut self.owes_rest) {
-            let rests = if self.asked == Warmth::Heir { HEIR_RESTS } else { 1 };
-            budget.put_off_warming(now + ((now - self.step_began) * rests).min(MAX_REST));
-        }
-    }
-}
-
-#[test]
-fn the_heirs_of_one_lane_share_its_time_for_warming_up() {
-    let (budget, turn, mut heirs) = (Budget::default(), Duration::from_millis(5), <[Warming; 3]>::default());
-    for (others, heir) in heirs.iter_mut().enumerate() {
-        budget.set_standbys(others, false);
-        heir.note_request(Moment(0), Warmth::Heir, &budget);
-    }
-    assert_eq!(heirs.each_ref().map(|heir| heir.ends(Moment(0)).is_some()), [true, true, false]);
-    for nth in 0..10 {
-        let (heir, now) = (&mut heirs[nth % 2], budget.warming_due());
-        heir.begin_step(now, true, &budget);
-        assert!(budget.warming_due() > now + turn, "another turn could begin beside this one");
-        heir.end_step(now + turn, &budget);
-    }
-    assert_eq!(budget.warming_due(), Moment(0) + 60 * turn);
 }

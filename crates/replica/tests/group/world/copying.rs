@@ -9,6 +9,7 @@ impl World {
         (copy.now, copy.members, copy.served_term) = (self.now, self.members.clone(), self.served_term);
         (copy.confirmed, copy.proposed, copy.leaders) =
             (self.confirmed.clone(), self.proposed.clone(), self.leaders.clone());
+        copy.nodes[0].disk.audit.replace(self.nodes[0].disk.audit.borrow().clone());
         for node in 0..5 {
             copy.restart_with(node, self.directory(node));
         }
