@@ -34,6 +34,16 @@ pub enum Keeper {
     Writer,
 }
 
+impl Keeper {
+    /// Appends the item that defines a page with this keeper to an encoded batch.
+    #[inline]
+    pub fn put_definition(self, page: &[u8], batch: &mut Vec<u8>) {
+        batch.extend_from_slice(&(DEFINITION << 8 | u32::from(self == Self::Writer)).to_le_bytes());
+        put_length(batch, page.len());
+        batch.extend_from_slice(page);
+    }
+}
+
 /// A page's number in one of a [`Batch`]'s numberings. The default is in none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PageNumber {
@@ -75,9 +85,7 @@ impl Batch {
         if self.defined == 0 {
             self.put_head(RESTART, 0);
         }
-        self.put_head(DEFINITION, usize::from(keeper == Keeper::Writer));
-        put_length(&mut self.bytes, page.len());
-        self.bytes.extend_from_slice(page);
+        keeper.put_definition(page, &mut self.bytes);
         self.open_run = None;
         self.defined += 1;
         PageNumber { numbering: self.numbering, number: self.defined - 1 }
@@ -232,6 +240,16 @@ impl<'a> Item<'a> {
 #[inline]
 pub fn items(mut batch: &[u8]) -> impl Iterator<Item = Result<Item<'_>, Malformed>> {
     std::iter::from_fn(move || (!batch.is_empty()).then(|| Item::decode(&mut batch).inspect_err(|_| batch = &[])))
+}
+
+/// The same, each with the bytes that encode it.
+#[inline]
+pub fn items_and_bytes(mut batch: &[u8]) -> impl Iterator<Item = Result<(Item<'_>, &[u8]), Malformed>> {
+    std::iter::from_fn(move || {
+        let before = batch;
+        let item = (!batch.is_empty()).then(|| Item::decode(&mut batch).inspect_err(|_| batch = &[]))?;
+        Some(item.map(|item| (item, &before[..before.len() - batch.len()])))
+    })
 }
 
 /// Each page key and run of a batch that begins its own numbering, in order. A page may come more than once.

@@ -92,6 +92,12 @@ pub struct Counters {
     pub cold_starts: u64,
     /// Pages that its engines found built.
     pub warm_pages_used: u64,
+    /// Terms that it began with pages which its tail had lent.
+    pub starts_with_loans: u64,
+    /// Pages that side jobs built for it after a cold start.
+    pub pages_preloaded: u64,
+    /// How often it began to keep warm with the pages of its own last term.
+    pub legacies_used: u64,
     /// Checkpoints finished.
     pub checkpoints: u64,
     /// Bytes of segments and entries read to bring other replicas up to date.

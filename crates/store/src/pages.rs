@@ -10,9 +10,9 @@ use loom_units::ShardId;
 use super::listing::{Listing, successor};
 use super::loads::{Loads, NonBlockingReader};
 use super::segments::{Segments, chain_bytes};
-use super::tail::{Order, PageState, Tail};
-use super::warm::WarmPage;
-use crate::side_job::{self, SideJobs};
+use super::tail::{Order, PageState, Source, Tail};
+use super::warm::{Key, Limits, WarmPage};
+use crate::side_job::{self, Pending, SideJobs};
 use crate::{Disk, DiskError, Reader};
 
 /// A listing that meets only pages that are gone gives up after so many tries, each for as many keys as were asked for.
@@ -38,6 +38,7 @@ struct Layers {
     /// What the segments hold of the page that was last found to need no load, since it is about to be read.
     at_hand: Option<(Vec<u8>, Vec<u8>, usize)>,
     loads: Loads,
+    side_jobs: SideJobs,
     frozen: Arc<Tail>,
     frozen_order: Order,
     tail: Tail,
@@ -160,15 +161,83 @@ impl Pages {
         let failure = contents.as_ref().err().cloned();
         let (segments, tail) = contents.unwrap_or_default();
         let (at_hand, frozen, frozen_order, tail_order) = Default::default();
-        let loads = Loads::new(side_jobs);
-        let layers =
-            Layers { disk, shard, damage, failure, segments, at_hand, loads, frozen, frozen_order, tail, tail_order };
+        let loads = Loads::new(side_jobs.clone());
+        let layers = Layers {
+            disk,
+            shard,
+            damage,
+            failure,
+            segments,
+            at_hand,
+            loads,
+            side_jobs,
+            frozen,
+            frozen_order,
+            tail,
+            tail_order,
+        };
         Self(Rc::new(RefCell::new(layers)))
     }
 
     /// Adds a committed batch of this term, which has been through the batch filter.
     pub fn apply(&self, batch: Vec<u8>) -> Result<(), Malformed> {
-        self.0.borrow_mut().tail.add_filtered(batch)
+        self.0.borrow_mut().tail.add(batch, Source::Writer)
+    }
+
+    /// See [`Tail::lent_bytes`]. Only the newest tail counts.
+    pub fn lent_bytes(&self) -> usize {
+        self.0.borrow().tail.lent_bytes()
+    }
+
+    /// Has a side job list the wanted pages of the tails and of the newest segments, in order.
+    pub(super) fn list_recent(&self, limits: Limits) -> Pending<Vec<Key>> {
+        let layers = &*self.0.borrow();
+        let (mut bytes, mut lengths, mut segments) = (Vec::new(), Vec::new(), layers.segments.fork());
+        for key in layers.frozen.keys().chain(layers.tail.keys()).filter(|key| (limits.is_wanted)(key)) {
+            bytes.extend_from_slice(key);
+            lengths.push(key.len());
+        }
+        layers.side_jobs.submit(&*layers.disk, layers.shard, move |reader, _| {
+            let mut rest = &bytes[..];
+            let mut keys: Vec<Key> = lengths.into_iter().filter_map(|it| rest.split_off(..it)).map(Key::from).collect();
+            let add = |key: &[u8]| keys.extend((limits.is_wanted)(key).then(|| key.into()));
+            segments.visit_recent_keys(reader, limits.recent_weight, add);
+            // Each segment's are sorted already.
+            keys.sort();
+            keys.dedup();
+            keys
+        })
+    }
+
+    /// Has a side job build these pages as they are now, until they come to `max_bytes`. It leaves out those that it can't read.
+    /// The term must not have written to any.
+    pub(super) fn build_aside(
+        &self,
+        keys: Vec<Key>,
+        max_bytes: usize,
+        gives_way: bool,
+    ) -> Pending<Vec<(Key, WarmPage)>> {
+        let layers = &*self.0.borrow();
+        for tail in [&*layers.frozen, &layers.tail] {
+            tail.prefetch_runs(keys.iter().map(|key| &**key));
+        }
+        let with_runs =
+            |key: Key| layers.runs_in_tails(&key).ok().map(|(runs, needs_segments)| (key, runs, needs_segments));
+        let wanted: Vec<_> = keys.into_iter().filter_map(with_runs).collect();
+        let mut segments = layers.segments.fork();
+        layers.side_jobs.submit_giving_way_if(gives_way, &*layers.disk, layers.shard, move |reader, _| {
+            let (mut built, mut bytes) = (Vec::with_capacity(wanted.len()), 0);
+            for (key, runs, needs_segments) in wanted {
+                let segments = if needs_segments { &mut segments } else { &mut Segments::default() };
+                if bytes <= max_bytes
+                    && let Ok(page) = segments.build_page(reader, &key, &runs)
+                {
+                    bytes += page.cells.bytes();
+                    built.push((key, page));
+                }
+            }
+            built
+        })
     }
 
     /// Sets the tail aside for a checkpoint. The previous one must have ended.

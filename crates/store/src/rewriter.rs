@@ -276,14 +276,15 @@ impl Rewriter {
         }
         // A delta is right for a new page too, and a short run is seldom one, so it is not worth asking every filter.
         let may_be_new = is_table(key) || is_chunk(key) || run.len() > 2 * self.spare.delta_charge;
-        let is_whole = tail.state(place) == PageState::Replaced || may_be_new && !self.ledger.segments.may_hold(key);
+        let is_whole = tail.state(place) != PageState::Changed || may_be_new && !self.ledger.segments.may_hold(key);
         if self.avoids_reads {
             let run = if squash(run, delta).is_ok() { delta } else { run };
             self.builder.add(key, if is_whole { Kind::Whole } else { Kind::Delta }, run);
             return Ok(());
         }
         let page = if is_whole {
-            Some(folded(run.clone())?)
+            let erased = writes(run).next().filter(|first| *first == Ok(Write::ERASE));
+            Some(folded(run[erased.map_or(0, |_| Write::ERASE.encoded_len())..].to_vec())?)
         } else {
             squash(run, delta)?;
             self.page_instead_of(reader, key, delta)?

@@ -195,6 +195,28 @@ impl Segments {
         Ok(())
     }
 
+    /// Shows `visit` the keys of the pages in the newest segments, until those come to this weight. A key may come more than once.
+    /// It is only a hint, so what can't be read is left out.
+    pub(super) fn visit_recent_keys(&mut self, reader: &dyn Reader, mut weight: u64, mut visit: impl FnMut(&[u8])) {
+        for cursor in self.cursors.iter_mut().rev() {
+            let _left_out = cursor.visit_keys(reader, &[], |key, is_tombstone| {
+                if !is_tombstone {
+                    visit(key);
+                }
+                true
+            });
+            weight = weight.saturating_sub(cursor.segment.weight());
+            if weight == 0 {
+                break;
+            }
+        }
+    }
+
+    /// The same segments, for another thread.
+    pub(super) fn fork(&self) -> Self {
+        Self::new(self.iter().cloned())
+    }
+
     /// Every page's key, and the run that builds it.
     pub fn read_all(&mut self, reader: &dyn Reader) -> Result<BTreeMap<Vec<u8>, Vec<u8>>, DiskError> {
         let (mut listing, mut pages) = (Listing::new(&[], &[], usize::MAX), BTreeMap::new());

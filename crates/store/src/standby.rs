@@ -3,68 +3,94 @@
 
 use std::collections::VecDeque;
 
-use loom_pages::{Cells, Malformed, Shapes};
+use loom_pages::{Malformed, Shapes};
 use loom_units::{LogIndex, Moment};
 
 use super::segments::Segments;
-use super::tail::Tail;
-use super::warm::WarmSet;
+use super::tail::{Source, Tail};
+use super::warm::{Limits, WarmPage, WarmPages, WarmSet};
 use crate::Reader;
 
 /// A turn builds about so many pages, or so many bytes of them. A takeover waits for the step that is under way.
-const PAGES_PER_TURN: usize = 128;
-const BYTES_PER_TURN: usize = 512 << 10;
+const PAGES_PER_TURN: usize = 256;
+const BYTES_PER_TURN: usize = 1 << 20;
 /// A warm standby builds so many new pages in any step. A step that reads more from the segments shows that the log is still
 /// coming to cold ones, at a rate that would hold a leader up.
 const FEW_PAGES: usize = 32;
+/// So much of the newest segments is built for each page that the log has come to.
+const WEIGHT_PER_COLD_PAGE: u64 = 256 << 10;
 
 #[derive(Default)]
 pub struct Standby {
     tail: Tail,
     shapes: Shapes,
-    /// The entry of each of the tail's batches.
-    entries: VecDeque<LogIndex>,
+    /// One for each entry of the tail that has writes.
+    entries: VecDeque<Entry>,
+    /// What the last manifest covers that the tail was trimmed to.
+    covered: LogIndex,
     /// From the first step of warming up.
     warm: Option<(WarmSet, Limits)>,
+    has_listed_segments: bool,
     is_warm: bool,
 }
 
-/// Which pages a standby may build.
-#[derive(Clone, Copy)]
-pub struct Limits {
-    pub is_wanted: fn(&[u8]) -> bool,
-    pub is_vacant: fn(&[u8], &Cells) -> bool,
-    pub max_bytes: usize,
+struct Entry {
+    index: LogIndex,
+    /// The size of its batch in the log, and of the pages that it has lent.
+    logged_bytes: usize,
+    lent_bytes: usize,
+    /// How the tail has taken its batch, unless nothing was left of that.
+    source: Option<Source>,
+}
+
+/// What a leader begins its term with.
+pub struct Inheritance {
+    pub tail: Tail,
+    pub warm_pages: WarmPages,
+    /// The size of the batches that the tail stands for.
+    pub logged_bytes: usize,
 }
 
 impl Standby {
+    /// One that has these pages built, just as the entry `as_of` has left them. Its first batch must begin a numbering, and be no
+    /// later than the next entry's.
+    pub fn with_pages(
+        now: Moment,
+        as_of: LogIndex,
+        pages: impl Iterator<Item = (Box<[u8]>, WarmPage)>,
+        limits: Limits,
+    ) -> Self {
+        let warm = Some((WarmSet::of_pages(now, as_of, pages, limits), limits));
+        Self { warm, has_listed_segments: true, ..Self::default() }
+    }
+
     /// What unpacks the next entry's batch.
     pub fn shapes(&mut self) -> &mut Shapes {
         &mut self.shapes
     }
 
     /// Takes the batch of the next entry that has one.
-    pub fn add(&mut self, now: Moment, entry: LogIndex, batch: Vec<u8>) -> Result<(), Malformed> {
-        if batch.is_empty() {
-            return Ok(());
-        }
-        if let Some((set, limits)) = &mut self.warm {
-            set.apply(now, &batch, limits.is_wanted, limits.max_bytes)?;
-        }
-        self.entries.push_back(entry);
-        self.tail.add_logged(batch)
+    pub fn add(&mut self, now: Moment, index: LogIndex, batch: Vec<u8>) -> Result<(), Malformed> {
+        let logged_bytes = batch.len();
+        let (batch, lent_bytes, source) = match &mut self.warm {
+            _ if batch.is_empty() => return Ok(()),
+            Some((set, limits)) => {
+                set.add(now, index, &batch, *limits).map(|it| (it.batch, it.lent_bytes, Source::Standby))?
+            }
+            None => (batch, 0, Source::Log),
+        };
+        self.entries.push_back(Entry {
+            index,
+            logged_bytes,
+            lent_bytes,
+            source: (!batch.is_empty()).then_some(source),
+        });
+        self.tail.add(batch, source)
     }
 
-    /// From now on it notes which pages to build, and keeps those current that it has built.
-    pub fn track_pages(&mut self, now: Moment, limits: Limits) -> Result<(), Malformed> {
-        let set = match self.warm.take() {
-            Some((set, _)) => set,
-            None => self.tail.batches().iter().try_fold(WarmSet::default(), |mut set, batch| {
-                set.apply(now, batch, limits.is_wanted, limits.max_bytes).map(|()| set)
-            })?,
-        };
-        self.warm = Some((set, limits));
-        Ok(())
+    /// These hold from the next batch on.
+    pub fn set_limits(&mut self, limits: Limits) {
+        self.warm.iter_mut().for_each(|(_, old)| *old = limits);
     }
 
     /// Builds so many `turns`' worth of pages, from the `segments` of a manifest that `covers` an entry which has been added. No
@@ -74,45 +100,62 @@ impl Standby {
         now: Moment,
         reader: &dyn Reader,
         (mut segments, covers): (Segments, LogIndex),
+        limits: Limits,
         turns: usize,
     ) -> Result<(), Malformed> {
         let has_trimmed = self.trim(covers)?;
-        let (set, limits) = self.warm.as_mut().expect("only the pages that are tracked are built");
-        let max_pages = turns * PAGES_PER_TURN + if self.is_warm { FEW_PAGES } else { 0 };
-        // The slack spares a full set a sweep at every step.
-        if has_trimmed || set.bytes() > limits.max_bytes.saturating_add(limits.max_bytes / 16) {
-            set.sweep(now, limits.is_vacant, limits.max_bytes);
+        let (set, _) = self.warm.get_or_insert_with(|| (WarmSet::of_tail(now, &self.tail, limits), limits));
+        if has_trimmed || set.is_overfull(limits.max_bytes) {
+            set.sweep(now, self.covered, limits)?;
         }
-        let (mut built, mut read_bytes, mut from_segments) = (0, 0, 0);
-        while set.has_pages_to_build() && built < max_pages && read_bytes < turns.max(1) * BYTES_PER_TURN {
+        if turns > 0 && !self.has_listed_segments && set.queued_pages() >= limits.many_pages {
+            self.has_listed_segments = true;
+            let weight = limits.recent_weight.min(set.queued_pages() as u64 * WEIGHT_PER_COLD_PAGE);
+            segments.visit_recent_keys(reader, weight, |key| {
+                _ = (limits.is_wanted)(key).then(|| set.want(now, key, limits))
+            });
+        }
+        let max_pages = turns * PAGES_PER_TURN + if self.is_warm { FEW_PAGES } else { 0 };
+        let (mut tried, mut read_bytes, mut from_segments, mut runs) = (0, 0, 0, Vec::new());
+        while set.queued_pages() > 0 && tried < max_pages && read_bytes < turns.max(1) * BYTES_PER_TURN {
             let has_capacity = set.bytes() < limits.max_bytes;
+            if has_capacity && tried % PAGES_PER_TURN == 0 {
+                self.tail.prefetch_runs(set.coming_keys(PAGES_PER_TURN.min(max_pages - tried)));
+            }
             set.build_next(|key| {
-                has_capacity.then(|| built += 1)?;
-                // A page that can't be read stays cold. The engine's own read then finds out what is wrong.
-                let (mut runs, mut none) = (Vec::new(), Segments::default());
+                has_capacity.then(|| tried += 1)?;
+                runs.clear();
                 self.tail.find(key).into_iter().for_each(|place| self.tail.append_runs(place, &mut runs));
-                let segments = if self.tail.supersedes(key) { &mut none } else { &mut segments };
+                let segments = if self.tail.supersedes(key) { &mut Segments::default() } else { &mut segments };
+                // A page that can't be read stays cold. The engine's own read then finds out what is wrong.
                 let page = segments.build_page(reader, key, &runs).ok()?;
                 read_bytes += page.image_bytes + runs.len();
                 from_segments += usize::from(page.image_bytes > 0);
                 Some(page)
             });
         }
-        self.is_warm = !set.has_pages_to_build() && from_segments <= FEW_PAGES;
+        self.is_warm = set.queued_pages() == 0 && from_segments <= FEW_PAGES;
         Ok(())
     }
 
     /// Drops the batches up to the entry that a manifest `covers`, and returns whether there were any. A numbering ends there.
     fn trim(&mut self, covers: LogIndex) -> Result<bool, Malformed> {
-        let covered = self.entries.partition_point(|&entry| entry <= covers);
+        let covered = self.entries.partition_point(|entry| entry.index <= covers);
         if covered > 0 {
-            self.entries.drain(..covered);
+            self.covered = covers;
+            let dropped = self.entries.drain(..covered).filter(|entry| entry.source.is_some()).count();
             let shorter = Tail::sized_like(&self.tail);
-            for batch in std::mem::replace(&mut self.tail, shorter).into_batches().into_iter().skip(covered) {
-                self.tail.add_logged(batch)?;
+            let batches = std::mem::replace(&mut self.tail, shorter).into_batches().into_iter().skip(dropped);
+            for (batch, source) in batches.zip(self.entries.iter().filter_map(|entry| entry.source)) {
+                self.tail.add(batch, source)?;
             }
         }
         Ok(covered > 0)
+    }
+
+    /// Applies the runs that have gathered for its pages, so that a takeover has little left to do.
+    pub fn catch_up(&mut self) -> Result<(), Malformed> {
+        self.warm.iter_mut().try_for_each(|(set, _)| set.catch_up())
     }
 
     /// Whether nearly all the pages that are being written are built, as far as they fit.
@@ -127,7 +170,24 @@ impl Standby {
         self.warm.as_ref().map_or(0, |(set, _)| set.bytes())
     }
 
-    pub fn into_parts(self) -> (Tail, WarmSet) {
-        (self.tail, self.warm.map(|(set, _)| set).unwrap_or_default())
+    /// How much of that its last sweep could not drop, since the tail has lent it.
+    pub fn pinned_bytes(&self) -> usize {
+        self.warm.as_ref().map_or(0, |(set, _)| set.pinned_bytes())
+    }
+
+    /// For a leader whose engine holds the pages that `is_wanted` picks.
+    pub fn into_inheritance(mut self, is_wanted: fn(&[u8]) -> bool) -> Result<Inheritance, Malformed> {
+        self.catch_up()?;
+        let lent_bytes = self.tail.has_lent().then(|| self.entries.iter().map(|entry| entry.lent_bytes).sum());
+        // A warm one has nothing to preload.
+        let is_wanted = if self.is_warm { |_: &[u8]| false } else { is_wanted };
+        let (warm_pages, loan) =
+            WarmPages::new(self.warm.map(|(set, _)| set).unwrap_or_default(), lent_bytes, is_wanted);
+        self.tail.set_loan(loan);
+        Ok(Inheritance {
+            tail: self.tail,
+            warm_pages,
+            logged_bytes: self.entries.iter().map(|it| it.logged_bytes).sum(),
+        })
     }
 }

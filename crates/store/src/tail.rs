@@ -5,11 +5,13 @@ use std::ops::Range;
 use loom_pages::{Burst, Index, Item, Keeper, KeyHash, Malformed, Write, items, prefetch, same_key, writes};
 
 use super::listing::Listing;
+use super::warm::Loan;
 
 /// Keys are sorted for listing in groups of this many, one group at a time, since a lane does it.
 const SORTED_AT_ONCE: usize = 2048;
 /// What so many items of a batch will touch is fetched into the cache together.
 const FETCHED_AT_ONCE: usize = 64;
+const MAX_FETCHED_RUNS: usize = 16 << 10;
 
 /// A page's place in a [`Tail`].
 pub type Place = u32;
@@ -24,6 +26,20 @@ pub struct Tail {
     runs: Vec<Run>,
     /// The place of each page of the present numbering.
     numbered: Vec<Place>,
+    has_lent: bool,
+    /// From when its standby serves.
+    loan: Option<Loan>,
+}
+
+/// Where a batch comes from, which decides what becomes of the pages that it says its writer keeps.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Source {
+    /// It is as the log has it. Its writer may be gone, and so keeps nothing.
+    Log,
+    /// A standby has taken out the runs of the pages that it has built, and those are [lent](PageState::Lent).
+    Standby,
+    /// It is of this term, and has been through the batch filter.
+    Writer,
 }
 
 #[derive(Clone, Copy)]
@@ -55,6 +71,8 @@ pub(super) enum PageState {
     Replaced,
     /// The batches' writer has the page, and the tail has none of its runs.
     Kept,
+    /// The standby has the page as it was when the term began, and the tail has only this term's runs.
+    Lent,
 }
 
 /// Changes whenever a tail takes a write to one page. The default is that of a page which it does not have.
@@ -71,20 +89,17 @@ impl Tail {
             index: Index::with_capacity(like.pages.len()),
             runs: Vec::with_capacity(like.runs.len()),
             numbered: Vec::with_capacity(like.numbered.len()),
+            has_lent: false,
+            loan: None,
         }
     }
 
-    /// Adds a batch as the log has it. Its writer may be gone, and so keeps nothing.
+    /// Adds a batch as the log has it.
     pub fn add_logged(&mut self, batch: Vec<u8>) -> Result<(), Malformed> {
-        self.add(batch, false)
+        self.add(batch, Source::Log)
     }
 
-    /// Adds one of this term's batches that has been through the batch filter.
-    pub(super) fn add_filtered(&mut self, batch: Vec<u8>) -> Result<(), Malformed> {
-        self.add(batch, true)
-    }
-
-    fn add(&mut self, batch: Vec<u8>, is_filtered: bool) -> Result<(), Malformed> {
+    pub(super) fn add(&mut self, batch: Vec<u8>, source: Source) -> Result<(), Malformed> {
         if batch.is_empty() {
             return Ok(());
         }
@@ -94,9 +109,9 @@ impl Tail {
         loop {
             let length = self.fetch_for_items(start, &mut hashes, &mut burst)?;
             if length == 0 {
-                return self.add_items(start..self.batches[self.batches.len() - 1].len(), &[], is_filtered);
+                return self.add_items(start..self.batches[self.batches.len() - 1].len(), &[], source);
             }
-            self.add_items(start..start + length, &hashes, is_filtered)?;
+            self.add_items(start..start + length, &hashes, source)?;
             start += length;
         }
     }
@@ -130,13 +145,19 @@ impl Tail {
     }
 
     /// Chains a stretch of the last batch, which defines the keys with these hashes.
-    fn add_items(&mut self, stretch: Range<usize>, mut hashes: &[KeyHash], is_filtered: bool) -> Result<(), Malformed> {
-        let Self { batches, pages, index, runs, numbered, .. } = self;
+    fn add_items(&mut self, stretch: Range<usize>, mut hashes: &[KeyHash], source: Source) -> Result<(), Malformed> {
+        let Self { batches, pages, index, runs, numbered, has_lent, loan, .. } = self;
         let batch = &batches[batches.len() - 1];
         let span_of = |part: &[u8]| Span {
             batch: batches.len() as u32 - 1,
             start: (part.as_ptr().addr() - batch.as_ptr().addr()) as u32,
             bytes: part.len() as u32,
+        };
+        let mut start_over = |page: &mut DirtyPage, state: PageState| {
+            if let (PageState::Lent, Some(loan)) = (page.state, &mut *loan) {
+                loan.release(page.key.of(batches));
+            }
+            (page.state, page.last_run) = (state, 0);
         };
         for item in items(&batch[stretch]) {
             match item? {
@@ -150,18 +171,24 @@ impl Tail {
                         pages.len() - 1
                     });
                     numbered.push(place as Place);
-                    if is_filtered && keeper == Keeper::Writer {
-                        pages[place].state = PageState::Kept;
-                        pages[place].last_run = 0;
+                    match (keeper, source) {
+                        (Keeper::Writer, Source::Writer) => start_over(&mut pages[place], PageState::Kept),
+                        (Keeper::Writer, Source::Standby) => {
+                            start_over(&mut pages[place], PageState::Lent);
+                            *has_lent = true;
+                        }
+                        _ => {}
                     }
                 }
                 Item::Run(number, run) => {
                     let page = &mut pages[*numbered.get(number as usize).ok_or(Malformed)? as usize];
+                    if page.state == PageState::Lent && source != Source::Writer {
+                        continue;
+                    }
                     // Only a kept page needs every erasure to be noticed. For the others it just saves work.
                     let examined = if page.state == PageState::Kept { usize::MAX } else { 1 };
                     if writes(run).take(examined).any(|write| write == Ok(Write::ERASE)) {
-                        page.state = PageState::Replaced;
-                        page.last_run = 0;
+                        start_over(page, PageState::Replaced);
                     }
                     if page.state != PageState::Kept {
                         runs.push(Run { span: span_of(run), previous: page.last_run });
@@ -173,8 +200,31 @@ impl Tail {
         Ok(())
     }
 
-    pub(super) fn batches(&self) -> &[Vec<u8>] {
-        &self.batches
+    pub(super) fn has_lent(&self) -> bool {
+        self.has_lent
+    }
+
+    pub(super) fn set_loan(&mut self, loan: Option<Loan>) {
+        self.loan = loan;
+    }
+
+    /// About how large the pages are that it has lent, each of which a checkpoint must image whole.
+    #[inline]
+    pub fn lent_bytes(&self) -> usize {
+        self.loan.as_ref().map_or(0, Loan::bytes)
+    }
+
+    /// The place of each page of the present numbering.
+    pub(super) fn numbered(&self) -> &[Place] {
+        &self.numbered
+    }
+
+    /// The keys of its pages, by place.
+    pub(super) fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.pages.iter().enumerate().map(|(place, page)| {
+            self.pages.get(place + FETCHED_AT_ONCE / 4).inspect(|coming| prefetch(coming.key.of(&self.batches)));
+            page.key.of(&self.batches)
+        })
     }
 
     pub(super) fn into_batches(self) -> Vec<Vec<u8>> {
@@ -221,6 +271,9 @@ impl Tail {
 
     /// Appends a page's runs to `run`.
     pub(super) fn append_runs(&self, place: Place, run: &mut Vec<u8>) {
+        if self.state(place) == PageState::Lent {
+            self.loan.as_ref().expect("a standby builds no page that it has").append_page(self.key(place), run);
+        }
         // The chain goes backwards, and so does the copying.
         let mut end = run.len() + self.runs_backwards(place).map(<[u8]>::len).sum::<usize>();
         run.resize(end, 0);
@@ -230,11 +283,30 @@ impl Tail {
         }
     }
 
+    /// Fetches the runs of these pages into the cache. It follows all their chains at once, so that the waits overlap.
+    pub(super) fn prefetch_runs<'a>(&self, keys: impl Iterator<Item = &'a [u8]>) {
+        let hashes: Vec<_> = keys.map(KeyHash::of).inspect(|&hash| self.index.prefetch(hash)).collect();
+        let likely = hashes.into_iter().filter_map(|hash| self.index.places(hash).next());
+        let pages: Vec<_> = likely.map(|place| &self.pages[place]).inspect(|page| prefetch(*page)).collect();
+        pages.iter().for_each(|page| prefetch(page.key.of(&self.batches)));
+        let fetch = |link: u32| self.runs.get((link as usize).checked_sub(1)?).inspect(|run| prefetch(*run));
+        let mut runs: Vec<_> = pages.iter().filter_map(|page| fetch(page.last_run)).collect();
+        // No more than this would stay in the cache.
+        let mut left = MAX_FETCHED_RUNS;
+        while !runs.is_empty() && runs.len() <= left {
+            left -= runs.len();
+            runs.retain_mut(|run| {
+                prefetch(&run.span.of(&self.batches)[..(run.span.bytes as usize).min(256)]);
+                fetch(run.previous).map(|previous| *run = previous).is_some()
+            });
+        }
+    }
+
     /// Every page, by key.
     pub(super) fn sorted(&self) -> Vec<Place> {
         // The keys lie all over the batches, and their copies fit the cache.
         let (places, mut keys) = (0..self.pages.len() as Place, Vec::new());
-        places.clone().for_each(|place| keys.extend_from_slice(self.key(place)));
+        self.keys().for_each(|key| keys.extend_from_slice(key));
         let mut rest = &keys[..];
         let copy_of = |place: Place| (rest.split_off(..self.pages[place as usize].key.bytes as usize), place);
         let mut places: Vec<_> = places.map(copy_of).collect();

@@ -416,6 +416,11 @@ impl<W: Workload> Simulation<W> {
         self.cluster.unasked_runs().iter().for_each(|run| cases.add(format!("ran {}", run.method), 1));
         cases.add("dead letter sent again", self.operator.letters_sent);
         cases.add("late timer excused", self.exchanges.iter().filter(|exchange| exchange.has_late_timers).count());
+        for counters in self.cluster.counters() {
+            cases.add("start with lent pages", counters.starts_with_loans as usize);
+            cases.add("page preloaded", counters.pages_preloaded as usize);
+            cases.add("former leader kept warm", counters.legacies_used as usize);
+        }
         cases.add("outside call", self.cluster.outside_calls().len());
         cases.add("output", self.subscribers.iter().map(|it| it.feed.outputs.len()).sum());
         cases.add("end of a subscription", self.subscribers.iter().map(|it| it.feed.ends.len()).sum());

@@ -20,6 +20,7 @@ use crate::routes::Route;
 pub(crate) type Givers = Vec<(ShardId, Route)>;
 
 /// Which paths the shard owns, and to whom it has given others.
+#[derive(Clone)]
 pub struct Map {
     me: ShardId,
     routes: BTreeMap<Path, Route>,

@@ -45,6 +45,10 @@ impl PageTable {
         slot
     }
 
+    pub(super) fn into_pages(self) -> impl Iterator<Item = Page> {
+        self.slots.into_iter().flatten()
+    }
+
     pub(super) fn remove(&mut self, slot: Slot) -> Page {
         self.free.push(slot);
         self.slots[slot].take().unwrap_or_else(|| not_resident())

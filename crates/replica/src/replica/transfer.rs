@@ -227,6 +227,7 @@ impl Replica {
             let generations = lead.peers.iter().map(|peer| (peer.node, self.outbox.generation_of(peer.node))).collect();
             self.send(to, Body::TimeoutNow { generations });
             self.become_follower(now, self.term());
+            self.expect_legacy(now);
             self.disk_wait.note_handover(self.is_store_stuck());
             // Asking for statuses now would tell the other followers to campaign too.
             self.campaign.ask_for_statuses_at(now + self.host.settings.heartbeat);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use loom_pages::{Batch, Keeper, Write};
-use loom_replica::Settings;
+use loom_pages::{Batch, Cells, Keeper, Write, fold};
+use loom_replica::{Settings, Space, WarmPage};
 use loom_units::Moment;
 
 use crate::world::{World, id, small_settings};
@@ -164,4 +164,126 @@ fn a_cold_winner_soon_keeps_the_lead_if_the_heir_does_not_get_ready() {
     world.cut(&[]);
     world.write(10);
     assert_eq!(world.leader(), winner);
+}
+
+/// Only a checkpoint's age begins one.
+fn patient_world() -> World {
+    World::five_with(Settings {
+        checkpoint_log_bytes: 1 << 30,
+        checkpoint_age: Duration::from_secs(30),
+        ..small_settings()
+    })
+}
+
+/// Commits some writes to one page, and adds them to the `expected` run.
+fn commit(world: &mut World, page: &[u8], keeper: Keeper, writes: &[Write<'_>], expected: &mut Vec<u8>) {
+    let (mut batch, leader) = (Batch::default(), world.leader().unwrap());
+    let number = batch.define(page, keeper);
+    for &write in writes {
+        batch.write_numbered(number, write);
+        write.encode(expected);
+    }
+    world.replica(leader).propose(&batch.take()).unwrap();
+    world.run(100);
+}
+
+fn assert_serves(world: &mut World, page: &[u8], expected: &[u8]) {
+    let served = world.replica(world.leader().unwrap()).served_pages().unwrap();
+    assert_eq!(served.read(page).unwrap(), fold(&[expected]).unwrap());
+}
+
+/// Node 3 has lent a page of 100 kB, to which the tail has one small write. Returns the run that builds it.
+fn lend_a_page(world: &mut World) -> Vec<u8> {
+    let (mut expected, mut random) = (Vec::new(), loom_units::Random(1));
+    world.replica(0).name_heir(Some(id(3)));
+    for cell in 0..100 {
+        let value: Vec<_> = (0..1000).map(|_| random.below(256) as u8).collect();
+        commit(world, b"page", Keeper::Store, &[Write::Put(&[cell], &value)], &mut expected);
+    }
+    world.run(31_000);
+    commit(world, b"page", Keeper::Writer, &[Write::Put(b"kept", b"1"), Write::Remove(&[7])], &mut expected);
+    expected
+}
+
+#[test]
+fn a_lent_page_outlasts_its_engines_taking_it_and_gets_later_writes_and_a_whole_image() {
+    for last_write in [Write::Put(b"later", b"2"), Write::ERASE] {
+        let mut world = patient_world();
+        let mut expected = lend_a_page(&mut world);
+        fail_over(&mut world);
+        assert_eq!(world.view(3).counters.starts_with_loans, 1);
+        assert!(world.replica(3).warm_pages().take(b"page").unwrap().cells.get(b"kept") == Some(b"1"));
+        assert_serves(&mut world, b"page", &expected);
+        commit(&mut world, b"page", Keeper::Store, &[last_write], &mut expected);
+        assert_serves(&mut world, b"page", &expected);
+        let checkpoints = world.view(3).counters.checkpoints;
+        world.run_until("a checkpoint", |world| world.view(3).counters.checkpoints > checkpoints);
+        world.run(100);
+        assert_serves(&mut world, b"page", &expected);
+        assert!(world.replica(3).warm_bytes() < 50_000, "the loan has not ended");
+    }
+}
+
+#[test]
+fn an_heir_whose_memory_shrinks_beneath_its_lent_pages_starts_over_and_loses_no_write() {
+    let mut world = patient_world();
+    let mut expected = lend_a_page(&mut world);
+    world.nodes[3].disk.budget.borrow().set_warm_bytes(20_000, 0);
+    commit(&mut world, b"page", Keeper::Writer, &[Write::Put(b"later", b"2")], &mut expected);
+    world.run(1000);
+    assert!(world.replica(3).warm_bytes() < 25_000);
+    fail_over(&mut world);
+    assert_eq!(world.view(3).counters.starts_with_loans, 0);
+    assert_serves(&mut world, b"page", &expected);
+}
+
+#[test]
+fn a_leader_whose_lent_pages_no_longer_fit_the_disks_leaves_the_checkpoint_to_one_that_writes_deltas() {
+    let mut world = patient_world();
+    let expected = lend_a_page(&mut world);
+    let checkpoints = world.view(1).counters.checkpoints;
+    for node in &world.nodes {
+        node.disk.space.set(Some(Space { bytes: 1 << 20, free_bytes: 300_000, log_bytes: 0 }));
+    }
+    fail_over(&mut world);
+    let term = world.view(3).term;
+    world.run_until("a checkpoint", |world| world.view(1).counters.checkpoints > checkpoints);
+    assert!(world.view(1).term > term);
+    assert_serves(&mut world, b"page", &expected);
+}
+
+#[test]
+fn a_cold_leader_builds_its_busy_pages_aside_once_its_engine_has_missed_one() {
+    let mut world = World::five();
+    world.write(400);
+    world.kill(0);
+    world.run_until("another serves", |world| world.leader().is_some());
+    let leader = world.leader().unwrap();
+    let pages = world.replica(leader).warm_pages();
+    assert!(pages.take(&[b'm', 0]).is_none());
+    world.run(200);
+    assert!(!pages.has(&[b'm', 0]) && (1..16).all(|number| pages.has(&[b'm', number])));
+    world.write(5);
+    world.check_pages(leader);
+}
+
+#[test]
+fn a_leader_that_hands_over_keeps_its_pages_if_it_is_soon_made_an_heir() {
+    for (wait_ms, legacies_used) in [(500, 1), (4000, 0)] {
+        let (mut world, mut expected) = (patient_world(), Vec::new());
+        commit(&mut world, b"page", Keeper::Store, &[Write::Put(b"a", b"1"), Write::Put(b"b", b"1")], &mut expected);
+        let left = WarmPage { cells: Cells::from_run(&expected).unwrap(), image_bytes: 0, deltas: 0 };
+        world.plan_transfer(0, 1).unwrap();
+        world.run_until("the handover", |world| world.leader() == Some(1));
+        world.replica(0).bequeath(Box::new([(b"page"[..].into(), left)].into_iter()));
+        commit(&mut world, b"page", Keeper::Writer, &[Write::Put(b"a", b"2")], &mut expected);
+        world.run(wait_ms);
+        world.replica(1).name_heir(Some(id(0)));
+        world.run(500);
+        world.kill(1);
+        world.run_until("the heir serves", |world| world.leader() == Some(0));
+        let counters = world.view(0).counters;
+        assert_eq!((counters.legacies_used, counters.starts_with_loans), (legacies_used, legacies_used));
+        assert_serves(&mut world, b"page", &expected);
+    }
 }

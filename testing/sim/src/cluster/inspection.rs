@@ -90,6 +90,12 @@ impl Cluster {
         lanes.flat_map(|core| core.lane.replicas()).filter(|replica| replica.is_tail_full()).count()
     }
 
+    /// What the replicas of the running processes have counted.
+    pub(crate) fn counters(&self) -> impl Iterator<Item = loom_replica::Counters> {
+        let lanes = self.machines.iter().flat_map(|machine| &machine.process).flat_map(|process| &process.lanes);
+        lanes.flat_map(|core| core.lane.replicas()).map(|replica| replica.view(self.time()).counters)
+    }
+
     /// How many engines the processes that are running have started.
     pub fn engines_started(&self) -> u64 {
         let lanes = self.machines.iter().flat_map(|machine| &machine.process).flat_map(|process| &process.lanes);

@@ -42,6 +42,9 @@ impl Replica {
         if checkpoints.logged_bytes > period.saturating_mul(checkpoints.percent as usize) / 100 {
             return Some((now, reason));
         }
+        if self.is_loan_too_large() {
+            return Some((now, CheckpointReason::Memory));
+        }
         // Kept pages have their own bound, and count only if the room has shrunk beneath them. A checkpoint that they began
         // would image them again the sooner.
         if checkpoints.owed_bytes() > self.max_owed() / 8 * 7 {
