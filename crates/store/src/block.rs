@@ -18,10 +18,11 @@ use crate::{DiskError, Reader, SegmentId};
 
 const HEAD_BYTES: usize = 12;
 const IS_ZSTANDARD: u32 = 1 << 31;
-const ZSTANDARD_LEVEL: i32 = 1;
+/// For [`Codec::Zstandard`], and for the quick one.
+const ZSTANDARD_LEVELS: [i32; 2] = [1, -1];
 
 thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> = Compressor::new(ZSTANDARD_LEVEL).expect("the level exists").into();
+    static COMPRESSORS: RefCell<[Compressor<'static>; 2]> = ZSTANDARD_LEVELS.map(|level| Compressor::new(level).expect("the level exists")).into();
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
@@ -30,14 +31,20 @@ pub(super) enum Codec {
     /// For what is read often.
     Lz4,
     Zstandard,
+    /// For what is soon written again.
+    QuickZstandard,
 }
 
 /// Appends the block that holds `content` to `out`, which starts at the offset `start` of the segment.
 pub(super) fn append(segment: SegmentId, start: u64, codec: Codec, content: &[u8], out: &mut Vec<u8>) {
     let (data, flag) = match codec {
         Codec::Lz4 => (lz4_flex::block::compress(content), 0),
-        Codec::Zstandard => {
-            (COMPRESSOR.with_borrow_mut(|it| it.compress(content)).expect("a vector takes any frame"), IS_ZSTANDARD)
+        Codec::Zstandard | Codec::QuickZstandard => {
+            let level = usize::from(matches!(codec, Codec::QuickZstandard));
+            (
+                COMPRESSORS.with_borrow_mut(|it| it[level].compress(content)).expect("a vector takes any frame"),
+                IS_ZSTANDARD,
+            )
         }
     };
     let at = out.len();

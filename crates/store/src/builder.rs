@@ -16,7 +16,9 @@ use crate::segment_file::SegmentFile;
 use crate::{SegmentId, SegmentPart};
 
 /// Reading one image unpacks about this much.
-const BLOCK_BYTES: usize = 4 << 10;
+pub(super) const BLOCK_BYTES: usize = 4 << 10;
+/// Images that are read in bulk, if at all, have blocks of so many times that, which compress at twice the speed.
+pub(super) const BULK_BLOCKS: usize = 4;
 /// About one key in a thousand then passes a filter that it is not in.
 const FILTER_BITS_PER_KEY: usize = 16;
 
@@ -40,6 +42,12 @@ impl Sizes {
             segment: checkpoint_log_bytes.max(8 * piece) as u64,
             image: u64::MAX,
         }
+    }
+
+    /// The same for pages that stay in memory, and that the next checkpoint will image again.
+    #[must_use]
+    pub fn in_bulk(self) -> Self {
+        Self { block: (BULK_BLOCKS * self.block).min(self.piece), ..self }
     }
 }
 
@@ -79,6 +87,7 @@ pub struct Builder {
 
 struct OpenSegment {
     id: SegmentId,
+    codec: Codec,
     pieces: Vec<Piece>,
     hashes: Vec<u64>,
     /// The length and the weight of those pieces.
@@ -137,7 +146,7 @@ impl Builder {
         if kind != Kind::Continued && self.open.as_ref().is_some_and(|open| open.weight >= self.sizes.segment) {
             self.close_segment();
         }
-        let open = self.open.get_or_insert_with(|| OpenSegment::new(self.ids.next()));
+        let open = self.open.get_or_insert_with(|| OpenSegment::new(self.ids.next(), self.sizes));
         if kind != Kind::Continued {
             assert!(open.last_key() < Some(key), "a segment's keys would be out of order");
             open.hashes.push(filter_hash(key));
@@ -210,9 +219,10 @@ fn end_of_write_at(run: &[u8], offset: usize) -> usize {
 }
 
 impl OpenSegment {
-    fn new(id: SegmentId) -> Self {
+    fn new(id: SegmentId, sizes: Sizes) -> Self {
         Self {
             id,
+            codec: if sizes.block > BLOCK_BYTES { Codec::QuickZstandard } else { Codec::Zstandard },
             pieces: Vec::new(),
             hashes: Vec::new(),
             offset: 0,
@@ -257,7 +267,7 @@ impl OpenSegment {
     fn close_block(&mut self) {
         let piece = &mut self.piece;
         piece.block_starts.push(self.offset + piece.blocks.len() as u64);
-        block::append(self.id, self.offset, Codec::Zstandard, &piece.content, &mut piece.blocks);
+        block::append(self.id, self.offset, self.codec, &piece.content, &mut piece.blocks);
         piece.content.clear();
     }
 

@@ -17,13 +17,14 @@ use sbbf_rs_safe::Filter;
 use serde::{Deserialize, Serialize};
 
 use super::block;
+use super::builder::{BLOCK_BYTES, BULK_BLOCKS};
 use super::directory::{Directory, Encoding, Item, Kind};
 use super::locator::Locator;
 use crate::segment_file::SegmentFile;
 use crate::{DiskError, Reader};
 
 /// A cursor keeps the last block that it has read, unless that is longer than this.
-const MAX_KEPT_BLOCK: usize = 16 << 10;
+const MAX_KEPT_BLOCK: usize = 2 * BULK_BLOCKS * BLOCK_BYTES;
 
 /// From data format 7 on, the [`Encoding`] of the directories follows it, and from format 8 on, the weight of the tombstones.
 #[derive(Default, Serialize, Deserialize)]

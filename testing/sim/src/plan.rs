@@ -88,6 +88,7 @@ impl Shape {
         tuning.slow_call = if latency.as_micros().is_multiple_of(2) { Duration::ZERO } else { ms(50) };
         // Nor does this one. The pages here are small, and get deltas only if those are cheap.
         tuning.replicas.delta_charge_bytes = [0, 0, 16, 64, 256, 2048][latency.as_micros() as usize / 2 % 6];
+        tuning.replicas.segment_bytes = [600, 4 << 10, 64 << 20][latency.as_micros() as usize / 12 % 3];
         Self { lanes, latency, tolerate: 2, tuning, other_tunings: Vec::new(), disk_bytes: None, zones: None }
     }
 }

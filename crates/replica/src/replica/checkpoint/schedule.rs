@@ -4,17 +4,19 @@ use loom_units::{Moment, Now};
 
 use super::Checkpoints;
 use crate::replica::Replica;
-use crate::{CheckpointReason, Fullness};
+use crate::{CheckpointReason, Fullness, Host};
 
 /// A checkpoint waits for so many bytes of writes for each that the last one took for contexts' pages.
 const WRITES_PER_CONTEXT_BYTE: usize = 8;
-/// That period goes down to this share of the longest. A shard whose engine is short
+/// That period goes down to this share of the [short one](Replica::short_period). A shard whose engine is short
 /// of memory, or whose disks are full, waits for that share of the shortest.
 const MIN_PERIOD_SHARE: usize = 4;
 /// Such a shard also waits only for this share of the usual age.
 const SHORT_OF_MEMORY_AGE_SHARE: u32 = 60;
 /// A checkpoint begins at a sixth of the room, so with at most this [leverage](Replica::leverage) its deltas fit even if they don't shrink at all.
 const MAX_LEVERAGE: usize = 5;
+/// See [`Replica::max_busy_page_bytes`].
+const BUSY_PAGES_PER_WRITE: usize = 2;
 /// After so many passes over all keys, neither a chain nor a tombstone is left that would free anything.
 const FRUITLESS_PASSES: usize = 3;
 /// The pause between further tries doubles so often, from one heartbeat.
@@ -39,10 +41,13 @@ impl Replica {
             return None;
         }
         let (period, reason) = self.present_period(checkpoints, is_short_of_memory);
-        if checkpoints.logged_bytes > period.saturating_mul(checkpoints.percent as usize) / 100 {
+        let is_past = |bytes: usize, period: usize| bytes > period.saturating_mul(checkpoints.percent as usize) / 100;
+        if is_past(checkpoints.logged_bytes, period) {
             return Some((now, reason));
         }
-        if self.is_loan_too_large() {
+        if is_past(checkpoints.stored_bytes, self.host.budget.max_period_in_memory(settings))
+            || self.is_loan_too_large()
+        {
             return Some((now, CheckpointReason::Memory));
         }
         // Kept pages have their own bound, and count only if the room has shrunk beneath them. A checkpoint that they began
@@ -110,7 +115,7 @@ impl Replica {
             (self.hurried_period(), CheckpointReason::Memory)
         } else if period >= wanted {
             (period, CheckpointReason::Writes)
-        } else if period == self.host.budget.max_period_in_memory(settings) {
+        } else if period == self.host.budget.max_logged_period(settings) {
             (period, CheckpointReason::Memory)
         } else {
             (period, CheckpointReason::Disk)
@@ -122,10 +127,30 @@ impl Replica {
     /// since the others grow with it. So it follows those, and a small shard has a short tail.
     fn checkpoint_period(&self, checkpoints: &Checkpoints) -> usize {
         let longest = self.host.budget.max_period(&self.host.settings, self.leverage());
-        (WRITES_PER_CONTEXT_BYTE * checkpoints.context_bytes).clamp(longest.div_ceil(MIN_PERIOD_SHARE), longest)
+        (WRITES_PER_CONTEXT_BYTE * checkpoints.context_bytes)
+            .clamp(self.short_period(self.leverage()).div_ceil(MIN_PERIOD_SHARE), longest)
+    }
+
+    /// The longest period of a shard whose engine keeps no pages, or whose pages are too few to gain by a longer one.
+    pub(super) fn short_period(&self, leverage: f64) -> usize {
+        let Host { budget, settings, .. } = &self.host;
+        budget
+            .max_period(settings, leverage)
+            .min(budget.max_period_in_memory(settings))
+            .min(settings.short_period())
+            .max(1)
+    }
+
+    /// How many bytes of pages the writer may keep from their first write on, without their having earned it. The images of so many
+    /// cost less than the store would spend on the writes of the longest period that this shard has time to fill.
+    pub fn max_busy_page_bytes(&self) -> usize {
+        let Some(checkpoints) = self.checkpoints().filter(|_| self.fullness() == Fullness::Ample) else { return 0 };
+        let longest = self.host.budget.max_period(&self.host.settings, self.leverage()).min(self.max_owed() / 2);
+        let period = longest.min(checkpoints.bytes_within_age);
+        period.saturating_mul(BUSY_PAGES_PER_WRITE).min(self.max_kept_bytes())
     }
 
     fn hurried_period(&self) -> usize {
-        self.host.budget.max_period(&self.host.settings, 1.0) / MIN_PERIOD_SHARE / MIN_PERIOD_SHARE
+        self.short_period(1.0) / MIN_PERIOD_SHARE / MIN_PERIOD_SHARE
     }
 }
